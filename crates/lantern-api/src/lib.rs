@@ -1,0 +1,1 @@
+//! Request, response, filter and error types.

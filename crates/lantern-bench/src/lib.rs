@@ -1,0 +1,1 @@
+//! Workloads, fault schedules and reports.

@@ -1,0 +1,1 @@
+//! Conditional writes with three outcomes, retries, hedging and priorities.

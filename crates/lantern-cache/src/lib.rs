@@ -1,0 +1,1 @@
+//! Memory and disk cache for ranges of immutable objects.

@@ -1,0 +1,1 @@
+//! Reference model, history checker and audit.

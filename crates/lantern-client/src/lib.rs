@@ -1,0 +1,1 @@
+//! Rust client: routing, retries and positions.

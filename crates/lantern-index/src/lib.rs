@@ -1,0 +1,1 @@
+//! Vector, text, attribute and edge indexes as pure functions over bytes.

@@ -1,0 +1,1 @@
+//! Fenced tenant logs: streams, manifests, claim, seal, recover and trim.

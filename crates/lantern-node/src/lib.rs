@@ -1,0 +1,1 @@
+//! Tenant table, routing, takeovers, tail bound, memory budget and admission.

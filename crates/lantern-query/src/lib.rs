@@ -1,0 +1,1 @@
+//! Query execution on a snapshot.

@@ -1,0 +1,1 @@
+//! Run format, cached reader and merge.

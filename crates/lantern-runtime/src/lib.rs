@@ -1,0 +1,1 @@
+//! Clock, randomness and executors, real and simulated.

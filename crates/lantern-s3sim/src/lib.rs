@@ -1,0 +1,1 @@
+//! S3 simulator with fault injection.

@@ -1,0 +1,1 @@
+//! HTTP interface, access control, metrics and console.

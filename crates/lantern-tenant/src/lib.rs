@@ -1,0 +1,1 @@
+//! One tenant: sequencer, transactions, checkpoints, compaction and collection.
