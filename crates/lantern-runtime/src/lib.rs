@@ -1,1 +1,135 @@
 //! Clock, randomness and executors, real and simulated.
+//!
+//! Everything from `lantern-node` down receives a [`Runtime`] instead of using the ambient clock,
+//! generator or executor. In production it is backed by three Tokio thread pools. In a simulation
+//! it is a [`SimulatedProcess`] on one paused Tokio thread, which a test can pause, kill or skew.
+
+// This crate is the one that wraps the ambient clock, generator and executor.
+#![allow(clippy::disallowed_methods)]
+
+mod real;
+mod simulated;
+mod task;
+
+use std::{future::Future, sync::Arc, time::Duration};
+
+pub use real::ThreadPools;
+pub use simulated::SimulatedProcess;
+pub use task::{AbortOnDrop, Task};
+
+/// The thread pool that runs a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Sockets, timers and the commit path. A poll should take well under a millisecond.
+    Io,
+    /// Query execution, and other CPU-bound work that a client waits for.
+    Query,
+    /// Checkpoints and merges, at a lower scheduling priority.
+    Background,
+}
+
+/// A handle to the clocks, the random generator and the executors of one process.
+#[derive(Clone)]
+pub struct Runtime(Backend);
+
+#[derive(Clone)]
+enum Backend {
+    Real(Arc<real::PoolHandles>),
+    Simulated(SimulatedProcess),
+}
+
+impl Runtime {
+    /// Uses the real clocks and generator, and runs all pools on the calling Tokio runtime.
+    pub fn from_current() -> Self {
+        Self(Backend::Real(Arc::new(real::PoolHandles::from_current())))
+    }
+
+    /// Creates the runtime of a new [`SimulatedProcess`] on the calling Tokio runtime.
+    pub fn new_simulated(seed: u64) -> Self {
+        SimulatedProcess::new(seed).get_runtime()
+    }
+
+    /// Returns a monotonic time that keeps counting while the process or the host is suspended.
+    /// Only differences between two values from one process have a meaning.
+    pub fn now(&self) -> Duration {
+        match &self.0 {
+            Backend::Real(_) => real::get_boot_time(),
+            Backend::Simulated(process) => process.get_boot_time(),
+        }
+    }
+
+    /// Returns the wall-clock time since the Unix epoch. It can jump in either direction.
+    pub fn get_unix_time(&self) -> Duration {
+        match &self.0 {
+            Backend::Real(_) => std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            Backend::Simulated(process) => process.get_unix_time(),
+        }
+    }
+
+    /// Returns 64 random bits, from a cryptographically secure generator in production.
+    pub fn random_u64(&self) -> u64 {
+        match &self.0 {
+            Backend::Real(_) => rand::random(),
+            Backend::Simulated(process) => process.random_u64(),
+        }
+    }
+
+    /// Returns 128 random bits, enough for an identifier that is never reused.
+    pub fn random_u128(&self) -> u128 {
+        u128::from(self.random_u64()) << 64 | u128::from(self.random_u64())
+    }
+
+    /// Returns a uniformly distributed number in `[0, 1)`.
+    pub fn random_fraction(&self) -> f64 {
+        (self.random_u64() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Returns the number of threads in `pool`; a simulated process reports 2 for each.
+    pub fn get_thread_count(&self, pool: Pool) -> usize {
+        match &self.0 {
+            Backend::Real(handles) => handles.get_handle(pool).metrics().num_workers(),
+            Backend::Simulated(_) => 2,
+        }
+    }
+
+    /// Runs `future` on [`Pool::Io`].
+    pub fn spawn<F>(&self, future: F) -> Task<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        self.spawn_on(Pool::Io, future)
+    }
+
+    /// Runs `future` on `pool`. Dropping the returned [`Task`] leaves it running.
+    pub fn spawn_on<F>(&self, pool: Pool, future: F) -> Task<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        Task::new(match &self.0 {
+            Backend::Real(handles) => handles.get_handle(pool).spawn(future),
+            Backend::Simulated(process) => process.spawn(future),
+        })
+    }
+
+    /// Runs a function that blocks on the local disk. A simulated process runs it inline.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match &self.0 {
+            Backend::Real(handles) => {
+                Task::new(handles.get_handle(Pool::Io).spawn_blocking(function)).await
+            }
+            Backend::Simulated(_) => function(),
+        }
+    }
+}
+
+impl std::fmt::Debug for Runtime {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self.0 {
+            Backend::Real(_) => "Runtime::Real",
+            Backend::Simulated(_) => "Runtime::Simulated",
+        })
+    }
+}

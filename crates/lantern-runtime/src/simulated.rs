@@ -1,0 +1,252 @@
+//! A process in a deterministic simulation: a group of tasks with its own clocks and generator.
+
+use std::{
+    collections::BTreeMap,
+    future::poll_fn,
+    panic::AssertUnwindSafe,
+    pin::pin,
+    sync::Arc,
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use tokio::{
+    task::{AbortHandle, JoinHandle},
+    time::Instant,
+};
+
+use crate::{Backend, Runtime};
+
+/// The wall clock of a new process: 2027-01-01T00:00:00Z.
+const INITIAL_UNIX_TIME: Duration = Duration::from_secs(1_798_761_600);
+
+/// The monotonic clock of a new process. It is not zero, so that subtracting a timeout is safe.
+const INITIAL_BOOT_TIME: Duration = Duration::from_secs(1_000_000);
+
+/// Controls every task that was spawned through its [`Runtime`]. Time is Tokio's virtual time.
+#[derive(Clone)]
+pub struct SimulatedProcess(Arc<Mutex<ProcessState>>);
+
+struct ProcessState {
+    generator: SmallRng,
+    start_instant: Instant,
+    boot_time_at_start: Duration,
+    unix_time_at_start: Duration,
+    is_paused: bool,
+    is_killed: bool,
+    polls_until_pause: Option<u64>,
+    paused_wakers: Vec<Waker>,
+    tasks: BTreeMap<u64, AbortHandle>,
+    next_task_id: u64,
+    panic_messages: Vec<String>,
+}
+
+impl SimulatedProcess {
+    /// Creates a running process whose generator is seeded with `seed`.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(ProcessState {
+            generator: SmallRng::seed_from_u64(seed),
+            start_instant: Instant::now(),
+            boot_time_at_start: INITIAL_BOOT_TIME,
+            unix_time_at_start: INITIAL_UNIX_TIME,
+            is_paused: false,
+            is_killed: false,
+            polls_until_pause: None,
+            paused_wakers: Vec::new(),
+            tasks: BTreeMap::new(),
+            next_task_id: 0,
+            panic_messages: Vec::new(),
+        })))
+    }
+
+    /// Returns the runtime that spawns tasks in this process.
+    pub fn get_runtime(&self) -> Runtime {
+        Runtime(Backend::Simulated(self.clone()))
+    }
+
+    /// Stops polling the tasks, as SIGSTOP does. The clocks keep running.
+    pub fn pause(&self) {
+        self.0.lock().is_paused = true;
+    }
+
+    /// Pauses after `poll_count` more task polls, which can be between any two awaits.
+    pub fn pause_after_polls(&self, poll_count: u64) {
+        self.0.lock().polls_until_pause = Some(poll_count);
+    }
+
+    /// Ends a pause and cancels a scheduled one.
+    pub fn resume(&self) {
+        let mut state = self.0.lock();
+        state.is_paused = false;
+        state.polls_until_pause = None;
+        let wakers = std::mem::take(&mut state.paused_wakers);
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    /// Cancels every task, as SIGKILL does. Tasks spawned afterwards never run.
+    pub fn kill(&self) {
+        let mut state = self.0.lock();
+        state.is_killed = true;
+        let released = (std::mem::take(&mut state.tasks), std::mem::take(&mut state.paused_wakers));
+        drop(state);
+        released.0.values().for_each(AbortHandle::abort);
+    }
+
+    /// Returns whether the process is paused.
+    pub fn is_paused(&self) -> bool {
+        self.0.lock().is_paused
+    }
+
+    /// Returns whether [`Self::kill`] has been called.
+    pub fn is_killed(&self) -> bool {
+        self.0.lock().is_killed
+    }
+
+    /// Sets the wall clock, which then advances from `unix_time`.
+    pub fn set_unix_time(&self, unix_time: Duration) {
+        let mut state = self.0.lock();
+        state.unix_time_at_start = unix_time.saturating_sub(state.start_instant.elapsed());
+    }
+
+    /// Makes the monotonic clock jump forward. Timers are not affected.
+    pub fn advance_boot_time(&self, jump: Duration) {
+        self.0.lock().boot_time_at_start += jump;
+    }
+
+    /// Returns the messages of the panics in this process, including those of detached tasks.
+    pub fn get_panic_messages(&self) -> Vec<String> {
+        self.0.lock().panic_messages.clone()
+    }
+
+    pub(crate) fn get_boot_time(&self) -> Duration {
+        let state = self.0.lock();
+        state.boot_time_at_start + state.start_instant.elapsed()
+    }
+
+    pub(crate) fn get_unix_time(&self) -> Duration {
+        let state = self.0.lock();
+        state.unix_time_at_start + state.start_instant.elapsed()
+    }
+
+    pub(crate) fn random_u64(&self) -> u64 {
+        self.0.lock().generator.next_u64()
+    }
+
+    pub(crate) fn spawn<F>(&self, future: F) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let task_id = {
+            let mut state = self.0.lock();
+            state.next_task_id += 1;
+            state.next_task_id
+        };
+        let registration = TaskRegistration { process: self.clone(), task_id };
+        let future = Box::pin(future);
+        let handle = tokio::spawn(async move {
+            let process = &registration.process;
+            let mut future = pin!(AssertUnwindSafe(future).catch_unwind());
+            let result = poll_fn(|context| match process.admit_poll(context.waker()) {
+                true => future.as_mut().poll(context),
+                false => Poll::Pending,
+            });
+            result.await.unwrap_or_else(|payload| {
+                let message = (payload.downcast_ref::<String>().map(String::as_str))
+                    .or(payload.downcast_ref::<&str>().copied())
+                    .unwrap_or("panic without a message");
+                process.0.lock().panic_messages.push(message.to_owned());
+                std::panic::resume_unwind(payload)
+            })
+        });
+        if self.is_killed() {
+            handle.abort();
+        } else {
+            self.0.lock().tasks.insert(task_id, handle.abort_handle());
+        }
+        handle
+    }
+
+    /// Returns whether a task may be polled now; otherwise `waker` is woken by [`Self::resume`].
+    fn admit_poll(&self, waker: &Waker) -> bool {
+        let mut state = self.0.lock();
+        if let Some(poll_count) = state.polls_until_pause {
+            state.polls_until_pause = poll_count.checked_sub(1);
+            state.is_paused |= poll_count == 0;
+        }
+        if state.is_paused && !state.is_killed {
+            state.paused_wakers.push(waker.clone());
+        }
+        !state.is_paused && !state.is_killed
+    }
+}
+
+/// Removes a task from its process when the task completes or is cancelled.
+struct TaskRegistration {
+    process: SimulatedProcess,
+    task_id: u64,
+}
+
+impl Drop for TaskRegistration {
+    fn drop(&mut self) {
+        let _handle = self.process.0.lock().tasks.remove(&self.task_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    fn spawn_counter(process: &SimulatedProcess) -> Arc<AtomicU64> {
+        let tick_count = Arc::new(AtomicU64::new(0));
+        let shared_count = tick_count.clone();
+        process.get_runtime().spawn(async move {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                shared_count.fetch_add(1, Relaxed);
+            }
+        });
+        tick_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_stops_tasks_but_not_the_clock() {
+        let process = SimulatedProcess::new(1);
+        let start_time = process.get_runtime().now();
+        let tick_count = spawn_counter(&process);
+        process.pause_after_polls(3);
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(tick_count.load(Relaxed), 2);
+        assert_eq!(process.get_runtime().now() - start_time, Duration::from_secs(30));
+        process.resume();
+        sleep(Duration::from_millis(1500)).await;
+        assert_eq!(tick_count.load(Relaxed), 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn kill_drops_present_and_future_tasks() {
+        let process = SimulatedProcess::new(1);
+        let earlier_count = spawn_counter(&process);
+        sleep(Duration::from_millis(1500)).await;
+        process.kill();
+        let later_count = spawn_counter(&process);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!((earlier_count.load(Relaxed), later_count.load(Relaxed)), (1, 0));
+        assert_eq!(Arc::strong_count(&earlier_count) + Arc::strong_count(&later_count), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn panic_of_a_detached_task_is_recorded() {
+        let process = SimulatedProcess::new(1);
+        process.get_runtime().spawn(async { panic!("invariant violated") });
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(process.get_panic_messages(), ["invariant violated"]);
+    }
+}
