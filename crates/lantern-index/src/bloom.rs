@@ -1,0 +1,57 @@
+//! A blocked Bloom filter that is queried in place, with one cache miss for each lookup.
+
+/// Each key sets one bit in each of the eight 64-bit words of one line.
+const LINE_BYTES: usize = 64;
+
+/// Returns the hash that the filter stores for `key`. It is part of the storage format.
+#[inline]
+pub fn hash_key(key: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(key)
+}
+
+/// Encodes a filter of `hashes`. 16 bits for each key give about 0.1% false positives, and 24
+/// bits about 0.01%.
+pub fn build_filter(hashes: &[u64], bits_per_key: usize) -> Vec<u8> {
+    let line_count = (hashes.len() * bits_per_key).div_ceil(LINE_BYTES * 8).max(1);
+    let mut filter = vec![0; line_count * LINE_BYTES];
+    for &hash in hashes {
+        for bit in select_bits(hash, line_count) {
+            filter[bit / 8] |= 1 << (bit % 8);
+        }
+    }
+    filter
+}
+
+/// Returns false only if `hash` was not among the filter's hashes. An empty `filter` stands for
+/// a filter that was omitted, and matches everything.
+#[inline]
+pub fn may_contain(filter: &[u8], hash: u64) -> bool {
+    let line_count = filter.len() / LINE_BYTES;
+    line_count == 0
+        || select_bits(hash, line_count).all(|bit| filter[bit / 8] >> (bit % 8) & 1 == 1)
+}
+
+#[inline]
+fn select_bits(hash: u64, line_count: usize) -> impl Iterator<Item = usize> {
+    let line_index = ((u128::from(hash) * line_count as u128) >> 64) as usize;
+    // The line comes from the high bits of the hash; the multiplication brings the low bits up.
+    let bits = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
+    (0..8).map(move |word| (line_index * 8 + word) * 64 + (bits >> (word * 6) & 63) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_has_no_false_negatives_and_the_documented_false_positive_rate() {
+        let hashes: Vec<u64> = (0..520_000u32).map(|key| hash_key(&key.to_le_bytes())).collect();
+        let (members, others) = hashes.split_at(20_000);
+        for (bits_per_key, max_false_positives) in [(16, 650), (24, 80)] {
+            let filter = build_filter(members, bits_per_key);
+            assert!(members.iter().all(|&hash| may_contain(&filter, hash)));
+            let count = others.iter().filter(|&&hash| may_contain(&filter, hash)).count();
+            assert!(count <= max_false_positives, "{count} false positives at {bits_per_key} bits");
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! One block of a sorted key-value table.
+//!
+//! Keys are front-coded against their predecessor. Every `RESTART_INTERVAL`th key is stored
+//! whole, so a lookup by key or by index decodes at most that many entries.
+//!
+//! ```text
+//! block = entry* restart_offset:u32* entry_count:u32
+//! entry = shared_length:varint suffix:bytes value:bytes
+//! ```
+
+use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
+
+const RESTART_INTERVAL: usize = 16;
+
+/// Accumulates entries, which must be added in ascending key order.
+#[derive(Default)]
+pub struct BlockBuilder {
+    bytes: Vec<u8>,
+    restart_offsets: Vec<u32>,
+    last_key: Vec<u8>,
+    entry_count: usize,
+}
+
+impl BlockBuilder {
+    pub fn add_entry(&mut self, key: &[u8], value: &[u8]) {
+        let shared_length = if self.entry_count.is_multiple_of(RESTART_INTERVAL) {
+            self.restart_offsets.push(self.bytes.len() as u32);
+            0
+        } else {
+            measure_common_prefix(key, &self.last_key)
+        };
+        write_varint(&mut self.bytes, shared_length as u64);
+        write_bytes(&mut self.bytes, &key[shared_length..]);
+        write_bytes(&mut self.bytes, value);
+        self.last_key.truncate(shared_length);
+        self.last_key.extend_from_slice(&key[shared_length..]);
+        self.entry_count += 1;
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns the most recently added key, also after [`Self::clear`].
+    pub fn get_last_key(&self) -> &[u8] {
+        &self.last_key
+    }
+
+    /// Appends the trailer and returns the block. Call [`Self::clear`] before adding more entries.
+    pub fn finish_block(&mut self) -> &[u8] {
+        for offset in self.restart_offsets.drain(..) {
+            self.bytes.extend_from_slice(&offset.to_le_bytes());
+        }
+        self.bytes.extend_from_slice(&(self.entry_count as u32).to_le_bytes());
+        &self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.entry_count = 0;
+    }
+}
+
+/// Returns the number of leading bytes that `left` and `right` share.
+pub fn measure_common_prefix(left: &[u8], right: &[u8]) -> usize {
+    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+}
+
+/// A position in a block: on an entry, or at the end.
+pub struct BlockCursor<B> {
+    block: B,
+    entry_count: usize,
+    restarts_offset: usize,
+    index: usize,
+    key: Vec<u8>,
+    /// The end of the value is the offset of the next entry.
+    value_range: std::ops::Range<usize>,
+}
+
+impl<B: AsRef<[u8]>> BlockCursor<B> {
+    /// Returns a cursor at the end of `block`; seek before reading.
+    pub fn new(block: B) -> Result<Self, DecodeError> {
+        let (body, count) =
+            block.as_ref().split_last_chunk().ok_or(DecodeError("table block has no trailer"))?;
+        let entry_count = u32::from_le_bytes(*count) as usize;
+        let restarts_offset = body
+            .len()
+            .checked_sub(entry_count.div_ceil(RESTART_INTERVAL) * 4)
+            .ok_or(DecodeError("table block is shorter than its restart array"))?;
+        let key = Vec::new();
+        Ok(Self { block, entry_count, restarts_offset, index: entry_count, key, value_range: 0..0 })
+    }
+
+    pub fn get_block(&self) -> &B {
+        &self.block
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Returns the index of the current entry, or the entry count at the end.
+    pub fn get_index(&self) -> usize {
+        self.index
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.index >= self.entry_count
+    }
+
+    /// Returns the current key, which is meaningless at the end.
+    pub fn get_key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// Returns the current value, which is meaningless at the end.
+    pub fn get_value(&self) -> &[u8] {
+        &self.block.as_ref()[self.value_range.clone()]
+    }
+
+    /// Moves to the next entry or to the end.
+    pub fn advance(&mut self) -> Result<(), DecodeError> {
+        self.index = (self.index + 1).min(self.entry_count);
+        if self.is_at_end() { Ok(()) } else { self.decode_entry(self.value_range.end) }
+    }
+
+    /// Moves to the entry with this `index`.
+    pub fn seek_index(&mut self, index: usize) -> Result<(), DecodeError> {
+        if index >= self.entry_count {
+            return Err(DecodeError("entry index exceeds the entry count of the table block"));
+        }
+        if index < self.index || index - self.index > index % RESTART_INTERVAL {
+            self.seek_restart(index / RESTART_INTERVAL)?;
+        }
+        while self.index < index {
+            self.advance()?;
+        }
+        Ok(())
+    }
+
+    /// Moves to the first entry whose key is at least `key`, or to the end.
+    pub fn seek_key(&mut self, key: &[u8]) -> Result<(), DecodeError> {
+        if self.entry_count == 0 {
+            return Ok(());
+        }
+        let (mut low, mut high) = (0, self.entry_count.div_ceil(RESTART_INTERVAL));
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            let mut reader = self.create_reader(self.get_restart_offset(middle))?;
+            reader.read_varint()?;
+            if reader.read_bytes()? <= key { low = middle } else { high = middle }
+        }
+        self.seek_restart(low)?;
+        while !self.is_at_end() && self.get_key() < key {
+            self.advance()?;
+        }
+        Ok(())
+    }
+
+    fn get_restart_offset(&self, restart_index: usize) -> usize {
+        let (offsets, _) = self.block.as_ref()[self.restarts_offset..].as_chunks();
+        u32::from_le_bytes(offsets[restart_index]) as usize
+    }
+
+    fn seek_restart(&mut self, restart_index: usize) -> Result<(), DecodeError> {
+        self.index = restart_index * RESTART_INTERVAL;
+        self.key.clear();
+        self.decode_entry(self.get_restart_offset(restart_index))
+    }
+
+    fn create_reader(&self, offset: usize) -> Result<Reader<'_>, DecodeError> {
+        slice_entries(self.block.as_ref(), offset, self.restarts_offset)
+    }
+
+    fn decode_entry(&mut self, offset: usize) -> Result<(), DecodeError> {
+        let mut reader = slice_entries(self.block.as_ref(), offset, self.restarts_offset)?;
+        let shared_length = reader.read_varint_u32()? as usize;
+        if shared_length > self.key.len() {
+            return Err(DecodeError("shared key prefix is longer than the previous key"));
+        }
+        self.key.truncate(shared_length);
+        self.key.extend_from_slice(reader.read_bytes()?);
+        let value_length = reader.read_bytes()?.len();
+        let end = self.restarts_offset - reader.get_remaining().len();
+        self.value_range = end - value_length..end;
+        Ok(())
+    }
+}
+
+#[inline]
+fn slice_entries(block: &[u8], start: usize, end: usize) -> Result<Reader<'_>, DecodeError> {
+    block.get(start..end).map(Reader::new).ok_or(DecodeError("entry offset is outside the block"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+    use std::collections::BTreeMap;
+
+    fn generate_entries() -> impl Strategy<Value = BTreeMap<Vec<u8>, Vec<u8>>> {
+        btree_map(vec(0..4u8, 0..6), vec(any::<u8>(), 0..4), 0..100)
+    }
+
+    fn encode_block(entries: &BTreeMap<Vec<u8>, Vec<u8>>) -> Vec<u8> {
+        let mut builder = BlockBuilder::default();
+        entries.iter().for_each(|(key, value)| builder.add_entry(key, value));
+        builder.finish_block().to_vec()
+    }
+
+    proptest! {
+        #[test]
+        fn seeks_match_an_ordered_map(
+            entries in generate_entries(),
+            probes in vec((vec(0..4u8, 0..6), 0..100usize), 1..20),
+        ) {
+            let mut cursor = BlockCursor::new(encode_block(&entries)).unwrap();
+            for (key, index) in probes {
+                cursor.seek_key(&key).unwrap();
+                prop_assert_eq!(cursor.get_index(), entries.range(..key).count());
+                let expected = entries.iter().nth(index);
+                prop_assert_eq!(cursor.seek_index(index).is_ok(), expected.is_some());
+                if let Some((key, value)) = expected {
+                    prop_assert_eq!((cursor.get_key(), cursor.get_value()), (&key[..], &value[..]));
+                }
+            }
+        }
+
+        #[test]
+        fn mutated_blocks_yield_entries_within_the_block(
+            entries in generate_entries(),
+            mutations in vec(any::<(usize, u8)>(), 1..4),
+            key in vec(0..4u8, 0..6),
+        ) {
+            let mut block = encode_block(&entries);
+            let length = block.len();
+            mutations.into_iter().for_each(|(index, byte)| block[index % length] = byte);
+            if let Ok(mut cursor) = BlockCursor::new(block) {
+                let mut result = cursor.seek_key(&key);
+                while result.is_ok() && !cursor.is_at_end() {
+                    prop_assert!(cursor.get_key().len() + cursor.get_value().len() <= length);
+                    result = cursor.advance();
+                }
+            }
+        }
+    }
+}
