@@ -1,0 +1,25 @@
+//! The interface through which nodes exchange messages.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Delivers an opaque message to the node at an address and returns its reply.
+///
+/// An implementation sends each message at most once and needs no timeout of its own: the caller
+/// drops the future when it stops waiting.
+#[async_trait]
+pub trait PeerTransport: Send + Sync + 'static {
+    /// Sends `message` to the node that advertises the URL `address`.
+    async fn send(&self, address: &str, message: Bytes) -> Result<Bytes, TransportError>;
+}
+
+/// Why a message got no reply. The variant decides whether a commit is `refused` or `unknown`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransportError {
+    /// The peer has not processed the message and never will, as after a refused connection.
+    #[error("the message was not sent: {0}")]
+    NotSent(String),
+    /// The peer may have processed the message, or may process it later.
+    #[error("the reply was lost: {0}")]
+    Unknown(String),
+}
