@@ -1,1 +1,25 @@
 //! Conditional writes with three outcomes, retries, hedging and priorities.
+//!
+//! A [`Backend`] makes exactly one attempt of an object-storage request. A [`Bucket`] wraps it with
+//! everything that needs a policy: timeouts, retries, hedges, priorities, and the resolution of a
+//! conditional write whose response was lost.
+//!
+//! The crate assumes only this of the store: a PUT is atomic, its condition is evaluated
+//! atomically with it, and GET and HEAD see every completed write. Listings may lag, and a write
+//! that failed or was abandoned may still take effect at any later time.
+
+mod backend;
+mod bucket;
+mod conditional;
+mod error;
+mod monitor;
+mod retry;
+
+pub use backend::{
+    Backend, Condition, Etag, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata,
+    Payload, RequestKind,
+};
+pub use bucket::{Bucket, BucketOptions, Priority};
+pub use conditional::{CasOutcome, CreateOutcome};
+pub use error::{BackendError, BucketError, ErrorKind};
+pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};

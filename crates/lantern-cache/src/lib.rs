@@ -1,1 +1,13 @@
-//! Memory and disk cache for ranges of immutable objects.
+//! Memory and disk cache for checksummed blocks of immutable objects.
+//!
+//! A read tries memory, then the local disk, then the bucket. A block's checksum is verified
+//! whenever it comes from the disk or the bucket, so a full, stale or corrupt disk costs time but
+//! never changes an answer. Keys are never reused, so nothing is ever invalidated.
+
+mod block;
+mod cache;
+mod object;
+
+pub use block::{BLOCK_TRAILER_SIZE, BlockRange, append_block, finish_block, verify_block};
+pub use cache::{Cache, CacheMetrics, CacheOptions, ReadOptions};
+pub use object::{CacheError, ObjectHandle};

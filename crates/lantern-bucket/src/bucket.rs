@@ -1,0 +1,225 @@
+//! The bucket handle, with its reads, listings and deletes.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use lantern_runtime::Runtime;
+use parking_lot::Mutex;
+
+use crate::{
+    Backend, BackendError, BucketError, BucketHealth, BucketMetrics, ErrorKind, ListPage,
+    ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata, RequestKind,
+    monitor::Monitor,
+    retry::{Operation, Permits},
+};
+
+/// The urgency of a request, highest first. Each priority has its own concurrency limit, and the
+/// lower ones slow down first when the store throttles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Log segments, fencing and recovery. Never delayed by throttling.
+    Log,
+    /// Reads that a client waits for.
+    Query,
+    /// Checkpoints.
+    Checkpoint,
+    /// Compaction and garbage collection.
+    Background,
+}
+
+/// Settings of a [`Bucket`].
+#[derive(Clone, Debug)]
+pub struct BucketOptions {
+    /// An operation starts no further attempt after this time, and returns its last error.
+    pub retry_timeout: Duration,
+}
+
+impl Default for BucketOptions {
+    fn default() -> Self {
+        Self { retry_timeout: Duration::from_secs(30) }
+    }
+}
+
+/// A handle to the object store. Methods retry and hedge unless their name starts with `try_`.
+/// Every request is sent after the call starts; results are never cached or shared between calls.
+#[derive(Clone)]
+pub struct Bucket(pub(crate) Arc<BucketState>);
+
+pub(crate) struct BucketState {
+    pub(crate) backend: Arc<dyn Backend>,
+    pub(crate) runtime: Runtime,
+    pub(crate) options: BucketOptions,
+    pub(crate) permits: Permits,
+    pub(crate) monitor: Mutex<Monitor>,
+}
+
+impl Bucket {
+    /// Wraps `backend` with the default options.
+    pub fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Self {
+        Self::with_options(backend, runtime, BucketOptions::default())
+    }
+
+    /// Wraps `backend`.
+    pub fn with_options(
+        backend: Arc<dyn Backend>,
+        runtime: Runtime,
+        options: BucketOptions,
+    ) -> Self {
+        let monitor = Mutex::new(Monitor::new(runtime.now()));
+        Self(Arc::new(BucketState { backend, runtime, options, permits: Permits::new(), monitor }))
+    }
+
+    /// Reads a whole object; `None` means that the key does not exist.
+    pub async fn get(&self, key: &str, priority: Priority) -> Result<Option<Object>, BucketError> {
+        let operation = Operation { kind: RequestKind::Get, key, priority, size: 0 };
+        self.run_with_retries(operation, || self.send_get(key, None)).await
+    }
+
+    /// Reads a non-empty `range` of an object. The result is shorter if the object ends earlier.
+    pub async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Option<Object>, BucketError> {
+        let operation = describe_range_read(key, &range, priority);
+        self.run_with_retries(operation, || self.send_get(key, Some(range.clone()))).await
+    }
+
+    /// Makes exactly one attempt of [`Self::get_range`].
+    pub async fn try_get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Option<Object>, BucketError> {
+        let operation = describe_range_read(key, &range, priority);
+        self.run_once(operation, self.send_get(key, Some(range))).await
+    }
+
+    /// Reads the metadata of an object; `None` means that the key does not exist.
+    pub async fn head(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<Option<ObjectMetadata>, BucketError> {
+        let operation = Operation { kind: RequestKind::Head, key, priority, size: 0 };
+        self.run_with_retries(operation, || self.send(operation.kind, self.0.backend.head(key)))
+            .await
+    }
+
+    /// Makes exactly one attempt of [`Self::head`].
+    pub async fn try_head(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<Option<ObjectMetadata>, BucketError> {
+        let operation = Operation { kind: RequestKind::Head, key, priority, size: 0 };
+        self.run_once(operation, self.send(operation.kind, self.0.backend.head(key))).await
+    }
+
+    /// Reads one page of a listing. Listings lag, so safety must never depend on one.
+    pub async fn list_page(
+        &self,
+        request: &ListRequest,
+        priority: Priority,
+    ) -> Result<ListPage, BucketError> {
+        // A full page is about 300 KB of XML, and the store needs time to assemble it.
+        let size = 4096 * request.max_keys as u64;
+        let operation = Operation { kind: RequestKind::List, key: &request.prefix, priority, size };
+        let start_attempt = || self.send(operation.kind, self.0.backend.list_page(request));
+        self.run_with_retries(operation, start_attempt).await
+    }
+
+    /// Lists all objects whose key starts with `prefix`, in ascending order.
+    pub async fn list(
+        &self,
+        prefix: &str,
+        priority: Priority,
+    ) -> Result<Vec<ObjectMetadata>, BucketError> {
+        let mut request = ListRequest::new(prefix);
+        let mut objects = Vec::new();
+        loop {
+            let page = self.list_page(&request, priority).await?;
+            objects.extend(page.objects);
+            request.page_token = page.next_page_token;
+            if request.page_token.is_none() {
+                return Ok(objects);
+            }
+        }
+    }
+
+    /// Deletes any number of keys in bulk. On success, every key has been deleted once.
+    pub async fn delete_many(
+        &self,
+        keys: &[String],
+        priority: Priority,
+    ) -> Result<(), BucketError> {
+        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
+            let remaining_keys = Mutex::new(batch.to_vec());
+            let start_attempt = || async {
+                let keys = remaining_keys.lock().clone();
+                let request = self.0.backend.delete_many(&keys);
+                let failed_keys = self.send(RequestKind::Delete, request).await?;
+                if failed_keys.is_empty() {
+                    return Ok(());
+                }
+                let message =
+                    format!("{} of {} keys were not deleted", failed_keys.len(), keys.len());
+                *remaining_keys.lock() = failed_keys;
+                Err(BackendError::new(ErrorKind::Unavailable, message))
+            };
+            // S3 needs a few milliseconds for each key, which this size adds to the timeouts.
+            let size = 32_768 * batch.len() as u64;
+            let operation = Operation { kind: RequestKind::Delete, key: &batch[0], priority, size };
+            self.run_with_retries(operation, start_attempt).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the request counters.
+    pub fn get_metrics(&self) -> BucketMetrics {
+        self.0.monitor.lock().metrics
+    }
+
+    /// Returns the health of the store as seen by recent requests.
+    pub fn get_health(&self) -> BucketHealth {
+        let now = self.0.runtime.now();
+        self.0.monitor.lock().get_health(now)
+    }
+
+    pub(crate) async fn send_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, BackendError> {
+        let object = self.send(RequestKind::Get, self.0.backend.get(key, range)).await?;
+        let size = object.as_ref().map_or(0, |object| object.bytes.len() as u64);
+        self.0.monitor.lock().metrics.downloaded_bytes += size;
+        Ok(object)
+    }
+
+    /// Sends one request and records its result.
+    pub(crate) async fn send<T>(
+        &self,
+        kind: RequestKind,
+        request: impl Future<Output = Result<T, BackendError>>,
+    ) -> Result<T, BackendError> {
+        self.0.monitor.lock().record_start(kind);
+        let result = request.await;
+        let now = self.0.runtime.now();
+        self.0.monitor.lock().record_end(kind, result.as_ref().err().map(|error| error.kind), now);
+        result
+    }
+}
+
+impl std::fmt::Debug for Bucket {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Bucket").finish_non_exhaustive()
+    }
+}
+
+fn describe_range_read<'a>(key: &'a str, range: &Range<u64>, priority: Priority) -> Operation<'a> {
+    // An open-ended range must not disable the timeouts.
+    let size = range.end.saturating_sub(range.start).min(1 << 28);
+    Operation { kind: RequestKind::Get, key, priority, size }
+}

@@ -1,0 +1,165 @@
+//! Conditional writes, and how their outcome is determined when responses are lost.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use bytes::Bytes;
+
+use crate::{
+    BackendError, Bucket, BucketError, Condition, ErrorKind, Etag, Object, Payload, Priority,
+    RequestKind, retry::Operation,
+};
+
+/// The final outcome of [`Bucket::compare_and_swap`]. No attempt can take effect afterwards.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CasOutcome {
+    /// Our bytes were stored. They may have been replaced since.
+    Won(Etag),
+    /// No attempt of this call took effect. `current` is the object that was read afterwards.
+    Lost { current: Option<Object> },
+    /// Another write has replaced the expected version, but ours may have been stored in between.
+    Unknown { current: Option<Object> },
+}
+
+/// The response to one create-only PUT.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CreateOutcome {
+    /// This attempt created the object.
+    Created(Etag),
+    /// The key exists. The object may come from our own other attempt, so read it to find out.
+    Exists,
+}
+
+impl Bucket {
+    /// Makes exactly one create-only PUT. After an error it may still take effect at any time.
+    pub async fn try_create(
+        &self,
+        key: &str,
+        payload: impl Into<Payload>,
+        priority: Priority,
+    ) -> Result<CreateOutcome, BucketError> {
+        let payload = payload.into();
+        self.run_once(describe_put(key, &payload, priority), self.send_create(key, &payload)).await
+    }
+
+    /// Repeats [`Self::try_create`] until the store gives one of its two outcomes.
+    pub async fn create(
+        &self,
+        key: &str,
+        payload: impl Into<Payload>,
+        priority: Priority,
+    ) -> Result<CreateOutcome, BucketError> {
+        let payload = payload.into();
+        let operation = describe_put(key, &payload, priority);
+        self.run_with_retries(operation, || self.send_create(key, &payload)).await
+    }
+
+    /// Stores an object under a key that nobody else writes, so an existing object is ours.
+    pub async fn create_unique(
+        &self,
+        key: &str,
+        payload: impl Into<Payload>,
+        priority: Priority,
+    ) -> Result<(), BucketError> {
+        self.create(key, payload, priority).await.map(drop)
+    }
+
+    /// Replaces the version `expected` of an object, or creates the object if that is `None`.
+    ///
+    /// `bytes` must contain a nonce, and the key must never be deleted: the outcome is determined
+    /// by comparing contents, and a delayed attempt must never find its condition true again.
+    ///
+    /// An error, or dropping the future, leaves the outcome open: an attempt may still take effect.
+    /// Calling again with the same arguments resolves it, but the caller must then treat
+    /// [`CasOutcome::Lost`] as [`CasOutcome::Unknown`].
+    pub async fn compare_and_swap(
+        &self,
+        key: &str,
+        expected: Option<&Etag>,
+        bytes: Bytes,
+        priority: Priority,
+    ) -> Result<CasOutcome, BucketError> {
+        let payload = Payload::from(bytes.clone());
+        let condition = expected.cloned().map_or(Condition::Absent, Condition::Matches);
+        // Counts the attempts that are in flight or ended without a definite rejection.
+        let ambiguous_count = AtomicU32::new(0);
+        let start_attempt = || async {
+            ambiguous_count.fetch_add(1, Relaxed);
+            let error = match self.send_put(key, &payload, condition.clone()).await {
+                Ok(etag) => return Ok(CasOutcome::Won(etag)),
+                Err(error) => error,
+            };
+            if matches!(error.kind, ErrorKind::PreconditionFailed | ErrorKind::Conflict) {
+                ambiguous_count.fetch_sub(1, Relaxed);
+            }
+            if error.kind != ErrorKind::PreconditionFailed {
+                return Err(error);
+            }
+            match self.send_get(key, None).await? {
+                Some(current) if current.bytes == bytes => Ok(CasOutcome::Won(current.etag)),
+                current if current.as_ref().map(|object| &object.etag) == expected => {
+                    Err(BackendError::new(ErrorKind::Conflict, "412 although the condition holds"))
+                }
+                current if ambiguous_count.load(Relaxed) == 0 => Ok(CasOutcome::Lost { current }),
+                current => Ok(CasOutcome::Unknown { current }),
+            }
+        };
+        self.run_with_retries(describe_put(key, &payload, priority), start_attempt).await
+    }
+
+    /// Checks that the store enforces `If-None-Match` and `If-Match`, which fencing depends on.
+    /// A store that ignores either fails with [`ErrorKind::Rejected`].
+    pub async fn probe_conditional_writes(&self) -> Result<(), BucketError> {
+        let key = format!("probes/{:032x}", self.0.runtime.random_u128());
+        let result = self.run_probe(&key).await;
+        let bucket = self.clone();
+        // A probe object that is left behind is harmless, so start-up does not wait for this.
+        self.0.runtime.spawn(async move { bucket.delete_many(&[key], Priority::Background).await });
+        result
+    }
+
+    async fn run_probe(&self, key: &str) -> Result<(), BucketError> {
+        let swap = async |expected: Option<&Etag>, content: &'static str| {
+            self.compare_and_swap(key, expected, content.into(), Priority::Log).await
+        };
+        let reject = |defect: &str| {
+            let message = format!("the store {defect}, so it cannot fence a replaced writer");
+            BucketError::new(RequestKind::Put, key, BackendError::new(ErrorKind::Rejected, message))
+        };
+        let CasOutcome::Won(first_etag) = swap(None, "first").await? else {
+            return Err(reject("refuses If-None-Match on a new key"));
+        };
+        if !matches!(swap(Some(&first_etag), "second").await?, CasOutcome::Won(_)) {
+            return Err(reject("refuses If-Match with the current ETag"));
+        }
+        match tokio::try_join!(swap(None, "third"), swap(Some(&first_etag), "fourth"))? {
+            (CasOutcome::Won(_), _) => Err(reject("ignores If-None-Match")),
+            (_, CasOutcome::Won(_)) => Err(reject("ignores If-Match")),
+            _ => Ok(()),
+        }
+    }
+
+    async fn send_create(
+        &self,
+        key: &str,
+        payload: &Payload,
+    ) -> Result<CreateOutcome, BackendError> {
+        match self.send_put(key, payload, Condition::Absent).await {
+            Err(error) if error.kind == ErrorKind::PreconditionFailed => Ok(CreateOutcome::Exists),
+            result => result.map(CreateOutcome::Created),
+        }
+    }
+
+    async fn send_put(
+        &self,
+        key: &str,
+        payload: &Payload,
+        condition: Condition,
+    ) -> Result<Etag, BackendError> {
+        self.0.monitor.lock().metrics.uploaded_bytes += payload.get_size();
+        self.send(RequestKind::Put, self.0.backend.put(key, payload.clone(), condition)).await
+    }
+}
+
+fn describe_put<'a>(key: &'a str, payload: &Payload, priority: Priority) -> Operation<'a> {
+    Operation { kind: RequestKind::Put, key, priority, size: payload.get_size() }
+}

@@ -1,0 +1,50 @@
+//! The identity of a cached object, and the errors of reading one.
+
+use std::sync::Arc;
+
+use lantern_bucket::BucketError;
+
+use crate::BlockRange;
+
+/// Names an immutable object. Create it once and keep it: it holds the hash used for lookups.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectHandle {
+    pub(crate) key: Arc<str>,
+    pub(crate) size: u64,
+    pub(crate) id: u128,
+}
+
+impl ObjectHandle {
+    /// Names the object of exactly `size` bytes that is stored under `key`.
+    pub fn new(key: impl Into<Arc<str>>, size: u64) -> Self {
+        let key = key.into();
+        Self { id: hash_key(&key), key, size }
+    }
+
+    /// Returns the bucket key.
+    pub fn get_key(&self) -> &str {
+        &self.key
+    }
+
+    /// Returns the size in bytes.
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+}
+
+pub(crate) fn hash_key(key: &str) -> u128 {
+    twox_hash::XxHash3_128::oneshot(key.as_bytes())
+}
+
+/// Why a block could not be read. Failures of the local disk are never reported.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CacheError {
+    /// The bucket has no such object; it may have been collected by a newer owner.
+    #[error("object {key:?} does not exist in the bucket")]
+    NotFound { key: String },
+    /// The bucket's copy has the wrong size or checksum, or `range` lies outside the object.
+    #[error("object {key:?} is corrupt in the {} bytes at offset {}", .range.length, .range.offset)]
+    Corrupt { key: String, range: BlockRange },
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+}
