@@ -1,1 +1,36 @@
-//! Request, response, filter and error types.
+//! The request, response, filter and error types of Lantern's HTTP API.
+//!
+//! [`parse_request`] performs every check that does not depend on a tenant's state, so the rest of
+//! the system can rely on a parsed request being within [`limits`].
+
+#[macro_use]
+mod tagged;
+
+mod commit;
+mod error;
+mod filter;
+mod identifiers;
+mod language;
+pub mod limits;
+mod parse;
+mod query;
+mod query_response;
+mod query_validation;
+mod schema;
+mod tenant;
+mod vector;
+
+pub use commit::*;
+pub use error::*;
+pub use filter::*;
+pub use identifiers::*;
+pub use language::*;
+pub use parse::*;
+pub use query::*;
+pub use query_response::*;
+pub use schema::*;
+pub use tenant::*;
+pub use vector::*;
+
+/// The top-level fields of a row or an edge. Keys iterate in sorted order.
+pub type Fields = serde_json::Map<String, serde_json::Value>;

@@ -1,0 +1,202 @@
+//! Filters in MongoDB's spelling, parsed into a small normal form.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema};
+
+use crate::{Fields, NodeSet, TraversalStep};
+
+/// The field name that stands for the row id.
+pub const ID_FIELD: &str = "$id";
+
+/// A predicate on rows. `$ne`, `$nin` and `$exists: false` are parsed as [`Filter::Not`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Value", into = "Value")]
+pub enum Filter {
+    /// Holds if every member holds. The empty list is the filter `{}`.
+    And(Vec<Filter>),
+    /// Holds if a member holds. The list is not empty.
+    Or(Vec<Filter>),
+    Not(Box<Filter>),
+    /// A condition on the values at the dotted `path`, or on the row id if it is [`ID_FIELD`].
+    Field {
+        path: String,
+        condition: Condition,
+    },
+    Reachable(Reachable),
+}
+
+/// A test of one value. It holds for an array if it holds for the array or for an element.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Condition {
+    Equal(Value),
+    In(Vec<Value>),
+    /// The operand is a number, a string or a boolean, and only values of its type match.
+    Compare(Comparison, Value),
+    Exists,
+    Prefix(String),
+}
+
+/// An order operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Greater,
+    GreaterOrEqual,
+    Less,
+    LessOrEqual,
+}
+
+const COMPARISON_OPERATORS: [(&str, Comparison); 4] = [
+    ("$gt", Comparison::Greater),
+    ("$gte", Comparison::GreaterOrEqual),
+    ("$lt", Comparison::Less),
+    ("$lte", Comparison::LessOrEqual),
+];
+
+/// Keeps the rows that a traversal reaches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reachable {
+    pub start: NodeSet,
+    pub steps: Vec<TraversalStep>,
+}
+
+impl Filter {
+    /// Returns whether `{}` occurs at any depth, also in the steps of `$reachable`.
+    pub fn contains_empty_filter(&self) -> bool {
+        match self {
+            Self::And(members) | Self::Or(members) => {
+                members.is_empty() || members.iter().any(Self::contains_empty_filter)
+            }
+            Self::Not(negated) => negated.contains_empty_filter(),
+            Self::Field { .. } => false,
+            Self::Reachable(reachable) => (reachable.steps.iter())
+                .any(|step| step.filter.as_ref().is_some_and(Self::contains_empty_filter)),
+        }
+    }
+
+    fn negate(self) -> Self {
+        Self::Not(Box::new(self))
+    }
+}
+
+impl TryFrom<Value> for Filter {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, String> {
+        match value {
+            Value::Object(entries) => parse_conjunction(entries, parse_entry),
+            other => Err(format!("a filter must be an object, found {other}")),
+        }
+    }
+}
+
+fn parse_conjunction(
+    entries: Fields,
+    parse: impl Fn(String, Value) -> Result<Filter, String>,
+) -> Result<Filter, String> {
+    let members = entries.into_iter().map(|(key, value)| parse(key, value));
+    let mut members = members.collect::<Result<Vec<_>, _>>()?;
+    Ok(if members.len() == 1 { members.remove(0) } else { Filter::And(members) })
+}
+
+fn parse_entry(key: String, value: Value) -> Result<Filter, String> {
+    let parse_members = |value| match value {
+        Value::Array(members) if !members.is_empty() => {
+            members.into_iter().map(Filter::try_from).collect()
+        }
+        other => Err(format!("{key} takes a list of filters that is not empty, found {other}")),
+    };
+    match key.as_str() {
+        "$and" => parse_members(value).map(Filter::And),
+        "$or" => parse_members(value).map(Filter::Or),
+        "$not" => Filter::try_from(value).map(Filter::negate),
+        "$reachable" => serde_path_to_error::deserialize(value)
+            .map(Filter::Reachable)
+            .map_err(|error| format!("$reachable: {error}")),
+        operator if operator.starts_with('$') && operator != ID_FIELD => Err(format!(
+            "unknown filter operator `{operator}`, expected a field name, $id, $and, $or, $not or \
+             $reachable"
+        )),
+        _ => parse_field(&key, value),
+    }
+}
+
+fn parse_field(path: &str, value: Value) -> Result<Filter, String> {
+    match value {
+        Value::Object(entries) if entries.keys().any(|key| key.starts_with('$')) => {
+            parse_conjunction(entries, |operator, operand| parse_operator(path, &operator, operand))
+        }
+        value => Ok(Filter::Field { path: path.to_owned(), condition: Condition::Equal(value) }),
+    }
+}
+
+fn parse_operator(path: &str, operator: &str, operand: Value) -> Result<Filter, String> {
+    let create = |condition| Filter::Field { path: path.to_owned(), condition };
+    let reject = |expected: &str, operand: Value| {
+        Err(format!("{operator} on field {path:?} takes {expected}, found {operand}"))
+    };
+    if let Some(&(_, comparison)) = COMPARISON_OPERATORS.iter().find(|(name, _)| *name == operator)
+    {
+        return match operand {
+            Value::Number(_) | Value::String(_) | Value::Bool(_) => {
+                Ok(create(Condition::Compare(comparison, operand)))
+            }
+            other => reject("a number, a string or a boolean", other),
+        };
+    }
+    match (operator, operand) {
+        ("$eq", operand) => Ok(create(Condition::Equal(operand))),
+        ("$ne", operand) => Ok(create(Condition::Equal(operand)).negate()),
+        ("$in", Value::Array(values)) => Ok(create(Condition::In(values))),
+        ("$nin", Value::Array(values)) => Ok(create(Condition::In(values)).negate()),
+        ("$in" | "$nin", other) => reject("a list", other),
+        ("$exists", Value::Bool(true)) => Ok(create(Condition::Exists)),
+        ("$exists", Value::Bool(false)) => Ok(create(Condition::Exists).negate()),
+        ("$exists", other) => reject("true or false", other),
+        ("$prefix", Value::String(prefix)) => Ok(create(Condition::Prefix(prefix))),
+        ("$prefix", other) => reject("a string", other),
+        ("$not", Value::Object(entries)) if entries.keys().any(|key| key.starts_with('$')) => {
+            parse_field(path, Value::Object(entries)).map(Filter::negate)
+        }
+        ("$not", other) => reject("an object of operators", other),
+        _ => Err(format!(
+            "unknown operator `{operator}` on field {path:?}, expected $eq, $ne, $gt, $gte, $lt, \
+             $lte, $in, $nin, $exists, $prefix or $not"
+        )),
+    }
+}
+
+impl From<Filter> for Value {
+    fn from(filter: Filter) -> Self {
+        match filter {
+            Filter::And(members) if members.is_empty() => json!({}),
+            Filter::And(members) => json!({"$and": Value::from(members)}),
+            Filter::Or(members) => json!({"$or": Value::from(members)}),
+            Filter::Not(negated) => json!({"$not": Value::from(*negated)}),
+            Filter::Reachable(reachable) => json!({"$reachable": reachable}),
+            Filter::Field { path, condition } => {
+                let (operator, operand) = match condition {
+                    Condition::Equal(value) => ("$eq", value),
+                    Condition::In(values) => ("$in", values.into()),
+                    Condition::Exists => ("$exists", true.into()),
+                    Condition::Prefix(prefix) => ("$prefix", prefix.into()),
+                    Condition::Compare(comparison, value) => {
+                        (COMPARISON_OPERATORS[comparison as usize].0, value)
+                    }
+                };
+                json!({path: {operator: operand}})
+            }
+        }
+    }
+}
+
+impl utoipa::PartialSchema for Filter {
+    fn schema() -> RefOr<Schema> {
+        let description = "A filter in MongoDB's spelling: {\"field\": value}, $eq, $ne, $gt, \
+            $gte, $lt, $lte, $in, $nin, $exists, $prefix, $and, $or, $not and $reachable.";
+        ObjectBuilder::new().description(Some(description)).into()
+    }
+}
+
+impl utoipa::ToSchema for Filter {}

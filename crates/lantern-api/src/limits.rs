@@ -1,0 +1,30 @@
+//! The limits of the API. Input past one of them gives `limit_exceeded`.
+
+/// The size of a request body.
+pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// The operations of a commit, and separately its preconditions.
+pub const MAX_OPERATION_COUNT: usize = 10_000;
+/// The queries of one request.
+pub const MAX_QUERY_COUNT: usize = 32;
+/// The resolved effects of a commit.
+pub const MAX_EFFECT_BYTES: usize = 64 << 20;
+/// The fields and vectors of a row, or the fields of an edge.
+pub const MAX_ROW_BYTES: usize = 1 << 20;
+/// A row id, an edge label or a declared field name.
+pub const MAX_ID_BYTES: usize = 512;
+/// A request id.
+pub const MAX_REQUEST_ID_BYTES: usize = 128;
+/// The dimensions of a vector.
+pub const MAX_DIMENSION_COUNT: usize = 8192;
+/// The nesting of arrays and objects in a request body.
+pub const MAX_JSON_DEPTH: usize = 64;
+/// `limit`, `candidates`, `max_rows` and the length of a list of ids.
+pub const MAX_RESULT_COUNT: usize = 10_000;
+/// The hops of a traversal, summed over the `max_depth` of its steps.
+pub const MAX_HOP_COUNT: usize = 8;
+/// The size at which a page of results ends early.
+pub const MAX_PAGE_BYTES: usize = 32 << 20;
+/// The declared vector and text fields of a tenant.
+pub const MAX_DECLARED_FIELD_COUNT: usize = 256;
+/// `timeout_ms` of a query request.
+pub const MAX_TIMEOUT_MS: u64 = 600_000;

@@ -1,0 +1,116 @@
+//! Parsing and state-independent validation of request bodies.
+
+use serde::de::DeserializeOwned;
+
+use crate::{
+    ApiError, abbreviate_text,
+    limits::{MAX_ID_BYTES, MAX_JSON_DEPTH, MAX_REQUEST_BYTES, MAX_REQUEST_ID_BYTES},
+};
+
+/// A request body with rules beyond its JSON shape.
+pub trait Validate {
+    /// Checks every rule and limit that does not depend on the tenant's rows or schema.
+    fn validate(&self) -> Result<(), ApiError>;
+}
+
+/// Parses and validates a JSON request body. An error names the key and the value at fault.
+pub fn parse_request<T: DeserializeOwned + Validate>(body: &[u8]) -> Result<T, ApiError> {
+    check_limit("the request size in bytes", body.len(), MAX_REQUEST_BYTES)?;
+    check_json_depth(body)?;
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    if body.trim_ascii_start().first() != Some(&b'{') {
+        return Err(ApiError::invalid_request("the request body must be a JSON object"));
+    }
+    let request: T = serde_json::from_slice(body).map_err(|error| {
+        // Tracking the path costs time, so only a body that has failed is parsed again with it.
+        let mut deserializer = serde_json::Deserializer::from_slice(body);
+        let message = match serde_path_to_error::deserialize::<_, T>(&mut deserializer) {
+            Err(located_error) => located_error.to_string(),
+            Ok(_) => error.to_string(),
+        };
+        ApiError::invalid_request(abbreviate_text(&message))
+    })?;
+    request.validate()?;
+    Ok(request)
+}
+
+/// Returns an upper estimate of the memory that [`parse_request`] needs for `body`.
+///
+/// A parsed object takes a B-tree node and a parsed element a `Value`, so a body of tiny objects
+/// grows about 90-fold. A caller reserves this amount before it parses.
+pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
+    2 * body.len()
+        + 704 * count_bytes(body, |byte| byte == b'{')
+        + 128 * count_bytes(body, |byte| byte == b'[')
+        + 64 * count_bytes(body, |byte| (byte == b',') | (byte == b':'))
+}
+
+/// Sums in 8-bit lanes, which the compiler vectorizes.
+fn count_bytes(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> usize {
+    let count_chunk =
+        |chunk: &[u8]| chunk.iter().map(|&byte| u8::from(predicate(byte))).sum::<u8>();
+    bytes.chunks(128).map(|chunk| usize::from(count_chunk(chunk))).sum()
+}
+
+fn check_json_depth(body: &[u8]) -> Result<(), ApiError> {
+    if count_bytes(body, |byte| (byte == b'{') | (byte == b'[')) <= MAX_JSON_DEPTH {
+        return Ok(());
+    }
+    let (mut depth, mut is_in_string) = (0usize, false);
+    let mut bytes = body.iter();
+    while let Some(byte) = bytes.next() {
+        match (is_in_string, byte) {
+            (_, b'"') => is_in_string = !is_in_string,
+            (true, b'\\') => drop(bytes.next()),
+            (false, b'}' | b']') => depth = depth.saturating_sub(1),
+            (false, b'{' | b'[') => {
+                depth += 1;
+                check_limit("the JSON nesting depth", depth, MAX_JSON_DEPTH)?;
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Returns `limit_exceeded` if `value`, described by `subject`, is above `limit`.
+pub fn check_limit(subject: &str, value: usize, limit: usize) -> Result<(), ApiError> {
+    if value > limit {
+        return Err(ApiError::limit_exceeded(format!(
+            "{subject} is {value}; the limit is {limit}"
+        )));
+    }
+    Ok(())
+}
+
+/// Checks the length of the row id or label in the key `key`.
+pub(crate) fn check_id(key: &str, id: &str) -> Result<(), ApiError> {
+    check_limit("the length in bytes", id.len(), MAX_ID_BYTES)
+        .map_err(|error| error.with_location(key))
+}
+
+/// Checks that a request id has 1 to 128 bytes.
+pub fn check_request_id(request_id: &str) -> Result<(), ApiError> {
+    if request_id.is_empty() || request_id.len() > MAX_REQUEST_ID_BYTES {
+        return Err(ApiError::invalid_request(format!(
+            "request_id has {} bytes; it must have 1 to {MAX_REQUEST_ID_BYTES}",
+            request_id.len()
+        )));
+    }
+    Ok(())
+}
+
+/// Applies `check` to each item, and locates an error as `key[index]`.
+pub(crate) fn check_each<T>(
+    key: &str,
+    items: &[T],
+    mut check: impl FnMut(usize, &T) -> Result<(), ApiError>,
+) -> Result<(), ApiError> {
+    items.iter().enumerate().try_for_each(|(index, item)| {
+        check(index, item).map_err(|error| error.with_location(format_args!("{key}[{index}]")))
+    })
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

@@ -1,0 +1,323 @@
+//! The query request.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use utoipa::{
+    ToSchema,
+    openapi::{ArrayBuilder, ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
+};
+
+use crate::{Filter, Position, VectorEncoding, is_default};
+
+/// The default `limit` of `search`.
+pub const DEFAULT_SEARCH_LIMIT: usize = 10;
+/// The default `limit` of every other query type.
+pub const DEFAULT_LIMIT: usize = 1000;
+/// The default `candidates` of each side of a hybrid search.
+pub const DEFAULT_CANDIDATE_COUNT: usize = 100;
+/// The default `timeout_ms`.
+pub const DEFAULT_TIMEOUT_MS: u64 = 10_000;
+
+/// Queries that run at one log position.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QueryRequest {
+    /// Reads at this position or later, without a bucket round trip.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_position: Option<Position>,
+    /// Reads the pinned snapshot at this position.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at_position: Option<Position>,
+    /// Hides the rows that fail it, and their edges, from every query.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Filter>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub vector_encoding: VectorEncoding,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+    pub queries: Vec<Query>,
+}
+
+impl QueryRequest {
+    /// Returns `timeout_ms` or its default.
+    pub fn get_timeout(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS))
+    }
+}
+
+define_tagged_enum! {
+    /// One query of a request.
+    Query, "type", {
+        "get" => Get(GetQuery),
+        "search" => Search(SearchQuery),
+        "scan" => Scan(ScanQuery),
+        "count" => Count(CountQuery),
+        "edges" => Edges(EdgesQuery),
+        "traverse" => Traverse(TraverseQuery),
+    }
+}
+
+impl Query {
+    /// Returns `limit`, or its default for this type. `get` defaults to all of its ids.
+    pub fn get_limit(&self) -> usize {
+        match self {
+            Self::Get(query) => query.limit.unwrap_or(query.ids.len().max(1)),
+            Self::Search(query) => query.limit.unwrap_or(DEFAULT_SEARCH_LIMIT),
+            Self::Scan(ScanQuery { limit, .. })
+            | Self::Count(CountQuery { limit, .. })
+            | Self::Edges(EdgesQuery { limit, .. })
+            | Self::Traverse(TraverseQuery { limit, .. }) => limit.unwrap_or(DEFAULT_LIMIT),
+        }
+    }
+
+    /// Returns the cursor of a `scan` or an `edges` query.
+    pub fn get_cursor(&self) -> Option<&str> {
+        match self {
+            Self::Scan(ScanQuery { cursor, .. }) | Self::Edges(EdgesQuery { cursor, .. }) => {
+                cursor.as_deref()
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Reads rows by id.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GetQuery {
+    pub ids: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+    /// The fields to return: by default all but vectors, and all with `"*"`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub select: Option<Vec<String>>,
+}
+
+/// Ranks rows by vector distance, by BM25, or by the reciprocal rank fusion of both.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SearchQuery {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<VectorQuery>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<TextQuery>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Filter>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit_per: Option<LimitPer>,
+    /// The text fields whose matches are returned as code point ranges.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub highlight: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub select: Option<Vec<String>>,
+}
+
+/// The vector side of a search.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VectorQuery {
+    pub field: String,
+    /// An array of numbers, or a base64 string of little-endian f32 values.
+    pub value: Value,
+    /// Whether every vector is compared, instead of using the index.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub exact: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weight: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub candidates: Option<usize>,
+}
+
+/// The full-text side of a search. It has either `field` or `fields`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TextQuery {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub field: Option<String>,
+    /// The weight of each field in the sum of BM25 scores.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fields: Option<BTreeMap<String, f64>>,
+    pub query: String,
+    #[serde(default, rename = "match", skip_serializing_if = "is_default")]
+    pub match_mode: MatchMode,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weight: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub candidates: Option<usize>,
+}
+
+impl TextQuery {
+    /// Returns the searched fields in name order, each with its weight.
+    pub fn get_weighted_fields(&self) -> Vec<(&str, f64)> {
+        let weighted = self.fields.iter().flatten().map(|(name, weight)| (name.as_str(), *weight));
+        self.field.iter().map(|name| (name.as_str(), 1.0)).chain(weighted).collect()
+    }
+}
+
+/// Which rows a text query matches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MatchMode {
+    #[default]
+    Any,
+    All,
+    Phrase,
+}
+
+/// Caps the rows that share a value of `field`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LimitPer {
+    pub field: String,
+    pub limit: usize,
+}
+
+/// Reads matching rows in order, in pages.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ScanQuery {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Filter>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order_by: Option<OrderBy>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub select: Option<Vec<String>>,
+}
+
+/// The order of a scan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OrderBy {
+    pub field: String,
+    #[serde(default)]
+    pub direction: SortDirection,
+}
+
+/// Ascending or descending.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub enum SortDirection {
+    #[default]
+    #[serde(rename = "asc")]
+    Ascending,
+    #[serde(rename = "desc")]
+    Descending,
+}
+
+/// Counts matching rows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CountQuery {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Filter>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<String>,
+    /// The most groups to return.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+}
+
+/// Reads matching edges, in pages.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EdgesQuery {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<NodeSet>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target: Option<NodeSet>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+}
+
+/// Follows edges and returns the rows at the end of the steps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TraverseQuery {
+    pub start: NodeSet,
+    pub steps: Vec<TraversalStep>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub select: Option<Vec<String>>,
+}
+
+/// One step of a traversal.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TraversalStep {
+    #[serde(default)]
+    pub direction: Direction,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
+    /// A condition on each row that the step enters.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Filter>,
+    /// Repeats the step 1 to this many times; the default is 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_depth: Option<usize>,
+}
+
+/// The edges that a step follows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Out,
+    In,
+    Both,
+}
+
+/// Graph nodes: an id, a list of ids, `{"ids": [...]}` or `{"query": index}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Value", rename_all = "snake_case")]
+pub enum NodeSet {
+    Ids(Vec<String>),
+    /// The rows of an earlier query of the same request.
+    Query(usize),
+}
+
+impl TryFrom<Value> for NodeSet {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, String> {
+        let parse_ids = |ids| Vec::deserialize(ids).map(Self::Ids);
+        let result = match &value {
+            Value::String(id) => Some(Ok(Self::Ids(vec![id.clone()]))),
+            Value::Array(_) => Some(parse_ids(&value)),
+            Value::Object(entries) if entries.len() == 1 => (entries.get("ids").map(parse_ids))
+                .or(entries.get("query").map(|index| usize::deserialize(index).map(Self::Query))),
+            _ => None,
+        };
+        result.and_then(Result::ok).ok_or_else(|| {
+            let expected = json!([{"ids": ["id"]}, {"query": 0}]);
+            format!("expected an id, a list of ids or one of {expected}, found {value}")
+        })
+    }
+}
+
+impl utoipa::PartialSchema for NodeSet {
+    fn schema() -> RefOr<Schema> {
+        let create_scalar = |scalar_type: Type| ObjectBuilder::new().schema_type(scalar_type);
+        let create_list = || ArrayBuilder::new().items(create_scalar(Type::String));
+        let index = create_scalar(Type::Integer).minimum(Some(0));
+        OneOfBuilder::new()
+            .item(create_scalar(Type::String))
+            .item(create_list())
+            .item(ObjectBuilder::new().property("ids", create_list()).required("ids"))
+            .item(ObjectBuilder::new().property("query", index).required("query"))
+            .into()
+    }
+}
+
+impl ToSchema for NodeSet {}

@@ -1,0 +1,72 @@
+//! The reply to a query request.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use crate::{Fields, Position, is_default};
+
+/// One result for each query, all at `position`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryResponse {
+    pub position: Position,
+    pub results: Vec<QueryResult>,
+}
+
+/// The result of one query. Its type decides which keys are present.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryResult {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rows: Option<Vec<ResultRow>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edges: Option<Vec<ResultEdge>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub groups: Option<Vec<ResultGroup>>,
+    /// Continues a `scan` or an `edges` query at the same position.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_cursor: Option<String>,
+    /// Whether a limit cut short a result that has no cursor.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub truncated: bool,
+}
+
+/// A row in a result.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResultRow {
+    pub id: String,
+    /// The position of the row's last write.
+    pub version: Position,
+    #[schema(value_type = Object)]
+    pub fields: Fields,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub score: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub distance: Option<f64>,
+    /// The matches in each highlighted field, as `[start, end]` in code points.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub highlights: Option<BTreeMap<String, Vec<[usize; 2]>>>,
+    /// A shortest path of ids from a start of the traversal to this row.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub path: Option<Vec<String>>,
+}
+
+/// An edge in a result.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResultEdge {
+    pub source: String,
+    pub label: String,
+    pub target: String,
+    #[schema(value_type = Object)]
+    pub fields: Fields,
+}
+
+/// The row count for one value of `group_by`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResultGroup {
+    pub value: Value,
+    pub count: u64,
+}

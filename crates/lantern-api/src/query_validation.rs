@@ -1,0 +1,149 @@
+//! The rules of a query request that do not depend on the tenant's state.
+
+use crate::{
+    ApiError, Filter, NodeSet, Query, QueryRequest, SearchQuery, TraversalStep, Validate,
+    check_each, check_id, check_limit,
+    limits::{MAX_HOP_COUNT, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
+};
+
+impl Validate for QueryRequest {
+    fn validate(&self) -> Result<(), ApiError> {
+        check_limit("the count of queries", self.queries.len(), MAX_QUERY_COUNT)?;
+        if self.min_position.is_some() && self.at_position.is_some() {
+            return Err(ApiError::invalid_request("give min_position or at_position, not both"));
+        }
+        if let Some(timeout_ms) = self.timeout_ms {
+            check_count("timeout_ms", timeout_ms as usize, MAX_TIMEOUT_MS as usize)?;
+        }
+        check_optional_filter(self.filter.as_ref(), &[])?;
+        check_each("queries", &self.queries, |index, query| {
+            check_query(query, &self.queries[..index])
+        })
+    }
+}
+
+fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError> {
+    if let Query::Get(get) = query {
+        check_ids("ids", &get.ids)?;
+    }
+    check_count("limit", query.get_limit(), MAX_RESULT_COUNT)?;
+    match query {
+        Query::Get(_) => Ok(()),
+        Query::Search(search) => {
+            check_search(search)?;
+            check_optional_filter(search.filter.as_ref(), earlier_queries)
+        }
+        Query::Scan(scan) => check_optional_filter(scan.filter.as_ref(), earlier_queries),
+        Query::Count(count) => check_optional_filter(count.filter.as_ref(), earlier_queries),
+        Query::Edges(edges) => {
+            for (key, nodes) in [("source", &edges.source), ("target", &edges.target)] {
+                nodes.iter().try_for_each(|nodes| check_node_set(key, nodes, earlier_queries))?;
+            }
+            edges.label.iter().try_for_each(|label| check_id("label", label))
+        }
+        Query::Traverse(traverse) => {
+            check_traversal(&traverse.start, &traverse.steps, earlier_queries)
+        }
+    }
+}
+
+fn check_search(search: &SearchQuery) -> Result<(), ApiError> {
+    if search.vector.is_none() && search.text.is_none() {
+        return Err(ApiError::invalid_request("a search needs `vector`, `text` or both"));
+    }
+    if let Some(vector) = &search.vector {
+        check_side("vector", vector.weight, vector.candidates)?;
+    }
+    if let Some(text) = &search.text {
+        check_side("text", text.weight, text.candidates)?;
+        let fields = text.get_weighted_fields();
+        if fields.is_empty() || (text.field.is_some() && text.fields.is_some()) {
+            return Err(ApiError::invalid_request(
+                "text needs either `field`, or `fields` with at least one entry",
+            ));
+        }
+        for (name, weight) in fields {
+            check_weight(&format!("text.fields.{name}"), weight)?;
+        }
+    } else if !search.highlight.is_empty() {
+        return Err(ApiError::invalid_request("`highlight` needs a `text` query"));
+    }
+    (search.limit_per.iter())
+        .try_for_each(|limit_per| check_count("limit_per.limit", limit_per.limit, MAX_RESULT_COUNT))
+}
+
+fn check_side(side: &str, weight: Option<f64>, candidates: Option<usize>) -> Result<(), ApiError> {
+    (weight.map_or(Ok(()), |weight| check_weight("weight", weight)))
+        .and(candidates.map_or(Ok(()), |count| check_count("candidates", count, MAX_RESULT_COUNT)))
+        .map_err(|error| error.with_location(side))
+}
+
+/// The upper bound keeps every weighted sum of scores finite.
+fn check_weight(key: &str, weight: f64) -> Result<(), ApiError> {
+    if !(0.0..=1e9).contains(&weight) {
+        return Err(ApiError::invalid_request(format!("{key} is {weight}; it must be 0 to 1e9")));
+    }
+    Ok(())
+}
+
+fn check_count(key: &str, count: usize, limit: usize) -> Result<(), ApiError> {
+    if count == 0 {
+        return Err(ApiError::invalid_request(format!("{key} is 0; it must be at least 1")));
+    }
+    check_limit(key, count, limit)
+}
+
+fn check_ids(key: &str, ids: &[String]) -> Result<(), ApiError> {
+    check_limit("the count of ids", ids.len(), MAX_RESULT_COUNT)
+        .map_err(|error| error.with_location(key))?;
+    check_each(key, ids, |_, id| check_id("id", id))
+}
+
+fn check_node_set(key: &str, nodes: &NodeSet, earlier_queries: &[Query]) -> Result<(), ApiError> {
+    match nodes {
+        NodeSet::Ids(ids) => check_ids(key, ids),
+        NodeSet::Query(index) => match earlier_queries.get(*index) {
+            None | Some(Query::Count(_) | Query::Edges(_)) => Err(ApiError::invalid_request(
+                format!("{key}.query is {index}; it must be an earlier query that returns rows"),
+            )),
+            Some(_) => Ok(()),
+        },
+    }
+}
+
+fn check_traversal(
+    start: &NodeSet,
+    steps: &[TraversalStep],
+    earlier_queries: &[Query],
+) -> Result<(), ApiError> {
+    check_node_set("start", start, earlier_queries)?;
+    check_each("steps", steps, |_, step| {
+        check_count("max_depth", step.max_depth.unwrap_or(1), MAX_HOP_COUNT)?;
+        step.label.iter().try_for_each(|label| check_id("label", label))?;
+        check_optional_filter(step.filter.as_ref(), earlier_queries)
+    })?;
+    let hop_count = steps.iter().map(|step| step.max_depth.unwrap_or(1)).sum();
+    check_count("the hop count of `steps`", hop_count, MAX_HOP_COUNT)
+}
+
+fn check_optional_filter(
+    filter: Option<&Filter>,
+    earlier_queries: &[Query],
+) -> Result<(), ApiError> {
+    filter.map_or(Ok(()), |filter| check_filter(filter, earlier_queries))
+}
+
+/// Checks the traversals inside `filter`, which may start from one of `earlier_queries`.
+pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result<(), ApiError> {
+    match filter {
+        Filter::And(members) | Filter::Or(members) => {
+            members.iter().try_for_each(|member| check_filter(member, earlier_queries))
+        }
+        Filter::Not(negated) => check_filter(negated, earlier_queries),
+        Filter::Field { .. } => Ok(()),
+        Filter::Reachable(reachable) => {
+            check_traversal(&reachable.start, &reachable.steps, earlier_queries)
+                .map_err(|error| error.with_location("$reachable"))
+        }
+    }
+}
