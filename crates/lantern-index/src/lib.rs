@@ -1,5 +1,6 @@
 //! Vector, text, attribute and edge indexes as pure functions over bytes.
 
+pub mod attribute;
 pub mod bloom;
 pub mod codec;
 pub mod edge;

@@ -1,0 +1,261 @@
+//! Filter operators as ranges of encoded values.
+
+use std::ops::Bound;
+
+use serde_json::{Map, Value};
+
+use super::value::{
+    END, STRING_PREFIX_BYTES, encode_exact_value, encode_indexed_value, get_order_prefix, tag,
+};
+
+/// A half-open range of byte strings.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyRange {
+    /// The smallest member.
+    pub start: Vec<u8>,
+    /// The smallest byte string above the range.
+    pub end: Vec<u8>,
+}
+
+impl KeyRange {
+    /// The encoded values of all scalars.
+    pub fn cover_scalars() -> Self {
+        Self::cover_tags(tag::NULL, tag::STRING)
+    }
+
+    /// The marker of the rows that may hold several scalars at a path.
+    pub fn cover_repeated_marker() -> Self {
+        Self::cover_tags(tag::PRESENT_REPEATED, tag::PRESENT_REPEATED)
+    }
+
+    /// The encoded strings that start with the encoded string `prefix`.
+    pub fn cover_prefix(prefix: &[u8]) -> Self {
+        Self { start: prefix.to_vec(), end: [prefix, &[END]].concat() }
+    }
+
+    /// The dictionary keys of these values at the encoded path `path`.
+    pub fn prepend_path(&self, path: &[u8]) -> Self {
+        Self { start: [path, &self.start].concat(), end: [path, &self.end].concat() }
+    }
+
+    fn cover_tags(first_tag: u8, last_tag: u8) -> Self {
+        Self { start: vec![first_tag], end: vec![last_tag + 1] }
+    }
+
+    fn cover_presence() -> Self {
+        Self::cover_tags(tag::PRESENT, tag::PRESENT_REPEATED)
+    }
+
+    fn cover_value(encoded: Vec<u8>) -> Self {
+        Self { end: get_successor(&encoded), start: encoded }
+    }
+}
+
+fn get_successor(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
+
+/// Sorted, disjoint, non-empty ranges.
+#[derive(Clone, Debug, Default)]
+pub struct KeyRanges(Vec<KeyRange>);
+
+impl KeyRanges {
+    /// The ranges in ascending order.
+    pub fn as_slice(&self) -> &[KeyRange] {
+        &self.0
+    }
+
+    /// Whether one of the ranges contains `key`.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let index = self.0.partition_point(|range| range.end.as_slice() <= key);
+        self.0.get(index).is_some_and(|range| range.start.as_slice() <= key)
+    }
+
+    /// `ranges` must be pairwise equal or disjoint.
+    fn new(ranges: impl IntoIterator<Item = KeyRange>) -> Self {
+        let mut ranges: Vec<_> =
+            ranges.into_iter().filter(|range| range.start < range.end).collect();
+        ranges.sort_unstable();
+        ranges.dedup();
+        Self(ranges)
+    }
+}
+
+/// A test on the values at one path. It holds for a row if it holds for any of those values.
+#[derive(Clone, Debug, Default)]
+pub struct Condition {
+    /// Indexed values that prove a match.
+    pub certain: KeyRanges,
+    /// Indexed values whose rows have to be tested with [`Condition::matches_value`].
+    pub uncertain: KeyRanges,
+    /// Matching values in the exact encoding.
+    exact: KeyRanges,
+    /// Matching arrays and objects in the encoding of [`write_composite`], sorted.
+    composites: Vec<Vec<u8>>,
+}
+
+impl Condition {
+    /// `$exists: true`.
+    pub fn for_presence() -> Self {
+        let ranges = KeyRanges::new([KeyRange::cover_presence()]);
+        Self { certain: ranges.clone(), exact: ranges, ..Self::default() }
+    }
+
+    /// `$eq` and `$in`.
+    pub fn for_values(values: &[Value]) -> Self {
+        let cover_scalars = |encode: fn(&Value) -> Option<Vec<u8>>| {
+            KeyRanges::new(values.iter().filter_map(encode).map(KeyRange::cover_value))
+        };
+        let is_composite = |value: &&Value| value.is_array() || value.is_object();
+        let mut composites: Vec<_> =
+            values.iter().filter(is_composite).map(encode_composite).collect();
+        composites.sort_unstable();
+        Self {
+            certain: cover_scalars(encode_indexed_value),
+            uncertain: KeyRanges::new((!composites.is_empty()).then(KeyRange::cover_presence)),
+            exact: cover_scalars(encode_exact_value),
+            composites,
+        }
+    }
+
+    /// `$gt` and `$gte`, which match values of the bound's type only.
+    pub fn for_lower_bound(bound: Bound<&Value>) -> Self {
+        Self::for_bound(bound, |type_range, operand, is_inclusive| KeyRange {
+            start: if is_inclusive { operand.to_vec() } else { get_successor(operand) },
+            end: type_range.end,
+        })
+    }
+
+    /// `$lt` and `$lte`, which match values of the bound's type only.
+    pub fn for_upper_bound(bound: Bound<&Value>) -> Self {
+        Self::for_bound(bound, |type_range, operand, is_inclusive| KeyRange {
+            start: type_range.start,
+            end: if is_inclusive { get_successor(operand) } else { operand.to_vec() },
+        })
+    }
+
+    /// `$prefix`.
+    pub fn for_prefix(prefix: &str) -> Self {
+        let operand = [&[tag::STRING], prefix.as_bytes()].concat();
+        Self::for_range(KeyRange::cover_prefix(&operand), &operand)
+    }
+
+    fn for_bound(bound: Bound<&Value>, cut: impl Fn(KeyRange, &[u8], bool) -> KeyRange) -> Self {
+        let (Bound::Included(value) | Bound::Excluded(value)) = bound else {
+            return Self::default();
+        };
+        let Some(operand) = encode_exact_value(value) else { return Self::default() };
+        let type_range = match operand[0] {
+            tag::NULL => return Self::default(),
+            tag::FALSE | tag::TRUE => KeyRange::cover_tags(tag::FALSE, tag::TRUE),
+            type_tag => KeyRange::cover_tags(type_tag, type_tag),
+        };
+        Self::for_range(cut(type_range, &operand, matches!(bound, Bound::Included(_))), &operand)
+    }
+
+    /// The hashed strings that share a long `operand`'s prefix may lie on either side of it.
+    fn for_range(range: KeyRange, operand: &[u8]) -> Self {
+        let exact = KeyRanges::new([range.clone()]);
+        if operand.len() <= 1 + STRING_PREFIX_BYTES {
+            return Self { certain: exact.clone(), exact, ..Self::default() };
+        }
+        let shared_prefix = KeyRange::cover_prefix(get_order_prefix(operand));
+        let below = KeyRange { start: range.start, end: shared_prefix.start.clone() };
+        let above = KeyRange { start: shared_prefix.end.clone(), end: range.end };
+        Self {
+            certain: KeyRanges::new([below, above]),
+            uncertain: KeyRanges::new([shared_prefix]),
+            exact,
+            composites: Vec::new(),
+        }
+    }
+
+    /// The exact test, for one result of [`collect_path_values`].
+    pub fn matches_value(&self, value: &Value) -> bool {
+        self.exact.contains(&[tag::PRESENT])
+            || match encode_exact_value(value) {
+                Some(encoded) => self.exact.contains(&encoded),
+                None => {
+                    !self.composites.is_empty()
+                        && self.composites.binary_search(&encode_composite(value)).is_ok()
+                }
+            }
+    }
+
+    /// The matching strings, as ranges of their UTF-8 bytes. Row ids are filtered with these.
+    pub fn get_string_ranges(&self) -> Vec<KeyRange> {
+        if self.exact.contains(&[tag::PRESENT]) {
+            return vec![KeyRange::cover_prefix(&[])];
+        }
+        let string_ranges = self.exact.0.iter().filter(|range| range.start[0] == tag::STRING);
+        let strip_tags = |range: &KeyRange| KeyRange {
+            start: range.start[1..].to_vec(),
+            end: if range.end[0] == tag::STRING { range.end[1..].to_vec() } else { vec![END] },
+        };
+        string_ranges.map(strip_tags).collect()
+    }
+}
+
+fn encode_composite(value: &Value) -> Vec<u8> {
+    let mut output = Vec::new();
+    write_composite(value, &mut output);
+    output
+}
+
+/// Writes bytes that are equal exactly when the values are, with `1` equal to `1.0`.
+fn write_composite(value: &Value, output: &mut Vec<u8>) {
+    fn write_item(kind: u8, length: usize, payload: &[u8], output: &mut Vec<u8>) {
+        output.push(kind);
+        output.extend_from_slice(&(length as u32).to_le_bytes());
+        output.extend_from_slice(payload);
+    }
+    match value {
+        Value::Array(elements) => {
+            write_item(b'[', elements.len(), &[], output);
+            elements.iter().for_each(|element| write_composite(element, output));
+        }
+        Value::Object(members) => {
+            write_item(b'{', members.len(), &[], output);
+            let mut members: Vec<_> = members.iter().collect();
+            members.sort_unstable_by_key(|(name, _)| *name);
+            for (name, member) in members {
+                write_item(b':', name.len(), name.as_bytes(), output);
+                write_composite(member, output);
+            }
+        }
+        scalar => {
+            let encoded = encode_exact_value(scalar).unwrap_or_default();
+            write_item(b'=', encoded.len(), &encoded, output);
+        }
+    }
+}
+
+/// Every value at the dotted path `path`: an array counts itself and each of its elements.
+pub fn collect_path_values<'a>(fields: &'a Map<String, Value>, path: &str) -> Vec<&'a Value> {
+    let mut values = Vec::new();
+    visit_members(fields, path, &mut values);
+    values
+}
+
+fn visit_members<'a>(members: &'a Map<String, Value>, path: &str, values: &mut Vec<&'a Value>) {
+    for (name, member) in members {
+        match path.strip_prefix(name.as_str()) {
+            Some("") => visit_value(member, None, values),
+            Some(rest) if rest.starts_with('.') => visit_value(member, Some(&rest[1..]), values),
+            _ => {}
+        }
+    }
+}
+
+fn visit_value<'a>(value: &'a Value, remaining_path: Option<&str>, values: &mut Vec<&'a Value>) {
+    if remaining_path.is_none() {
+        values.push(value);
+    }
+    match (value, remaining_path) {
+        (Value::Array(elements), _) => {
+            elements.iter().for_each(|element| visit_value(element, remaining_path, values));
+        }
+        (Value::Object(members), Some(path)) => visit_members(members, path, values),
+        _ => {}
+    }
+}
