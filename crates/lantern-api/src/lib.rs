@@ -6,6 +6,7 @@
 #[macro_use]
 mod tagged;
 
+mod cluster;
 mod commit;
 mod error;
 mod filter;
@@ -20,6 +21,7 @@ mod schema;
 mod tenant;
 mod vector;
 
+pub use cluster::*;
 pub use commit::*;
 pub use error::*;
 pub use filter::*;

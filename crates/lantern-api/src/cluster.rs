@@ -1,0 +1,121 @@
+//! The reply of `GET /v1/cluster`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Epoch, TenantName};
+
+/// The cluster as one node sees it, with details that each reachable node has just reported.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// The URL of the node that answered.
+    pub reporter: String,
+    /// The members, ordered by URL.
+    pub nodes: Vec<NodeStatus>,
+    /// The open tenants with the highest load, busiest first.
+    pub busiest_tenants: Vec<TenantStatus>,
+    pub unavailable_tenants: Vec<UnavailableTenant>,
+    /// The latest takeovers, newest first.
+    pub recent_takeovers: Vec<TakeoverStatus>,
+    /// The number of streams without a writer whose tails have not been collected yet.
+    pub orphaned_stream_count: u64,
+}
+
+/// The state of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Healthy,
+    /// It is handing its tenants over before it exits.
+    Draining,
+    /// The reporter cannot reach it, but a majority has not confirmed that.
+    Unreachable,
+    /// Its tenants are being taken over.
+    Failed,
+}
+
+/// One member.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub url: String,
+    /// Changes with every restart.
+    pub id: String,
+    pub state: NodeState,
+    /// Absent if the node did not answer in time.
+    pub details: Option<NodeDetails>,
+}
+
+/// What a node reports about itself. Counts are totals since its start; rates are recent averages.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeDetails {
+    pub version: String,
+    pub uptime_seconds: u64,
+    /// The number of open tenants.
+    pub tenant_count: u64,
+    /// The quantity that placement balances, in commits of one chunk per second.
+    pub load: f64,
+    pub commits_per_second: f64,
+    pub queries_per_second: f64,
+    /// Commits that this node has acknowledged as the owner.
+    pub commit_count: u64,
+    /// Queries that this node has answered as the owner.
+    pub query_count: u64,
+    /// The log data that a successor would have to read.
+    pub tail_bytes: u64,
+    pub tail_segment_count: u64,
+    /// The memory of requests, memtables and the cache.
+    pub memory_bytes: u64,
+    pub memory_limit_bytes: u64,
+    /// PUT and LIST requests, which share a price.
+    pub bucket_write_count: u64,
+    /// GET and HEAD requests, which share a price.
+    pub bucket_read_count: u64,
+}
+
+/// An open tenant.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TenantStatus {
+    pub name: TenantName,
+    /// The URL of its owner.
+    pub owner: String,
+    pub epoch: Epoch,
+    /// In the unit of [`NodeDetails::load`].
+    pub load: f64,
+    pub commits_per_second: f64,
+    pub queries_per_second: f64,
+    /// Bytes of log records that no checkpoint covers.
+    pub memtable_bytes: u64,
+}
+
+/// A tenant that a node has been asked for and cannot serve at present.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnavailableTenant {
+    pub name: TenantName,
+    /// The URL of the node that reports it.
+    pub node: String,
+    pub reason: String,
+}
+
+/// A finished takeover of one tenant. Its phases follow each other and add up to `total_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TakeoverStatus {
+    pub tenant: TenantName,
+    /// The URL of the previous owner.
+    pub from: String,
+    /// The URL of the new owner.
+    pub to: String,
+    pub epoch: Epoch,
+    /// The Unix time, in milliseconds, at which the new owner started to serve.
+    pub finished_at_ms: u64,
+    /// The number of log records that were replayed.
+    pub record_count: u64,
+    /// Reading the manifest and claiming it.
+    pub claim_ms: u64,
+    /// Sealing the old stream and reading its tail, as far as these did not overlap the claim.
+    pub recover_ms: u64,
+    /// The rest of the old owner's read lease.
+    pub lease_wait_ms: u64,
+    /// Binding the new epoch and starting to serve.
+    pub open_ms: u64,
+    pub total_ms: u64,
+}

@@ -1,0 +1,273 @@
+//! The handle through which a node takes part in the cluster.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use lantern_bucket::{Bucket, BucketError};
+use lantern_runtime::{AbortOnDrop, Runtime};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, member_list::MemberList,
+    view::Observation,
+};
+
+/// A wait for the bucket that is longer than this restarts [`PeerReport::bucket_uptime`].
+const BUCKET_STALL_THRESHOLD: Duration = Duration::from_secs(1);
+
+/// The timing of failure detection.
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The time between two probes of one peer.
+    pub probe_interval: Duration,
+    /// A peer that does not answer a probe within this time is unreachable. A paused node is
+    /// detected after at most the interval plus this timeout, and a crashed process at once.
+    pub probe_timeout: Duration,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            probe_interval: Duration::from_millis(250),
+            probe_timeout: Duration::from_millis(1500),
+        }
+    }
+}
+
+/// A failure to read or change the member list.
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    #[error("cannot access cluster/members: {0}")]
+    Bucket(#[from] BucketError),
+    #[error("cluster/members has format version {0}, which this release cannot read")]
+    UnsupportedVersion(u8),
+    #[error("cluster/members was not changed after {attempt_count} conflicting attempts")]
+    Contention { attempt_count: u32 },
+    #[error("this node has been evicted from cluster/members")]
+    Evicted,
+}
+
+/// This process's membership. Its tasks run until [`Cluster::stop`].
+#[derive(Clone)]
+pub struct Cluster(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub local: Peer,
+    pub options: ClusterOptions,
+    pub runtime: Runtime,
+    pub bucket: Bucket,
+    pub transport: Arc<dyn PeerTransport>,
+    pub state: Mutex<State>,
+    pub poll_request: Notify,
+    /// The start time of the latest finished refresh of the member list.
+    pub refresh_start: tokio::sync::Mutex<Duration>,
+    /// Always holds the latest view, but notifies only when routes change.
+    view: watch::Sender<Arc<ClusterView>>,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub list: MemberList,
+    pub peers: BTreeMap<NodeId, PeerState>,
+    pub report_count: u64,
+    /// The start of the read of the member list that has not been answered yet.
+    pub pending_poll_start: Option<Duration>,
+    pub has_left: bool,
+    last_bucket_stall: Duration,
+    successors: Vec<NodeId>,
+    is_draining: bool,
+    is_stopped: bool,
+    load: u64,
+    tasks: Vec<AbortOnDrop<()>>,
+}
+
+pub(crate) struct PeerState {
+    pub observation: Observation,
+    /// Whether any probe has been answered. Until then the peer is only assumed to be reachable.
+    pub has_replied: bool,
+    probe_request: Arc<Notify>,
+    _prober: AbortOnDrop<()>,
+}
+
+impl Cluster {
+    /// Adds `local` to the member list and starts probing.
+    pub async fn join(
+        local: Peer,
+        options: ClusterOptions,
+        runtime: Runtime,
+        bucket: Bucket,
+        transport: Arc<dyn PeerTransport>,
+    ) -> Result<Self, ClusterError> {
+        let state = State { last_bucket_stall: runtime.now(), ..State::default() };
+        let cluster = Self(Arc::new(Shared {
+            local,
+            options,
+            runtime,
+            bucket,
+            transport,
+            state: Mutex::new(state),
+            poll_request: Notify::new(),
+            refresh_start: tokio::sync::Mutex::default(),
+            view: watch::Sender::default(),
+        }));
+        let joined = cluster.update_list(|list| list.add_member(&cluster.0.local)).await;
+        joined.inspect_err(|_| cluster.stop())?;
+        let runtime = &cluster.0.runtime;
+        cluster.0.state.lock().tasks = vec![
+            runtime.spawn(cluster.clone().run_poller()).abort_on_drop(),
+            runtime.spawn(cluster.clone().run_membership()).abort_on_drop(),
+            runtime.spawn(cluster.clone().run_view_updates()).abort_on_drop(),
+        ];
+        Ok(cluster)
+    }
+
+    /// Cancels all tasks without changing the member list.
+    pub fn stop(&self) {
+        let mut state = self.0.state.lock();
+        state.is_stopped = true;
+        state.tasks.clear();
+        state.peers.clear();
+    }
+
+    pub fn get_local(&self) -> &Peer {
+        &self.0.local
+    }
+
+    pub fn get_view(&self) -> Arc<ClusterView> {
+        self.0.view.borrow().clone()
+    }
+
+    /// Returns a receiver that is notified when a member joins, leaves, drains or changes health.
+    pub fn subscribe_view(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.0.view.subscribe()
+    }
+
+    /// Completes as soon as `id` is not healthy.
+    pub async fn wait_unhealthy(&self, id: NodeId) {
+        let _ = self.subscribe_view().wait_for(|view| view.get_health(id) != Health::Healthy).await;
+    }
+
+    /// Probes `id` now, because another message to it has failed.
+    pub fn request_probe(&self, id: NodeId) {
+        if let Some(peer) = self.0.state.lock().peers.get(&id) {
+            peer.probe_request.notify_one();
+        }
+    }
+
+    /// Sets the load that this node reports. All nodes must use the same unit.
+    pub fn set_load(&self, load: u64) {
+        self.0.state.lock().load = load;
+    }
+
+    /// Tells all members to place no more tenants on this node.
+    pub fn start_draining(&self) {
+        let mut state = self.0.state.lock();
+        state.is_draining = true;
+        self.broadcast_report(&mut state);
+    }
+
+    pub(crate) fn create_local_report(&self, state: &State) -> PeerReport {
+        let now = self.0.runtime.now();
+        let suspects = state.peers.iter().filter(|(_, peer)| peer.observation.is_unreachable);
+        PeerReport {
+            sequence_number: state.report_count,
+            suspects: suspects.map(|(id, _)| *id).collect(),
+            successors: state.successors.clone(),
+            bucket_stall: self.measure_bucket_stall(state),
+            bucket_uptime: now.saturating_sub(state.last_bucket_stall),
+            is_draining: state.is_draining,
+            load: state.load,
+        }
+    }
+
+    fn measure_bucket_stall(&self, state: &State) -> Duration {
+        let Some(poll_start) = state.pending_poll_start else { return Duration::ZERO };
+        let time_since_success = self.0.bucket.get_health().time_since_success;
+        self.0.runtime.now().saturating_sub(poll_start).min(time_since_success)
+    }
+
+    /// Adopts `list` if it is newer, and starts or stops a prober for each changed member.
+    pub(crate) fn install_list(&self, list: MemberList) {
+        let mut state = self.0.state.lock();
+        if list.version <= state.list.version || state.is_stopped {
+            return;
+        }
+        state.peers.retain(|id, _| list.find_member(*id).is_some());
+        for member in list.members.iter().filter(|member| member.peer.id != self.0.local.id) {
+            state.peers.entry(member.peer.id).or_insert_with(|| {
+                let probe_request = Arc::new(Notify::new());
+                let prober = self.clone().run_prober(member.peer.clone(), probe_request.clone());
+                PeerState {
+                    observation: Observation::default(),
+                    has_replied: false,
+                    probe_request,
+                    _prober: self.0.runtime.spawn(prober).abort_on_drop(),
+                }
+            });
+        }
+        state.list = list;
+        self.publish_view(&state);
+    }
+
+    pub(crate) fn record_report(&self, sender: NodeId, report: PeerReport) {
+        let mut state = self.0.state.lock();
+        let Some(peer) = state.peers.get_mut(&sender) else { return };
+        if report.sequence_number <= peer.observation.report.sequence_number {
+            return;
+        }
+        let (suspects, is_draining) = (report.suspects.clone(), report.is_draining);
+        let previous = std::mem::replace(&mut peer.observation.report, report);
+        if previous.suspects != suspects || previous.is_draining != is_draining {
+            // Checking a new suspicion at once gathers a majority in one round trip.
+            for id in suspects.iter().filter(|id| !previous.suspects.contains(id)) {
+                state.peers.get(id).inspect(|peer| peer.probe_request.notify_one());
+            }
+            self.publish_view(&state);
+        }
+    }
+
+    pub(crate) fn record_reachability(&self, id: NodeId, is_reachable: bool) {
+        let mut state = self.0.state.lock();
+        let Some(peer) = state.peers.get_mut(&id) else { return };
+        peer.has_replied |= is_reachable;
+        if peer.observation.is_unreachable == is_reachable {
+            peer.observation.is_unreachable = !is_reachable;
+            tracing::info!(node_id = %id, is_reachable, "the reachability of a member changed");
+            self.broadcast_report(&mut state);
+        }
+    }
+
+    fn broadcast_report(&self, state: &mut State) {
+        state.peers.values().for_each(|peer| peer.probe_request.notify_one());
+        self.publish_view(state);
+    }
+
+    fn publish_view(&self, state: &State) {
+        let observe = |id: NodeId| match state.peers.get(&id) {
+            Some(peer) => peer.observation.clone(),
+            None => Observation { is_unreachable: false, report: self.create_local_report(state) },
+        };
+        let view = Arc::new(ClusterView::compute(&state.list, observe, &self.get_view()));
+        self.0
+            .view
+            .send_if_modified(|current| !std::mem::replace(current, view).has_same_routes(current));
+    }
+
+    /// Brings loads and bucket health into the view; other changes are published as they happen.
+    async fn run_view_updates(self) {
+        const TICKS_PER_NOMINATION: u64 = 8;
+        for tick in 0u64.. {
+            {
+                let mut state = self.0.state.lock();
+                if self.measure_bucket_stall(&state) > BUCKET_STALL_THRESHOLD {
+                    state.last_bucket_stall = self.0.runtime.now();
+                }
+                self.publish_view(&state);
+                if tick % TICKS_PER_NOMINATION == 0 {
+                    state.successors = self.get_view().nominate_successors(&self.0.local);
+                }
+            }
+            tokio::time::sleep(self.0.options.probe_interval).await;
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Reads and changes the member list: joining, leaving, challenges and evictions.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lantern_bucket::{CasOutcome, Etag, Priority};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Cluster, ClusterError, ClusterView, Health, NodeId,
+    member_list::{DecodeError, MEMBER_LIST_KEY, MemberList},
+};
+
+/// One GET a second costs $0.0014 an hour for each node, and is also the bucket's health check.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The membership task counts its own ticks instead of reading a clock, so that a process which
+/// resumes from a pause evicts nobody before it has probed again.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A failed member is evicted after 5 s. Its takeover does not wait for that.
+const EVICTION_TICK_COUNT: u32 = 20;
+
+/// A member that no reachable node reaches is challenged after 0.5 s without a majority.
+const CHALLENGE_DELAY_TICK_COUNT: u32 = 2;
+
+/// A live member clears its challenge after one poll and one write; it gets 3 s.
+const CHALLENGE_TIMEOUT_TICK_COUNT: u32 = 12;
+
+/// Enough for 60 nodes that start together, since each round has one winner.
+const MAX_UPDATE_ATTEMPT_COUNT: u32 = 100;
+
+/// For each member and reason, the number of consecutive ticks for which the reason has held.
+type TickCounts = BTreeMap<(NodeId, Reason), u32>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    Failed,
+    Unreachable,
+    Challenged { nonce: u64 },
+}
+
+impl Cluster {
+    /// Makes the view reflect every member that had joined when this call started.
+    pub async fn refresh_members(&self) -> Result<(), ClusterError> {
+        let call_time = self.0.runtime.now();
+        let mut refresh_start = self.0.refresh_start.lock().await;
+        if *refresh_start <= call_time {
+            let start_time = self.0.runtime.now();
+            self.read_list().await?;
+            *refresh_start = start_time;
+        }
+        Ok(())
+    }
+
+    /// Records `stream` as this node's shared stream, and its previous one as orphaned.
+    pub async fn register_stream(&self, stream: &str) -> Result<(), ClusterError> {
+        let id = self.0.local.id;
+        let list = self.update_list(|list| {
+            let Some(member) = list.find_member_mut(id) else { return };
+            let previous = member.stream.replace(stream.to_owned());
+            list.orphaned_streams.extend(previous.filter(|previous| previous != stream));
+        });
+        list.await?.find_member(id).map(drop).ok_or(ClusterError::Evicted)
+    }
+
+    /// Forgets an orphaned stream whose tail has been collected.
+    pub async fn forget_stream(&self, stream: &str) -> Result<(), ClusterError> {
+        self.update_list(|list| list.orphaned_streams.retain(|other| other != stream))
+            .await
+            .map(drop)
+    }
+
+    /// Forgets evicted nodes that pin no tails any more.
+    pub async fn forget_nodes(&self, ids: &[NodeId]) -> Result<(), ClusterError> {
+        self.update_list(|list| list.evicted_nodes.retain(|id| !ids.contains(id))).await.map(drop)
+    }
+
+    /// Removes this node from the member list for good. `owns_tenants` says that the drain was
+    /// incomplete, so that the others must look for its tenants.
+    pub async fn leave(&self, owns_tenants: bool) -> Result<(), ClusterError> {
+        self.0.state.lock().has_left = true;
+        let id = self.0.local.id;
+        let update = self.update_list(|list| {
+            list.evict_members(|member| member.peer.id == id);
+            list.evicted_nodes.retain(|evicted| *evicted != id || owns_tenants);
+        });
+        update.await.map(drop)
+    }
+
+    async fn read_list(&self) -> Result<(MemberList, Option<Etag>), ClusterError> {
+        let Some(object) = self.0.bucket.get(MEMBER_LIST_KEY, Priority::Log).await? else {
+            return Ok((MemberList::default(), None));
+        };
+        let list = match MemberList::decode(&object.bytes) {
+            Ok(list) => list,
+            Err(DecodeError::UnsupportedVersion(version)) => {
+                return Err(ClusterError::UnsupportedVersion(version));
+            }
+            Err(DecodeError::Corrupt) => {
+                tracing::warn!(key = MEMBER_LIST_KEY, "corrupt object; the next write replaces it");
+                self.0.state.lock().list.clone()
+            }
+        };
+        self.install_list(list.clone());
+        Ok((list, Some(object.etag)))
+    }
+
+    /// Applies the idempotent `edit` to the stored list until a write wins or nothing changes.
+    pub(crate) async fn update_list(
+        &self,
+        edit: impl Fn(&mut MemberList),
+    ) -> Result<MemberList, ClusterError> {
+        let runtime = &self.0.runtime;
+        for attempt in 0..MAX_UPDATE_ATTEMPT_COUNT {
+            let (stored, etag) = self.read_list().await?;
+            let mut list = stored.clone();
+            edit(&mut list);
+            if list == stored {
+                return Ok(list);
+            }
+            // The wall clock keeps versions rising after the object was lost or corrupt.
+            let known_version = self.0.state.lock().list.version;
+            list.version = (known_version + 1).max(runtime.get_unix_time().as_secs());
+            list.nonce = runtime.random_u64();
+            let write = self.0.bucket.compare_and_swap(
+                MEMBER_LIST_KEY,
+                etag.as_ref(),
+                list.encode(),
+                Priority::Log,
+            );
+            if let CasOutcome::Won(_) = write.await? {
+                self.install_list(list.clone());
+                return Ok(list);
+            }
+            let max_backoff = Duration::from_millis(50) * (attempt + 1).min(10);
+            sleep(max_backoff.mul_f64(runtime.random_fraction())).await;
+        }
+        Err(ClusterError::Contention { attempt_count: MAX_UPDATE_ATTEMPT_COUNT })
+    }
+
+    pub(crate) async fn run_poller(self) {
+        loop {
+            let _ = timeout(POLL_INTERVAL, self.0.poll_request.notified()).await;
+            self.0.state.lock().pending_poll_start.get_or_insert(self.0.runtime.now());
+            // A new request finds the end of an outage sooner than the backoff of an old one.
+            match timeout(2 * POLL_INTERVAL, self.read_list()).await {
+                Ok(Ok(_)) => self.0.state.lock().pending_poll_start = None,
+                Ok(Err(error)) => tracing::warn!(%error, "cannot read the member list"),
+                Err(_elapsed) => self.0.poll_request.notify_one(),
+            }
+        }
+    }
+
+    pub(crate) async fn run_membership(self) {
+        let mut tick_counts = TickCounts::new();
+        loop {
+            sleep(TICK_INTERVAL).await;
+            let (view, list) = (self.get_view(), self.0.state.lock().list.clone());
+            tick_counts = self.count_ticks(&view, &list, &tick_counts);
+            let mut edited = list.clone();
+            self.edit_membership(&mut edited, &tick_counts);
+            if edited != list {
+                let update = self.update_list(|list| self.edit_membership(list, &tick_counts));
+                if let Ok(Err(error)) = timeout(3 * POLL_INTERVAL, update).await {
+                    tracing::warn!(%error, "cannot update the member list");
+                }
+            }
+        }
+    }
+
+    fn count_ticks(
+        &self,
+        view: &ClusterView,
+        list: &MemberList,
+        counts: &TickCounts,
+    ) -> TickCounts {
+        let has_bucket = self
+            .0
+            .state
+            .lock()
+            .pending_poll_start
+            .is_none_or(|start| self.0.runtime.now().saturating_sub(start) < POLL_INTERVAL);
+        let reasons = view.members.iter().filter(|_| has_bucket).filter_map(|member| {
+            let id = member.peer.id;
+            let is_reached_by_none = (view.members.iter().filter(|other| other.is_reachable))
+                .all(|other| other.report.suspects.contains(&id));
+            let reason = match (member.health, list.find_member(id)?.challenge) {
+                (Health::Failed, _) => Reason::Failed,
+                (Health::Unreachable, Some(nonce)) => Reason::Challenged { nonce },
+                (Health::Unreachable, None) if is_reached_by_none => Reason::Unreachable,
+                _ => return None,
+            };
+            Some((id, reason))
+        });
+        reasons.map(|key| (key, counts.get(&key).map_or(1, |count| count + 1))).collect()
+    }
+
+    /// Makes every change that this node's observations call for.
+    fn edit_membership(&self, list: &mut MemberList, tick_counts: &TickCounts) {
+        let (local, view) = (&self.0.local, self.get_view());
+        let has_held = |id: NodeId, reason: Reason, tick_count: u32| {
+            id != local.id
+                && view.get_health(id) != Health::Healthy
+                && tick_counts.get(&(id, reason)).is_some_and(|count| *count >= tick_count)
+        };
+        list.evict_members(|member| {
+            let id = member.peer.id;
+            has_held(id, Reason::Failed, EVICTION_TICK_COUNT)
+                || member.challenge.is_some_and(|nonce| {
+                    has_held(id, Reason::Challenged { nonce }, CHALLENGE_TIMEOUT_TICK_COUNT)
+                })
+        });
+
+        let state = self.0.state.lock();
+        let is_reached = |id: NodeId| {
+            state
+                .peers
+                .get(&id)
+                .is_some_and(|peer| peer.has_replied && !peer.observation.is_unreachable)
+        };
+        let nonce = list.version;
+        for member in &mut list.members {
+            let id = member.peer.id;
+            if id == local.id || is_reached(id) {
+                member.challenge = None;
+            } else if has_held(id, Reason::Unreachable, CHALLENGE_DELAY_TICK_COUNT) {
+                member.challenge.get_or_insert(nonce);
+            }
+        }
+
+        // An evicted node returns only with a majority, or it would be evicted again at once.
+        let reached_count = list.members.iter().filter(|member| is_reached(member.peer.id)).count();
+        let is_replaced = list.members.iter().any(|member| member.peer.address == local.address);
+        if !state.has_left && !is_replaced && 2 * (reached_count + 1) > list.members.len() + 1 {
+            list.add_member(local);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Failure detection: the probe message, the task that sends it and the handler that answers it.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::Notify, time::sleep};
+
+use crate::{Cluster, NodeId, Peer, TransportError, member_list::MemberList};
+
+/// The first byte of a probe. Other users of the transport must start with a different one.
+pub const PROBE_TAG: u8 = 0;
+
+/// A connection that is reset this many times in a row counts as unreachable.
+const MAX_RESET_COUNT: u32 = 3;
+
+/// The least time between two probes of one peer, however many are requested.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What a node says about itself in every probe and every reply to one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerReport {
+    /// Rises with each report of one process, so that a delayed one replaces no newer one.
+    pub sequence_number: u64,
+    /// The members that it cannot reach.
+    pub suspects: Vec<NodeId>,
+    /// The members that should take over from it.
+    pub successors: Vec<NodeId>,
+    /// How long it has been waiting for any reply from the bucket.
+    pub bucket_stall: Duration,
+    /// How long its bucket access has been working without a stall.
+    pub bucket_uptime: Duration,
+    pub is_draining: bool,
+    /// The sum of its tenants' loads, in the unit given to [`Cluster::set_load`].
+    pub load: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ProbeMessage {
+    sender: NodeId,
+    report: PeerReport,
+    list_version: u64,
+    /// In a reply, the member list if the prober's is older. A node without the bucket needs it.
+    list: Option<MemberList>,
+}
+
+impl ProbeMessage {
+    fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![PROBE_TAG]).expect("a Vec accepts every write").into()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[PROBE_TAG])?).ok()
+    }
+}
+
+impl Cluster {
+    /// Answers a message that starts with [`PROBE_TAG`]. A malformed one gets an empty reply.
+    pub fn handle_probe(&self, message: &[u8]) -> Bytes {
+        let Some(probe) = ProbeMessage::decode(message) else { return Bytes::new() };
+        // A received probe is no evidence that the sender is reachable: the link may be one-way.
+        self.record_report(probe.sender, probe.report);
+        let reply = self.create_probe_message(probe.list_version);
+        if probe.list_version > reply.list_version {
+            self.0.poll_request.notify_one();
+        }
+        reply.encode()
+    }
+
+    fn create_probe_message(&self, receiver_list_version: u64) -> ProbeMessage {
+        let mut state = self.0.state.lock();
+        state.report_count += 1;
+        ProbeMessage {
+            sender: self.0.local.id,
+            report: self.create_local_report(&state),
+            list_version: state.list.version,
+            list: (receiver_list_version < state.list.version).then(|| state.list.clone()),
+        }
+    }
+
+    /// Probes `peer` at every interval, and sooner when `probe_request` is notified.
+    pub(crate) async fn run_prober(self, peer: Peer, probe_request: Arc<Notify>) {
+        let mut reset_count = 0;
+        loop {
+            match self.send_probe(&peer).await {
+                Some(Ok(reply)) if reply.sender == peer.id => {
+                    reset_count = 0;
+                    self.record_report(peer.id, reply.report);
+                    self.record_reachability(peer.id, true);
+                    reply.list.into_iter().for_each(|list| self.install_list(list));
+                }
+                Some(Err(TransportError::Unknown(_))) if reset_count + 1 < MAX_RESET_COUNT => {
+                    reset_count += 1;
+                    probe_request.notify_one();
+                }
+                // A timeout, a refused connection, or another process at the same address.
+                _ => self.record_reachability(peer.id, false),
+            }
+            sleep(MIN_PROBE_INTERVAL).await;
+            let _ =
+                tokio::time::timeout(self.0.options.probe_interval, probe_request.notified()).await;
+        }
+    }
+
+    /// Returns `None` on a timeout. The timeout is a count of this process's own timer wake-ups, so
+    /// a process that was paused or starved of CPU does not blame its peers for the delay.
+    async fn send_probe(&self, peer: &Peer) -> Option<Result<ProbeMessage, TransportError>> {
+        let message = self.create_probe_message(u64::MAX).encode();
+        let mut reply = pin!(self.0.transport.send(&peer.address, message));
+        const WAKE_UP_COUNT: u32 = 10;
+        for _ in 0..WAKE_UP_COUNT {
+            let step = self.0.options.probe_timeout / WAKE_UP_COUNT;
+            if let Ok(reply) = tokio::time::timeout(step, &mut reply).await {
+                return Some(reply.and_then(|bytes| {
+                    ProbeMessage::decode(&bytes)
+                        .ok_or_else(|| TransportError::Unknown("malformed probe reply".into()))
+                }));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,245 @@
+//! One node's opinion of every member, and the placement decisions that follow from it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use twox_hash::XxHash3_64;
+
+use crate::{NodeId, Peer, PeerReport, member_list::MemberList};
+
+/// Each successor reads the whole tail of the failed node, so their number is bounded.
+const SUCCESSOR_COUNT: usize = 3;
+
+/// A node whose bucket requests have all been unanswered for this long has lost the bucket.
+const BUCKET_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Another node is evidence for such a loss only if its own access has worked for this long.
+/// Nodes leave a brown-out at different times, which must not count against the slower ones.
+const MIN_WITNESS_BUCKET_UPTIME: Duration = Duration::from_secs(3);
+
+/// What this node concludes about a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Healthy,
+    /// This node's probes fail, but a majority has not confirmed that. Its tenants stay with it.
+    Unreachable,
+    /// Its tenants may be taken over.
+    Failed,
+}
+
+/// A member with its health and its latest report.
+#[derive(Clone, Debug)]
+pub struct MemberView {
+    pub peer: Peer,
+    pub health: Health,
+    /// Whether this node's own probes succeed.
+    pub is_reachable: bool,
+    pub stream: Option<String>,
+    pub report: PeerReport,
+}
+
+impl MemberView {
+    /// Returns whether the member may be given tenants.
+    pub fn is_available(&self) -> bool {
+        self.health == Health::Healthy && !self.report.is_draining
+    }
+}
+
+/// What the probes have shown about one member, or about this node itself.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Observation {
+    pub is_unreachable: bool,
+    pub report: PeerReport,
+}
+
+/// An immutable snapshot of the cluster as one node sees it.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterView {
+    pub members: Vec<MemberView>,
+    /// Streams without a writer whose tails have not been collected yet.
+    pub orphaned_streams: Vec<String>,
+    /// Former members that may still be named as the owner of a tenant.
+    pub evicted_nodes: Vec<NodeId>,
+    /// The successors that evicted members had chosen, so that their eviction changes no routes.
+    former_successors: BTreeMap<NodeId, Vec<NodeId>>,
+}
+
+impl ClusterView {
+    pub(crate) fn compute(
+        list: &MemberList,
+        observe: impl Fn(NodeId) -> Observation,
+        previous: &ClusterView,
+    ) -> Self {
+        let observations: Vec<_> =
+            list.members.iter().map(|member| (member, observe(member.peer.id))).collect();
+        let member_count = observations.len();
+        let members = observations.iter().map(|(member, observation)| {
+            let id = member.peer.id;
+            let witnesses = (observations.iter())
+                .filter(|(other, seen)| other.peer.id != id && !seen.is_unreachable)
+                .map(|(_, seen)| &seen.report);
+            let vote_count = witnesses.clone().filter(|seen| seen.suspects.contains(&id)).count();
+            let has_lost_bucket = !observation.is_unreachable
+                && observation.report.bucket_stall >= BUCKET_LOSS_TIMEOUT
+                && witnesses.filter(|seen| seen.bucket_uptime >= MIN_WITNESS_BUCKET_UPTIME).count()
+                    > (member_count - 1) / 2;
+            let health = match observation.is_unreachable {
+                _ if vote_count > member_count / 2 || has_lost_bucket => Health::Failed,
+                true => Health::Unreachable,
+                false => Health::Healthy,
+            };
+            MemberView {
+                peer: member.peer.clone(),
+                health,
+                is_reachable: !observation.is_unreachable,
+                stream: member.stream.clone(),
+                report: observation.report.clone(),
+            }
+        });
+        let former_successors = (list.evicted_nodes.iter())
+            .filter_map(|id| Some((*id, previous.find_chosen_successors(*id)?.to_vec())));
+        Self {
+            members: members.collect(),
+            orphaned_streams: list.orphaned_streams.clone(),
+            evicted_nodes: list.evicted_nodes.clone(),
+            former_successors: former_successors.collect(),
+        }
+    }
+
+    /// Returns whether routing decisions are the same in both views.
+    pub(crate) fn has_same_routes(&self, other: &Self) -> bool {
+        let get_key = |member: &MemberView| (member.peer.id, member.health, member.is_available());
+        self.members.iter().map(get_key).eq(other.members.iter().map(get_key))
+    }
+
+    pub fn find_member(&self, id: NodeId) -> Option<&MemberView> {
+        self.members.iter().find(|member| member.peer.id == id)
+    }
+
+    /// Returns the health of `id`. A node that is not a member has failed, unless it joined after
+    /// this view was made: refresh the member list before a takeover from it.
+    pub fn get_health(&self, id: NodeId) -> Health {
+        self.find_member(id).map_or(Health::Failed, |member| member.health)
+    }
+
+    /// Iterates over the members that may be given tenants.
+    pub fn iterate_available(&self) -> impl Iterator<Item = &MemberView> + Clone {
+        self.members.iter().filter(|member| member.is_available())
+    }
+
+    /// Returns the node that is responsible for `key`: for a tenant name, the node that looks up
+    /// its owner and that opens it if it has none.
+    pub fn choose_home(&self, key: &str) -> Option<&Peer> {
+        choose_highest_rank(key, self.iterate_available().map(|member| &member.peer))
+    }
+
+    /// Returns the node that takes over `tenant` from `failed`.
+    pub fn choose_successor(&self, failed: &Peer, tenant: &str) -> Option<&Peer> {
+        choose_highest_rank(tenant, self.list_successors(failed).into_iter())
+    }
+
+    /// Returns the nodes that take over from `failed`: its restarted process, which may have a warm
+    /// disk cache, or else the ones that it had chosen, completed by rendezvous hashing.
+    pub fn list_successors(&self, failed: &Peer) -> Vec<&Peer> {
+        let mut candidates: Vec<&Peer> = (self.iterate_available())
+            .map(|member| &member.peer)
+            .filter(|peer| peer.id != failed.id)
+            .collect();
+        if let Some(restarted) = candidates.iter().find(|peer| peer.address == failed.address) {
+            return vec![restarted];
+        }
+        let chosen = self.find_chosen_successors(failed.id).unwrap_or_default();
+        candidates.sort_by_cached_key(|peer| {
+            (!chosen.contains(&peer.id), rank_peer(&failed.address, peer))
+        });
+        candidates.truncate(SUCCESSOR_COUNT);
+        candidates
+    }
+
+    /// Returns the nodes that should take over from `local`. Low load wins, perturbed for each pair
+    /// so that nodes which fail together do not all name the same successors.
+    pub(crate) fn nominate_successors(&self, local: &Peer) -> Vec<NodeId> {
+        let mut candidates: Vec<_> =
+            self.iterate_available().filter(|member| member.peer.id != local.id).collect();
+        candidates.sort_by_cached_key(|member| {
+            let percent = 100 + rank_peer(&local.address, &member.peer) % 50;
+            (member.report.load + 1).saturating_mul(percent)
+        });
+        candidates.iter().take(SUCCESSOR_COUNT).map(|member| member.peer.id).collect()
+    }
+
+    fn find_chosen_successors(&self, id: NodeId) -> Option<&[NodeId]> {
+        let chosen = self.find_member(id).map(|member| &member.report.successors);
+        chosen.or(self.former_successors.get(&id)).map(Vec::as_slice)
+    }
+}
+
+/// Returns the rendezvous hash of `key` and `peer`. It depends on the address and not the id, so a
+/// restarted node is responsible for the same keys.
+pub fn rank_peer(key: &str, peer: &Peer) -> u64 {
+    let parts = [key, &peer.address].map(|part| XxHash3_64::oneshot(part.as_bytes()).to_le_bytes());
+    XxHash3_64::oneshot(parts.as_flattened())
+}
+
+fn choose_highest_rank<'a>(key: &str, peers: impl Iterator<Item = &'a Peer>) -> Option<&'a Peer> {
+    peers.max_by_key(|peer| rank_peer(key, peer))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn create_peer(id: u64) -> Peer {
+        Peer { id: NodeId(id), address: format!("node{id}").into() }
+    }
+
+    fn compute_view(member_count: u64, edit: impl Fn(u64, &mut Observation)) -> ClusterView {
+        let mut list = MemberList::default();
+        (0..member_count).for_each(|id| list.add_member(&create_peer(id)));
+        let observe = |id: NodeId| {
+            let mut observation = Observation::default();
+            observation.report.bucket_uptime = Duration::from_secs(60);
+            edit(id.0, &mut observation);
+            observation
+        };
+        ClusterView::compute(&list, observe, &ClusterView::default())
+    }
+
+    #[test]
+    fn failure_needs_a_majority_of_all_members() {
+        for (vote_count, expected) in [(2, Health::Unreachable), (3, Health::Failed)] {
+            let view = compute_view(5, |id, observation| {
+                observation.is_unreachable = id == 4;
+                observation.report.suspects.extend((id < vote_count).then_some(NodeId(4)));
+            });
+            assert_eq!(view.get_health(NodeId(4)), expected);
+        }
+    }
+
+    #[test]
+    fn bucket_loss_fails_one_node_but_not_all() {
+        for (stalled_count, expected) in [(1, Health::Failed), (3, Health::Healthy)] {
+            let view = compute_view(3, |id, observation| {
+                if id < stalled_count {
+                    observation.report.bucket_stall = Duration::from_secs(10);
+                    observation.report.bucket_uptime = Duration::ZERO;
+                }
+            });
+            assert_eq!(view.get_health(NodeId(0)), expected);
+        }
+    }
+
+    #[test]
+    fn tenants_spread_over_the_three_chosen_successors() {
+        let view = compute_view(15, |id, observation| {
+            observation.report.successors = [3, 5, 7].map(NodeId).to_vec();
+            observation.report.is_draining = id == 7;
+        });
+        let successors: BTreeSet<u64> = (0..200)
+            .map(|index| view.choose_successor(&create_peer(0), &format!("t{index}")).unwrap().id.0)
+            .collect();
+        assert_eq!(successors.len(), 3);
+        assert!(successors.contains(&3) && successors.contains(&5) && !successors.contains(&7));
+    }
+}

@@ -1,0 +1,75 @@
+//! The settings of a node.
+
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+
+use lantern_api::TenantName;
+use lantern_cluster::ClusterOptions;
+
+/// Which stream the batches of a tenant go to. Both layouts use the same protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Layout {
+    /// One stream for each tenant epoch.
+    #[default]
+    Dedicated,
+    /// One stream for all tenants of a node, so that one PUT carries the batches of many logs.
+    Shared,
+}
+
+/// The settings of a [`Node`](crate::Node).
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// The URL at which peers and clients reach this node. No two live nodes may share one.
+    pub advertise_url: String,
+    /// The directory of the disk cache, or `None` to cache in memory only.
+    pub cache_directory: Option<PathBuf>,
+    /// The size of the disk cache in bytes.
+    pub cache_limit: u64,
+    /// The bytes that requests, memtables and the memory cache share.
+    pub memory_limit: u64,
+    pub layout: Layout,
+    /// Tenants that use another layout than [`Self::layout`].
+    pub layout_overrides: BTreeMap<TenantName, Layout>,
+    /// The bytes of log that a successor should have to read at most. 256 MiB take about 0.5 s.
+    pub max_tail_bytes: u64,
+    /// The segments that a successor should have to read at most. Three successors reading 1,200
+    /// each stay inside one second of the bucket's limit of 5,500 reads.
+    pub max_tail_segment_count: u64,
+    /// A tenant without requests for this long is released.
+    pub idle_timeout: Duration,
+    /// Above this many open tenants, the least recently used ones are released early.
+    pub max_open_tenant_count: usize,
+    /// How long a request waits for its tenant to get a reachable owner before it is refused.
+    pub hold_timeout: Duration,
+    /// How long the owner works on a commit before it answers `timeout`.
+    pub commit_timeout: Duration,
+    /// Whether tenants move between healthy nodes to even out the load.
+    pub is_rebalancing_enabled: bool,
+    pub cluster: ClusterOptions,
+}
+
+impl Default for NodeOptions {
+    fn default() -> Self {
+        Self {
+            advertise_url: "http://127.0.0.1:7700".to_owned(),
+            cache_directory: None,
+            cache_limit: 10 << 30,
+            memory_limit: 4 << 30,
+            layout: Layout::default(),
+            layout_overrides: BTreeMap::new(),
+            max_tail_bytes: 256 << 20,
+            max_tail_segment_count: 1200,
+            idle_timeout: Duration::from_secs(120),
+            max_open_tenant_count: 2000,
+            hold_timeout: Duration::from_secs(8),
+            commit_timeout: Duration::from_secs(20),
+            is_rebalancing_enabled: true,
+            cluster: ClusterOptions::default(),
+        }
+    }
+}
+
+impl NodeOptions {
+    pub(crate) fn get_layout(&self, tenant: &TenantName) -> Layout {
+        self.layout_overrides.get(tenant).copied().unwrap_or(self.layout)
+    }
+}

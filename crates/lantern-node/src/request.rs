@@ -1,0 +1,34 @@
+//! A request for one tenant and its reply, independent of HTTP.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_api::{ApiError, TenantName, TenantOperation};
+
+/// A request under `/v1/tenants/{tenant}`. Only the tenant's owner parses the body.
+#[derive(Clone, Debug)]
+pub struct NodeRequest {
+    pub tenant: TenantName,
+    pub operation: TenantOperation,
+    pub body: Bytes,
+    /// Appears in the log lines of every node that handles the request.
+    pub trace_id: u128,
+}
+
+/// The reply to a [`NodeRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeReply {
+    /// The HTTP status.
+    pub status: u16,
+    /// The JSON response of the operation, or an [`ErrorResponse`](lantern_api::ErrorResponse).
+    pub body: Bytes,
+    /// The URL of the owner, if the request reached it.
+    pub owner: Option<Arc<str>>,
+}
+
+impl From<ApiError> for NodeReply {
+    fn from(error: ApiError) -> Self {
+        let status = error.code.get_http_status();
+        Self { status, body: error.encode_response().into(), owner: None }
+    }
+}
