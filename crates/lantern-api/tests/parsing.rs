@@ -1,0 +1,126 @@
+//! Requests are either parsed exactly or rejected with an error that names the fault.
+
+use lantern_api::*;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+fn parse_commit(operation: Value) -> Result<CommitRequest, ApiError> {
+    parse_request(format!(r#"{{"request_id": "r", "operations": [{operation}]}}"#).as_bytes())
+}
+
+fn parse_query(query: Value) -> Result<QueryRequest, ApiError> {
+    parse_request(json!({"queries": [query]}).to_string().as_bytes())
+}
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(result: Result<T, ApiError>, code: ErrorCode, fragment: &str) {
+    let error = result.unwrap_err();
+    assert_eq!(error.code, code, "{error}");
+    assert!(error.message.contains(fragment), "{error}");
+}
+
+const COMMIT_BODY: &str = r#"{"request_id": "r",
+  "preconditions": [{"id": "a", "version": null}, {"id": "b", "version": 3}, {"position": 4}],
+  "operations": [{"op": "upsert", "id": "a", "fields": {"z": 9007199254740993, "a": [0.5]}},
+    {"id": "a", "op": "patch", "set": {"n": 1}, "unset": ["z"], "create": true},
+    {"op": "delete_where", "edges": "out", "filter": {"n": {"$gt": 1, "$nin": [5]}, "$id": "x"}},
+    {"op": "delete_edges", "target": "a"}]}"#;
+
+const QUERY_BODY: &str = r#"{"min_position": 1, "filter": {"$or": [{"a": null}, {"$not": {"b": {}}}]},
+  "queries": [{"type": "search", "text": {"field": "t", "query": "q", "match": "all"},
+    "filter": {"$reachable": {"start": {"ids": ["a"]}, "steps": [{"direction": "in"}]}}},
+    {"type": "edges", "source": {"query": 0}, "target": "a"},
+    {"type": "scan", "order_by": {"field": "n", "direction": "desc"}}]}"#;
+
+#[test]
+fn requests_survive_a_round_trip() {
+    let commit: CommitRequest = parse_request(COMMIT_BODY.as_bytes()).unwrap();
+    let encoded = serde_json::to_string(&commit).unwrap();
+    // Fingerprints and stored rows rely on sorted keys and exact integers.
+    assert!(encoded.contains(r#"{"a":[0.5],"z":9007199254740993}"#), "{encoded}");
+    assert_eq!(parse_request::<CommitRequest>(encoded.as_bytes()).unwrap(), commit);
+    let query: QueryRequest = parse_request(format!("\u{feff}{QUERY_BODY}").as_bytes()).unwrap();
+    assert_eq!(parse_request::<QueryRequest>(&serde_json::to_vec(&query).unwrap()).unwrap(), query);
+}
+
+#[test]
+fn invalid_requests_name_the_fault() {
+    let code = ErrorCode::InvalidRequest;
+    assert_error(parse_query(json!({"type": "scan", "filtr": {}})), code, "filtr");
+    assert_error(parse_query(json!({"type": "scan", "filter": {"n": {"$gtt": 1}}})), code, "$gtt");
+    assert_error(parse_query(json!({"type": "scan", "filter": {"$or": []}})), code, "$or");
+    assert_error(parse_query(json!({"type": "scan", "limit": "ten"})), code, "limit");
+    assert_error(parse_query(json!({"type": "edges", "source": {"query": 0}})), code, "earlier");
+    assert_error(parse_query(json!({"type": "search"})), code, "queries[0]");
+    assert_error(parse_commit(json!({"op": "insert"})), code, "insert");
+    assert_error(parse_commit(json!({"op": "delete", "id": 7})), code, "id");
+    assert_error(parse_commit(json!({"op": "delete_edges", "label": "a"})), code, "source");
+    for filter in [json!({}), json!({"$and": [{}]}), json!({"a": 1, "$not": {"$or": [{}]}})] {
+        assert_error(parse_commit(json!({"op": "delete_where", "filter": filter})), code, "{}");
+    }
+    let body = br#"{"request_id": "r", "operations": [], "preconditions": [{"id": "a"}]}"#;
+    assert_error(parse_request::<CommitRequest>(body), code, "version");
+}
+
+#[test]
+fn limits_are_enforced_at_their_boundary() {
+    let code = ErrorCode::LimitExceeded;
+    let delete_row = |length| parse_commit(json!({"op": "delete", "id": "x".repeat(length)}));
+    assert!(delete_row(512).is_ok());
+    assert_error(delete_row(513), code, "513");
+    assert_error(parse_query(json!({"type": "scan", "limit": 10_001})), code, "limit");
+    let steps = json!([{"max_depth": 8}, {}]);
+    assert_error(
+        parse_query(json!({"type": "traverse", "start": "a", "steps": steps})),
+        code,
+        "hop",
+    );
+    let upsert_nested = |depth| {
+        let value = (0..depth).fold(json!("[[\"[["), |value, _| json!([value]));
+        parse_commit(json!({"op": "upsert", "id": "a", "fields": {"a": value}}))
+    };
+    assert!(upsert_nested(60).is_ok());
+    assert_error(upsert_nested(61), code, "depth");
+}
+
+#[test]
+fn invalid_vectors_name_the_field_and_the_index() {
+    let field = VectorField { dimensions: 2, metric: Metric::Cosine };
+    let code = ErrorCode::InvalidRequest;
+    let not_finite = encode_vector(&[1.0, f32::NAN], VectorEncoding::Base64);
+    assert_error(field.decode_vector("v", &not_finite), code, "\"v\": index 1");
+    assert_error(field.decode_vector("v", &json!([1e39, 0])), code, "\"v\": index 0");
+    assert_error(field.decode_vector("v", &json!([0, -0.0])), code, "zero vector");
+    assert_error(field.decode_vector("v", &json!([1])), code, "1 dimensions");
+    assert_error(field.decode_vector("v", &json!("AAA=")), code, "multiple of 4");
+}
+
+proptest! {
+    #[test]
+    fn vectors_read_back_exactly(bits in prop::collection::vec(any::<u32>(), 0..40)) {
+        let vector: Vec<f32> = bits.into_iter().map(f32::from_bits).filter(|x| x.is_finite()).collect();
+        for encoding in [VectorEncoding::Array, VectorEncoding::Base64] {
+            let value = serde_json::from_str(&encode_vector(&vector, encoding).to_string()).unwrap();
+            prop_assert_eq!(&decode_vector("v", &value).unwrap(), &vector);
+        }
+    }
+
+    #[test]
+    fn mutated_bodies_are_rejected_or_round_trip(index in any::<prop::sample::Index>(), byte: u8) {
+        fn check_mutation<T>(body: &str, index: prop::sample::Index, byte: u8)
+        where
+            T: serde::de::DeserializeOwned + serde::Serialize + Validate + PartialEq + std::fmt::Debug,
+        {
+            let mut body = body.as_bytes().to_vec();
+            *index.get_mut(&mut body) = byte;
+            match parse_request::<T>(&body) {
+                Ok(request) => {
+                    assert_eq!(parse_request(&serde_json::to_vec(&request).unwrap()), Ok(request));
+                }
+                Err(error) => assert_eq!(error.outcome, Outcome::Refused),
+            }
+        }
+        check_mutation::<CommitRequest>(COMMIT_BODY, index, byte);
+        check_mutation::<QueryRequest>(QUERY_BODY, index, byte);
+    }
+}

@@ -1,0 +1,252 @@
+//! Connections, routing and retries.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use lantern_api::{ErrorResponse, Outcome, Position, TenantList, TenantName};
+use parking_lot::Mutex;
+use reqwest::{Certificate, Method, Url, header};
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use crate::{Error, TenantClient};
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A paused or partitioned node answers no HTTP/2 ping, which fails its requests over to another
+/// node without limiting how long a healthy node may take.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+const PING_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The settings of a [`Client`].
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// Base URLs of nodes or load balancers. A failed attempt moves on to the next one.
+    pub urls: Vec<String>,
+    /// The bearer token.
+    pub token: Option<String>,
+    /// PEM certificates to trust in addition to the system's.
+    pub ca_certificates: Option<Vec<u8>>,
+    /// The time for a call and its retries. Maintenance calls get `maintenance_timeout`.
+    pub timeout: Duration,
+    /// The time for `checkpoint`, `compact` and `warm`, which grows with the tenant's size.
+    pub maintenance_timeout: Duration,
+    /// Sends a tenant's requests straight to the node named by `Lantern-Owner`, which saves a hop.
+    /// It is off by default because owners' URLs can be unreachable behind a load balancer.
+    pub follow_owner: bool,
+}
+
+impl ClientOptions {
+    /// Returns the default settings for `urls`.
+    pub fn new(urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            token: None,
+            ca_certificates: None,
+            timeout: Duration::from_secs(30),
+            maintenance_timeout: Duration::from_secs(3600),
+            follow_owner: false,
+        }
+    }
+}
+
+/// A client for one cluster. Clones share connections and positions.
+#[derive(Clone)]
+pub struct Client(Arc<ClientState>);
+
+struct ClientState {
+    http_client: reqwest::Client,
+    options: ClientOptions,
+    urls: Vec<Url>,
+    url_index: AtomicUsize,
+    sessions: Mutex<HashMap<TenantName, Arc<Mutex<TenantSession>>>>,
+}
+
+/// What the client has learned about one tenant.
+#[derive(Default)]
+pub(crate) struct TenantSession {
+    pub(crate) position: Position,
+    owner_url: Option<Url>,
+}
+
+/// One API call, which may take several attempts.
+pub(crate) struct Call<'a> {
+    pub(crate) method: Method,
+    pub(crate) path_segments: Vec<&'a str>,
+    pub(crate) cursor: Option<&'a str>,
+    pub(crate) body: Bytes,
+    pub(crate) timeout: Duration,
+    pub(crate) session: Option<&'a Mutex<TenantSession>>,
+}
+
+struct AttemptFailure {
+    error: Error,
+    retry_after: Option<Duration>,
+}
+
+impl Client {
+    /// Creates a client. It connects on first use.
+    pub fn new(options: ClientOptions) -> Result<Self, Error> {
+        let urls = options.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+        if urls.is_empty() {
+            return Err(Error::Configuration("urls is empty".into()));
+        }
+        let pem = options.ca_certificates.as_deref().unwrap_or_default();
+        let certificates = Certificate::from_pem_bundle(pem)
+            .map_err(|error| Error::Configuration(format!("ca_certificates: {error}")))?;
+        let mut headers = header::HeaderMap::new();
+        if let Some(token) = &options.token {
+            let mut value = header::HeaderValue::try_from(format!("Bearer {}", token.trim()))
+                .map_err(|_| Error::Configuration("token has a control character".into()))?;
+            value.set_sensitive(true);
+            headers.insert(header::AUTHORIZATION, value);
+        }
+        let http_client = reqwest::Client::builder()
+            .default_headers(headers)
+            .tls_certs_merge(certificates)
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_prior_knowledge()
+            .http2_initial_stream_window_size(4 << 20)
+            .http2_initial_connection_window_size(16 << 20)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_TIMEOUT)
+            .build()
+            .map_err(|error| Error::Configuration(error.to_string()))?;
+        Ok(Self(Arc::new(ClientState {
+            http_client,
+            url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
+            urls,
+            options,
+            sessions: Mutex::default(),
+        })))
+    }
+
+    /// Returns the handle of a tenant, without a request.
+    pub fn get_tenant(&self, name: TenantName) -> TenantClient {
+        let session = self.0.sessions.lock().entry(name.clone()).or_default().clone();
+        TenantClient::new(self.clone(), name, session)
+    }
+
+    /// Returns one page of the tenant names that the token may see.
+    pub async fn list_tenants(&self, cursor: Option<&str>) -> Result<TenantList, Error> {
+        self.send(Call { cursor, ..self.create_call(Method::GET, vec!["v1", "tenants"]) }).await
+    }
+
+    /// Returns the reply of `GET /v1/cluster`.
+    pub async fn get_cluster_status<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        self.send(self.create_call(Method::GET, vec!["v1", "cluster"])).await
+    }
+
+    pub(crate) fn get_options(&self) -> &ClientOptions {
+        &self.0.options
+    }
+
+    pub(crate) fn create_call<'a>(&self, method: Method, path_segments: Vec<&'a str>) -> Call<'a> {
+        let timeout = self.0.options.timeout;
+        Call { method, path_segments, cursor: None, body: Bytes::new(), timeout, session: None }
+    }
+
+    /// Sends the same bytes until a final reply arrives or `call.timeout` has passed.
+    pub(crate) async fn send<T: DeserializeOwned>(&self, call: Call<'_>) -> Result<T, Error> {
+        let deadline = Instant::now() + call.timeout;
+        let mut backoff = INITIAL_BACKOFF;
+        let mut has_unknown_attempt = false;
+        loop {
+            let url_index = self.0.url_index.load(Relaxed);
+            let owner_url = call.session.and_then(|session| session.lock().owner_url.clone());
+            let base_url = owner_url.as_ref().unwrap_or(&self.0.urls[url_index]);
+            let mut failure = match self.send_attempt(&call, base_url, deadline).await {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => failure,
+            };
+            has_unknown_attempt |= failure.error.get_outcome() == Outcome::Unknown;
+            if has_unknown_attempt {
+                failure.error.merge_unknown_attempt();
+            }
+            if !failure.error.is_retryable() {
+                return Err(failure.error);
+            }
+            if let Some(session) = call.session {
+                session.lock().owner_url = None;
+            }
+            if *base_url == self.0.urls[url_index] {
+                // Concurrent failures on one URL advance the index once.
+                let next_index = (url_index + 1) % self.0.urls.len();
+                let _ = self.0.url_index.compare_exchange(url_index, next_index, Relaxed, Relaxed);
+            }
+            let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
+            if Instant::now() + delay >= deadline {
+                return Err(failure.error);
+            }
+            tokio::time::sleep(delay).await;
+            backoff = MAX_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    async fn send_attempt<T: DeserializeOwned>(
+        &self,
+        call: &Call<'_>,
+        base_url: &Url,
+        deadline: Instant,
+    ) -> Result<T, AttemptFailure> {
+        let create_failure = |outcome, source| AttemptFailure {
+            error: Error::Transport { url: base_url.to_string(), outcome, source },
+            retry_after: None,
+        };
+        let convert_error = |error: reqwest::Error| {
+            let outcome = if error.is_connect() { Outcome::Refused } else { Outcome::Unknown };
+            create_failure(outcome, error.without_url().into())
+        };
+        let mut url = base_url.clone();
+        (url.path_segments_mut().expect("an HTTP URL has a path"))
+            .pop_if_empty()
+            .extend(&call.path_segments);
+        if let Some(cursor) = call.cursor {
+            url.query_pairs_mut().append_pair("cursor", cursor);
+        }
+        let response = (self.0.http_client.request(call.method.clone(), url))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(call.body.clone())
+            .timeout(deadline.saturating_duration_since(Instant::now()))
+            .send()
+            .await
+            .map_err(convert_error)?;
+        let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        if let (true, Some(session)) = (self.0.options.follow_owner, call.session) {
+            // The token is never sent over a weaker scheme than the configured one.
+            session.lock().owner_url = (get_header("lantern-owner"))
+                .and_then(|url| parse_url(url).ok())
+                .filter(|url| url.scheme() == base_url.scheme());
+        }
+        let retry_after = get_header("retry-after").and_then(|seconds| seconds.parse::<u16>().ok());
+        let status = response.status();
+        let body = response.bytes().await.map_err(convert_error)?;
+        let reject_body = |error| {
+            let message = format!("status {status} with a body that is not Lantern's: {error}");
+            create_failure(Outcome::Unknown, message.into())
+        };
+        if status.is_success() {
+            return serde_json::from_slice(&body).map_err(reject_body);
+        }
+        let reply: ErrorResponse = serde_json::from_slice(&body).map_err(reject_body)?;
+        Err(AttemptFailure {
+            error: reply.error.into(),
+            retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())),
+        })
+    }
+}
+
+fn parse_url(text: &str) -> Result<Url, Error> {
+    Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| {
+        Error::Configuration(format!("{text:?} is not a URL that starts with http:// or https://"))
+    })
+}

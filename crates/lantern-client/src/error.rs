@@ -1,0 +1,58 @@
+//! Client errors, which keep refused, aborted and unknown apart.
+
+use lantern_api::{ApiError, ErrorCode, Outcome};
+
+/// The failure of a call, after all of its retries.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The options or the arguments are invalid; nothing was sent.
+    #[error("invalid client configuration: {0}")]
+    Configuration(String),
+    /// A node replied with an error. Its `outcome` covers every attempt of this call.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    /// The last attempt got no valid reply from `url`.
+    #[error("no valid reply from {url}")]
+    Transport {
+        url: String,
+        /// `refused` only if no attempt of this call can have written anything.
+        outcome: Outcome,
+        source: Box<dyn std::error::Error + Send + Sync>,
+    },
+}
+
+impl Error {
+    /// Returns what this error says about the commit that caused it.
+    pub fn get_outcome(&self) -> Outcome {
+        match self {
+            Self::Configuration(_) => Outcome::Refused,
+            Self::Api(error) => error.outcome,
+            Self::Transport { outcome, .. } => *outcome,
+        }
+    }
+
+    /// Returns the error code, if a node replied.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api(error) => Some(error.code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_retryable(&self) -> bool {
+        match self {
+            Self::Configuration(_) => false,
+            Self::Api(error) => error.retryable,
+            Self::Transport { .. } => true,
+        }
+    }
+
+    /// Accounts for an earlier attempt whose outcome is unknown: a refusal says nothing about it.
+    pub(crate) fn merge_unknown_attempt(&mut self) {
+        if let Self::Api(ApiError { outcome, .. }) | Self::Transport { outcome, .. } = self
+            && *outcome == Outcome::Refused
+        {
+            *outcome = Outcome::Unknown;
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Paging through a `scan` or an `edges` query.
+
+use lantern_api::{EdgesQuery, Query, QueryRequest, QueryResult, ScanQuery};
+
+use crate::{Error, TenantClient};
+
+/// The pages of one query, all at the position of the first.
+pub struct QueryPages {
+    tenant: TenantClient,
+    next_request: Option<QueryRequest>,
+}
+
+impl QueryPages {
+    pub(crate) fn new(tenant: TenantClient, mut request: QueryRequest) -> Self {
+        if request.at_position.is_none() {
+            request.min_position = request.min_position.max(Some(tenant.get_position()));
+        }
+        Self { tenant, next_request: Some(request) }
+    }
+
+    /// Returns the next page, or `None` after the last. After an error it can be called again.
+    pub async fn read_next_page(&mut self) -> Result<Option<QueryResult>, Error> {
+        let Some(request) = &mut self.next_request else { return Ok(None) };
+        get_cursor_slot(request)?;
+        let page = self.tenant.query_unchanged(request).await?.results.pop().unwrap_or_default();
+        match &page.next_cursor {
+            Some(cursor) => *get_cursor_slot(request)? = Some(cursor.clone()),
+            None => self.next_request = None,
+        }
+        Ok(Some(page))
+    }
+}
+
+fn get_cursor_slot(request: &mut QueryRequest) -> Result<&mut Option<String>, Error> {
+    match request.queries.as_mut_slice() {
+        [Query::Scan(ScanQuery { cursor, .. }) | Query::Edges(EdgesQuery { cursor, .. })] => {
+            Ok(cursor)
+        }
+        _ => Err(Error::Configuration("paging needs exactly one scan or edges query".into())),
+    }
+}

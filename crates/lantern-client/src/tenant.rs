@@ -1,0 +1,207 @@
+//! The calls under `/v1/tenants/{tenant}`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_api::{
+    CommitRequest, CommitResponse, PinRequest, PinnedSnapshot, Position, PositionResponse,
+    QueryRequest, QueryResponse, RequestStatus, ResolveRequest, Schema, SnapshotList,
+    TenantDescription, TenantName,
+};
+use parking_lot::Mutex;
+use reqwest::Method;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Client, Error, QueryPages,
+    client::{Call, TenantSession},
+};
+
+/// The handle of one tenant. All handles of a [`Client`] for one name share a position.
+#[derive(Clone)]
+pub struct TenantClient {
+    client: Client,
+    name: TenantName,
+    session: Arc<Mutex<TenantSession>>,
+}
+
+impl TenantClient {
+    pub(crate) fn new(
+        client: Client,
+        name: TenantName,
+        session: Arc<Mutex<TenantSession>>,
+    ) -> Self {
+        Self { client, name, session }
+    }
+
+    /// Returns the tenant's name.
+    pub fn get_name(&self) -> &TenantName {
+        &self.name
+    }
+
+    /// Returns the highest position that this client has seen.
+    pub fn get_position(&self) -> Position {
+        self.session.lock().position
+    }
+
+    /// Makes later queries read at `position` or later, for example another client's commit.
+    pub fn observe_position(&self, position: Position) {
+        let mut session = self.session.lock();
+        session.position = session.position.max(position);
+    }
+
+    /// Creates the tenant, or adds the fields of `schema` to it.
+    pub async fn put_schema(&self, schema: &Schema) -> Result<TenantDescription, Error> {
+        let call = Call { body: encode_body(schema), ..self.create_call(Method::PUT, &[]) };
+        let description: TenantDescription = self.client.send(call).await?;
+        self.observe_position(description.position);
+        Ok(description)
+    }
+
+    /// Returns the tenant's schema, position, epoch, owner and row count.
+    pub async fn describe(&self) -> Result<TenantDescription, Error> {
+        let description: TenantDescription = self.send(Method::GET, &[]).await?;
+        self.observe_position(description.position);
+        Ok(description)
+    }
+
+    /// Deletes the tenant and all of its data.
+    pub async fn delete(&self) -> Result<Position, Error> {
+        self.send_for_position(self.create_call(Method::DELETE, &[])).await
+    }
+
+    /// Drops a field and its values.
+    pub async fn drop_field(&self, field_name: &str) -> Result<Position, Error> {
+        check_path_segment("field_name", field_name)?;
+        self.send_for_position(self.create_call(Method::DELETE, &["fields", field_name])).await
+    }
+
+    /// Commits `request`. After an `unknown` error, send it again or call [`Self::resolve`].
+    pub async fn commit(&self, request: &CommitRequest) -> Result<CommitResponse, Error> {
+        self.commit_json(encode_body(request)).await
+    }
+
+    /// Commits a request that is already encoded as JSON.
+    pub async fn commit_json(&self, body: Bytes) -> Result<CommitResponse, Error> {
+        let response: CommitResponse = self.post("commit", body).await?;
+        self.observe_position(response.position);
+        Ok(response)
+    }
+
+    /// Settles `request_id`: unless it has committed, it is aborted and can never commit.
+    pub async fn resolve(&self, request_id: &str) -> Result<RequestStatus, Error> {
+        let request = ResolveRequest { request_id: request_id.to_owned() };
+        Ok(self.observe_status(self.post("resolve", encode_body(&request)).await?))
+    }
+
+    /// Looks up `request_id` without settling it.
+    pub async fn get_request_status(&self, request_id: &str) -> Result<RequestStatus, Error> {
+        check_path_segment("request_id", request_id)?;
+        Ok(self.observe_status(self.send(Method::GET, &["requests", request_id]).await?))
+    }
+
+    /// Runs `request` at this client's position or later, unless it has `at_position`.
+    pub async fn query(&self, mut request: QueryRequest) -> Result<QueryResponse, Error> {
+        if request.at_position.is_none() {
+            request.min_position = request.min_position.max(Some(self.get_position()));
+        }
+        self.query_unchanged(&request).await
+    }
+
+    /// Runs `request` as it is. Without `min_position`, the read is linearizable whatever the
+    /// nodes' clocks do, and costs a bucket round trip.
+    pub async fn query_unchanged(&self, request: &QueryRequest) -> Result<QueryResponse, Error> {
+        let mut call = self.create_call(Method::POST, &["query"]);
+        call.body = encode_body(request);
+        call.timeout = call.timeout.max(request.get_timeout());
+        let response: QueryResponse = self.client.send(call).await?;
+        self.observe_position(response.position);
+        Ok(response)
+    }
+
+    /// Returns the pages of `request`, which must hold one `scan` or `edges` query.
+    pub fn query_pages(&self, request: QueryRequest) -> QueryPages {
+        QueryPages::new(self.clone(), request)
+    }
+
+    /// Writes the memtable to the bucket as a run.
+    pub async fn checkpoint(&self) -> Result<Position, Error> {
+        self.run_maintenance("checkpoint").await
+    }
+
+    /// Merges all runs, which removes deleted and overwritten data from the bucket.
+    pub async fn compact(&self) -> Result<Position, Error> {
+        self.run_maintenance("compact").await
+    }
+
+    /// Loads the tenant into its owner's cache.
+    pub async fn warm(&self) -> Result<Position, Error> {
+        self.run_maintenance("warm").await
+    }
+
+    /// Pins the present state for `at_position` reads.
+    pub async fn pin_snapshot(&self, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
+        let mut call = self.create_call(Method::POST, &["snapshots"]);
+        call.body = encode_body(&PinRequest { ttl_seconds });
+        call.timeout = self.client.get_options().maintenance_timeout;
+        self.client.send(call).await
+    }
+
+    /// Lists the pinned snapshots.
+    pub async fn list_snapshots(&self) -> Result<Vec<PinnedSnapshot>, Error> {
+        Ok(self.send::<SnapshotList>(Method::GET, &["snapshots"]).await?.snapshots)
+    }
+
+    /// Unpins the snapshot at `position`.
+    pub async fn unpin_snapshot(&self, position: Position) -> Result<(), Error> {
+        let path_segments = ["snapshots", &position.to_string()];
+        self.send::<PositionResponse>(Method::DELETE, &path_segments).await.map(drop)
+    }
+
+    async fn run_maintenance(&self, route: &str) -> Result<Position, Error> {
+        let timeout = self.client.get_options().maintenance_timeout;
+        self.send_for_position(Call { timeout, ..self.create_call(Method::POST, &[route]) }).await
+    }
+
+    fn observe_status(&self, status: RequestStatus) -> RequestStatus {
+        if let RequestStatus::Committed { position } = status {
+            self.observe_position(position);
+        }
+        status
+    }
+
+    fn create_call<'a>(&'a self, method: Method, path_segments: &[&'a str]) -> Call<'a> {
+        let path_segments = [&["v1", "tenants", self.name.as_str()], path_segments].concat();
+        Call { session: Some(&self.session), ..self.client.create_call(method, path_segments) }
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path_segments: &[&str],
+    ) -> Result<T, Error> {
+        self.client.send(self.create_call(method, path_segments)).await
+    }
+
+    async fn post<T: DeserializeOwned>(&self, route: &str, body: Bytes) -> Result<T, Error> {
+        self.client.send(Call { body, ..self.create_call(Method::POST, &[route]) }).await
+    }
+
+    async fn send_for_position(&self, call: Call<'_>) -> Result<Position, Error> {
+        let PositionResponse { position } = self.client.send(call).await?;
+        self.observe_position(position);
+        Ok(position)
+    }
+}
+
+/// URL normalization removes these segments, which would address another route.
+fn check_path_segment(parameter_name: &str, value: &str) -> Result<(), Error> {
+    if matches!(value, "" | "." | "..") {
+        return Err(Error::Configuration(format!("{parameter_name} {value:?} cannot be in a URL")));
+    }
+    Ok(())
+}
+
+fn encode_body(request: &impl Serialize) -> Bytes {
+    serde_json::to_vec(request).expect("request types have only string keys").into()
+}
