@@ -1,1 +1,72 @@
-//! Fenced tenant logs: streams, manifests, claim, seal, recover and trim.
+//! Fenced tenant logs on an object store.
+//!
+//! A tenant's log is a sequence of opaque records with one writer at a time. The writer groups
+//! records into *segments* and creates them in the numbered *slots* of a [`Stream`]. The tenant's
+//! [`Manifest`] says which stream holds which epoch.
+//!
+//! # Append
+//!
+//! [`TenantLog::append`] assigns a position. Several segments are in flight at once, each under
+//! `If-None-Match: *`, and a record counts only when every slot up to its own is confirmed.
+//!
+//! # Takeover
+//!
+//! ```text
+//! Log::claim ──▶ Claim::recover ──────────────────▶ Recovered::open ──▶ TenantLog
+//! CAS epoch + 1    seal, verify, read the tail       wait out the lease,
+//!                                                    CAS the new binding
+//! ```
+//!
+//! A claim stops the old owner's checkpoints but not its appends, because a condition covers one
+//! key. So the successor creates a *seal* in the first empty slot of the old stream. That slot can
+//! never be confirmed, so the old writer's confirmed prefix never passes it: whatever it
+//! acknowledges, however late, lies before the seal, and the successor reads all of that. A stale
+//! segment can still land after the seal, but nobody acknowledges or replays it.
+//!
+//! # Collection
+//!
+//! A stream's *trim* is the first slot that anyone needs. It rises only over segments whose batches
+//! are all covered by their tenants' checkpoints, never over a seal, and it is published before
+//! anything below it is deleted. A successor therefore rereads it to learn whether its seal took
+//! an empty slot or a collected one.
+//!
+//! # Reads
+//!
+//! A deposed owner still has its memory. [`TenantLog::take_barrier`] and
+//! [`TenantLog::holds_read_lease`] establish that no successor has opened yet.
+//!
+//! `docs/protocol.md` gives the rules in full, and `tests/model` checks them exhaustively.
+
+mod barrier;
+mod collect;
+mod error;
+pub mod format;
+mod ids;
+mod log;
+mod manifest;
+mod mutation;
+mod policy;
+mod queue;
+mod replay;
+mod seal;
+mod store;
+mod stream;
+mod tail;
+mod takeover;
+mod tenant_log;
+mod upload;
+
+pub use barrier::READ_LEASE;
+pub use collect::Collection;
+pub use error::LogError;
+pub use ids::{
+    MANIFEST_PREFIX, STREAM_PREFIX, Slot, StreamId, get_blob_key, get_manifest_key,
+    parse_manifest_key,
+};
+pub use log::{Log, LogCounters, LogOptions};
+pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};
+pub use policy::FlushPolicy;
+pub use queue::{StreamTail, TenantTail};
+pub use stream::Stream;
+pub use takeover::{Claim, Recovered, RecoveryTimes};
+pub use tenant_log::TenantLog;

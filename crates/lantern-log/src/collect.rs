@@ -1,0 +1,199 @@
+//! Collection of sealed streams and of unreferenced blobs. Any node may run it, at any time.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt};
+use lantern_api::TenantName;
+use lantern_bucket::Priority;
+use tokio::time::sleep;
+
+use crate::{
+    Log, LogError, Manifest, ManifestState, Slot, StreamId,
+    format::Segment,
+    ids::{get_blob_prefix, parse_blob_key, parse_slot_key},
+    mutation::Mutation,
+    store::Backoff,
+    tail::{SealedStream, TailReader},
+};
+
+const MAX_MANIFEST_READ_COUNT: usize = 32;
+
+/// How long a sweep waits for listings to show recent objects, and for late uploads to land.
+/// An object that it misses is only garbage.
+const SWEEP_DELAY: Duration = Duration::from_secs(90);
+
+/// The result of one collection pass over a sealed stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Collection {
+    /// The trim has reached the end. Only the trim and the final seal remain.
+    Finished,
+    /// These tenants have batches after their checkpoints, and need a takeover or a checkpoint.
+    Pinned(Vec<TenantName>),
+}
+
+/// The readable segments between the trim and the end, and the first unreadable slot.
+#[derive(Default)]
+struct Tail {
+    segments: Vec<(Slot, Arc<Segment>)>,
+    damage: Option<(Slot, LogError)>,
+}
+
+impl Tail {
+    async fn read(stream: &Arc<SealedStream>, end: Slot) -> Result<Self, LogError> {
+        let (mut reader, mut tail) = (TailReader::new(stream, Slot(0)..end), Self::default());
+        while let Some((slot, segment)) = reader.read_next().await? {
+            match segment {
+                Ok(segment) => tail.segments.push((slot, segment)),
+                Err(error) => tail.damage = tail.damage.or(Some((slot, error))),
+            }
+        }
+        Ok(tail)
+    }
+
+    fn sum_tenant_bytes(&self) -> BTreeMap<TenantName, u64> {
+        let mut tenant_bytes = BTreeMap::new();
+        for batch in self.segments.iter().flat_map(|(_, segment)| &segment.batches) {
+            *tenant_bytes.entry(batch.tenant.clone()).or_default() +=
+                u64::from(batch.payload_length);
+        }
+        tenant_bytes
+    }
+}
+
+impl Log {
+    /// Seals `stream` and returns the tenants with batches in its tail, each with their bytes.
+    /// Recoveries share this seal and these reads. A listed tenant may have moved on since.
+    pub async fn seal_stream(&self, stream: StreamId) -> Result<Vec<(TenantName, u64)>, LogError> {
+        let stream = self.0.tails.get_stream(stream);
+        let end = stream.seal(Slot(0)).await?;
+        Ok(Tail::read(&stream, end.slot).await?.sum_tenant_bytes().into_iter().collect())
+    }
+
+    /// Seals `id` if it is not sealed yet, raises its trim over the covered segments and deletes
+    /// them. Repeat it until it returns [`Collection::Finished`].
+    pub async fn collect_stream(&self, id: StreamId) -> Result<Collection, LogError> {
+        let (store, stream) = (&self.0.store, self.0.tails.get_stream(id));
+        let end = stream.seal(Slot(0)).await?.slot;
+        let mut version = store.read_trim(id).await?;
+        let old_trim = version.slot;
+        stream.record_trim(old_trim);
+        let tail = Tail::read(&stream, end).await?;
+        let manifests = self.read_manifests(tail.sum_tenant_bytes().into_keys().collect()).await?;
+
+        let mut trim = tail.damage.as_ref().map_or(end, |(slot, _)| *slot);
+        let mut pinning_tenants = Vec::new();
+        for (slot, segment) in &tail.segments {
+            for batch in &segment.batches {
+                let manifest = manifests.get(&batch.tenant).and_then(Option::as_ref);
+                if !manifest.is_some_and(|manifest| manifest.covers(batch.last_position)) {
+                    trim = trim.min(*slot);
+                    pinning_tenants.push(batch.tenant.clone());
+                }
+            }
+        }
+        store.trim_stream(id, &mut version, old_trim..trim).await?;
+        stream.record_trim(version.slot);
+        if version.slot == end {
+            self.sweep_stream(id, end).await?;
+            self.schedule_stream_sweep(id, end);
+            return Ok(Collection::Finished);
+        }
+        pinning_tenants.sort();
+        pinning_tenants.dedup();
+        match tail.damage {
+            Some((_, error)) if pinning_tenants.is_empty() => Err(error),
+            _ => Ok(Collection::Pinned(pinning_tenants)),
+        }
+    }
+
+    /// A missing or damaged manifest is `None`, which covers nothing.
+    async fn read_manifests(
+        &self,
+        tenants: Vec<TenantName>,
+    ) -> Result<BTreeMap<TenantName, Option<Manifest>>, LogError> {
+        let read_manifest = |tenant: TenantName| async move {
+            match self.0.store.read_manifest(&tenant, Priority::Background).await {
+                Ok(stored) => Ok((tenant, stored.map(|stored| stored.manifest))),
+                Err(LogError::Corruption { .. }) => Ok((tenant, None)),
+                Err(error) => Err(error),
+            }
+        };
+        let reads = futures::stream::iter(tenants).map(read_manifest);
+        reads.buffer_unordered(MAX_MANIFEST_READ_COUNT).boxed().try_collect().await
+    }
+
+    /// Deletes every listed slot except the seal at `end`. The trim must have been seen at `end`
+    /// after that seal was, which proves that nothing after it ever counted.
+    async fn sweep_stream(&self, id: StreamId, end: Slot) -> Result<(), LogError> {
+        let mut keys = self.0.store.list_keys(&id.get_prefix()).await?;
+        keys.retain(|key| parse_slot_key(key).is_some_and(|slot| slot != end));
+        if Mutation::DeleteSeal.is_active() {
+            keys.push(id.get_slot_key(end));
+        }
+        self.0.store.delete_keys(&keys).await
+    }
+
+    fn schedule_stream_sweep(&self, id: StreamId, end: Slot) {
+        self.run_in_background(
+            SWEEP_DELAY,
+            move |log| async move { log.sweep_stream(id, end).await },
+        );
+    }
+
+    /// Collects the dedicated streams that `old` refers to and `new` does not. Nobody else keeps
+    /// track of them.
+    pub(crate) fn collect_closed_extents(&self, old: &Manifest, new: &Manifest) {
+        let taken_over = old.binding.filter(|_| old.state == ManifestState::Recovering);
+        let extents = old.closed_extents.iter().map(|extent| extent.binding);
+        for binding in extents.chain(taken_over) {
+            let id = binding.stream;
+            let is_needed = new.closed_extents.iter().any(|extent| extent.binding.stream == id);
+            if id.is_dedicated() && !is_needed {
+                let collect = move |log: Log| async move { log.collect_stream(id).await.map(drop) };
+                self.run_in_background(Duration::ZERO, collect);
+            }
+        }
+    }
+
+    /// Deletes the blobs that a crash left behind: uploaded but never logged, or covered but not
+    /// deleted. The manifest decides; the listing only proposes.
+    pub(crate) fn schedule_blob_sweep(&self, tenant: &TenantName) {
+        let tenant = tenant.clone();
+        self.run_in_background(SWEEP_DELAY, move |log| {
+            let tenant = tenant.clone();
+            async move {
+                let store = &log.0.store;
+                let mut keys = store.list_keys(&get_blob_prefix(&tenant)).await?;
+                if !keys.is_empty()
+                    && let Some(manifest) =
+                        store.read_manifest(&tenant, Priority::Background).await?
+                {
+                    let is_garbage =
+                        |(epoch, position)| !manifest.may_reference_blob(epoch, position);
+                    keys.retain(|key| parse_blob_key(key).is_some_and(is_garbage));
+                    store.delete_keys(&keys).await?;
+                }
+                Ok(())
+            }
+        });
+    }
+
+    /// Runs `job` after `delay`, and again after each failure of the bucket.
+    fn run_in_background<F>(&self, delay: Duration, job: impl Fn(Log) -> F + Send + 'static)
+    where
+        F: Future<Output = Result<(), LogError>> + Send,
+    {
+        let (log, mut backoff) = (self.clone(), Backoff::new(&self.0.runtime));
+        let delay = delay.mul_f64(1.0 + self.0.runtime.random_fraction() / 2.0);
+        self.0.runtime.spawn(async move {
+            sleep(delay).await;
+            loop {
+                match job(log.clone()).await {
+                    Ok(()) => return,
+                    Err(LogError::Bucket(_)) => backoff.wait().await,
+                    Err(error) => return tracing::error!(%error, "collection failed"),
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,246 @@
+//! Segments and seals: a fixed header, a directory of batches, and one payload for each batch.
+//!
+//! The three levels have separate checksums, so that a probe reads the header alone and a damaged
+//! payload affects only its own tenant.
+
+use bytes::{Buf, BufMut, Bytes};
+use lantern_api::{Epoch, Position, TenantName};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    DecodeError, ENVELOPE_BYTES, compute_checksum, serialize_value, unwrap_payload,
+    verify_checksum, wrap_payload,
+};
+use crate::{Slot, StreamId};
+
+const SEGMENT_MAGIC: [u8; 4] = *b"LNSG";
+const SEAL_MAGIC: [u8; 4] = *b"LNSL";
+
+/// The length of the header of a segment, and of a whole seal.
+pub const HEADER_BYTES: usize = ENVELOPE_BYTES + 40;
+
+/// The length prefix that stands for a [`BlobReference`] instead of an inline record.
+const BLOB_MARKER: u32 = u32::MAX;
+
+/// The length and checksum of a record that is stored as a separate object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlobReference {
+    pub length: u64,
+    pub checksum: u32,
+}
+
+/// A record as a segment holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoredRecord {
+    Inline(Bytes),
+    Blob(BlobReference),
+}
+
+impl StoredRecord {
+    /// Returns the bytes that the record occupies in a segment.
+    pub(crate) fn get_encoded_length(&self) -> u64 {
+        match self {
+            Self::Inline(record) => 4 + record.len() as u64,
+            Self::Blob(_) => 16,
+        }
+    }
+
+    /// Returns the length of the record itself.
+    pub(crate) fn get_length(&self) -> u64 {
+        match self {
+            Self::Inline(record) => record.len() as u64,
+            Self::Blob(reference) => reference.length,
+        }
+    }
+}
+
+/// Consecutive records of one tenant epoch, to be encoded.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub tenant: TenantName,
+    pub epoch: Epoch,
+    pub first_position: Position,
+    pub records: Vec<StoredRecord>,
+}
+
+/// A directory entry of a decoded segment, with its still unverified payload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredBatch {
+    pub tenant: TenantName,
+    pub epoch: Epoch,
+    pub first_position: Position,
+    pub last_position: Position,
+    pub payload_length: u32,
+    payload_checksum: u32,
+    #[serde(skip)]
+    payload: Bytes,
+}
+
+impl StoredBatch {
+    /// Verifies the payload and returns its records. They share one new allocation, so they do not
+    /// keep the other tenants' bytes in memory.
+    pub fn decode_records(&self) -> Result<Vec<(Position, StoredRecord)>, DecodeError> {
+        verify_checksum(&self.payload, self.payload_checksum)?;
+        let mut payload = Bytes::copy_from_slice(&self.payload);
+        let mut records = Vec::new();
+        for position in self.first_position.0..=self.last_position.0 {
+            records
+                .push((Position(position), take_record(&mut payload).ok_or(DecodeError::Length)?));
+        }
+        if records.is_empty() || !payload.is_empty() {
+            return Err(DecodeError::Length);
+        }
+        Ok(records)
+    }
+}
+
+fn take_record(payload: &mut Bytes) -> Option<StoredRecord> {
+    match payload.try_get_u32_le().ok()? {
+        BLOB_MARKER => Some(StoredRecord::Blob(BlobReference {
+            length: payload.try_get_u64_le().ok()?,
+            checksum: payload.try_get_u32_le().ok()?,
+        })),
+        length => (length as usize <= payload.len())
+            .then(|| StoredRecord::Inline(payload.split_to(length as usize))),
+    }
+}
+
+/// The first [`HEADER_BYTES`] of a slot's object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlotHeader {
+    Seal,
+    Segment {
+        /// The writer's first unconfirmed slot when it built this segment. Every earlier slot
+        /// held a segment, so the stream cannot end before this one.
+        first_unconfirmed_slot: Slot,
+        directory_length: u32,
+        directory_checksum: u32,
+    },
+}
+
+impl SlotHeader {
+    /// Decodes the header at the start of the object in `slot` of `stream`.
+    pub fn decode(stream: StreamId, slot: Slot, object: &[u8]) -> Result<Self, DecodeError> {
+        let header = object.get(..HEADER_BYTES).ok_or(DecodeError::Length)?;
+        let is_seal = header.starts_with(&SEAL_MAGIC);
+        let (mut fields, _) =
+            unwrap_payload(if is_seal { SEAL_MAGIC } else { SEGMENT_MAGIC }, header)?;
+        if (StreamId::from_bits(fields.get_u128_le()), Slot(fields.get_u64_le())) != (stream, slot)
+        {
+            return Err(DecodeError::Misplaced);
+        }
+        let first_unconfirmed_slot = Slot(fields.get_u64_le());
+        let (directory_length, directory_checksum) = (fields.get_u32_le(), fields.get_u32_le());
+        // The checksum does not cover the magic, so a seal is also marked by an empty directory.
+        match (is_seal, directory_length == 0) {
+            (true, true) => Ok(Self::Seal),
+            (false, false) if first_unconfirmed_slot <= slot => {
+                Ok(Self::Segment { first_unconfirmed_slot, directory_length, directory_checksum })
+            }
+            _ => Err(DecodeError::Length),
+        }
+    }
+}
+
+/// A decoded segment.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub batches: Vec<StoredBatch>,
+}
+
+/// The content of an occupied slot.
+#[derive(Clone, Debug)]
+pub enum SlotObject {
+    Seal,
+    Segment(Segment),
+}
+
+impl SlotObject {
+    /// Decodes the header and the directory of the object in `slot` of `stream`.
+    pub fn decode(stream: StreamId, slot: Slot, object: &Bytes) -> Result<Self, DecodeError> {
+        let header = SlotHeader::decode(stream, slot, object)?;
+        let mut remainder = object.slice(HEADER_BYTES..);
+        let mut take_bytes = |length: u32| match length as usize <= remainder.len() {
+            true => Ok(remainder.split_to(length as usize)),
+            false => Err(DecodeError::Length),
+        };
+        let decoded = match header {
+            SlotHeader::Seal => Self::Seal,
+            SlotHeader::Segment { directory_length, directory_checksum, .. } => {
+                let directory = take_bytes(directory_length)?;
+                verify_checksum(&directory, directory_checksum)?;
+                let mut batches: Vec<StoredBatch> = postcard::from_bytes(&directory)?;
+                for batch in &mut batches {
+                    batch.payload = take_bytes(batch.payload_length)?;
+                }
+                Self::Segment(Segment { batches })
+            }
+        };
+        if remainder.is_empty() { Ok(decoded) } else { Err(DecodeError::Length) }
+    }
+}
+
+fn encode_header(
+    magic: [u8; 4],
+    stream: StreamId,
+    slot: Slot,
+    first_unconfirmed_slot: Slot,
+    directory: &[u8],
+) -> Vec<u8> {
+    let mut fields = Vec::with_capacity(HEADER_BYTES);
+    fields.put_u128_le(stream.to_bits());
+    fields.put_u64_le(slot.0);
+    fields.put_u64_le(first_unconfirmed_slot.0);
+    fields.put_u32_le(directory.len() as u32);
+    fields.put_u32_le(compute_checksum(directory));
+    wrap_payload(magic, &fields)
+}
+
+/// Encodes a seal. All seals for one slot are identical, so it does not matter whose lands.
+pub fn encode_seal(stream: StreamId, slot: Slot) -> Bytes {
+    encode_header(SEAL_MAGIC, stream, slot, Slot(0), &[]).into()
+}
+
+/// Encodes a segment as two parts: the header with the directory, and the payloads.
+/// Each batch has at least one record and less than 4 GiB.
+pub fn encode_segment(
+    stream: StreamId,
+    slot: Slot,
+    first_unconfirmed_slot: Slot,
+    batches: Vec<Batch>,
+) -> [Bytes; 2] {
+    let records = batches.iter().flat_map(|batch| &batch.records);
+    let mut payloads =
+        Vec::with_capacity(records.map(StoredRecord::get_encoded_length).sum::<u64>() as usize);
+    let mut directory = Vec::with_capacity(batches.len());
+    for Batch { tenant, epoch, first_position, records } in batches {
+        let payload_start = payloads.len();
+        for record in &records {
+            match record {
+                StoredRecord::Inline(record) => {
+                    payloads.put_u32_le(record.len() as u32);
+                    payloads.put_slice(record);
+                }
+                StoredRecord::Blob(reference) => {
+                    payloads.put_u32_le(BLOB_MARKER);
+                    payloads.put_u64_le(reference.length);
+                    payloads.put_u32_le(reference.checksum);
+                }
+            }
+        }
+        let payload = &payloads[payload_start..];
+        directory.push(StoredBatch {
+            tenant,
+            epoch,
+            first_position,
+            last_position: Position(first_position.0 + records.len() as u64 - 1),
+            payload_length: payload.len() as u32,
+            payload_checksum: compute_checksum(payload),
+            payload: Bytes::new(),
+        });
+    }
+    let directory = serialize_value(&directory);
+    let mut head = encode_header(SEGMENT_MAGIC, stream, slot, first_unconfirmed_slot, &directory);
+    head.put_slice(&directory);
+    [head.into(), payloads.into()]
+}

@@ -1,0 +1,119 @@
+//! The entry point: the state that all logs of one process share.
+
+use std::{sync::Arc, time::Duration};
+
+use lantern_api::TenantName;
+use lantern_bucket::{Bucket, Priority};
+use lantern_runtime::Runtime;
+use parking_lot::Mutex;
+
+use crate::{
+    FlushPolicy, LogError, NodeIdentity, StoredManifest, Stream, StreamId, store::Store,
+    tail::TailCache,
+};
+
+/// The flush policies and limits of a process.
+#[derive(Clone, Debug)]
+pub struct LogOptions {
+    /// The policy of streams from [`Log::create_stream`].
+    pub shared_policy: FlushPolicy,
+    /// The policy of streams from [`Log::create_dedicated_stream`].
+    pub dedicated_policy: FlushPolicy,
+    /// A record of this length or more is uploaded first, as a blob. That costs it one more round
+    /// trip, and keeps its transfer time (11 ms for each MiB) out of its neighbours' segments.
+    pub min_blob_bytes: u64,
+    /// `append` fails while a tenant has this many unconfirmed bytes. One tenant at 20,000 commits
+    /// of 4.6 KB a second has about 14 MB in flight.
+    pub max_tenant_unconfirmed_bytes: u64,
+    /// `append` fails while all tenants of a stream together have this many unconfirmed bytes.
+    pub max_stream_unconfirmed_bytes: u64,
+    /// The least time between two updates of a stream's trim; each costs a PUT and a bulk delete.
+    pub trim_interval: Duration,
+    /// The most segment reads in flight for all recoveries. At 50 ms each, 1,200 segments take
+    /// four rounds, and three successors together stay inside one second of S3's read limit.
+    pub max_tail_read_count: usize,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self {
+            shared_policy: FlushPolicy::new_shared(),
+            dedicated_policy: FlushPolicy::new_dedicated(),
+            min_blob_bytes: 512 << 10,
+            max_tenant_unconfirmed_bytes: 96 << 20,
+            max_stream_unconfirmed_bytes: 384 << 20,
+            trim_interval: Duration::from_secs(2),
+            max_tail_read_count: 320,
+        }
+    }
+}
+
+/// Totals over all streams of a process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogCounters {
+    pub segment_count: u64,
+    pub segment_bytes: u64,
+    pub record_count: u64,
+    pub blob_count: u64,
+    /// Segment PUTs sent while an earlier one for the same slot was still in flight.
+    pub hedge_count: u64,
+    /// Segment PUTs sent because an earlier one failed.
+    pub retry_count: u64,
+    /// Header reads that checked whether a segment in flight had landed.
+    pub probe_count: u64,
+    /// Barriers that read the manifest instead of waiting for a segment.
+    pub manifest_barrier_count: u64,
+}
+
+pub(crate) struct LogContext {
+    pub(crate) store: Store,
+    pub(crate) runtime: Runtime,
+    pub(crate) identity: NodeIdentity,
+    pub(crate) options: LogOptions,
+    pub(crate) counters: Mutex<LogCounters>,
+    pub(crate) tails: TailCache,
+}
+
+/// Creates streams and tenants, and takes tenants over. A process has one; clones share it.
+#[derive(Clone)]
+pub struct Log(pub(crate) Arc<LogContext>);
+
+impl Log {
+    /// Creates the log of the process `identity`. It makes no request until it is used.
+    pub fn new(
+        bucket: Bucket,
+        runtime: Runtime,
+        identity: NodeIdentity,
+        options: LogOptions,
+    ) -> Self {
+        let store = Store::new(bucket, runtime.clone());
+        let tails = TailCache::new(store.clone(), runtime.clone(), options.max_tail_read_count);
+        let counters = Mutex::default();
+        Self(Arc::new(LogContext { store, runtime, identity, options, counters, tails }))
+    }
+
+    /// Returns the current manifest, or `None` if the name was never used.
+    pub async fn read_manifest(
+        &self,
+        tenant: &TenantName,
+    ) -> Result<Option<StoredManifest>, LogError> {
+        self.0.store.read_manifest(tenant, Priority::Log).await
+    }
+
+    /// Creates a stream for any number of tenants, without a request. It trims itself as they
+    /// checkpoint. After it has stopped, some node must call [`Log::collect_stream`].
+    pub fn create_stream(&self) -> Stream {
+        Stream::start(self.clone(), StreamId::new(self.0.runtime.random_u128(), false))
+    }
+
+    /// Creates a stream for one tenant epoch, without a request. It stops with its tenant, and a
+    /// successor collects it, so the caller need not keep track of it.
+    pub fn create_dedicated_stream(&self) -> Stream {
+        Stream::start(self.clone(), StreamId::new(self.0.runtime.random_u128(), true))
+    }
+
+    /// Returns the totals since the start of the process.
+    pub fn get_counters(&self) -> LogCounters {
+        *self.0.counters.lock()
+    }
+}

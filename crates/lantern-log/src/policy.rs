@@ -1,0 +1,165 @@
+//! When to start a segment, and how to spend requests on confirming it early.
+//!
+//! A commit waits for the next flush, then for its own segment and all earlier ones. More segments
+//! shorten the first wait; hedges and probes shorten the second. All three draw on one request
+//! budget, from which the flush interval follows. `journal/flush-policy.md` has the measurements.
+
+use std::time::Duration;
+
+/// The price of a GET relative to a PUT on S3.
+const PROBE_COST: f64 = 0.08;
+
+/// The median PUT latency that a new stream assumes, in seconds.
+const INITIAL_MEDIAN_LATENCY: f64 = 0.05;
+
+/// The fraction of failed PUTs above which the bucket counts as overloaded.
+const OVERLOAD_FAILURE_RATIO: f64 = 0.15;
+
+/// The flush policy of a stream. Delays are multiples of the observed median PUT latency, so one
+/// policy fits fast and slow buckets.
+#[derive(Clone, Debug)]
+pub struct FlushPolicy {
+    /// PUTs a second, with probes counted at their price, that a busy stream may spend.
+    pub busy_request_rate: f64,
+    /// The same at a low record rate. The budget is interpolated between the two.
+    pub light_request_rate: f64,
+    /// The records a second from which a stream counts as busy.
+    pub busy_record_rate: f64,
+    /// A segment starts as soon as this many bytes are queued, whatever the budget.
+    pub max_segment_bytes: u64,
+    /// The most slots between the first unconfirmed one and the next.
+    pub max_pipeline_depth: u64,
+    /// When to send another copy of a PUT that is not confirmed yet, in ascending order.
+    pub hedge_delays: Vec<f64>,
+    /// When to read the slot's header, in ascending order. A PUT often takes effect long before
+    /// its response arrives, and a probe can observe that.
+    pub probe_delays: Vec<f64>,
+    /// Whether the first failed PUT of a segment is resent without a backoff.
+    pub retries_immediately: bool,
+}
+
+impl FlushPolicy {
+    /// The default for a stream that a node's tenants share.
+    pub fn new_shared() -> Self {
+        Self {
+            busy_request_rate: 56.0,
+            light_request_rate: 46.0,
+            busy_record_rate: 1500.0,
+            max_segment_bytes: 1 << 20,
+            max_pipeline_depth: 64,
+            hedge_delays: vec![4.0],
+            probe_delays: vec![0.9, 1.3, 1.8],
+            retries_immediately: true,
+        }
+    }
+
+    /// The default for a stream of one tenant. Thousands of these share the bucket's read limit,
+    /// so they send no probes.
+    pub fn new_dedicated() -> Self {
+        Self { hedge_delays: vec![4.0], probe_delays: Vec::new(), ..Self::new_shared() }
+    }
+}
+
+/// The requests that were sent for one segment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct UploadCost {
+    pub(crate) hedge_count: u64,
+    pub(crate) retry_count: u64,
+    pub(crate) probe_count: u64,
+}
+
+/// When the extra requests for one segment are due, from the start of its first PUT.
+#[derive(Debug, Default)]
+pub(crate) struct UploadPlan {
+    pub(crate) hedge_delays: Vec<Duration>,
+    pub(crate) probe_delays: Vec<Duration>,
+    pub(crate) retries_immediately: bool,
+    /// The time after which a PUT without a response is presumed lost.
+    pub(crate) resend_interval: Duration,
+}
+
+/// Applies a [`FlushPolicy`] to running estimates of the load and of the bucket's behaviour.
+#[derive(Debug)]
+pub(crate) struct Pacer {
+    policy: FlushPolicy,
+    last_flush_time: Duration,
+    /// Exponentially decaying count of records, with a time constant of one second.
+    record_rate: f64,
+    /// Mean PUT equivalents for each segment.
+    segment_cost: f64,
+    median_latency_seconds: f64,
+    latency_sample_count: u32,
+    failure_ratio: f64,
+}
+
+impl Pacer {
+    pub(crate) fn new(policy: FlushPolicy) -> Self {
+        Self {
+            policy,
+            last_flush_time: Duration::ZERO,
+            record_rate: 0.0,
+            segment_cost: 1.0,
+            median_latency_seconds: INITIAL_MEDIAN_LATENCY,
+            latency_sample_count: 0,
+            failure_ratio: 0.0,
+        }
+    }
+
+    pub(crate) fn get_policy(&self) -> &FlushPolicy {
+        &self.policy
+    }
+
+    fn is_bucket_overloaded(&self) -> bool {
+        self.failure_ratio > OVERLOAD_FAILURE_RATIO
+    }
+
+    /// Returns the earliest time for a segment that is not full. After an idle period it is in
+    /// the past, so a lone record goes out at once.
+    pub(crate) fn get_next_flush_time(&self) -> Duration {
+        let FlushPolicy { busy_request_rate, light_request_rate, busy_record_rate, .. } =
+            self.policy;
+        let load = (self.record_rate / busy_record_rate).min(1.0);
+        let request_rate = light_request_rate + (busy_request_rate - light_request_rate) * load;
+        // Retries already raise the cost; an overloaded bucket also gets fewer requests in total.
+        let slowdown = 1.0 + 8.0 * (self.failure_ratio - OVERLOAD_FAILURE_RATIO).max(0.0);
+        let interval = (self.segment_cost * slowdown / request_rate).min(1.0);
+        self.last_flush_time + Duration::from_secs_f64(interval)
+    }
+
+    /// Records the start of a segment and plans its upload.
+    pub(crate) fn start_segment(&mut self, now: Duration, record_count: u64) -> UploadPlan {
+        let elapsed = now.saturating_sub(self.last_flush_time).as_secs_f64();
+        self.record_rate = self.record_rate * (-elapsed).exp() + record_count as f64;
+        self.last_flush_time = now;
+        let scale = |factor: &f64| Duration::from_secs_f64(factor * self.median_latency_seconds);
+        let resend_interval = scale(&8.0).max(Duration::from_millis(400));
+        if self.is_bucket_overloaded() {
+            return UploadPlan { resend_interval, ..UploadPlan::default() };
+        }
+        UploadPlan {
+            hedge_delays: self.policy.hedge_delays.iter().map(scale).collect(),
+            probe_delays: self.policy.probe_delays.iter().map(scale).collect(),
+            retries_immediately: self.policy.retries_immediately,
+            resend_interval,
+        }
+    }
+
+    /// Records the response to a PUT: its latency, or `None` if it failed.
+    pub(crate) fn record_response(&mut self, latency: Option<Duration>) {
+        self.failure_ratio += (f64::from(latency.is_none()) - self.failure_ratio) / 32.0;
+        let Some(latency) = latency else { return };
+        // Equal steps up and down converge on the median, and one stalled PUT moves it little.
+        self.latency_sample_count = self.latency_sample_count.saturating_add(1);
+        let step = 1.0 + (0.5 / f64::from(self.latency_sample_count).sqrt()).max(0.02);
+        let is_slower = latency.as_secs_f64() > self.median_latency_seconds;
+        let median = self.median_latency_seconds * if is_slower { step } else { 1.0 / step };
+        self.median_latency_seconds = median.clamp(0.005, 2.0);
+    }
+
+    /// Records the requests that a confirmed segment needed.
+    pub(crate) fn record_cost(&mut self, cost: UploadCost) {
+        let put_count = (1 + cost.hedge_count + cost.retry_count).min(4) as f64;
+        let total = put_count + PROBE_COST * cost.probe_count.min(16) as f64;
+        self.segment_cost += (total - self.segment_cost) / 32.0;
+    }
+}

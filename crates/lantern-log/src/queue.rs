@@ -1,0 +1,355 @@
+//! The memory of one stream's writer: queued records, segments in flight and the tail.
+//!
+//! This is a state machine without I/O. `stream` drives it under one lock.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use lantern_api::{Epoch, Position, TenantName};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Slot,
+    format::{Batch, StoredRecord},
+    mutation::Mutation,
+};
+
+/// Identifies one tenant epoch on a stream.
+pub(crate) type QueueId = u64;
+
+/// The slots of a stream that a successor would have to read.
+#[derive(Clone, Debug, Default)]
+pub struct StreamTail {
+    /// The bytes of the records in the tail, blobs included.
+    pub bytes: u64,
+    pub segment_count: u64,
+    pub unconfirmed_bytes: u64,
+    /// How long the oldest unconfirmed segment has been in flight.
+    pub oldest_unconfirmed_age: Duration,
+    /// The tenants with batches after their checkpoints, the one with the oldest batch first.
+    pub tenants: Vec<TenantTail>,
+}
+
+/// The part of a stream's tail from one tenant's oldest uncovered batch on, all tenants included.
+#[derive(Clone, Debug)]
+pub struct TenantTail {
+    pub tenant: TenantName,
+    pub bytes: u64,
+    pub segment_count: u64,
+    pub age: Duration,
+}
+
+/// What other threads read about a tenant epoch without the stream's lock.
+#[derive(Debug)]
+pub(crate) struct TenantProgress {
+    pub(crate) tenant: TenantName,
+    pub(crate) epoch: Epoch,
+    pub(crate) last_position: AtomicU64,
+    pub(crate) confirmed_position: AtomicU64,
+    pub(crate) deposed: CancellationToken,
+}
+
+pub(crate) struct TenantQueue {
+    progress: Arc<TenantProgress>,
+    pub(crate) is_closing: bool,
+    pub(crate) unconfirmed_bytes: u64,
+    /// Records that may go into a segment, from `first_queued_position` on.
+    ready: VecDeque<StoredRecord>,
+    /// The records after `ready`. The first is a blob that is still being uploaded, as `None`.
+    blocked: VecDeque<Option<StoredRecord>>,
+    first_queued_position: u64,
+    /// Ordered by position. Dropping a sender tells its receiver that the outcome is unknown.
+    waiters: VecDeque<(Position, oneshot::Sender<()>)>,
+    /// The slot and the last position of each batch after the checkpoint.
+    uncovered_batches: VecDeque<(Slot, Position)>,
+}
+
+impl TenantQueue {
+    pub(crate) fn add_waiter(&mut self, position: Position) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        let index = self.waiters.partition_point(|(other, _)| *other <= position);
+        self.waiters.insert(index, (position, sender));
+        receiver
+    }
+
+    fn confirm_batch(&mut self, last_position: Position, bytes: u64) {
+        self.unconfirmed_bytes = self.unconfirmed_bytes.saturating_sub(bytes);
+        if !self.progress.deposed.is_cancelled() {
+            self.progress.confirmed_position.fetch_max(last_position.0, Ordering::Release);
+        }
+        while let Some((_, waiter)) = self.waiters.pop_front_if(|(at, _)| *at <= last_position) {
+            let _ = waiter.send(());
+        }
+    }
+}
+
+struct TailSegment {
+    /// No later than the start of the first PUT.
+    issue_time: Duration,
+    /// The record bytes in all earlier segments.
+    byte_offset: u64,
+    is_stored: bool,
+    uncovered_batch_count: usize,
+    /// The queue, last position and record bytes of each batch, until they are confirmed.
+    unconfirmed_batches: Vec<(QueueId, Position, u64)>,
+    barriers: Vec<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+pub(crate) struct StreamQueue {
+    tenants: BTreeMap<QueueId, TenantQueue>,
+    next_queue_id: QueueId,
+    /// The tenants with ready records, in the order in which segments serve them.
+    ready_tenants: VecDeque<QueueId>,
+    /// The encoded length of all ready records.
+    pub(crate) ready_bytes: u64,
+    /// Barriers that the next segment will satisfy.
+    pub(crate) barriers: Vec<oneshot::Sender<()>>,
+    /// The segments from `first_needed_slot` on.
+    segments: VecDeque<TailSegment>,
+    /// Every earlier slot is confirmed and holds only covered batches.
+    pub(crate) first_needed_slot: Slot,
+    pub(crate) first_unconfirmed_slot: Slot,
+    flushed_bytes: u64,
+    pub(crate) unconfirmed_bytes: u64,
+    /// The issue time of the newest segment in the confirmed prefix.
+    pub(crate) proof_time: Option<Duration>,
+}
+
+impl StreamQueue {
+    pub(crate) fn get_next_slot(&self) -> Slot {
+        self.first_needed_slot + self.segments.len() as u64
+    }
+
+    fn get_index(&self, slot: Slot) -> usize {
+        (slot.0 - self.first_needed_slot.0) as usize
+    }
+
+    pub(crate) fn add_tenant(&mut self, progress: Arc<TenantProgress>) -> QueueId {
+        self.next_queue_id += 1;
+        let queue = TenantQueue {
+            first_queued_position: progress.last_position.load(Ordering::Relaxed) + 1,
+            progress,
+            is_closing: false,
+            unconfirmed_bytes: 0,
+            ready: VecDeque::new(),
+            blocked: VecDeque::new(),
+            waiters: VecDeque::new(),
+            uncovered_batches: VecDeque::new(),
+        };
+        self.tenants.insert(self.next_queue_id, queue);
+        self.next_queue_id
+    }
+
+    /// Returns the queue of a tenant epoch that is still served.
+    pub(crate) fn get_tenant(&mut self, id: QueueId) -> Option<&mut TenantQueue> {
+        self.tenants.get_mut(&id).filter(|queue| !queue.progress.deposed.is_cancelled())
+    }
+
+    /// Assigns the next position to a record of `length` bytes; `None` stands for a pending blob.
+    pub(crate) fn push_record(
+        &mut self,
+        id: QueueId,
+        record: Option<StoredRecord>,
+        length: u64,
+    ) -> Option<Position> {
+        let queue = self.get_tenant(id)?;
+        let position = queue.progress.last_position.fetch_add(1, Ordering::Release) + 1;
+        queue.unconfirmed_bytes += length;
+        queue.blocked.push_back(record);
+        self.unconfirmed_bytes += length;
+        self.unblock_records(id);
+        Some(Position(position))
+    }
+
+    /// Replaces the pending blob at `position` with the reference to its stored object.
+    pub(crate) fn resolve_blob(&mut self, id: QueueId, position: Position, record: StoredRecord) {
+        if let Some(queue) = self.get_tenant(id) {
+            let index = (position.0 - queue.first_queued_position) as usize - queue.ready.len();
+            queue.blocked[index] = Some(record);
+            self.unblock_records(id);
+        }
+    }
+
+    fn unblock_records(&mut self, id: QueueId) {
+        let Some(queue) = self.tenants.get_mut(&id) else { return };
+        while let Some(Some(record)) = queue.blocked.pop_front_if(|record| record.is_some()) {
+            if queue.ready.is_empty() {
+                self.ready_tenants.push_back(id);
+            }
+            self.ready_bytes += record.get_encoded_length();
+            queue.ready.push_back(record);
+        }
+    }
+
+    /// Moves about `max_bytes` of ready records into the next slot. A tenant whose records do not
+    /// all fit goes to the back, so a backlog delays its neighbours by one segment at most.
+    pub(crate) fn start_segment(&mut self, now: Duration, max_bytes: u64) -> Vec<Batch> {
+        let (slot, byte_offset) = (self.get_next_slot(), self.flushed_bytes);
+        let (mut batches, mut unconfirmed_batches, mut encoded_bytes) = (Vec::new(), Vec::new(), 0);
+        while encoded_bytes < max_bytes
+            && let Some(id) = self.ready_tenants.pop_front()
+        {
+            let Some(queue) = self.tenants.get_mut(&id) else { continue };
+            let mut records = Vec::new();
+            while encoded_bytes < max_bytes
+                && let Some(record) = queue.ready.pop_front()
+            {
+                encoded_bytes += record.get_encoded_length();
+                records.push(record);
+            }
+            if !queue.ready.is_empty() {
+                self.ready_tenants.push_back(id);
+            }
+            let first_position = Position(queue.first_queued_position);
+            queue.first_queued_position += records.len() as u64;
+            let last_position = Position(queue.first_queued_position - 1);
+            let bytes = records.iter().map(StoredRecord::get_length).sum();
+            self.flushed_bytes += bytes;
+            queue.uncovered_batches.push_back((slot, last_position));
+            unconfirmed_batches.push((id, last_position, bytes));
+            let (tenant, epoch) = (queue.progress.tenant.clone(), queue.progress.epoch);
+            batches.push(Batch { tenant, epoch, first_position, records });
+        }
+        self.ready_bytes -= encoded_bytes;
+        self.segments.push_back(TailSegment {
+            issue_time: now,
+            byte_offset,
+            is_stored: false,
+            uncovered_batch_count: batches.len(),
+            unconfirmed_batches,
+            barriers: std::mem::take(&mut self.barriers),
+        });
+        batches
+    }
+
+    /// Records that `slot` holds our segment, and acknowledges whatever that adds to the
+    /// confirmed prefix.
+    pub(crate) fn confirm_slot(&mut self, slot: Slot) {
+        let index = self.get_index(slot);
+        self.segments[index].is_stored = true;
+        if Mutation::AcknowledgeOutOfOrder.is_active() {
+            self.acknowledge_segment(index);
+        }
+        if Mutation::LeaseOutsidePrefix.is_active() {
+            self.proof_time = self.proof_time.max(Some(self.segments[index].issue_time));
+        }
+        loop {
+            let index = self.get_index(self.first_unconfirmed_slot);
+            let Some(segment) = self.segments.get(index).filter(|segment| segment.is_stored) else {
+                break;
+            };
+            self.proof_time = self.proof_time.max(Some(segment.issue_time));
+            self.first_unconfirmed_slot = self.first_unconfirmed_slot + 1;
+            self.acknowledge_segment(index);
+        }
+        self.drop_covered_segments();
+    }
+
+    fn acknowledge_segment(&mut self, index: usize) {
+        let segment = &mut self.segments[index];
+        for (id, last_position, bytes) in std::mem::take(&mut segment.unconfirmed_batches) {
+            self.unconfirmed_bytes -= bytes;
+            if let Some(queue) = self.tenants.get_mut(&id) {
+                queue.confirm_batch(last_position, bytes);
+            }
+        }
+        for barrier in std::mem::take(&mut segment.barriers) {
+            let _ = barrier.send(());
+        }
+    }
+
+    /// Returns the first slot to replay for a checkpoint of `id` at `position`. A later slot would
+    /// skip a batch, or let a successor start sealing beyond another successor's seal.
+    pub(crate) fn get_first_replay_slot(&self, id: Option<QueueId>, position: Position) -> Slot {
+        let limit = match Mutation::BindBeyondUnconfirmed.is_active() {
+            true => self.get_next_slot(),
+            false => self.first_unconfirmed_slot,
+        };
+        let queue = id.and_then(|id| self.tenants.get(&id));
+        let mut batches = queue.into_iter().flat_map(|queue| &queue.uncovered_batches);
+        batches.find(|(_, last)| *last > position).map_or(limit, |(slot, _)| limit.min(*slot))
+    }
+
+    /// Releases the oldest batches of `id` whose last positions satisfy `is_covered`.
+    pub(crate) fn cover_batches(&mut self, id: QueueId, is_covered: impl Fn(Position) -> bool) {
+        let Some(queue) = self.tenants.get_mut(&id) else { return };
+        let batches = &mut queue.uncovered_batches;
+        while let Some((slot, _)) = batches.pop_front_if(|(_, last)| is_covered(*last)) {
+            self.segments[(slot.0 - self.first_needed_slot.0) as usize].uncovered_batch_count -= 1;
+        }
+        if batches.is_empty() && queue.progress.deposed.is_cancelled() {
+            self.tenants.remove(&id);
+        }
+        self.drop_covered_segments();
+    }
+
+    fn drop_covered_segments(&mut self) {
+        while self.first_needed_slot < self.first_unconfirmed_slot
+            && self.segments.pop_front_if(|segment| segment.uncovered_batch_count == 0).is_some()
+        {
+            self.first_needed_slot = self.first_needed_slot + 1;
+        }
+    }
+
+    /// Stops serving `id`: drops its unsent records and fails its waiters. Its batches pin the
+    /// tail until they are known to be covered.
+    pub(crate) fn depose_tenant(&mut self, id: QueueId) {
+        let Some(queue) = self.tenants.get_mut(&id) else { return };
+        queue.progress.deposed.cancel();
+        queue.waiters.clear();
+        queue.blocked.clear();
+        self.ready_bytes -= queue.ready.drain(..).map(|r| r.get_encoded_length()).sum::<u64>();
+        self.ready_tenants.retain(|other| *other != id);
+        let in_flight = self.segments.iter().flat_map(|segment| &segment.unconfirmed_batches);
+        let sent_bytes: u64 = in_flight.filter(|batch| batch.0 == id).map(|batch| batch.2).sum();
+        self.unconfirmed_bytes -= queue.unconfirmed_bytes - sent_bytes;
+        queue.unconfirmed_bytes = sent_bytes;
+        self.cover_batches(id, |_| false);
+    }
+
+    /// Deposes every tenant and fails every barrier.
+    pub(crate) fn depose_all(&mut self) {
+        for id in self.tenants.keys().copied().collect::<Vec<_>>() {
+            self.depose_tenant(id);
+        }
+        self.barriers.clear();
+        self.segments.iter_mut().for_each(|segment| segment.barriers.clear());
+    }
+
+    pub(crate) fn get_tail(&self, now: Duration) -> StreamTail {
+        let measure_from = |slot: Slot| {
+            let segment = self.segments.get(self.get_index(slot));
+            let bytes = segment.map_or(0, |segment| self.flushed_bytes - segment.byte_offset);
+            let age = segment.map(|segment| now.saturating_sub(segment.issue_time));
+            (bytes, self.get_next_slot().0 - slot.0, age.unwrap_or_default())
+        };
+        let mut tenants: Vec<TenantTail> = (self.tenants.values())
+            .filter_map(|queue| {
+                let (bytes, segment_count, age) = measure_from(queue.uncovered_batches.front()?.0);
+                Some(TenantTail {
+                    tenant: queue.progress.tenant.clone(),
+                    bytes,
+                    segment_count,
+                    age,
+                })
+            })
+            .collect();
+        tenants.sort_by_key(|tail| std::cmp::Reverse(tail.segment_count));
+        let (bytes, segment_count, _) = measure_from(self.first_needed_slot);
+        StreamTail {
+            bytes,
+            segment_count,
+            unconfirmed_bytes: self.unconfirmed_bytes,
+            oldest_unconfirmed_age: measure_from(self.first_unconfirmed_slot).2,
+            tenants,
+        }
+    }
+}

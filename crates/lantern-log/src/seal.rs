@@ -1,0 +1,183 @@
+//! Ends a stream: finds its first empty slot, creates a seal there, and verifies the seal.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesOrdered};
+
+use crate::{
+    Log, LogError, Slot, StreamId,
+    format::SlotHeader,
+    mutation::Mutation,
+    store::Store,
+    tail::{SealedStream, SharedResult},
+};
+
+/// The slots probed first, relative to the start. They are dense near it, because most dedicated
+/// streams have short tails, and reach past the bound on a shared stream's tail.
+const FIRST_PROBE_OFFSETS: [u64; 10] = [0, 1, 3, 8, 32, 128, 384, 768, 1280, 2304];
+
+/// The most probes in a later round. Two such rounds search 1,024 slots.
+const MAX_PROBE_COUNT: u64 = 32;
+
+/// How many slots to seal at once after a live writer has won one. A writer fills about 7 slots
+/// in a round trip, or 15 at the size limit; the window doubles until it outruns the writer.
+const FIRST_SEAL_WINDOW: u64 = 16;
+const MAX_SEAL_WINDOW: u64 = 256;
+
+/// Slots after a seal whose headers reveal a segment that was confirmed and later lost.
+const LOSS_PROBE_OFFSETS: [u64; 2] = [1, 8];
+
+/// The verified end of a stream.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StreamEnd {
+    /// The first seal with no empty slot before it.
+    pub(crate) slot: Slot,
+    /// When every earlier slot was known to be occupied. The writer issued no proof after it.
+    pub(crate) known_time: Duration,
+}
+
+/// What header probes have shown about a stream.
+#[derive(Clone, Copy)]
+struct Frontier {
+    /// The writer has confirmed every earlier slot.
+    first_unconfirmed_slot: Slot,
+    /// The slot after the last segment that was seen.
+    next_slot: Slot,
+}
+
+impl Frontier {
+    fn new(start: Slot) -> Self {
+        Self { first_unconfirmed_slot: start, next_slot: start }
+    }
+
+    /// Reads the headers of `slots`. A damaged one tells nothing; whoever needs it reports it.
+    async fn probe(&mut self, store: &Store, id: StreamId, slots: &[Slot]) -> Result<(), LogError> {
+        let reads = slots.iter().map(|slot| async move {
+            match store.read_header(id, *slot).await {
+                Err(LogError::Corruption { .. }) => Ok(None),
+                result => result,
+            }
+        });
+        for (slot, header) in slots.iter().zip(try_join_all(reads).await?) {
+            if let Some(SlotHeader::Segment { first_unconfirmed_slot, .. }) = header {
+                self.first_unconfirmed_slot =
+                    self.first_unconfirmed_slot.max(first_unconfirmed_slot);
+                self.next_slot = self.next_slot.max(*slot + 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Searches for the newest segments from `start` on, and reports each round to `on_progress`.
+    /// Holes can make it stop early, which costs the sealer time but not safety.
+    async fn locate(
+        store: &Store,
+        id: StreamId,
+        start: Slot,
+        on_progress: impl Fn(Frontier),
+    ) -> Result<Self, LogError> {
+        let mut frontier = Self::new(start);
+        let mut slots = FIRST_PROBE_OFFSETS.map(|offset| start + offset).to_vec();
+        let mut limit = None;
+        while !slots.is_empty() {
+            frontier.probe(store, id, &slots).await?;
+            on_progress(frontier);
+            let next_slot = frontier.next_slot;
+            limit = slots.iter().copied().find(|slot| *slot >= next_slot).or(limit);
+            slots = match limit {
+                Some(limit) => {
+                    let stride = (limit.0 - next_slot.0).div_ceil(MAX_PROBE_COUNT).max(1);
+                    next_slot.iterate_until(limit).step_by(stride as usize).collect()
+                }
+                None => (0..MAX_PROBE_COUNT).map(|index| next_slot + (index << 10)).collect(),
+            };
+        }
+        Ok(frontier)
+    }
+}
+
+impl SealedStream {
+    /// Starts [`Self::seal`] in the background, unless it has started or succeeded before.
+    pub(crate) fn start_sealing(self: &Arc<Self>, first_slot: Slot) {
+        drop(self.get_sealing(first_slot));
+    }
+
+    /// Returns the end of the stream, sealing it if necessary. `first_slot` is not after the
+    /// writer's first unconfirmed slot; every such start leads to the same end.
+    pub(crate) async fn seal(self: &Arc<Self>, first_slot: Slot) -> Result<StreamEnd, LogError> {
+        self.get_sealing(first_slot).await
+    }
+
+    fn get_sealing(self: &Arc<Self>, first_slot: Slot) -> SharedResult<StreamEnd> {
+        let start_task = || {
+            let stream = self.clone();
+            let task = self.runtime.spawn(async move {
+                let result = stream.find_verified_end(first_slot).await;
+                if result.is_err() {
+                    stream.end.lock().take();
+                }
+                result
+            });
+            task.boxed().shared()
+        };
+        self.end.lock().get_or_insert_with(start_task).clone()
+    }
+
+    async fn find_verified_end(self: &Arc<Self>, first_slot: Slot) -> Result<StreamEnd, LogError> {
+        let mut start = first_slot.max(self.read_trim().await?);
+        loop {
+            let prefetch =
+                |found: Frontier| self.prefetch_segments(start..found.first_unconfirmed_slot);
+            let frontier = Frontier::locate(&self.store, self.id, start, prefetch).await?;
+            let slot = self.find_first_seal(frontier).await?;
+            let end = StreamEnd { slot, known_time: self.runtime.now() };
+            if Mutation::DeleteAfterUnverifiedSeal.is_active() {
+                self.store.delete_slots(self.id, slot + 1..slot + MAX_SEAL_WINDOW).await?;
+            }
+            if Mutation::SkipVerify.is_active() {
+                return Ok(end);
+            }
+            let mut beyond = Frontier::new(slot);
+            let later_slots = LOSS_PROBE_OFFSETS.map(|offset| slot + offset);
+            let (trim, ()) = futures::try_join!(
+                self.read_trim(),
+                beyond.probe(&self.store, self.id, &later_slots)
+            )?;
+            // Either shows that this slot once held a segment, so the seal there fences nobody.
+            start = trim.max(beyond.first_unconfirmed_slot);
+            if start == slot {
+                return Ok(end);
+            }
+        }
+    }
+
+    /// Occupies every slot from the frontier on, until one of them holds a seal.
+    async fn find_first_seal(&self, frontier: Frontier) -> Result<Slot, LogError> {
+        let mut slots = frontier.first_unconfirmed_slot..frontier.next_slot + 1;
+        let mut window = FIRST_SEAL_WINDOW;
+        loop {
+            let mut headers: FuturesOrdered<_> = (slots.start.iterate_until(slots.end))
+                .map(|slot| async move {
+                    let is_likely_occupied = slot < frontier.next_slot;
+                    (slot, self.store.occupy_slot(self.id, slot, is_likely_occupied).await)
+                })
+                .collect();
+            while let Some((slot, header)) = headers.next().await {
+                if header? == SlotHeader::Seal {
+                    return Ok(slot);
+                }
+            }
+            slots = slots.end..slots.end + window;
+            window = (window * 2).min(MAX_SEAL_WINDOW);
+        }
+    }
+}
+
+impl Log {
+    /// Returns a slot that rises while the writer of `stream` makes progress, and changes nothing.
+    /// `from` is the previous result, or slot 0.
+    pub async fn probe_stream(&self, stream: StreamId, from: Slot) -> Result<Slot, LogError> {
+        let start = from.max(self.0.store.read_trim(stream).await?.slot);
+        Ok(Frontier::locate(&self.0.store, stream, start, |_| {}).await?.next_slot)
+    }
+}

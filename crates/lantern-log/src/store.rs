@@ -1,0 +1,228 @@
+//! The log's objects in the bucket: typed reads and conditional writes.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use lantern_api::TenantName;
+use lantern_bucket::{Bucket, CasOutcome, CreateOutcome, ErrorKind, Etag, Object, Priority};
+use lantern_runtime::Runtime;
+use tokio::time::sleep;
+
+use crate::{
+    LogError, Manifest, Slot, StoredManifest, StreamId,
+    format::{self, BlobReference, HEADER_BYTES, SlotHeader, SlotObject},
+    get_manifest_key,
+    mutation::Mutation,
+};
+
+/// Paces the repetitions of an operation that has already used up the bucket's own retries.
+pub(crate) struct Backoff {
+    runtime: Runtime,
+    delay: Duration,
+}
+
+impl Backoff {
+    pub(crate) fn new(runtime: &Runtime) -> Self {
+        Self { runtime: runtime.clone(), delay: Duration::from_millis(100) }
+    }
+
+    pub(crate) async fn wait(&mut self) {
+        sleep(self.delay.mul_f64(0.5 + self.runtime.random_fraction() / 2.0)).await;
+        self.delay = (self.delay * 2).min(Duration::from_secs(2));
+    }
+}
+
+/// The outcome of a manifest write. No attempt can take effect afterwards.
+pub(crate) enum ManifestWrite {
+    Won(StoredManifest),
+    /// This version is another node's. Ours may have been stored before it.
+    Superseded(StoredManifest),
+}
+
+/// A stream's trim as last seen. The default stands for a stream that has no trim object yet.
+#[derive(Default)]
+pub(crate) struct TrimVersion {
+    pub(crate) slot: Slot,
+    etag: Option<Etag>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Store {
+    pub(crate) bucket: Bucket,
+    runtime: Runtime,
+}
+
+fn decode_stored_manifest(tenant: &TenantName, object: Object) -> Result<StoredManifest, LogError> {
+    let manifest = format::decode_manifest(tenant, &object.bytes)
+        .map_err(|error| LogError::new_corruption(get_manifest_key(tenant), error))?;
+    Ok(StoredManifest { manifest, etag: object.etag })
+}
+
+fn decode_trim_version(stream: StreamId, object: Option<Object>) -> Result<TrimVersion, LogError> {
+    let Some(object) = object else { return Ok(TrimVersion::default()) };
+    let slot = format::decode_trim(stream, &object.bytes)
+        .map_err(|error| LogError::new_corruption(stream.get_trim_key(), error))?;
+    Ok(TrimVersion { slot, etag: Some(object.etag) })
+}
+
+impl Store {
+    pub(crate) fn new(bucket: Bucket, runtime: Runtime) -> Self {
+        Self { bucket, runtime }
+    }
+
+    pub(crate) async fn read_manifest(
+        &self,
+        tenant: &TenantName,
+        priority: Priority,
+    ) -> Result<Option<StoredManifest>, LogError> {
+        let object = self.bucket.get(&get_manifest_key(tenant), priority).await?;
+        object.map(|object| decode_stored_manifest(tenant, object)).transpose()
+    }
+
+    /// Replaces `current` with `next`, and resends the same bytes until the outcome is final.
+    pub(crate) async fn write_manifest(
+        &self,
+        current: Option<&StoredManifest>,
+        mut next: Manifest,
+        priority: Priority,
+    ) -> Result<ManifestWrite, LogError> {
+        next.counter = current.map_or(0, |current| current.counter) + 1;
+        next.nonce = self.runtime.random_u64();
+        let (key, bytes) = (get_manifest_key(&next.tenant), format::encode_manifest(&next));
+        let expected = current.map(|current| &current.etag);
+        let mut backoff = Backoff::new(&self.runtime);
+        loop {
+            match self.bucket.compare_and_swap(&key, expected, bytes.clone(), priority).await {
+                Ok(CasOutcome::Won(etag)) => {
+                    return Ok(ManifestWrite::Won(StoredManifest { manifest: next, etag }));
+                }
+                Ok(CasOutcome::Lost { current } | CasOutcome::Unknown { current }) => {
+                    let object = current.ok_or(LogError::new_corruption(key, "it is missing"))?;
+                    return decode_stored_manifest(&next.tenant, object)
+                        .map(ManifestWrite::Superseded);
+                }
+                Err(error) if error.is_retryable() => {
+                    tracing::warn!(%error, "the outcome of a manifest write is unknown; resending");
+                    backoff.wait().await;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    pub(crate) async fn read_trim(&self, stream: StreamId) -> Result<TrimVersion, LogError> {
+        decode_trim_version(stream, self.bucket.get(&stream.get_trim_key(), Priority::Log).await?)
+    }
+
+    /// Raises the trim to at least the end of `slots`, and then deletes them.
+    pub(crate) async fn trim_stream(
+        &self,
+        stream: StreamId,
+        version: &mut TrimVersion,
+        slots: Range<Slot>,
+    ) -> Result<(), LogError> {
+        if Mutation::DeleteBeforeTrim.is_active() {
+            self.delete_slots(stream, slots.clone()).await?;
+        }
+        let (key, bytes) = (stream.get_trim_key(), format::encode_trim(stream, slots.end));
+        while version.slot < slots.end {
+            let (expected, bytes) = (version.etag.as_ref(), bytes.clone());
+            // A late trim lengthens the next takeover, so it does not wait behind compaction.
+            let write = self.bucket.compare_and_swap(&key, expected, bytes, Priority::Checkpoint);
+            *version = match write.await? {
+                CasOutcome::Won(etag) => TrimVersion { slot: slots.end, etag: Some(etag) },
+                CasOutcome::Lost { current } | CasOutcome::Unknown { current } => {
+                    decode_trim_version(stream, current)?
+                }
+            };
+        }
+        self.delete_slots(stream, slots).await
+    }
+
+    /// Reads at most `length` bytes from the start of an object, which may be empty.
+    async fn read_prefix(&self, key: &str, length: u64) -> Result<Option<Bytes>, LogError> {
+        match self.bucket.get_range(key, 0..length, Priority::Log).await {
+            Err(error) if error.get_kind() == ErrorKind::InvalidRange => Ok(Some(Bytes::new())),
+            result => Ok(result?.map(|object| object.bytes)),
+        }
+    }
+
+    /// Reads the header of a slot's object; `None` means that the slot is empty.
+    pub(crate) async fn read_header(
+        &self,
+        stream: StreamId,
+        slot: Slot,
+    ) -> Result<Option<SlotHeader>, LogError> {
+        let key = stream.get_slot_key(slot);
+        let Some(bytes) = self.read_prefix(&key, HEADER_BYTES as u64).await? else {
+            return Ok(None);
+        };
+        let header = SlotHeader::decode(stream, slot, &bytes);
+        header.map(Some).map_err(|error| LogError::new_corruption(key, error))
+    }
+
+    pub(crate) async fn read_slot(
+        &self,
+        stream: StreamId,
+        slot: Slot,
+    ) -> Result<Option<SlotObject>, LogError> {
+        let key = stream.get_slot_key(slot);
+        let object = self.bucket.get(&key, Priority::Log).await?;
+        let decoded = object.map(|object| SlotObject::decode(stream, slot, &object.bytes));
+        decoded.transpose().map_err(|error| LogError::new_corruption(key, error))
+    }
+
+    /// Creates a seal in `slot` unless it is occupied, and returns what occupies it.
+    pub(crate) async fn occupy_slot(
+        &self,
+        stream: StreamId,
+        slot: Slot,
+        is_likely_occupied: bool,
+    ) -> Result<SlotHeader, LogError> {
+        let (key, mut reads_first) = (stream.get_slot_key(slot), is_likely_occupied);
+        loop {
+            if reads_first && let Some(header) = self.read_header(stream, slot).await? {
+                return Ok(header);
+            }
+            let seal = format::encode_seal(stream, slot);
+            if let CreateOutcome::Created(_) = self.bucket.create(&key, seal, Priority::Log).await?
+            {
+                return Ok(SlotHeader::Seal);
+            }
+            reads_first = true;
+        }
+    }
+
+    pub(crate) async fn create_blob(&self, key: &str, body: &[Bytes]) -> Result<(), LogError> {
+        Ok(self.bucket.create_unique(key, body.to_vec(), Priority::Log).await?)
+    }
+
+    pub(crate) async fn read_blob(
+        &self,
+        key: &str,
+        reference: BlobReference,
+    ) -> Result<Bytes, LogError> {
+        // A range tells the bucket the size, which scales its hedge delay. It ends past the object.
+        let bytes = self.read_prefix(key, reference.length.saturating_add(HEADER_BYTES as u64));
+        let bytes = bytes.await?.ok_or(LogError::new_corruption(key, "it is missing"))?;
+        format::decode_blob(reference, &bytes).map_err(|error| LogError::new_corruption(key, error))
+    }
+
+    pub(crate) async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, LogError> {
+        let objects = self.bucket.list(prefix, Priority::Background).await?;
+        Ok(objects.into_iter().map(|object| object.key).collect())
+    }
+
+    pub(crate) async fn delete_slots(
+        &self,
+        stream: StreamId,
+        slots: Range<Slot>,
+    ) -> Result<(), LogError> {
+        let keys = slots.start.iterate_until(slots.end).map(|slot| stream.get_slot_key(slot));
+        self.delete_keys(&keys.collect::<Vec<_>>()).await
+    }
+
+    pub(crate) async fn delete_keys(&self, keys: &[String]) -> Result<(), LogError> {
+        Ok(self.bucket.delete_many(keys, Priority::Background).await?)
+    }
+}

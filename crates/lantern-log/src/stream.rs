@@ -1,0 +1,230 @@
+//! The pipelined writer of one stream, for both layouts.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Log, Slot, StreamId, StreamTail,
+    barrier::ProofDemand,
+    format::encode_segment,
+    policy::Pacer,
+    queue::{QueueId, StreamQueue},
+    store::{Backoff, TrimVersion},
+    upload::{UploadOutcome, upload_segment},
+};
+
+/// A handle to a stream that this process writes. The writer stops when it finds a seal, or when
+/// the last handle, including those inside [`crate::TenantLog`], is dropped.
+#[derive(Clone)]
+pub struct Stream(Arc<StreamHandle>);
+
+struct StreamHandle(Arc<StreamWriter>);
+
+impl Drop for StreamHandle {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+impl Stream {
+    pub(crate) fn start(log: Log, id: StreamId) -> Self {
+        let options = &log.0.options;
+        let policy =
+            if id.is_dedicated() { &options.dedicated_policy } else { &options.shared_policy };
+        let state = WriterState {
+            queue: StreamQueue::default(),
+            pacer: Pacer::new(policy.clone()),
+            demand: ProofDemand::default(),
+            idle_trimmer: Some(Trimmer::default()),
+        };
+        let writer = Arc::new(StreamWriter {
+            id,
+            log,
+            state: Mutex::new(state),
+            wakeup: Notify::new(),
+            stopped: CancellationToken::new(),
+        });
+        writer.spawn_until_stopped(writer.clone().run_flush_loop());
+        Self(Arc::new(StreamHandle(writer)))
+    }
+
+    pub(crate) fn get_writer(&self) -> &Arc<StreamWriter> {
+        &self.0.0
+    }
+
+    /// Returns the identifier under which the stream's objects are stored.
+    pub fn get_id(&self) -> StreamId {
+        self.get_writer().id
+    }
+
+    /// Returns what a successor would have to read, and which tenants pin it.
+    pub fn get_tail(&self) -> StreamTail {
+        let writer = self.get_writer();
+        writer.state.lock().queue.get_tail(writer.log.0.runtime.now())
+    }
+
+    /// Returns whether the writer has found a seal or was abandoned.
+    pub fn is_stopped(&self) -> bool {
+        self.get_writer().stopped.is_cancelled()
+    }
+
+    /// Completes when [`Self::is_stopped`] becomes true.
+    pub async fn wait_stopped(&self) {
+        self.get_writer().stopped.cancelled().await;
+    }
+
+    /// Stops the writer and deposes all its tenants, without a request.
+    pub fn abandon(&self) {
+        self.get_writer().stop();
+    }
+}
+
+pub(crate) struct WriterState {
+    pub(crate) queue: StreamQueue,
+    pub(crate) pacer: Pacer,
+    pub(crate) demand: ProofDemand,
+    /// `None` while a task is trimming.
+    idle_trimmer: Option<Trimmer>,
+}
+
+/// The progress of collecting the writer's own stream.
+#[derive(Default)]
+struct Trimmer {
+    version: TrimVersion,
+    first_undeleted_slot: Slot,
+}
+
+pub(crate) struct StreamWriter {
+    pub(crate) id: StreamId,
+    pub(crate) log: Log,
+    pub(crate) state: Mutex<WriterState>,
+    /// Tells the flush loop that its decision may have changed.
+    pub(crate) wakeup: Notify,
+    pub(crate) stopped: CancellationToken,
+}
+
+impl StreamWriter {
+    fn spawn_until_stopped(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.log.0.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(future));
+    }
+
+    pub(crate) fn stop(&self) {
+        let mut state = self.state.lock();
+        self.stopped.cancel();
+        state.queue.depose_all();
+    }
+
+    pub(crate) fn depose_tenant(&self, id: QueueId) {
+        self.state.lock().queue.depose_tenant(id);
+        if self.id.is_dedicated() {
+            self.stop();
+        }
+    }
+
+    async fn run_flush_loop(self: Arc<Self>) {
+        loop {
+            match self.flush_if_due() {
+                Some(Duration::ZERO) => {}
+                Some(delay) => tokio::select! {
+                    biased;
+                    () = self.wakeup.notified() => {}
+                    () = sleep(delay) => {}
+                },
+                None => self.wakeup.notified().await,
+            }
+        }
+    }
+
+    /// Starts a segment if one is due. Returns when to check again, or `None` to await a wakeup.
+    fn flush_if_due(self: &Arc<Self>) -> Option<Duration> {
+        let mut state = self.state.lock();
+        let WriterState { queue, pacer, demand, .. } = &mut *state;
+        let (slot, first_unconfirmed_slot) = (queue.get_next_slot(), queue.first_unconfirmed_slot);
+        let max_bytes = pacer.get_policy().max_segment_bytes;
+        let has_work = queue.ready_bytes > 0 || demand.needs_segment;
+        if !has_work || slot >= first_unconfirmed_slot + pacer.get_policy().max_pipeline_depth {
+            return None;
+        }
+        let now = self.log.0.runtime.now();
+        let delay = pacer.get_next_flush_time().saturating_sub(now);
+        if !delay.is_zero() && queue.ready_bytes < max_bytes {
+            return Some(delay);
+        }
+        let batches = queue.start_segment(now, max_bytes);
+        let record_count = batches.iter().map(|batch| batch.records.len() as u64).sum();
+        demand.record_segment(now, record_count);
+        let plan = pacer.start_segment(now, record_count);
+        drop(state);
+
+        let writer = self.clone();
+        self.spawn_until_stopped(async move {
+            let body = encode_segment(writer.id, slot, first_unconfirmed_slot, batches);
+            {
+                let mut counters = writer.log.0.counters.lock();
+                counters.segment_count += 1;
+                counters.segment_bytes += (body[0].len() + body[1].len()) as u64;
+                counters.record_count += record_count;
+            }
+            upload_segment(&writer, slot, body, plan).await;
+        });
+        Some(Duration::ZERO)
+    }
+
+    pub(crate) fn finish_upload(self: &Arc<Self>, slot: Slot, outcome: UploadOutcome) {
+        match outcome {
+            UploadOutcome::Stored => {
+                let mut state = self.state.lock();
+                state.queue.confirm_slot(slot);
+                self.start_trimming(&mut state);
+                drop(state);
+                self.wakeup.notify_one();
+            }
+            UploadOutcome::Sealed => {
+                tracing::info!(stream = %self.id, %slot, "found a seal; the writer stops");
+                self.stop();
+            }
+            UploadOutcome::Damaged(error) => {
+                tracing::error!(stream = %self.id, %error, "a slot is damaged; the writer stops");
+                self.stop();
+            }
+        }
+    }
+
+    /// Starts a task that collects the slots below the first needed one, unless one is running.
+    pub(crate) fn start_trimming(self: &Arc<Self>, state: &mut WriterState) {
+        let target = state.queue.first_needed_slot;
+        if let Some(trimmer) = state.idle_trimmer.take_if(|idle| idle.first_undeleted_slot < target)
+        {
+            self.log.0.runtime.spawn(self.clone().run_trimmer(trimmer));
+        }
+    }
+
+    async fn run_trimmer(self: Arc<Self>, mut trimmer: Trimmer) {
+        let (store, mut backoff) = (&self.log.0.store, Backoff::new(&self.log.0.runtime));
+        loop {
+            let target = {
+                let mut state = self.state.lock();
+                if trimmer.first_undeleted_slot >= state.queue.first_needed_slot {
+                    state.idle_trimmer = Some(trimmer);
+                    return;
+                }
+                state.queue.first_needed_slot
+            };
+            let slots = trimmer.first_undeleted_slot..target;
+            match store.trim_stream(self.id, &mut trimmer.version, slots).await {
+                Ok(()) => trimmer.first_undeleted_slot = target,
+                Err(error) => {
+                    tracing::warn!(stream = %self.id, %error, "trimming failed");
+                    if self.stopped.is_cancelled() && !self.id.is_dedicated() {
+                        return;
+                    }
+                    backoff.wait().await;
+                }
+            }
+            sleep(self.log.0.options.trim_interval).await;
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! The log of one tenant in one open epoch: append, checkpoint, release and delete.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use lantern_api::{Epoch, Position, TenantName};
+use lantern_bucket::Priority;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    LogError, Manifest, ManifestState, StoredManifest, Stream,
+    format::{StoredRecord, encode_blob},
+    get_blob_key,
+    mutation::Mutation,
+    queue::{QueueId, TenantProgress},
+    store::{Backoff, ManifestWrite},
+    stream::StreamWriter,
+};
+
+/// The only value that can append to a tenant's log. It comes from a won open or create.
+#[derive(Clone)]
+pub struct TenantLog(Arc<OpenEpoch>);
+
+struct OpenEpoch {
+    stream: Stream,
+    queue_id: QueueId,
+    progress: Arc<TenantProgress>,
+    incarnation: Epoch,
+    checkpoint_position: AtomicU64,
+    /// The last version that this process wrote. The lock serializes its manifest writes.
+    manifest: tokio::sync::Mutex<StoredManifest>,
+    /// The blobs of records after the checkpoint, in position order.
+    blobs: Mutex<VecDeque<(Epoch, Position)>>,
+}
+
+impl Drop for OpenEpoch {
+    fn drop(&mut self) {
+        self.stream.get_writer().depose_tenant(self.queue_id);
+    }
+}
+
+impl TenantLog {
+    /// Starts serving the epoch that `manifest` binds to `stream`.
+    pub(crate) fn start(
+        stream: &Stream,
+        manifest: StoredManifest,
+        last_position: Position,
+        blobs: Vec<(Epoch, Position)>,
+    ) -> Self {
+        let progress = Arc::new(TenantProgress {
+            tenant: manifest.tenant.clone(),
+            epoch: manifest.epoch,
+            last_position: AtomicU64::new(last_position.0),
+            confirmed_position: AtomicU64::new(last_position.0),
+            deposed: CancellationToken::new(),
+        });
+        let mut state = stream.get_writer().state.lock();
+        let queue_id = state.queue.add_tenant(progress.clone());
+        if stream.is_stopped() {
+            state.queue.depose_tenant(queue_id);
+        }
+        Self(Arc::new(OpenEpoch {
+            stream: stream.clone(),
+            queue_id,
+            progress,
+            incarnation: manifest.incarnation,
+            checkpoint_position: AtomicU64::new(manifest.checkpoint_position.0),
+            manifest: tokio::sync::Mutex::new(manifest),
+            blobs: Mutex::new(blobs.into()),
+        }))
+    }
+
+    pub(crate) fn get_writer(&self) -> &Arc<StreamWriter> {
+        self.0.stream.get_writer()
+    }
+
+    pub(crate) fn new_deposed_error(&self) -> LogError {
+        LogError::Deposed { tenant: self.get_tenant().clone(), epoch: self.get_epoch() }
+    }
+
+    fn new_argument_error(&self, reason: String) -> LogError {
+        LogError::InvalidArgument { tenant: self.get_tenant().clone(), reason }
+    }
+
+    /// Returns the name of the tenant.
+    pub fn get_tenant(&self) -> &TenantName {
+        &self.0.progress.tenant
+    }
+
+    /// Returns the epoch that this value writes.
+    pub fn get_epoch(&self) -> Epoch {
+        self.0.progress.epoch
+    }
+
+    /// Returns the epoch that created the tenant.
+    pub fn get_incarnation(&self) -> Epoch {
+        self.0.incarnation
+    }
+
+    /// Returns the stream that this epoch is bound to.
+    pub fn get_stream(&self) -> &Stream {
+        &self.0.stream
+    }
+
+    /// Returns the last position that was assigned, confirmed or not.
+    pub fn get_last_position(&self) -> Position {
+        Position(self.0.progress.last_position.load(Ordering::Acquire))
+    }
+
+    /// Returns the last position that may be shown, acknowledged or checkpointed.
+    pub fn get_confirmed_position(&self) -> Position {
+        Position(self.0.progress.confirmed_position.load(Ordering::Acquire))
+    }
+
+    /// Returns the position of the last checkpoint that is known to be published.
+    pub fn get_checkpoint_position(&self) -> Position {
+        Position(self.0.checkpoint_position.load(Ordering::Acquire))
+    }
+
+    /// Queues `record` and returns its position. After an error, the record has no position and
+    /// can never be committed.
+    pub fn append(&self, record: Bytes) -> Result<Position, LogError> {
+        let (writer, id, length) = (self.get_writer(), self.0.queue_id, record.len() as u64);
+        let options = &writer.log.0.options;
+        let mut state = writer.state.lock();
+        let stream_bytes = state.queue.unconfirmed_bytes;
+        let queue = state.queue.get_tenant(id).ok_or_else(|| self.new_deposed_error())?;
+        let tenant = || self.get_tenant().clone();
+        if queue.is_closing {
+            return Err(LogError::Closing { tenant: tenant(), epoch: self.get_epoch() });
+        }
+        if queue.unconfirmed_bytes >= options.max_tenant_unconfirmed_bytes
+            || stream_bytes >= options.max_stream_unconfirmed_bytes
+        {
+            return Err(LogError::Overloaded { tenant: tenant(), unconfirmed_bytes: stream_bytes });
+        }
+        let (inline, blob) = match length < options.min_blob_bytes {
+            true => (Some(StoredRecord::Inline(record)), None),
+            false => (None, Some(record)),
+        };
+        let bytes_before = state.queue.ready_bytes;
+        let position =
+            state.queue.push_record(id, inline, length).ok_or_else(|| self.new_deposed_error())?;
+        let is_full = state.queue.ready_bytes >= state.pacer.get_policy().max_segment_bytes;
+        if let Some(record) = blob {
+            self.0.blobs.lock().push_back((self.get_epoch(), position));
+            drop(state);
+            let deposed = self.0.progress.deposed.clone();
+            let upload = self.clone().upload_blob(position, record);
+            writer.log.0.runtime.spawn(deposed.run_until_cancelled_owned(upload));
+        } else if bytes_before == 0 || is_full {
+            drop(state);
+            writer.wakeup.notify_one();
+        }
+        Ok(position)
+    }
+
+    /// Stores a large record, and only then lets it and the tenant's later records into a segment.
+    async fn upload_blob(self, position: Position, record: Bytes) {
+        let writer = self.get_writer();
+        let key = get_blob_key(self.get_tenant(), self.get_epoch(), position);
+        let (body, reference) = encode_blob(record);
+        let mut backoff = Backoff::new(&writer.log.0.runtime);
+        while let Err(error) = writer.log.0.store.create_blob(&key, &body).await {
+            tracing::warn!(key, %error, "uploading a blob failed; retrying");
+            backoff.wait().await;
+        }
+        writer.log.0.counters.lock().blob_count += 1;
+        let record = StoredRecord::Blob(reference);
+        writer.state.lock().queue.resolve_blob(self.0.queue_id, position, record);
+        writer.wakeup.notify_one();
+    }
+
+    /// Waits until the record at `position` and all earlier ones are durable. After `Deposed`
+    /// their outcome is unknown: the successor may or may not have them.
+    pub async fn wait_confirmed(&self, position: Position) -> Result<(), LogError> {
+        let receiver = {
+            let mut state = self.get_writer().state.lock();
+            if position <= self.get_confirmed_position() {
+                return Ok(());
+            }
+            if position > self.get_last_position() {
+                return Err(self.new_argument_error(format!("position {position} is not assigned")));
+            }
+            let queue = state.queue.get_tenant(self.0.queue_id);
+            queue.ok_or_else(|| self.new_deposed_error())?.add_waiter(position)
+        };
+        receiver.await.map_err(|_| self.new_deposed_error())
+    }
+
+    /// Publishes `state` as the tenant's state at `position`, once that position is confirmed.
+    /// `position` may equal the last checkpoint's, to publish the result of a merge.
+    ///
+    /// The write is retried until its outcome is known, also if this future is dropped. After any
+    /// error it may still have won, so the caller must delete nothing.
+    pub async fn publish_checkpoint(
+        &self,
+        position: Position,
+        state: Bytes,
+    ) -> Result<(), LogError> {
+        if !Mutation::CheckpointUnconfirmed.is_active() {
+            self.wait_confirmed(position).await?;
+        }
+        self.spawn_manifest_write(ManifestState::Open, position, state).await
+    }
+
+    /// Makes `append` fail with `Closing`, and returns the position that [`Self::release`] needs.
+    pub fn close_admission(&self) -> Position {
+        if let Some(queue) = self.get_writer().state.lock().queue.get_tenant(self.0.queue_id) {
+            queue.is_closing = true;
+        }
+        self.get_last_position()
+    }
+
+    /// Publishes the final checkpoint and clears the binding, so that the next owner needs no
+    /// seal and no lease wait. Once the write is issued, this epoch is never served again.
+    pub async fn release(&self, position: Position, state: Bytes) -> Result<(), LogError> {
+        let last_position = self.close_admission();
+        if position != last_position {
+            let reason = format!("release at position {position}, but the last is {last_position}");
+            return Err(self.new_argument_error(reason));
+        }
+        self.wait_confirmed(position).await?;
+        self.spawn_manifest_write(ManifestState::Released, position, state).await
+    }
+
+    /// Confirms every record and writes the tombstone. After success, the tenant's runs of epochs
+    /// up to this one may be deleted. Once the write is issued, this epoch is never served again.
+    pub async fn delete(&self) -> Result<(), LogError> {
+        let position = self.close_admission();
+        self.wait_confirmed(position).await?;
+        self.spawn_manifest_write(ManifestState::Deleted, position, Bytes::new()).await
+    }
+
+    async fn spawn_manifest_write(
+        &self,
+        state: ManifestState,
+        position: Position,
+        checkpoint_state: Bytes,
+    ) -> Result<(), LogError> {
+        let write = self.clone().write_manifest(state, position, checkpoint_state);
+        self.get_writer().log.0.runtime.spawn(write).await
+    }
+
+    async fn write_manifest(
+        self,
+        state: ManifestState,
+        position: Position,
+        checkpoint_state: Bytes,
+    ) -> Result<(), LogError> {
+        let mut current = self.0.manifest.lock().await;
+        if self.is_deposed() {
+            return Err(self.new_deposed_error());
+        }
+        if position < current.checkpoint_position {
+            let last = current.checkpoint_position;
+            return Err(self.new_argument_error(format!("checkpoint {position} is before {last}")));
+        }
+        let writer = self.get_writer();
+        let mut next = Manifest {
+            state,
+            checkpoint_position: position,
+            checkpoint_state,
+            ..current.manifest.clone()
+        };
+        next.closed_extents.retain(|extent| extent.last_position > position);
+        let priority = if let (ManifestState::Open, Some(binding)) = (state, &mut next.binding) {
+            let queue = &writer.state.lock().queue;
+            binding.first_slot = queue.get_first_replay_slot(Some(self.0.queue_id), position);
+            Priority::Checkpoint
+        } else {
+            (next.owner, next.binding) = (None, None);
+            // The next owner waits for no lease, and this write can land at any later time.
+            if !Mutation::ResumeAfterUnknownRelease.is_active() {
+                self.abandon();
+            }
+            Priority::Log
+        };
+        match writer.log.0.store.write_manifest(Some(&current), next, priority).await {
+            Ok(ManifestWrite::Won(written)) => {
+                if state != ManifestState::Open {
+                    self.abandon();
+                }
+                self.0.checkpoint_position.store(position.0, Ordering::Release);
+                self.collect_covered(&written);
+                writer.log.collect_closed_extents(&current, &written);
+                if state == ManifestState::Deleted {
+                    writer.log.schedule_blob_sweep(self.get_tenant());
+                }
+                *current = written;
+                Ok(())
+            }
+            Ok(ManifestWrite::Superseded(foreign)) => {
+                self.depose_for(&foreign);
+                Err(self.new_deposed_error())
+            }
+            Err(error) => {
+                self.abandon();
+                Err(error)
+            }
+        }
+    }
+
+    /// Stops serving because `manifest` is another node's version.
+    pub(crate) fn depose_for(&self, manifest: &Manifest) {
+        self.abandon();
+        self.collect_covered(manifest);
+    }
+
+    /// Lets go of the batches and blobs that the stored `manifest` covers.
+    fn collect_covered(&self, manifest: &Manifest) {
+        let writer = self.get_writer();
+        let mut state = writer.state.lock();
+        state.queue.cover_batches(self.0.queue_id, |position| manifest.covers(position));
+        writer.start_trimming(&mut state);
+        drop(state);
+        let mut blobs = self.0.blobs.lock();
+        let covered_count = blobs.partition_point(|(_, position)| manifest.covers(*position));
+        let keys: Vec<String> = (blobs.drain(..covered_count))
+            .map(|(epoch, position)| get_blob_key(self.get_tenant(), epoch, position))
+            .collect();
+        if !keys.is_empty() {
+            let (store, runtime) = (writer.log.0.store.clone(), &writer.log.0.runtime);
+            let mut backoff = Backoff::new(runtime);
+            runtime.spawn(async move {
+                while store.delete_keys(&keys).await.is_err() {
+                    backoff.wait().await;
+                }
+            });
+        }
+    }
+
+    /// Stops serving this epoch, without a request. Its next owner must run a full takeover.
+    pub fn abandon(&self) {
+        self.get_writer().depose_tenant(self.0.queue_id);
+    }
+
+    /// Returns whether this epoch is sealed, superseded, abandoned, released or deleted.
+    pub fn is_deposed(&self) -> bool {
+        self.0.progress.deposed.is_cancelled()
+    }
+
+    /// Completes when [`Self::is_deposed`] becomes true.
+    pub async fn wait_deposed(&self) {
+        self.0.progress.deposed.cancelled().await;
+    }
+}

@@ -1,0 +1,208 @@
+//! The upload of one segment: resends the same bytes until the slot's content is known.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use lantern_bucket::{BucketError, CreateOutcome, Payload, Priority};
+use tokio::time::sleep;
+
+use crate::{
+    LogError, Slot,
+    format::{HEADER_BYTES, SlotHeader},
+    policy::{UploadCost, UploadPlan},
+    stream::StreamWriter,
+};
+
+/// What one S3 connection carries. No probe or hedge is useful before the body has been sent.
+const UPLOAD_BYTES_PER_SECOND: f64 = 90e6;
+
+/// Bounds how long a segment stays stuck after the bucket becomes reachable again.
+const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a slot holds.
+pub(crate) enum UploadOutcome {
+    Stored,
+    Sealed,
+    Damaged(LogError),
+}
+
+enum Event {
+    PutReturned(Result<CreateOutcome, BucketError>),
+    /// `Ok(None)` is a 404.
+    ProbeReturned {
+        header: Result<Option<Bytes>, BucketError>,
+        follows_conflict: bool,
+    },
+    RetryDue,
+}
+
+struct Upload<'a> {
+    writer: &'a StreamWriter,
+    slot: Slot,
+    key: &'a str,
+    payload: Payload,
+    transfer_time: Duration,
+    plan: UploadPlan,
+    events: FuturesUnordered<BoxFuture<'a, Event>>,
+    active_attempt_count: u32,
+    failure_count: u32,
+    cost: UploadCost,
+}
+
+/// Uploads `body` to `slot` and reports the outcome to `writer`.
+pub(crate) async fn upload_segment(
+    writer: &Arc<StreamWriter>,
+    slot: Slot,
+    body: [Bytes; 2],
+    plan: UploadPlan,
+) {
+    let payload = Payload::from(body.to_vec());
+    let mut upload = Upload {
+        writer,
+        slot,
+        key: &writer.id.get_slot_key(slot),
+        transfer_time: Duration::from_secs_f64(payload.get_size() as f64 / UPLOAD_BYTES_PER_SECOND),
+        payload,
+        plan,
+        events: FuturesUnordered::new(),
+        active_attempt_count: 0,
+        failure_count: 0,
+        cost: UploadCost::default(),
+    };
+    let outcome = upload.find_outcome().await;
+    writer.finish_upload(slot, outcome);
+    writer.state.lock().pacer.record_cost(upload.cost);
+    {
+        let mut counters = writer.log.0.counters.lock();
+        counters.hedge_count += upload.cost.hedge_count;
+        counters.retry_count += upload.cost.retry_count;
+        counters.probe_count += upload.cost.probe_count;
+    }
+    // Dropping a request would close its connection, and lose the slow latency samples.
+    while upload.events.next().await.is_some() {}
+}
+
+impl Upload<'_> {
+    async fn find_outcome(&mut self) -> UploadOutcome {
+        let runtime = &self.writer.log.0.runtime;
+        let sent_time = runtime.now() + self.transfer_time;
+        let mut hedge_delays = std::mem::take(&mut self.plan.hedge_delays).into_iter();
+        let mut probe_delays = std::mem::take(&mut self.plan.probe_delays).into_iter();
+        let mut resend_interval = self.plan.resend_interval;
+        let mut hedge_time = sent_time + hedge_delays.next().unwrap_or(resend_interval);
+        let mut probe_time = probe_delays.next().map(|delay| sent_time + delay);
+        self.send_put();
+        loop {
+            let due_time = probe_time.map_or(hedge_time, |probe_time| probe_time.min(hedge_time));
+            let delay = due_time.saturating_sub(runtime.now());
+            let event = tokio::select! {
+                biased;
+                Some(event) = self.events.next() => Some(event),
+                () = sleep(delay) => None,
+            };
+            if let Some(event) = event {
+                if let Some(outcome) = self.handle_event(event) {
+                    return outcome;
+                }
+            } else if due_time < hedge_time {
+                self.send_probe(false);
+                probe_time = probe_delays.next().map(|delay| sent_time + delay);
+            } else {
+                self.cost.hedge_count += 1;
+                self.send_put();
+                let planned_time = hedge_delays.next().map(|delay| sent_time + delay);
+                hedge_time = planned_time.unwrap_or_else(|| {
+                    let interval = resend_interval;
+                    resend_interval = (interval * 2).min(MAX_RESEND_INTERVAL).max(interval);
+                    runtime.now() + self.transfer_time + interval
+                });
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> Option<UploadOutcome> {
+        match event {
+            Event::PutReturned(Ok(CreateOutcome::Created(_))) => {
+                return Some(UploadOutcome::Stored);
+            }
+            // The object may be a seal or our own other attempt.
+            Event::PutReturned(Ok(CreateOutcome::Exists)) => self.send_probe(true),
+            Event::PutReturned(Err(error)) => {
+                tracing::debug!(%error, "a segment PUT failed");
+                self.schedule_retry();
+            }
+            Event::ProbeReturned { header: Ok(Some(header)), .. } => {
+                return Some(self.classify_header(&header));
+            }
+            Event::ProbeReturned { follows_conflict: true, .. } => self.schedule_retry(),
+            Event::ProbeReturned { follows_conflict: false, .. } => {}
+            Event::RetryDue => {
+                self.active_attempt_count -= 1;
+                self.cost.retry_count += 1;
+                self.send_put();
+            }
+        }
+        None
+    }
+
+    /// The header names the stream and the slot and has a checksum over all batches, so it is
+    /// the segment's unique identifier.
+    fn classify_header(&self, header: &[u8]) -> UploadOutcome {
+        if self.payload.get_chunks()[0][..HEADER_BYTES] == *header {
+            return UploadOutcome::Stored;
+        }
+        match SlotHeader::decode(self.writer.id, self.slot, header) {
+            Ok(SlotHeader::Seal) => UploadOutcome::Sealed,
+            _ => {
+                let reason = "it is neither this writer's segment nor a seal";
+                UploadOutcome::Damaged(LogError::new_corruption(self.key, reason))
+            }
+        }
+    }
+
+    /// Replaces a failed attempt. At most two such chains exist, however many hedges have failed.
+    fn schedule_retry(&mut self) {
+        self.active_attempt_count -= 1;
+        if self.active_attempt_count >= 2 {
+            return;
+        }
+        let (bucket, failure_count) = (&self.writer.log.0.store.bucket, self.failure_count);
+        let is_immediate = self.plan.retries_immediately && failure_count < 2;
+        self.failure_count += 1;
+        self.active_attempt_count += 1;
+        let retry = async move {
+            if !is_immediate {
+                bucket.back_off(Priority::Log, failure_count + 1).await;
+            }
+            Event::RetryDue
+        };
+        self.events.push(retry.boxed());
+    }
+
+    fn send_put(&mut self) {
+        let (writer, key, payload) = (self.writer, self.key, self.payload.clone());
+        let transfer_time = self.transfer_time;
+        self.active_attempt_count += 1;
+        let put = async move {
+            let (bucket, runtime) = (&writer.log.0.store.bucket, &writer.log.0.runtime);
+            let sent_time = runtime.now() + transfer_time;
+            let result = bucket.try_create(key, payload, Priority::Log).await;
+            let latency = result.is_ok().then(|| runtime.now().saturating_sub(sent_time));
+            writer.state.lock().pacer.record_response(latency);
+            Event::PutReturned(result)
+        };
+        self.events.push(put.boxed());
+    }
+
+    fn send_probe(&mut self, follows_conflict: bool) {
+        let (bucket, key) = (&self.writer.log.0.store.bucket, self.key);
+        self.cost.probe_count += 1;
+        let probe = async move {
+            let result = bucket.try_get_range(key, 0..HEADER_BYTES as u64, Priority::Log).await;
+            let header = result.map(|object| object.map(|object| object.bytes));
+            Event::ProbeReturned { header, follows_conflict }
+        };
+        self.events.push(probe.boxed());
+    }
+}
