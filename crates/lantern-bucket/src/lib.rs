@@ -14,6 +14,8 @@ mod conditional;
 mod error;
 mod monitor;
 mod retry;
+mod s3;
+pub mod simulated;
 
 pub use backend::{
     Backend, Condition, Etag, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata,
@@ -23,3 +25,5 @@ pub use bucket::{Bucket, BucketOptions, Priority};
 pub use conditional::{CasOutcome, CreateOutcome};
 pub use error::{BackendError, BucketError, ErrorKind};
 pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};
+pub use s3::{S3Backend, S3ConfigurationError, S3Credentials, S3Options};
+pub use simulated::{Connectivity, FaultProfile, MemoryBucket};

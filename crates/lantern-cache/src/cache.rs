@@ -1,9 +1,31 @@
-#![allow(unused)]
-use crate::{BlockRange, CacheError, ObjectHandle};
+//! The read path through the tiers.
+
+use std::{
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use lantern_bucket::{Bucket, Payload, Priority};
 use lantern_runtime::Runtime;
-use std::path::PathBuf;
+use parking_lot::Mutex;
+
+use crate::{
+    BLOCK_TRAILER_SIZE, BlockRange, CacheError, ObjectHandle,
+    disk::DiskTier,
+    fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
+    memory::MemoryTier,
+    verify_block,
+};
+
+/// The number of concurrent GETs of one prefetch.
+const PREFETCH_CONCURRENCY: usize = 8;
 
 /// The limits of a [`Cache`].
 #[derive(Clone, Debug)]
@@ -45,21 +67,53 @@ pub struct CacheMetrics {
 
 /// A handle to the cache of one process.
 #[derive(Clone)]
-pub struct Cache;
+pub struct Cache(pub(crate) Arc<CacheState>);
+
+pub(crate) struct CacheState {
+    pub(crate) bucket: Bucket,
+    pub(crate) runtime: Runtime,
+    pub(crate) downloads: Mutex<Downloads>,
+    memory: MemoryTier,
+    disk: Option<DiskTier>,
+    memory_hit_count: AtomicU64,
+    disk_hit_count: AtomicU64,
+    miss_count: AtomicU64,
+    disk_error_count: AtomicU64,
+}
 
 impl Cache {
     /// Creates a cache. If the directory is unusable, it logs a warning and works without it.
     pub fn new(bucket: Bucket, runtime: Runtime, options: CacheOptions) -> Self {
-        unimplemented!()
+        let disk = options.directory.and_then(|directory| {
+            DiskTier::open(directory.join("objects"), options.disk_limit)
+                .inspect_err(|error| tracing::warn!(?directory, %error, "disk cache is disabled"))
+                .ok()
+        });
+        Self(Arc::new(CacheState {
+            bucket,
+            runtime,
+            downloads: Mutex::default(),
+            memory: MemoryTier::new(options.memory_limit),
+            disk,
+            memory_hit_count: AtomicU64::new(0),
+            disk_hit_count: AtomicU64::new(0),
+            miss_count: AtomicU64::new(0),
+            disk_error_count: AtomicU64::new(0),
+        }))
     }
+
     /// Returns the bucket behind the cache.
     pub fn get_bucket(&self) -> &Bucket {
-        unimplemented!()
+        &self.0.bucket
     }
+
     /// Returns the payload of a block if it is in memory, without I/O or allocation.
     pub fn get_resident_block(&self, object: &ObjectHandle, range: BlockRange) -> Option<Bytes> {
-        unimplemented!()
+        let payload = self.0.memory.get_block(object, range)?;
+        self.0.memory_hit_count.fetch_add(1, Relaxed);
+        Some(payload)
     }
+
     /// Returns the verified payload of one block.
     pub async fn read_block(
         &self,
@@ -67,8 +121,12 @@ impl Cache {
         range: BlockRange,
         options: ReadOptions,
     ) -> Result<Bytes, CacheError> {
-        unimplemented!()
+        if let Some(payload) = self.get_resident_block(object, range) {
+            return Ok(payload);
+        }
+        Ok(Box::pin(self.read_blocks(object, &[range], options)).await?.swap_remove(0))
     }
+
     /// Returns the verified payloads of `ranges` in the same order, after at most one round trip.
     pub async fn read_blocks(
         &self,
@@ -76,30 +134,237 @@ impl Cache {
         ranges: &[BlockRange],
         options: ReadOptions,
     ) -> Result<Vec<Bytes>, CacheError> {
-        unimplemented!()
+        let mut read =
+            BlockRead { object, ranges, options, payloads: Vec::with_capacity(ranges.len()) };
+        let (mut blocked_indexes, mut missing_indexes) = (Vec::new(), Vec::new());
+        let mut hit_count = 0;
+        for (index, &range) in ranges.iter().enumerate() {
+            if let Some(payload) = self.0.memory.get_block(object, range) {
+                read.payloads.push(payload);
+                hit_count += 1;
+                continue;
+            }
+            read.payloads.push(Bytes::new());
+            if range.to_byte_range().end > object.size
+                || (range.length as usize) < BLOCK_TRAILER_SIZE
+            {
+                return Err(object.report_corruption(range));
+            }
+            match self.read_local_block(object, range, false) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    blocked_indexes.push(index)
+                }
+                result => missing_indexes.extend(self.accept_local_block(&mut read, index, result)),
+            }
+        }
+        self.0.memory_hit_count.fetch_add(hit_count, Relaxed);
+        if !blocked_indexes.is_empty() {
+            let (cache, object) = (self.clone(), object.clone());
+            let blocked_ranges: Vec<_> =
+                blocked_indexes.iter().map(|&index| ranges[index]).collect();
+            let results = self.0.runtime.run_blocking(move || {
+                let read_block = |range| cache.read_local_block(&object, range, true);
+                blocked_ranges.into_iter().map(read_block).collect::<Vec<_>>()
+            });
+            for (index, result) in blocked_indexes.into_iter().zip(results.await) {
+                missing_indexes.extend(self.accept_local_block(&mut read, index, result));
+            }
+        }
+        if !missing_indexes.is_empty() {
+            Box::pin(self.download_blocks(&mut read, missing_indexes)).await?;
+        }
+        Ok(read.payloads)
     }
+
     /// Caches an object that this process has built, so that it is never downloaded.
     pub async fn insert_object(&self, object: &ObjectHandle, payload: impl Into<Payload>) {
-        unimplemented!()
+        let payload = payload.into();
+        if payload.get_size() == object.size {
+            self.store_range(object, 0, payload).await;
+        }
     }
-    /// Downloads the parts of an object that are not cached yet.
+
+    /// Downloads the parts of an object that are not cached yet. Without a disk tier it does so
+    /// only for an object that is small enough to be kept whole in memory.
     pub async fn prefetch_object(
         &self,
         object: &ObjectHandle,
         priority: Priority,
     ) -> Result<(), CacheError> {
-        unimplemented!()
+        let is_small = object.size <= MAX_WHOLE_OBJECT_SIZE;
+        let is_missing = |range: &Range<u64>| match &self.0.disk {
+            Some(disk) => !disk.contains(object, range),
+            None => is_small && self.0.memory.get_object(object).is_none(),
+        };
+        let step = if is_small { MAX_WHOLE_OBJECT_SIZE } else { MAX_COALESCED_SIZE };
+        let prefetch_range = |start: u64| {
+            let range = start..object.size.min(start + step);
+            let downloads = is_missing(&range)
+                .then(|| self.start_downloads(object, std::slice::from_ref(&range), priority));
+            async move {
+                match downloads {
+                    Some(downloads) => downloads[0].read(range).await.map(drop),
+                    None => Ok(()),
+                }
+            }
+        };
+        let starts = stream::iter((0..object.size).step_by(step as usize));
+        starts.map(prefetch_range).buffer_unordered(PREFETCH_CONCURRENCY).try_collect().await
     }
-    /// Removes an object from both tiers.
+
+    /// Removes an object from the disk tier. Its blocks leave memory by eviction, because finding
+    /// them would take a scan of every entry.
     pub async fn remove_object(&self, key: &str) {
-        unimplemented!()
+        self.0.memory.remove_whole_object(&ObjectHandle::new(key, 0));
+        let key = key.to_owned();
+        self.run_on_disk(move |disk| disk.remove_object(&key)).await;
     }
+
     /// Removes every object whose key starts with `prefix` from both tiers.
     pub async fn remove_prefix(&self, prefix: &str) {
-        unimplemented!()
+        let (cache, prefix) = (self.clone(), prefix.to_owned());
+        let remove = move || {
+            cache.0.disk.iter().for_each(|disk| disk.remove_prefix(&prefix));
+            cache.0.memory.remove_matching(|key| key.starts_with(&prefix));
+        };
+        self.0.runtime.run_blocking(remove).await;
     }
+
     /// Returns the counters and the present size.
     pub fn get_metrics(&self) -> CacheMetrics {
-        unimplemented!()
+        CacheMetrics {
+            memory_hit_count: self.0.memory_hit_count.load(Relaxed),
+            disk_hit_count: self.0.disk_hit_count.load(Relaxed),
+            miss_count: self.0.miss_count.load(Relaxed),
+            disk_error_count: self.0.disk_error_count.load(Relaxed),
+            memory_bytes: self.0.memory.get_size(),
+            disk_bytes: self.0.disk.as_ref().map_or(0, DiskTier::get_size),
+        }
     }
+
+    /// Keeps a page-aligned range on disk or, failing that, a whole small object in memory.
+    pub(crate) async fn store_range(&self, object: &ObjectHandle, offset: u64, payload: Payload) {
+        let (handle, chunks) = (object.clone(), payload.clone());
+        let write = move |disk: &DiskTier| {
+            let result = disk.write(&handle, offset, chunks.get_chunks());
+            result.inspect_err(|_| disk.remove_object(&handle.key))
+        };
+        match self.run_on_disk(write).await {
+            Some(Ok(())) => return,
+            Some(Err(error)) => self.report_disk_error(object, &error),
+            None => {}
+        }
+        if payload.get_size() == object.size && object.size <= MAX_WHOLE_OBJECT_SIZE {
+            self.0.memory.insert_object(object, payload.to_bytes());
+        }
+    }
+
+    async fn run_on_disk<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&DiskTier) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.0.disk.as_ref()?;
+        let cache = self.clone();
+        self.0.runtime.run_blocking(move || cache.0.disk.as_ref().map(function)).await
+    }
+
+    /// Returns the verified payload of a block that is on disk or in a whole object in memory.
+    fn read_local_block(
+        &self,
+        object: &ObjectHandle,
+        range: BlockRange,
+        may_block: bool,
+    ) -> io::Result<Option<Bytes>> {
+        let range = range.to_byte_range();
+        let mut block = match &self.0.disk {
+            Some(disk) => disk.read(object, range.clone(), may_block)?,
+            None => None,
+        };
+        if block.is_none() {
+            let whole = self.0.memory.get_object(object);
+            let whole = whole.filter(|bytes| bytes.len() as u64 == object.size);
+            block = whole.map(|bytes| bytes.slice(range.start as usize..range.end as usize));
+        }
+        let verify = |block| verify_block(block).ok_or(io::Error::other("checksum mismatch"));
+        block.map(verify).transpose()
+    }
+
+    /// Returns `index` if the block has to be downloaded.
+    fn accept_local_block(
+        &self,
+        read: &mut BlockRead<'_>,
+        index: usize,
+        result: io::Result<Option<Bytes>>,
+    ) -> Option<usize> {
+        match result {
+            Ok(Some(payload)) => {
+                self.0.disk_hit_count.fetch_add(1, Relaxed);
+                self.deliver_block(read, index, payload);
+                return None;
+            }
+            Ok(None) => {}
+            Err(error) => {
+                self.report_disk_error(read.object, &error);
+                self.0.memory.remove_whole_object(read.object);
+                self.0.disk.iter().for_each(|disk| disk.remove_object(&read.object.key));
+            }
+        }
+        Some(index)
+    }
+
+    async fn download_blocks(
+        &self,
+        read: &mut BlockRead<'_>,
+        mut indexes: Vec<usize>,
+    ) -> Result<(), CacheError> {
+        let BlockRead { object, ranges, options: ReadOptions { priority, .. }, .. } = *read;
+        self.0.miss_count.fetch_add(indexes.len() as u64, Relaxed);
+        indexes.sort_by_key(|&index| ranges[index]);
+        let byte_ranges: Vec<_> =
+            indexes.iter().map(|&index| ranges[index].to_byte_range()).collect();
+        let downloads = self.start_downloads(object, &byte_ranges, priority);
+        for ((index, range), download) in indexes.into_iter().zip(byte_ranges).zip(downloads) {
+            let payload = match verify_block(download.read(range.clone()).await?) {
+                Some(payload) => payload,
+                // A second read tells damage in transit from damage in the bucket.
+                None => verify_block(self.get_exact_range(object, range, priority).await?)
+                    .ok_or_else(|| object.report_corruption(ranges[index]))?,
+            };
+            self.deliver_block(read, index, payload);
+        }
+        Ok(())
+    }
+
+    fn deliver_block(&self, read: &mut BlockRead<'_>, index: usize, mut payload: Bytes) {
+        if read.options.retain_in_memory {
+            // A slice would keep its whole download alive without being charged for it.
+            if !payload.is_unique() {
+                payload = Bytes::copy_from_slice(&payload);
+            }
+            self.0.memory.insert_block(read.object, read.ranges[index], payload.clone());
+        }
+        read.payloads[index] = payload;
+    }
+
+    fn report_disk_error(&self, object: &ObjectHandle, error: &io::Error) {
+        // A full or broken disk fails every write, so log only a logarithmic number of them.
+        let error_count = self.0.disk_error_count.fetch_add(1, Relaxed) + 1;
+        if error_count.is_power_of_two() {
+            tracing::warn!(key = ?object.key, %error, error_count, "cache copy is unusable");
+        }
+    }
+}
+
+impl std::fmt::Debug for Cache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Cache").finish_non_exhaustive()
+    }
+}
+
+/// The progress of one call of [`Cache::read_blocks`].
+struct BlockRead<'a> {
+    object: &'a ObjectHandle,
+    ranges: &'a [BlockRange],
+    options: ReadOptions,
+    payloads: Vec<Bytes>,
 }

@@ -6,6 +6,9 @@
 
 mod block;
 mod cache;
+mod disk;
+mod fetch;
+mod memory;
 mod object;
 
 pub use block::{BLOCK_TRAILER_SIZE, BlockRange, append_block, finish_block, verify_block};

@@ -18,7 +18,7 @@ impl ObjectHandle {
     /// Names the object of exactly `size` bytes that is stored under `key`.
     pub fn new(key: impl Into<Arc<str>>, size: u64) -> Self {
         let key = key.into();
-        Self { id: hash_key(&key), key, size }
+        Self { id: twox_hash::XxHash3_128::oneshot(key.as_bytes()), key, size }
     }
 
     /// Returns the bucket key.
@@ -30,10 +30,10 @@ impl ObjectHandle {
     pub fn get_size(&self) -> u64 {
         self.size
     }
-}
 
-pub(crate) fn hash_key(key: &str) -> u128 {
-    twox_hash::XxHash3_128::oneshot(key.as_bytes())
+    pub(crate) fn report_corruption(&self, range: BlockRange) -> CacheError {
+        CacheError::Corrupt { key: self.key.to_string(), range }
+    }
 }
 
 /// Why a block could not be read. Failures of the local disk are never reported.

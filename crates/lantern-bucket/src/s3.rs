@@ -1,0 +1,340 @@
+//! A [`Backend`] for S3 and compatible stores, on `object_store` with its retries turned off.
+//!
+//! `object_store` would resend a conditional PUT after a 5xx and report our own write as a
+//! conflict, and it maps both 409 and 412 to one error. So errors are classified by HTTP status.
+
+use std::{error::Error, ops::Range, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use lantern_runtime::Runtime;
+use object_store::{
+    ClientOptions, GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, RetryError,
+    UpdateVersion,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+};
+use tokio::{sync::oneshot, time::sleep};
+
+use crate::{
+    Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
+    ObjectMetadata, Payload,
+};
+
+/// An abandoned request may finish for this long. Cancelling it would close its HTTP/1
+/// connection, and every hedge would then cost a new TLS handshake.
+const ABANDONED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// S3 closes a connection that has been idle for about 20 s.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Where the credentials come from.
+#[derive(Clone)]
+pub enum S3Credentials {
+    /// The given key pair. No environment variable is read.
+    Static { access_key_id: String, secret_access_key: String },
+    /// The `AWS_*` variables, which also set the region: static keys, web identity or container
+    /// credentials. The instance metadata service is used only if it is explicitly allowed.
+    Environment { allows_instance_metadata: bool },
+}
+
+/// The location of a database and the way to authenticate to it.
+#[derive(Clone)]
+pub struct S3Options {
+    /// `s3://NAME` or `s3://NAME/PREFIX`.
+    pub uri: String,
+    /// The URL of an S3-compatible store; `None` selects AWS or `AWS_ENDPOINT_URL`.
+    pub endpoint: Option<String>,
+    pub credentials: S3Credentials,
+}
+
+/// Why an [`S3Backend`] could not be created.
+#[derive(Debug, thiserror::Error)]
+pub enum S3ConfigurationError {
+    #[error("bucket URI {0:?} is not of the form s3://NAME or s3://NAME/PREFIX")]
+    InvalidUri(String),
+    #[error("endpoint {0:?} is not an http:// or https:// URL")]
+    InvalidEndpoint(String),
+    #[error(
+        "no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, configure web identity \
+         or container credentials, or allow the instance metadata service"
+    )]
+    MissingCredentials,
+    #[error("cannot create the S3 client: {0}")]
+    Client(#[from] object_store::Error),
+}
+
+/// Sends each request once over the S3 protocol, with a CRC-64/NVME upload checksum.
+pub struct S3Backend {
+    store: Arc<AmazonS3>,
+    /// Empty, or ends with `/`.
+    prefix: String,
+    runtime: Runtime,
+}
+
+impl S3Backend {
+    /// Creates a client without contacting the store.
+    pub fn new(options: S3Options, runtime: Runtime) -> Result<Self, S3ConfigurationError> {
+        let (bucket_name, prefix) = parse_uri(&options.uri)
+            .ok_or_else(|| S3ConfigurationError::InvalidUri(options.uri.clone()))?;
+        let mut builder = match options.credentials {
+            S3Credentials::Static { access_key_id, secret_access_key } => AmazonS3Builder::new()
+                .with_access_key_id(access_key_id)
+                .with_secret_access_key(secret_access_key),
+            S3Credentials::Environment { allows_instance_metadata } => {
+                let builder = AmazonS3Builder::from_env();
+                if !allows_instance_metadata && !has_explicit_credentials(&builder) {
+                    return Err(S3ConfigurationError::MissingCredentials);
+                }
+                builder
+            }
+        };
+        if let Some(endpoint) = options.endpoint {
+            let url = endpoint.parse::<http::Uri>().ok();
+            if !url.is_some_and(|url| matches!(url.scheme_str(), Some("http" | "https"))) {
+                return Err(S3ConfigurationError::InvalidEndpoint(endpoint));
+            }
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        }
+        // `Bucket` applies timeouts that depend on the size of each request.
+        let client_options = ClientOptions::new()
+            .with_allow_http(true)
+            .with_timeout_disabled()
+            .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+        let store = builder
+            .with_bucket_name(bucket_name)
+            .with_client_options(client_options)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_unsigned_payload(true)
+            .with_checksum_algorithm(Checksum::CRC64NVME)
+            .build()?;
+        Ok(Self { store: Arc::new(store), prefix, runtime })
+    }
+
+    fn resolve_key(&self, key: &str) -> Result<Path, BackendError> {
+        Path::parse(format!("{}{key}", self.prefix))
+            .map_err(|error| BackendError::new(ErrorKind::Rejected, error))
+    }
+
+    fn strip_prefix(&self, path: &Path) -> String {
+        path.as_ref().strip_prefix(&self.prefix).unwrap_or(path.as_ref()).to_owned()
+    }
+
+    fn describe_object(&self, metadata: ObjectMeta) -> Result<ObjectMetadata, BackendError> {
+        let key = self.strip_prefix(&metadata.location);
+        Ok(ObjectMetadata { key, etag: require_etag(metadata.e_tag)?, size: metadata.size })
+    }
+
+    /// Runs a request on the I/O pool. A connection is driven by the pool that opened it, and one
+    /// opened by a merge would otherwise delay the log segments that later reuse it.
+    async fn run_request<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        start_request: impl FnOnce(Arc<AmazonS3>) -> F,
+    ) -> Result<T, BackendError> {
+        let (mut sender, receiver) = oneshot::channel();
+        let request = Box::pin(start_request(self.store.clone()));
+        self.runtime.spawn(async move {
+            let abandonment = async {
+                sender.closed().await;
+                sleep(ABANDONED_REQUEST_TIMEOUT).await;
+            };
+            tokio::select! {
+                output = request => drop(sender.send(output)),
+                () = abandonment => {}
+            }
+        });
+        receiver.await.map_err(|error| BackendError::new(ErrorKind::Unavailable, error))
+    }
+}
+
+#[async_trait]
+impl Backend for S3Backend {
+    async fn put(
+        &self,
+        key: &str,
+        payload: Payload,
+        condition: Condition,
+    ) -> Result<Etag, BackendError> {
+        let path = self.resolve_key(key)?;
+        let payload = payload.get_chunks().iter().cloned().collect();
+        let mode = match condition {
+            Condition::None => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(etag) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(etag.as_str().into()), version: None })
+            }
+        };
+        let is_update = matches!(mode, PutMode::Update(_));
+        let request = self
+            .run_request(|store| async move { store.put_opts(&path, payload, mode.into()).await });
+        match request.await? {
+            Ok(result) => require_etag(result.e_tag),
+            Err(error) if is_update && is_missing_key(&error) => {
+                Err(BackendError::new(ErrorKind::PreconditionFailed, error))
+            }
+            Err(error) => Err(classify_error(error)),
+        }
+    }
+
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, BackendError> {
+        if range.as_ref().is_some_and(Range::is_empty) {
+            return Err(ErrorKind::InvalidRange.into());
+        }
+        let path = self.resolve_key(key)?;
+        // Servers parse offsets as signed 64-bit integers.
+        let range = range.map(|range| (range.start..range.end.min(i64::MAX as u64)).into());
+        let request = self.run_request(|store| async move {
+            let result =
+                store.get_opts(&path, GetOptions { range, ..GetOptions::default() }).await?;
+            Ok((result.meta.e_tag.clone(), result.meta.size, result.bytes().await?))
+        });
+        let Some((etag, size, bytes)) = allow_missing_key(request.await?)? else { return Ok(None) };
+        Ok(Some(Object { bytes, etag: require_etag(etag)?, size }))
+    }
+
+    async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {
+        let path = self.resolve_key(key)?;
+        let options = GetOptions { head: true, ..GetOptions::default() };
+        let request = self.run_request(|store| async move { store.get_opts(&path, options).await });
+        allow_missing_key(request.await?)?
+            .map(|result| self.describe_object(result.meta))
+            .transpose()
+    }
+
+    async fn list_page(&self, request: &ListRequest) -> Result<ListPage, BackendError> {
+        let prefix = format!("{}{}", self.prefix, request.prefix);
+        let options = PaginatedListOptions {
+            offset: request.start_after.as_ref().map(|key| format!("{}{key}", self.prefix)),
+            delimiter: request.groups_directories.then_some("/".into()),
+            max_keys: Some(request.max_keys),
+            page_token: request.page_token.clone(),
+            ..PaginatedListOptions::default()
+        };
+        let request = self
+            .run_request(|store| async move { store.list_paginated(Some(&prefix), options).await });
+        let page = request.await?.map_err(classify_error)?;
+        Ok(ListPage {
+            objects: (page.result.objects.into_iter())
+                .map(|metadata| self.describe_object(metadata))
+                .collect::<Result<_, _>>()?,
+            directories: (page.result.common_prefixes.iter())
+                .map(|path| self.strip_prefix(path) + "/")
+                .collect(),
+            next_page_token: page.page_token,
+        })
+    }
+
+    async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
+        let paths = keys.iter().map(|key| self.resolve_key(key)).collect::<Result<Vec<_>, _>>()?;
+        let request = self.run_request(|store| async move {
+            store.delete_stream(stream::iter(paths).map(Ok).boxed()).collect::<Vec<_>>().await
+        });
+        // There is one result for each key in order, or one error for the whole request.
+        let results = request.await?;
+        let is_partial = results.len() == keys.len();
+        let mut failed_keys = Vec::new();
+        for (key, result) in keys.iter().zip(results) {
+            match result {
+                Ok(_) => {}
+                Err(error) if is_partial && find_response(&error).is_none() => {
+                    failed_keys.push(key.clone());
+                }
+                Err(error) => return Err(classify_error(error)),
+            }
+        }
+        Ok(failed_keys)
+    }
+}
+
+/// Returns the bucket name and the key prefix.
+fn parse_uri(uri: &str) -> Option<(&str, String)> {
+    let location = uri.strip_prefix("s3://")?;
+    let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
+    let prefix = String::from(Path::parse(prefix).ok()?);
+    let prefix = if prefix.is_empty() { prefix } else { prefix + "/" };
+    (!name.is_empty() && name.bytes().all(is_name_byte)).then_some((name, prefix))
+}
+
+/// Mirrors the order in which `AmazonS3Builder::build` selects a credential provider; without any
+/// of these settings it falls back to the instance metadata service.
+fn has_explicit_credentials(builder: &AmazonS3Builder) -> bool {
+    use AmazonS3ConfigKey::*;
+    let is_set = |key| builder.get_config_value(&key).is_some();
+    is_set(AccessKeyId)
+        || is_set(SecretAccessKey)
+        || (is_set(WebIdentityTokenFile) && is_set(RoleArn))
+        || is_set(ContainerCredentialsRelativeUri)
+        || (is_set(ContainerCredentialsFullUri) && is_set(ContainerAuthorizationTokenFile))
+}
+
+fn require_etag(etag: Option<String>) -> Result<Etag, BackendError> {
+    let report_absence = || BackendError::new(ErrorKind::Rejected, "the response has no ETag");
+    etag.map(Etag::new).ok_or_else(report_absence)
+}
+
+fn allow_missing_key<T>(result: object_store::Result<T>) -> Result<Option<T>, BackendError> {
+    match result {
+        Err(error) if is_missing_key(&error) => Ok(None),
+        result => result.map(Some).map_err(classify_error),
+    }
+}
+
+fn is_missing_key(error: &object_store::Error) -> bool {
+    find_response(error)
+        .is_some_and(|(status, body)| status == 404 && !body.contains("NoSuchBucket"))
+}
+
+/// Returns the status and the body of the error response, if one was received.
+fn find_response(error: &object_store::Error) -> Option<(u16, &str)> {
+    let mut causes = std::iter::successors(Some(error as &dyn Error), |&cause| cause.source());
+    let response = causes.find_map(|cause| cause.downcast_ref::<RetryError>())?;
+    Some((response.status()?.as_u16(), response.body().unwrap_or_default()))
+}
+
+fn classify_error(error: object_store::Error) -> BackendError {
+    // A damaged or stalled upload, and credentials that are about to be refreshed, come as 400.
+    const TRANSIENT_CODES: [&str; 4] =
+        ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken"];
+    let kind = match find_response(&error) {
+        Some((304 | 412, _)) => ErrorKind::PreconditionFailed,
+        Some((409, _)) => ErrorKind::Conflict,
+        Some((416, _)) => ErrorKind::InvalidRange,
+        Some((429 | 503, _)) => ErrorKind::Throttled,
+        Some((400, body)) if TRANSIENT_CODES.iter().any(|code| body.contains(code)) => {
+            ErrorKind::Unavailable
+        }
+        // A 200 can carry an error document.
+        None | Some((200 | 408 | 500.., _)) => ErrorKind::Unavailable,
+        Some(_) => ErrorKind::Rejected,
+    };
+    BackendError::new(kind, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uri_gives_bucket_name_and_prefix() {
+        assert_eq!(parse_uri("s3://name"), Some(("name", String::new())));
+        assert_eq!(parse_uri("s3://name/"), Some(("name", String::new())));
+        assert_eq!(parse_uri("s3://name/a/b/"), Some(("name", "a/b/".into())));
+        for uri in ["name/a", "s3:///a", "s3://na me", "s3://name/a//b", "s3://name/../b"] {
+            assert_eq!(parse_uri(uri), None, "{uri}");
+        }
+    }
+
+    #[test]
+    fn incomplete_settings_are_not_explicit_credentials() {
+        let configure = |key| AmazonS3Builder::new().with_config(key, "value");
+        assert!(!has_explicit_credentials(&AmazonS3Builder::new()));
+        assert!(!has_explicit_credentials(&configure(AmazonS3ConfigKey::RoleArn)));
+        assert!(has_explicit_credentials(&configure(AmazonS3ConfigKey::AccessKeyId)));
+    }
+}

@@ -1,0 +1,167 @@
+//! A [`Backend`] on a simulated store in this process.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::UNIX_EPOCH};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lantern_runtime::Runtime;
+
+use super::{
+    Connectivity, FaultProfile, Persistence, Request, SimulatedStore, StoreError, StoreStatistics,
+    StoredObject,
+};
+use crate::{
+    Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
+    ObjectMetadata, Payload, RequestKind,
+};
+
+struct Volatile;
+
+impl Persistence for Volatile {
+    type Body = Bytes;
+}
+
+/// One client's handle to an in-memory store with seeded faults. Clones are the same client.
+#[derive(Clone)]
+pub struct MemoryBucket {
+    store: Arc<SimulatedStore<Volatile>>,
+    client: Arc<str>,
+}
+
+impl Default for MemoryBucket {
+    /// Creates an empty store with no delay and no faults.
+    fn default() -> Self {
+        Self::new(FaultProfile::NONE, 0)
+    }
+}
+
+impl MemoryBucket {
+    /// Creates an empty store.
+    pub fn new(profile: FaultProfile, seed: u64) -> Self {
+        let store = SimulatedStore::new(Volatile, BTreeMap::new(), profile, seed);
+        Self { store, client: "".into() }
+    }
+
+    /// Returns a handle to the same store for the client `name`, which can have its own faults.
+    pub fn create_client(&self, name: &str) -> Self {
+        Self { store: self.store.clone(), client: name.into() }
+    }
+
+    /// Wraps this client in a [`Bucket`] with the default options.
+    pub fn open_bucket(&self, runtime: &Runtime) -> Bucket {
+        Bucket::new(Arc::new(self.clone()), runtime.clone())
+    }
+
+    /// Sets the faults of the whole store.
+    pub fn set_profile(&self, profile: FaultProfile) {
+        self.store.set_profile(profile);
+    }
+
+    /// Gives this client its own faults, or with `None` those of the store again.
+    pub fn set_client_profile(&self, profile: Option<FaultProfile>) {
+        self.store.set_client_profile(&self.client, profile);
+    }
+
+    /// Partitions this client from the store, or heals its partition.
+    pub fn set_connectivity(&self, connectivity: Connectivity) {
+        self.store.set_connectivity(&self.client, connectivity);
+    }
+
+    /// Returns the counters and the size of the whole store.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        self.store.get_statistics()
+    }
+
+    /// Returns the keys that start with `prefix`, with no delay, fault or listing lag.
+    pub fn inspect_keys(&self, prefix: &str) -> Vec<String> {
+        self.store.inspect_keys(prefix)
+    }
+
+    /// Returns the content of an object, with no delay or fault.
+    pub fn inspect_object(&self, key: &str) -> Option<Bytes> {
+        self.store.inspect_object(key).map(|object| object.body)
+    }
+
+    /// Replaces or deletes an object at once and unconditionally, to simulate damage.
+    pub fn overwrite_object(&self, key: &str, content: Option<Bytes>) {
+        self.store.overwrite_object(key, content.map(create_object));
+    }
+
+    async fn admit(&self, kind: RequestKind, upload_size: u64) -> Result<Request, StoreError> {
+        // A network request always suspends its task, also when the profile has no delay.
+        tokio::task::yield_now().await;
+        self.store.admit_request(&self.client, kind, upload_size).await
+    }
+}
+
+#[async_trait]
+impl Backend for MemoryBucket {
+    async fn put(
+        &self,
+        key: &str,
+        payload: Payload,
+        condition: Condition,
+    ) -> Result<Etag, BackendError> {
+        let request = self.admit(RequestKind::Put, payload.get_size()).await?;
+        let object = create_object(payload.to_bytes());
+        let etag = object.etag.clone();
+        self.store.put(request, key.to_owned(), object, condition).await?;
+        Ok(etag)
+    }
+
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, BackendError> {
+        let request = self.admit(RequestKind::Get, 0).await?;
+        let Range { start, end } = range.clone().unwrap_or(0..u64::MAX);
+        let object = self.store.read(request, key, |size| end.min(size).saturating_sub(start));
+        let Some(StoredObject { body, etag, size, .. }) = object.await? else { return Ok(None) };
+        if range.is_some() && start >= end.min(size) {
+            return Err(ErrorKind::InvalidRange.into());
+        }
+        Ok(Some(Object { bytes: body.slice(start as usize..end.min(size) as usize), etag, size }))
+    }
+
+    async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {
+        let request = self.admit(RequestKind::Head, 0).await?;
+        let object = self.store.read(request, key, |_| 0).await?;
+        Ok(object.map(|object| describe_object(key.to_owned(), object)))
+    }
+
+    async fn list_page(&self, selection: &ListRequest) -> Result<ListPage, BackendError> {
+        let page = self.store.list(self.admit(RequestKind::List, 0).await?, selection).await?;
+        Ok(ListPage {
+            objects: (page.objects.into_iter())
+                .map(|(key, object)| describe_object(key, object))
+                .collect(),
+            directories: page.directories,
+            next_page_token: page.next_page_token,
+        })
+    }
+
+    async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
+        Ok(self.store.delete(self.admit(RequestKind::Delete, 0).await?, keys.to_vec()).await?)
+    }
+}
+
+impl From<StoreError> for BackendError {
+    fn from(error: StoreError) -> Self {
+        Self::from(match error {
+            StoreError::Throttled => ErrorKind::Throttled,
+            StoreError::PreconditionFailed | StoreError::NoSuchKey => ErrorKind::PreconditionFailed,
+            StoreError::Conflict => ErrorKind::Conflict,
+            StoreError::Internal | StoreError::ConnectionClosed => ErrorKind::Unavailable,
+        })
+    }
+}
+
+fn create_object(body: Bytes) -> StoredObject<Bytes> {
+    let etag = Etag::new(format!("\"{:032x}\"", twox_hash::XxHash3_128::oneshot(&body)));
+    StoredObject { size: body.len() as u64, body, etag, modification_time: UNIX_EPOCH }
+}
+
+fn describe_object<B>(key: String, object: StoredObject<B>) -> ObjectMetadata {
+    ObjectMetadata { key, etag: object.etag, size: object.size }
+}

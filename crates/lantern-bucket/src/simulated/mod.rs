@@ -1,0 +1,16 @@
+//! A model of an object store with latency, throttling, stale listings and ambiguous writes.
+//!
+//! [`SimulatedStore`] holds all the semantics. [`MemoryBucket`] exposes it in process, for tests
+//! and the deterministic simulation; the S3 simulator exposes the same model over HTTP.
+
+mod catalog;
+mod injector;
+mod memory;
+mod profile;
+mod store;
+
+pub use catalog::{CatalogPage, StoredObject};
+pub use injector::StoreError;
+pub use memory::MemoryBucket;
+pub use profile::{Connectivity, FaultProfile, Latency};
+pub use store::{Persistence, Request, SimulatedStore, StoreStatistics};

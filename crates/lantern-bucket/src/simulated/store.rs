@@ -1,0 +1,376 @@
+//! The life cycle of a request in a simulated store: admission, delay, effect, delay, response.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::{
+    CatalogPage, Connectivity, FaultProfile, StoreError, StoredObject,
+    catalog::Catalog,
+    injector::{FaultInjector, RequestPlan, convert_milliseconds},
+};
+use crate::{Condition, ListRequest, RequestCounts, RequestKind};
+
+/// How long a connection that did not survive a partition stays silent before it closes.
+const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Where a [`SimulatedStore`] records its changes. Both methods do nothing by default.
+pub trait Persistence: Send + Sync + 'static {
+    /// The content of an object, or a reference to it.
+    type Body: Clone + Send + Sync + 'static;
+
+    /// Records that a key was written or deleted, in the order in which changes take effect.
+    fn record_change(
+        &self,
+        _key: &str,
+        _object: Option<&StoredObject<Self::Body>>,
+    ) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Makes the recorded changes durable, and then releases the bodies that they replaced.
+    fn flush(&self, _replaced: Vec<Self::Body>) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
+}
+
+/// Counters since the store was started, and its present size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatistics {
+    /// Requests that reached the store, failed ones included.
+    pub requests: RequestCounts,
+    pub throttled: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    pub stored_bytes: u64,
+    pub object_count: u64,
+}
+
+/// A request that has reached the store. Its deadlines are absolute, so the time that the caller
+/// spends on receiving or storing the body is part of the simulated latency.
+pub struct Request {
+    client: String,
+    plan: RequestPlan,
+    profile: FaultProfile,
+    effect_time: Instant,
+}
+
+impl Request {
+    /// Returns the error with which the request will fail before it has any effect.
+    pub fn get_rejection(&self) -> Option<StoreError> {
+        self.plan.rejection
+    }
+
+    fn get_transfer_time(&self, size: u64) -> Duration {
+        match self.profile.bytes_per_second {
+            0.0 => Duration::ZERO,
+            rate => Duration::from_secs_f64(size as f64 / rate.max(1.0)),
+        }
+    }
+
+    async fn wait_for_effect(&self) -> Result<(), StoreError> {
+        wait_until(self.effect_time).await;
+        self.plan.rejection.map_or(Ok(()), Err)
+    }
+}
+
+/// An object store with injected faults. It runs on Tokio's clock, real or paused.
+pub struct SimulatedStore<P: Persistence> {
+    persistence: P,
+    state: Mutex<StoreState<P::Body>>,
+    /// The clients that are not [`Connectivity::Connected`].
+    partitions: watch::Sender<BTreeMap<String, Connectivity>>,
+}
+
+struct StoreState<B> {
+    catalog: Catalog<B>,
+    injector: FaultInjector,
+    profile: FaultProfile,
+    client_profiles: BTreeMap<String, FaultProfile>,
+    /// The number of conditional PUTs on each key that have not taken effect yet.
+    pending_put_counts: BTreeMap<String, usize>,
+    statistics: StoreStatistics,
+}
+
+impl<P: Persistence> SimulatedStore<P> {
+    /// Creates a store that initially holds `objects`.
+    pub fn new(
+        persistence: P,
+        objects: BTreeMap<String, StoredObject<P::Body>>,
+        profile: FaultProfile,
+        seed: u64,
+    ) -> Arc<Self> {
+        let state = Mutex::new(StoreState {
+            catalog: Catalog::new(objects),
+            injector: FaultInjector::new(seed),
+            profile,
+            client_profiles: BTreeMap::new(),
+            pending_put_counts: BTreeMap::new(),
+            statistics: StoreStatistics::default(),
+        });
+        Arc::new(Self { persistence, state, partitions: watch::Sender::default() })
+    }
+
+    /// Returns the persistence that the store was created with.
+    pub fn get_persistence(&self) -> &P {
+        &self.persistence
+    }
+
+    /// Sets the faults of the clients that have no profile of their own.
+    pub fn set_profile(&self, profile: FaultProfile) {
+        self.state.lock().profile = profile;
+    }
+
+    /// Gives one client its own profile, or removes it. The listing lag stays that of the store.
+    pub fn set_client_profile(&self, client: &str, profile: Option<FaultProfile>) {
+        let profiles = &mut self.state.lock().client_profiles;
+        match profile {
+            Some(profile) => profiles.insert(client.to_owned(), profile),
+            None => profiles.remove(client),
+        };
+    }
+
+    /// Partitions one client from the store, or heals its partition.
+    pub fn set_connectivity(&self, client: &str, connectivity: Connectivity) {
+        self.partitions.send_modify(|partitions| {
+            match connectivity {
+                Connectivity::Connected => partitions.remove(client),
+                _ => partitions.insert(client.to_owned(), connectivity),
+            };
+        });
+    }
+
+    /// Returns the counters and the present size.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let state = self.state.lock();
+        let object_count = state.catalog.objects.len() as u64;
+        StoreStatistics {
+            stored_bytes: state.catalog.stored_bytes,
+            object_count,
+            ..state.statistics
+        }
+    }
+
+    /// Receives the headers of a request whose body has `upload_size` bytes, and draws its faults.
+    pub async fn admit_request(
+        &self,
+        client: &str,
+        kind: RequestKind,
+        upload_size: u64,
+    ) -> Result<Request, StoreError> {
+        self.wait_for_connectivity(client, Connectivity::Unreachable).await?;
+        let state = &mut *self.state.lock();
+        let profile = *state.client_profiles.get(client).unwrap_or(&state.profile);
+        let plan = state.injector.plan_request(kind, &profile);
+        state.statistics.requests.increment(kind);
+        state.statistics.throttled += u64::from(plan.rejection == Some(StoreError::Throttled));
+        state.statistics.bytes_in += upload_size;
+        let effect_time = Instant::now() + plan.effect_delay;
+        let mut request = Request { client: client.to_owned(), plan, profile, effect_time };
+        request.effect_time += request.get_transfer_time(upload_size);
+        Ok(request)
+    }
+
+    /// Completes a request that has no effect on the store with `error`, after its latency.
+    pub async fn fail_request(&self, request: Request, error: StoreError) -> StoreError {
+        self.respond(&request, 0).await.err().unwrap_or(error)
+    }
+
+    /// Completes a PUT. It takes effect even if the returned future is dropped.
+    pub async fn put(
+        self: &Arc<Self>,
+        request: Request,
+        key: String,
+        object: StoredObject<P::Body>,
+        condition: Condition,
+    ) -> Result<(), StoreError> {
+        let is_conditional = condition != Condition::None;
+        if is_conditional {
+            *self.state.lock().pending_put_counts.entry(key.clone()).or_default() += 1;
+        }
+        self.run_write(request, move |store, state, request, admission| {
+            let is_racing = is_conditional && state.finish_pending_put(&key);
+            admission?;
+            if is_racing && request.plan.conflicts_if_racing {
+                return Err(StoreError::Conflict);
+            }
+            match (&condition, state.catalog.objects.get(&key)) {
+                (Condition::Absent, Some(_)) => Err(StoreError::PreconditionFailed),
+                (Condition::Matches(_), None) => Err(StoreError::NoSuchKey),
+                (Condition::Matches(etag), Some(current)) if *etag != current.etag => {
+                    Err(StoreError::PreconditionFailed)
+                }
+                _ => Ok(((), Vec::from_iter(store.apply_change(state, &key, Some(object))?))),
+            }
+        })
+        .await
+    }
+
+    /// Completes a delete and returns the keys for which it failed. It takes effect even if the
+    /// returned future is dropped.
+    pub async fn delete(
+        self: &Arc<Self>,
+        request: Request,
+        keys: Vec<String>,
+    ) -> Result<Vec<String>, StoreError> {
+        self.run_write(request, move |store, state, request, admission| {
+            admission?;
+            let (mut failed_keys, mut replaced) = (Vec::new(), Vec::new());
+            for key in keys {
+                if request.plan.deletes_partially && state.injector.draw(0.5) {
+                    failed_keys.push(key);
+                } else if state.catalog.objects.contains_key(&key) {
+                    replaced.extend(store.apply_change(state, &key, None)?);
+                }
+            }
+            Ok((failed_keys, replaced))
+        })
+        .await
+    }
+
+    /// Completes a GET or HEAD. `get_download_size` maps the object's size to the bytes sent.
+    pub async fn read(
+        &self,
+        request: Request,
+        key: &str,
+        get_download_size: impl FnOnce(u64) -> u64,
+    ) -> Result<Option<StoredObject<P::Body>>, StoreError> {
+        let result = request.wait_for_effect().await.map(|()| self.inspect_object(key));
+        let object = result.as_ref().ok().and_then(Option::as_ref);
+        self.respond(&request, object.map_or(0, |object| get_download_size(object.size))).await?;
+        result
+    }
+
+    /// Completes a LIST.
+    pub async fn list(
+        &self,
+        request: Request,
+        selection: &ListRequest,
+    ) -> Result<CatalogPage, StoreError> {
+        let result = request.wait_for_effect().await.map(|()| {
+            let state = &mut *self.state.lock();
+            state.catalog.list_page(selection, convert_milliseconds(state.profile.listing_lag_ms))
+        });
+        self.respond(&request, 0).await?;
+        result
+    }
+
+    /// Returns an object immediately, without counting a request.
+    pub fn inspect_object(&self, key: &str) -> Option<StoredObject<P::Body>> {
+        self.state.lock().catalog.objects.get(key).cloned()
+    }
+
+    pub(super) fn inspect_keys(&self, prefix: &str) -> Vec<String> {
+        let state = self.state.lock();
+        let keys = state.catalog.objects.range(prefix.to_owned()..).map(|(key, _)| key);
+        keys.take_while(|key| key.starts_with(prefix)).cloned().collect()
+    }
+
+    pub(super) fn overwrite_object(&self, key: &str, object: Option<StoredObject<P::Body>>) {
+        self.state.lock().catalog.replace(key, object, Duration::ZERO);
+    }
+
+    /// Runs `apply` at the effect time in a task of the store, which outlives the client.
+    async fn run_write<T: Send + 'static>(
+        self: &Arc<Self>,
+        request: Request,
+        apply: impl FnOnce(
+            &Self,
+            &mut StoreState<P::Body>,
+            &Request,
+            Result<(), StoreError>,
+        ) -> Result<(T, Vec<P::Body>), StoreError>
+        + Send
+        + 'static,
+    ) -> Result<T, StoreError> {
+        let store = self.clone();
+        // The task must not belong to a simulated process, which could be paused or killed.
+        #[allow(clippy::disallowed_methods)]
+        let task = tokio::spawn(async move {
+            let admission = request.wait_for_effect().await;
+            let effect = apply(&store, &mut store.state.lock(), &request, admission);
+            let result = match effect {
+                Ok((output, replaced)) => (store.persistence.flush(replaced).await)
+                    .map_err(report_persistence_error)
+                    .and(request.plan.response_error.map_or(Ok(output), Err)),
+                Err(error) => Err(error),
+            };
+            (request, result)
+        });
+        let (request, result) = task.await.map_err(|_| StoreError::Internal)?;
+        self.respond(&request, 0).await?;
+        result
+    }
+
+    fn apply_change(
+        &self,
+        state: &mut StoreState<P::Body>,
+        key: &str,
+        object: Option<StoredObject<P::Body>>,
+    ) -> Result<Option<P::Body>, StoreError> {
+        self.persistence.record_change(key, object.as_ref()).map_err(report_persistence_error)?;
+        let listing_lag = convert_milliseconds(state.profile.listing_lag_ms);
+        Ok(state.catalog.replace(key, object, listing_lag).map(|previous| previous.body))
+    }
+
+    async fn respond(&self, request: &Request, download_size: u64) -> Result<(), StoreError> {
+        if download_size > 0 {
+            self.state.lock().statistics.bytes_out += download_size;
+        }
+        let delay = request.plan.response_delay + request.get_transfer_time(download_size);
+        wait_until(request.effect_time + delay).await;
+        self.wait_for_connectivity(&request.client, Connectivity::ResponsesLost).await
+    }
+
+    /// Waits while `client` is in the state `blocking`.
+    async fn wait_for_connectivity(
+        &self,
+        client: &str,
+        blocking: Connectivity,
+    ) -> Result<(), StoreError> {
+        let is_open = |partitions: &BTreeMap<_, _>| partitions.get(client) != Some(&blocking);
+        if is_open(&self.partitions.borrow()) {
+            return Ok(());
+        }
+        // The sender is a field of `self`, so the channel cannot close.
+        let _ = self.partitions.subscribe().wait_for(is_open).await;
+        if self.state.lock().injector.draw(0.5) {
+            return Ok(());
+        }
+        sleep(DEAD_CONNECTION_TIMEOUT).await;
+        Err(StoreError::ConnectionClosed)
+    }
+}
+
+impl<B> StoreState<B> {
+    /// Returns whether another conditional PUT on `key` is pending.
+    fn finish_pending_put(&mut self, key: &str) -> bool {
+        match self.pending_put_counts.get_mut(key) {
+            Some(count @ 2..) => {
+                *count -= 1;
+                true
+            }
+            _ => {
+                self.pending_put_counts.remove(key);
+                false
+            }
+        }
+    }
+}
+
+/// Avoids the timer, whose resolution is 1 ms, when there is no delay.
+async fn wait_until(deadline: Instant) {
+    if deadline > Instant::now() {
+        sleep_until(deadline).await;
+    }
+}
+
+fn report_persistence_error(error: io::Error) -> StoreError {
+    tracing::error!(%error, "cannot persist a change");
+    StoreError::Internal
+}

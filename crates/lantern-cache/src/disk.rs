@@ -1,0 +1,324 @@
+//! The disk tier: one sparse file for each object, evicted whole in CLOCK order.
+//!
+//! Nothing is synced and nothing read from here is trusted: the caller verifies every block.
+//! Files that were written whole are reused after a restart; the others are deleted.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs::{self, File},
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+
+use crate::ObjectHandle;
+
+/// Large objects are downloaded and tracked in pages of this size; one adds 0.7 ms to a GET.
+pub(crate) const PAGE_SIZE: u64 = 64 << 10;
+
+/// File sizes are rounded up to the usual file system block for the disk limit.
+const ALLOCATION_UNIT: u64 = 4096;
+
+const COMPLETE_EXTENSION: &str = "object";
+const PARTIAL_EXTENSION: &str = "partial";
+
+pub(crate) struct DiskTier {
+    directory: PathBuf,
+    limit: u64,
+    files: RwLock<foldhash::HashMap<u128, Arc<CachedFile>>>,
+    /// Serializes every insertion and removal. Acquired before `files`.
+    usage: Mutex<Usage>,
+    descriptors: quick_cache::sync::Cache<u64, Arc<File>>,
+}
+
+#[derive(Default)]
+struct Usage {
+    size: u64,
+    /// Every file with the bytes that it is charged for, by key.
+    charges: BTreeMap<Arc<str>, (Arc<CachedFile>, u64)>,
+    /// Keys with their file numbers. Entries of removed files are skipped when they come up.
+    eviction_queue: VecDeque<(Arc<str>, u64)>,
+    next_file_number: u64,
+}
+
+struct CachedFile {
+    object: ObjectHandle,
+    /// Distinguishes successive files of one object, so a late write never lands in a newer one.
+    number: u64,
+    is_complete: AtomicBool,
+    is_referenced: AtomicBool,
+    /// One bit for each page that has been written.
+    pages: Box<[AtomicU64]>,
+}
+
+impl CachedFile {
+    fn contains(&self, range: &Range<u64>) -> bool {
+        self.is_complete.load(Ordering::Acquire)
+            || get_page_indexes(range).all(|index| {
+                let word = self.pages.get(index / 64);
+                word.is_some_and(|word| word.load(Ordering::Acquire) >> (index % 64) & 1 == 1)
+            })
+    }
+}
+
+impl DiskTier {
+    /// Opens `directory` and adopts the complete files in it.
+    pub(crate) fn open(directory: PathBuf, limit: u64) -> io::Result<Self> {
+        fs::create_dir_all(&directory)?;
+        let open_file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        let descriptor_count = (open_file_limit.unwrap_or(u64::MAX) / 4).clamp(16, 16_384);
+        let entries = fs::read_dir(&directory)?.collect::<io::Result<Vec<_>>>()?;
+        let tier = Self {
+            directory,
+            limit,
+            files: RwLock::default(),
+            usage: Mutex::default(),
+            descriptors: quick_cache::sync::Cache::new(descriptor_count as usize),
+        };
+        let mut paths: Vec<_> = entries.iter().map(fs::DirEntry::path).collect();
+        paths.sort();
+        for path in paths {
+            let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+            let Some((key, number, extension)) = parse_file_name(name) else { continue };
+            let object = ObjectHandle::new(key, fs::metadata(&path)?.len());
+            let mut usage = tier.usage.lock();
+            usage.next_file_number = usage.next_file_number.max(number + 1);
+            let charge = object.size.next_multiple_of(ALLOCATION_UNIT);
+            if extension == COMPLETE_EXTENSION
+                && usage.size + charge <= limit
+                && !usage.charges.contains_key(&object.key)
+            {
+                let file = tier.register_file(&mut usage, &object, number, charge);
+                file.is_complete.store(true, Ordering::Release);
+            } else {
+                fs::remove_file(&path)?;
+            }
+        }
+        Ok(tier)
+    }
+
+    pub(crate) fn contains(&self, object: &ObjectHandle, range: &Range<u64>) -> bool {
+        self.files.read().get(&object.id).is_some_and(|file| file.contains(range))
+    }
+
+    /// Reads `range` if it is cached. Unless `may_block` is set, a read that would wait for the
+    /// device fails with `WouldBlock`.
+    pub(crate) fn read(
+        &self,
+        object: &ObjectHandle,
+        range: Range<u64>,
+        may_block: bool,
+    ) -> io::Result<Option<Bytes>> {
+        let file = self.files.read().get(&object.id).filter(|file| file.contains(&range)).cloned();
+        let Some(file) = file else { return Ok(None) };
+        file.is_referenced.store(true, Ordering::Relaxed);
+        let descriptor = self.open_descriptor(&file)?;
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        if may_block {
+            descriptor.read_exact_at(&mut buffer, range.start)?;
+        } else {
+            read_from_page_cache(&descriptor, &mut buffer, range.start)?;
+        }
+        Ok(Some(buffer.into()))
+    }
+
+    /// Stores `chunks` at `offset`. They must cover whole pages, or end where the object ends.
+    pub(crate) fn write(
+        &self,
+        object: &ObjectHandle,
+        offset: u64,
+        chunks: &[Bytes],
+    ) -> io::Result<()> {
+        let size: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        let range = offset..offset + size;
+        let Some((file, descriptor)) = self.reserve_space(object, &range)? else { return Ok(()) };
+        let mut position = offset;
+        for chunk in chunks {
+            descriptor.write_all_at(chunk, position)?;
+            position += chunk.len() as u64;
+        }
+        for index in get_page_indexes(&range) {
+            file.pages[index / 64].fetch_or(1 << (index % 64), Ordering::Release);
+        }
+        if file.contains(&(0..object.size)) {
+            let usage = self.usage.lock();
+            let is_registered =
+                usage.charges.get(&object.key).is_some_and(|(other, _)| Arc::ptr_eq(other, &file));
+            if is_registered && !file.is_complete.load(Ordering::Acquire) {
+                let complete_path = self.format_path(&file, COMPLETE_EXTENSION);
+                fs::rename(self.format_path(&file, PARTIAL_EXTENSION), complete_path)?;
+                file.is_complete.store(true, Ordering::Release);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remove_object(&self, key: &str) {
+        let removed_file = self.unregister_file(&mut self.usage.lock(), key);
+        self.delete_files(removed_file);
+    }
+
+    pub(crate) fn remove_prefix(&self, prefix: &str) {
+        let mut usage = self.usage.lock();
+        let keys = usage.charges.range(Arc::from(prefix)..).map(|(key, _)| key);
+        let keys: Vec<_> = keys.take_while(|key| key.starts_with(prefix)).cloned().collect();
+        let removed_files: Vec<_> =
+            keys.iter().filter_map(|key| self.unregister_file(&mut usage, key)).collect();
+        drop(usage);
+        self.delete_files(removed_files);
+    }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        self.usage.lock().size
+    }
+
+    /// Evicts files until `range` fits and returns the file to write, unless that is unnecessary
+    /// or impossible.
+    fn reserve_space(
+        &self,
+        object: &ObjectHandle,
+        range: &Range<u64>,
+    ) -> io::Result<Option<(Arc<CachedFile>, Arc<File>)>> {
+        let charge = (range.end - range.start).next_multiple_of(ALLOCATION_UNIT);
+        if charge > self.limit || self.contains(object, range) {
+            return Ok(None);
+        }
+        let mut usage = self.usage.lock();
+        let mut evicted_files = Vec::new();
+        while usage.size + charge > self.limit
+            && let Some((key, number)) = usage.eviction_queue.pop_front()
+        {
+            match usage.charges.get(&key).filter(|(file, _)| file.number == number) {
+                Some((file, _)) if file.is_referenced.swap(false, Ordering::Relaxed) => {
+                    usage.eviction_queue.push_back((key, number));
+                }
+                Some(_) => evicted_files.extend(self.unregister_file(&mut usage, &key)),
+                None => {}
+            }
+        }
+        let reservation = self.charge_file(&mut usage, object, charge);
+        drop(usage);
+        self.delete_files(evicted_files);
+        reservation.map(Some)
+    }
+
+    fn charge_file(
+        &self,
+        usage: &mut Usage,
+        object: &ObjectHandle,
+        charge: u64,
+    ) -> io::Result<(Arc<CachedFile>, Arc<File>)> {
+        if let Some((file, file_charge)) = usage.charges.get_mut(&object.key) {
+            // Overlapping writes must not be charged beyond the size of the object.
+            let charge =
+                charge.min(file.object.size.next_multiple_of(ALLOCATION_UNIT) - *file_charge);
+            *file_charge += charge;
+            usage.size += charge;
+            return Ok((file.clone(), self.open_descriptor(file)?));
+        }
+        let number = usage.next_file_number;
+        usage.next_file_number += 1;
+        let file = self.register_file(usage, object, number, charge);
+        let descriptor = Arc::new(File::create_new(self.format_path(&file, PARTIAL_EXTENSION))?);
+        self.descriptors.insert(number, descriptor.clone());
+        Ok((file, descriptor))
+    }
+
+    fn register_file(
+        &self,
+        usage: &mut Usage,
+        object: &ObjectHandle,
+        number: u64,
+        charge: u64,
+    ) -> Arc<CachedFile> {
+        let word_count = object.size.div_ceil(PAGE_SIZE * 64);
+        let file = Arc::new(CachedFile {
+            object: object.clone(),
+            number,
+            is_complete: AtomicBool::new(false),
+            is_referenced: AtomicBool::new(false),
+            pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
+        });
+        let Usage { charges, eviction_queue, .. } = usage;
+        if eviction_queue.len() > 2 * charges.len() + 64 {
+            eviction_queue.retain(|(key, number)| {
+                charges.get(key).is_some_and(|(file, _)| file.number == *number)
+            });
+        }
+        eviction_queue.push_back((object.key.clone(), number));
+        charges.insert(object.key.clone(), (file.clone(), charge));
+        usage.size += charge;
+        self.files.write().insert(object.id, file.clone());
+        file
+    }
+
+    fn unregister_file(&self, usage: &mut Usage, key: &str) -> Option<Arc<CachedFile>> {
+        let (file, charge) = usage.charges.remove(key)?;
+        usage.size -= charge;
+        self.files.write().remove(&file.object.id);
+        Some(file)
+    }
+
+    /// Unlinking a large file takes milliseconds, so this runs without the locks.
+    fn delete_files(&self, files: impl IntoIterator<Item = Arc<CachedFile>>) {
+        for file in files {
+            // The file may be missing already, and there is no remedy for any other failure.
+            let _ = fs::remove_file(self.get_path(&file));
+            self.descriptors.remove(&file.number);
+        }
+    }
+
+    fn open_descriptor(&self, file: &CachedFile) -> io::Result<Arc<File>> {
+        self.descriptors.get_or_insert_with(&file.number, || {
+            File::options().read(true).write(true).open(self.get_path(file)).map(Arc::new)
+        })
+    }
+
+    fn get_path(&self, file: &CachedFile) -> PathBuf {
+        let is_complete = file.is_complete.load(Ordering::Acquire);
+        self.format_path(file, if is_complete { COMPLETE_EXTENSION } else { PARTIAL_EXTENSION })
+    }
+
+    fn format_path(&self, file: &CachedFile, extension: &str) -> PathBuf {
+        let escaped_key = file.object.key.replace('%', "%25").replace('/', "%2F");
+        self.directory.join(format!("{escaped_key}.{}.{extension}", file.number))
+    }
+}
+
+/// Returns the object key, the file number and the extension of a file that this tier created.
+fn parse_file_name(name: &str) -> Option<(String, u64, &str)> {
+    let mut fields = name.rsplitn(3, '.');
+    let extension =
+        fields.next().filter(|name| [COMPLETE_EXTENSION, PARTIAL_EXTENSION].contains(name))?;
+    let number = fields.next()?.parse().ok().filter(|number| *number < 1 << 62)?;
+    Some((fields.next()?.replace("%2F", "/").replace("%25", "%"), number, extension))
+}
+
+fn get_page_indexes(range: &Range<u64>) -> Range<usize> {
+    (range.start / PAGE_SIZE) as usize..range.end.div_ceil(PAGE_SIZE) as usize
+}
+
+#[cfg(target_os = "linux")]
+fn read_from_page_cache(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    use rustix::io::{Errno, ReadWriteFlags, preadv2};
+    match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        Ok(length) if length == buffer.len() => Ok(()),
+        Ok(_) => Err(io::ErrorKind::WouldBlock.into()),
+        // tmpfs, whose reads never wait for a device, does not implement the flag.
+        Err(Errno::OPNOTSUPP | Errno::NOSYS) => file.read_exact_at(buffer, offset),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_from_page_cache(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
+    Err(io::ErrorKind::WouldBlock.into())
+}
