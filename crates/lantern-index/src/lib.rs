@@ -5,3 +5,5 @@ pub mod bloom;
 pub mod codec;
 pub mod edge;
 pub mod table;
+
+pub mod text;

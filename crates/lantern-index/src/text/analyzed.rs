@@ -1,0 +1,128 @@
+//! The terms of one field of one row.
+
+use super::Term;
+
+/// Every term occurrence in a text, sorted by term and then by position.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AnalyzedText {
+    terms: Box<[Term]>,
+    positions: Box<[u32]>,
+    length: u32,
+}
+
+impl AnalyzedText {
+    /// `occurrences` are (term, position) pairs in order of position.
+    pub(super) fn from_occurrences(occurrences: &[(Term, u32)], length: u32) -> Self {
+        let sorted = sort_by_term(occurrences, |occurrence| occurrence.0);
+        Self {
+            terms: sorted.iter().map(|occurrence| occurrence.0).collect(),
+            positions: sorted.iter().map(|occurrence| occurrence.1).collect(),
+            length,
+        }
+    }
+
+    /// The document length of BM25: words other than stop words, plus CJK characters.
+    pub fn get_length(&self) -> u32 {
+        self.length
+    }
+
+    /// Heap memory in bytes.
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&*self.terms) + size_of_val(&*self.positions)
+    }
+
+    /// The ascending positions of `term`; empty if it does not occur.
+    pub fn get_positions(&self, term: Term) -> &[u32] {
+        let start =
+            find_first_term(self.terms.len(), |index| self.terms[index], term, 0..=Term::MAX);
+        let count = self.terms[start..].iter().take_while(|&&other| other == term).count();
+        &self.positions[start..start + count]
+    }
+
+    /// Each distinct term with its positions, in ascending order of term.
+    pub fn iterate_terms(&self) -> impl Iterator<Item = (Term, &[u32])> {
+        let mut end = 0;
+        self.terms.chunk_by(|left, right| left == right).map(move |repeats| {
+            end += repeats.len();
+            (repeats[0], &self.positions[end - repeats.len()..end])
+        })
+    }
+}
+
+/// Returns the first index in `0..count` whose term is not below `term`. Terms are hashes, uniform
+/// within `bounds`, so interpolation starts within a cache line or two of the answer.
+pub(super) fn find_first_term(
+    count: usize,
+    get_term: impl Fn(usize) -> Term,
+    term: Term,
+    bounds: std::ops::RangeInclusive<Term>,
+) -> usize {
+    let width = bounds.end().saturating_sub(*bounds.start());
+    let fraction = term.saturating_sub(*bounds.start()) as f64 / width as f64;
+    let mut index = ((fraction * count as f64) as usize).min(count);
+    while index > 0 && get_term(index - 1) >= term {
+        index -= 1;
+    }
+    while index < count && get_term(index) < term {
+        index += 1;
+    }
+    index
+}
+
+/// A stable sort of items whose terms are uniform over all 64-bit values. One counting pass on the
+/// leading bits leaves so few inversions that an insertion sort finishes in linear time.
+pub(super) fn sort_by_term<T: Copy>(items: &[T], get_term: impl Fn(&T) -> Term) -> Vec<T> {
+    let bucket_bits = (items.len().max(1).ilog2() + 2).min(18);
+    let get_bucket = |item: &T| (get_term(item) >> (64 - bucket_bits)) as usize;
+    let mut starts = vec![0u32; 1 << bucket_bits];
+    for item in items {
+        starts[get_bucket(item)] += 1;
+    }
+    let mut total = 0;
+    for start in &mut starts {
+        total += std::mem::replace(start, total);
+    }
+    let mut sorted = items.to_vec();
+    for item in items {
+        let start = &mut starts[get_bucket(item)];
+        sorted[*start as usize] = *item;
+        *start += 1;
+    }
+    // Two frequent terms in one bucket would make the insertion sort quadratic.
+    let mut remaining_moves = 4 * sorted.len();
+    for mut index in 1..sorted.len() {
+        while index > 0 && get_term(&sorted[index - 1]) > get_term(&sorted[index]) {
+            if remaining_moves == 0 {
+                sorted.sort_by_key(&get_term);
+                return sorted;
+            }
+            sorted.swap(index - 1, index);
+            index -= 1;
+            remaining_moves -= 1;
+        }
+    }
+    sorted
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn positions_equal_a_linear_search(
+            terms in prop::collection::vec(prop_oneof![any::<u64>(), 0..4u64], 0..200),
+            absent: u64,
+        ) {
+            let occurrences: Vec<_> = terms.iter().copied().zip(0..).collect();
+            let text = AnalyzedText::from_occurrences(&occurrences, 0);
+            for &term in terms.iter().chain([&absent]) {
+                let expected: Vec<u32> =
+                    occurrences.iter().filter(|pair| pair.0 == term).map(|pair| pair.1).collect();
+                prop_assert_eq!(text.get_positions(term), expected);
+            }
+        }
+    }
+}
