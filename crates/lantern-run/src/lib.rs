@@ -1,1 +1,46 @@
-//! Run format, cached reader and merge.
+//! The parts that a tenant's data is made of, and how they are built, merged and read.
+//!
+//! A [`Run`] is immutable and fully indexed. It lives in the bucket and is read through the cache,
+//! or is frozen in memory in the same format. A [`MemoryPart`] holds a few recent rows, which are
+//! scanned. In both, rows are numbered by *ordinal* in id order, and every index refers to rows by
+//! ordinal. Neither holds tombstones: which rows and edges are dead is recorded outside, so
+//! [`build_run`] can merge any set of parts.
+//!
+//! `docs/storage-format.md` describes the bytes.
+
+pub mod attribute;
+mod build;
+mod container;
+mod edges;
+mod error;
+mod keys;
+mod memory_part;
+mod part_data;
+mod requests;
+mod row;
+mod rows;
+mod schema;
+mod table;
+pub mod text;
+pub mod vector;
+
+pub use build::{
+    BuildContext, BuildInput, BuildOptions, BuildOutput, DEAD_ORDINAL, OrdinalMaps, RowSource,
+    build_run,
+};
+pub use compact_str::CompactString;
+pub use container::{
+    BLOCK_OVERHEAD_BYTES, BlockAddress, BlockList, BlockStream, Destination, QUERY_READ_OPTIONS,
+    Run, RunReference, RunStore, RunWriter, Section, SectionId, verify_run,
+};
+pub use edges::{DeadEdges, Direction, Edge, EdgePattern, EdgeScan};
+pub use error::RunError;
+pub use keys::IdBatch;
+pub use lantern_cache::ReadOptions;
+pub use lantern_index::codec::DecodeError;
+pub use memory_part::MemoryPart;
+pub use part_data::{PartData, PartSummary};
+pub use requests::{RequestKey, RequestRecord};
+pub use row::{Row, RowVectors};
+pub use schema::{FieldId, TenantSchema, TextField, VectorField};
+pub use table::FilterUse;

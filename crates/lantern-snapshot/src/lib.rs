@@ -1,1 +1,29 @@
-//! Immutable versions of one tenant's data: runs, memtable parts and dead marks.
+//! Immutable versions of one tenant's data.
+//!
+//! A [`Snapshot`] is a schema and an unordered set of [`Part`]s, each with marks for its dead rows
+//! and edges. **Every live row and edge is in exactly one part.** So a query is a union over the
+//! parts, and any subset of them can be merged.
+//!
+//! Every operation returns a new snapshot that shares what did not change:
+//!
+//! - [`Snapshot::apply`] marks the old copies of written rows dead and adds one memory part.
+//! - [`Snapshot::merge_parts`] builds a run, and [`Snapshot::replace_parts`] installs it in that
+//!   snapshot or a later one.
+//! - [`Snapshot::encode_state`] and [`Snapshot::open`] save and restore a checkpoint.
+
+mod apply;
+mod change;
+mod edge_marks;
+mod merge;
+mod part;
+mod read;
+mod snapshot;
+mod state;
+mod stored_marks;
+
+pub use change::{Change, Effect};
+pub use merge::{MergeOutput, Reservation};
+pub use part::{Part, PartId, PartKind, PartStatistics};
+pub use read::RowLocation;
+pub use snapshot::{MemoryUsage, Snapshot};
+pub use state::{EncodedState, verify_state};

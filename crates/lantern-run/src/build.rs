@@ -1,0 +1,138 @@
+//! Builds one run from any set of parts. Freezing, checkpoints and compaction all use it.
+
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+use lantern_cache::ReadOptions;
+
+use crate::table::TableWriter;
+use crate::{
+    DeadEdges, Destination, Direction, PartData, PartSummary, Run, RunError, RunStore, RunWriter,
+    SectionId, TenantSchema, attribute, edges, keys, requests, rows, text, vector,
+};
+
+/// The new ordinal of a row or an edge that was left out.
+pub const DEAD_ORDINAL: u32 = u32::MAX;
+
+/// A part and the marks of what to leave out of it.
+#[derive(Clone)]
+pub struct BuildInput {
+    pub data: PartData,
+    pub dead_rows: Arc<FixedBitSet>,
+    pub dead_edges: Arc<DeadEdges>,
+}
+
+#[derive(Clone, Debug)]
+pub struct BuildOptions {
+    pub destination: Destination,
+    /// Drops the UUIDv7 request ids whose timestamp is below this Unix time in milliseconds.
+    pub drop_requests_before_ms: u64,
+}
+
+/// Where a row of the new run comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowSource {
+    pub input_index: u32,
+    pub ordinal: u32,
+}
+
+/// What a section needs to build itself.
+pub struct BuildContext<'a> {
+    pub schema: &'a TenantSchema,
+    pub inputs: &'a [BuildInput],
+    /// `row_maps[input_index][old ordinal]` is the new ordinal or [`DEAD_ORDINAL`]. The live
+    /// entries of each map ascend.
+    pub row_maps: &'a [Vec<u32>],
+    /// The source of each new row, by new ordinal.
+    pub row_sources: &'a [RowSource],
+    /// Whether the run is frozen in memory, and will be rebuilt at the next checkpoint.
+    pub is_in_memory: bool,
+    /// How to read the inputs: at the build's priority and without filling the memory cache.
+    pub read_options: ReadOptions,
+}
+
+impl BuildContext<'_> {
+    pub fn get_row_count(&self) -> u32 {
+        self.row_sources.len() as u32
+    }
+
+    /// Returns the dropped top-level fields that an input still holds and the new run must not.
+    pub fn get_masked_fields(&self, input_index: usize) -> Vec<&str> {
+        self.inputs[input_index].data.get_masked_fields(self.schema)
+    }
+}
+
+/// For each input, the new ordinal or [`DEAD_ORDINAL`] by old ordinal.
+#[derive(Debug, Default)]
+pub struct OrdinalMaps {
+    pub rows: Vec<Vec<u32>>,
+    pub outgoing_edges: Vec<Vec<u32>>,
+    pub incoming_edges: Vec<Vec<u32>>,
+}
+
+pub struct BuildOutput {
+    /// `None` if nothing in the inputs was live; no object is written then.
+    pub run: Option<Run>,
+    pub maps: OrdinalMaps,
+    /// The newest timestamp among the request ids that were dropped.
+    pub request_horizon_ms: Option<u64>,
+}
+
+/// Merges the live contents of `inputs` into one run.
+///
+/// Full objects are uploaded while the rest is being built, so memory is bounded by the ordinal
+/// maps and a few objects. After an error or a cancellation, objects that start with the
+/// destination's key may exist; nothing references them.
+pub async fn build_run(
+    store: &RunStore,
+    schema: &TenantSchema,
+    inputs: &[BuildInput],
+    options: &BuildOptions,
+) -> Result<BuildOutput, RunError> {
+    let read_options = options.destination.get_read_options();
+    let size_hint = inputs.iter().map(|input| input.data.get_summary().byte_count).sum();
+    let writer = &mut RunWriter::new(store.clone(), options.destination.clone(), size_hint);
+    let mut summary = PartSummary::default();
+    let mut maps = OrdinalMaps::default();
+
+    let mut table = TableWriter::new(SectionId::Keys, Some(writer));
+    let row_sources;
+    (maps.rows, row_sources) = keys::merge_keys(inputs, &mut table, read_options).await?;
+    summary.row_count = table.finish_section().await?;
+
+    let context = BuildContext {
+        schema,
+        inputs,
+        row_maps: &maps.rows,
+        row_sources: &row_sources,
+        is_in_memory: matches!(options.destination, Destination::Memory),
+        read_options,
+    };
+    rows::build_section(&context, writer).await?;
+    let header = vector::build_section(&context, writer).await?;
+    writer.set_section_header(SectionId::Vector, header).await?;
+    let header = text::build_section(&context, writer).await?;
+    writer.set_section_header(SectionId::Text, header).await?;
+    let header = attribute::build_section(&context, writer).await?;
+    writer.set_section_header(SectionId::Attribute, header).await?;
+
+    for direction in [Direction::Outgoing, Direction::Incoming] {
+        let mut table = TableWriter::new(direction.get_section_id(), Some(writer));
+        edges::merge_edges(inputs, direction, &mut maps, &mut table, read_options).await?;
+        summary.edge_count = table.finish_section().await?;
+    }
+
+    let requests_offset = writer.get_offset();
+    let mut table = TableWriter::new(SectionId::Requests, Some(writer));
+    let cutoff_ms = options.drop_requests_before_ms;
+    let request_horizon_ms =
+        requests::merge_requests(inputs, cutoff_ms, &mut summary, &mut table, read_options).await?;
+    table.finish_section().await?;
+    summary.request_bytes = writer.get_offset() - requests_offset;
+
+    let run = match summary.is_empty() {
+        true => None,
+        false => Some(writer.finish_run(summary, schema.get_drop_generation()).await?),
+    };
+    Ok(BuildOutput { run, maps, request_horizon_ms })
+}

@@ -1,0 +1,261 @@
+//! Reads the blocks and section headers of a run.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lantern_bucket::Priority;
+use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions};
+use lantern_index::codec::DecodeError;
+use lantern_runtime::Runtime;
+use parking_lot::RwLock;
+
+use super::header::{RunHeader, SectionLocation};
+use super::{BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, RunReference, Section, SectionId};
+use crate::RunError;
+
+/// For reads that a client waits for, and whose blocks are likely to be read again.
+pub const QUERY_READ_OPTIONS: ReadOptions =
+    ReadOptions { priority: Priority::Query, retain_in_memory: true };
+
+/// Where runs are read from and written to.
+#[derive(Clone)]
+pub struct RunStore {
+    pub cache: Cache,
+    pub runtime: Runtime,
+}
+
+enum Objects {
+    Memory(Vec<Bytes>),
+    Bucket { cache: Cache, handles: Vec<ObjectHandle> },
+}
+
+/// An immutable, indexed part. Clones are cheap and share the decoded headers.
+#[derive(Clone)]
+pub struct Run(Arc<RunState>);
+
+struct RunState {
+    reference: RunReference,
+    objects: Objects,
+    /// The block offset at which each object ends.
+    object_ends: Vec<u64>,
+    header: RwLock<Option<Arc<RunHeader>>>,
+}
+
+impl Run {
+    /// Returns a handle to a run in the bucket. Nothing is read until it is used.
+    pub fn open(store: &RunStore, reference: RunReference) -> Self {
+        let handles = (reference.get_object_keys().zip(&reference.objects))
+            .map(|(key, object)| ObjectHandle::new(key, object.get_length()))
+            .collect();
+        Self::new(reference, Objects::Bucket { cache: store.cache.clone(), handles })
+    }
+
+    pub(super) fn from_memory(reference: RunReference, objects: Vec<Bytes>) -> Self {
+        Self::new(reference, Objects::Memory(objects))
+    }
+
+    fn new(reference: RunReference, objects: Objects) -> Self {
+        let object_ends = reference.objects.iter().scan(0, |end, object| {
+            *end += u64::from(object.block_bytes);
+            Some(*end)
+        });
+        let object_ends = object_ends.collect();
+        Self(Arc::new(RunState { reference, objects, object_ends, header: RwLock::default() }))
+    }
+
+    pub fn get_reference(&self) -> &RunReference {
+        &self.0.reference
+    }
+
+    pub fn get_row_count(&self) -> u32 {
+        self.0.reference.summary.row_count
+    }
+
+    /// Returns whether the run is frozen in memory rather than stored in the bucket.
+    pub fn is_in_memory(&self) -> bool {
+        matches!(self.0.objects, Objects::Memory(_))
+    }
+
+    /// Returns the error for data in this run that a decoder rejected.
+    pub fn report_corruption(&self, cause: DecodeError) -> RunError {
+        RunError::Corrupt { key: self.0.reference.key.clone(), cause }
+    }
+
+    /// Returns the decoded header of a section, which is read on first use and then kept.
+    /// Each `section_id` must always be read as the same type.
+    pub async fn get_section<T: Section>(
+        &self,
+        section_id: SectionId,
+        options: ReadOptions,
+    ) -> Result<Arc<T>, RunError> {
+        let index = section_id as usize;
+        let decoded =
+            self.0.header.read().as_ref().and_then(|header| header.sections[index].get().cloned());
+        let section: Arc<dyn Any + Send + Sync> = match decoded {
+            Some(section) => section,
+            // Boxed to keep the futures of the many callers small.
+            None => Box::pin(self.load_section::<T>(index, options)).await?,
+        };
+        section.downcast().map_err(|_| RunError::InvalidArgument("section was read as two types"))
+    }
+
+    async fn load_section<T: Section>(
+        &self,
+        index: usize,
+        options: ReadOptions,
+    ) -> Result<Arc<dyn Section>, RunError> {
+        let header = self.load_header(options).await?;
+        let bytes = match &header.locations[index] {
+            SectionLocation::Inline(bytes) => bytes.clone(),
+            SectionLocation::Block(address) => {
+                self.read_block(*address, read_once(options)).await?
+            }
+        };
+        // Of many queries that waited for the same read, usually only the first decodes it.
+        if let Some(section) = header.sections[index].get() {
+            return Ok(section.clone());
+        }
+        let section = T::decode(bytes).map_err(|cause| self.report_corruption(cause))?;
+        Ok(header.sections[index].get_or_init(|| Arc::new(section)).clone())
+    }
+
+    async fn load_header(&self, options: ReadOptions) -> Result<Arc<RunHeader>, RunError> {
+        if let Some(header) = self.0.header.read().clone() {
+            return Ok(header);
+        }
+        let block = self.read_block(self.0.reference.header, read_once(options)).await?;
+        self.set_header(&block)
+    }
+
+    pub(super) fn set_header(&self, block: &[u8]) -> Result<Arc<RunHeader>, RunError> {
+        let header = RunHeader::decode(block).map_err(|cause| self.report_corruption(cause))?;
+        Ok(self.0.header.write().get_or_insert_with(|| Arc::new(header)).clone())
+    }
+
+    /// Reads the run header, unless it is in memory already.
+    pub async fn prefetch_header(&self, options: ReadOptions) -> Result<(), RunError> {
+        self.load_header(options).await.map(drop)
+    }
+
+    /// Frees the header and everything decoded from it. The next read loads it again.
+    pub fn release_header(&self) {
+        self.0.header.write().take();
+    }
+
+    /// Returns the memory that [`Self::release_header`] would free.
+    pub fn get_header_bytes(&self) -> usize {
+        self.0.header.read().as_ref().map_or(0, |header| header.get_memory_bytes())
+    }
+
+    /// Returns the verified payload of a block.
+    pub async fn read_block(
+        &self,
+        address: BlockAddress,
+        options: ReadOptions,
+    ) -> Result<Bytes, RunError> {
+        let (index, range) = self.locate_block(address)?;
+        match &self.0.objects {
+            Objects::Memory(objects) => Ok(slice_payload(&objects[index], range)),
+            Objects::Bucket { cache, handles } => {
+                match cache.get_resident_block(&handles[index], range) {
+                    Some(payload) => Ok(payload),
+                    None => Ok(Box::pin(cache.read_block(&handles[index], range, options)).await?),
+                }
+            }
+        }
+    }
+
+    /// Returns the verified payloads of blocks in the order of `addresses`, after at most one
+    /// round trip.
+    pub async fn read_blocks(
+        &self,
+        addresses: &[BlockAddress],
+        options: ReadOptions,
+    ) -> Result<Vec<Bytes>, RunError> {
+        let mut payloads = Vec::with_capacity(addresses.len());
+        let mut misses = Vec::new();
+        for (payload_index, &address) in addresses.iter().enumerate() {
+            let (object_index, range) = self.locate_block(address)?;
+            let payload = match &self.0.objects {
+                Objects::Memory(objects) => Some(slice_payload(&objects[object_index], range)),
+                Objects::Bucket { cache, handles } => {
+                    cache.get_resident_block(&handles[object_index], range)
+                }
+            };
+            if payload.is_none() {
+                misses.push(Miss { object_index, range, payload_index });
+            }
+            payloads.push(payload.unwrap_or_default());
+        }
+        if let Objects::Bucket { cache, handles } = &self.0.objects
+            && !misses.is_empty()
+        {
+            Box::pin(read_misses(cache, handles, misses, &mut payloads, options)).await?;
+        }
+        Ok(payloads)
+    }
+
+    /// Downloads every object of the run into the cache.
+    pub async fn prefetch_objects(&self, priority: Priority) -> Result<(), RunError> {
+        if let Objects::Bucket { cache, handles } = &self.0.objects {
+            for handle in handles {
+                cache.prefetch_object(handle, priority).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the object that holds a block, and the block's range in it.
+    fn locate_block(&self, address: BlockAddress) -> Result<(usize, BlockRange), RunError> {
+        let ends = &self.0.object_ends;
+        let index = ends.partition_point(|&end| end <= address.offset);
+        if ends.get(index).is_none_or(|&end| address.get_end() > end)
+            || address.length < BLOCK_OVERHEAD_BYTES
+        {
+            return Err(self.report_corruption(DecodeError("block address is outside the run")));
+        }
+        let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
+        let offset = address.offset - start + OBJECT_PREFIX.len() as u64;
+        Ok((index, BlockRange { offset, length: address.length }))
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Miss {
+    object_index: usize,
+    range: BlockRange,
+    payload_index: usize,
+}
+
+/// Reads the blocks that are not in memory, from all objects at once.
+async fn read_misses(
+    cache: &Cache,
+    handles: &[ObjectHandle],
+    mut misses: Vec<Miss>,
+    payloads: &mut [Bytes],
+    options: ReadOptions,
+) -> Result<(), RunError> {
+    misses.sort_unstable();
+    let mut reads = Vec::new();
+    for group in misses.chunk_by(|left, right| left.object_index == right.object_index) {
+        let ranges: Vec<BlockRange> = group.iter().map(|miss| miss.range).collect();
+        let handle = &handles[group[0].object_index];
+        reads.push(async move { cache.read_blocks(handle, &ranges, options).await });
+    }
+    for (payload, miss) in try_join_all(reads).await?.into_iter().flatten().zip(&misses) {
+        payloads[miss.payload_index] = payload;
+    }
+    Ok(())
+}
+
+/// A header is kept in decoded form, so a copy in the memory cache would be wasted.
+fn read_once(options: ReadOptions) -> ReadOptions {
+    ReadOptions { retain_in_memory: false, ..options }
+}
+
+fn slice_payload(object: &Bytes, range: BlockRange) -> Bytes {
+    let start = range.offset as usize;
+    object.slice(start..start + (range.length - BLOCK_OVERHEAD_BYTES) as usize)
+}

@@ -1,0 +1,42 @@
+//! Checks a run in the bucket against its reference.
+
+use futures::{StreamExt, stream};
+use lantern_bucket::{Bucket, Priority};
+use lantern_index::codec::DecodeError;
+
+use super::reference::ObjectDescriptor;
+use super::{OBJECT_PREFIX, RunReference};
+use crate::RunError;
+
+const CONCURRENT_READS: usize = 4;
+
+/// Reads every byte of a run from the bucket, bypassing the cache, and returns one error for each
+/// object that is missing, unreadable or different from what was written.
+pub async fn verify_run(bucket: &Bucket, reference: &RunReference) -> Vec<RunError> {
+    let mut checks = Vec::new();
+    for (key, descriptor) in reference.get_object_keys().zip(&reference.objects) {
+        checks.push(verify_object(bucket, key, *descriptor));
+    }
+    let results: Vec<_> = stream::iter(checks).buffered(CONCURRENT_READS).collect().await;
+    results.into_iter().filter_map(Result::err).collect()
+}
+
+async fn verify_object(
+    bucket: &Bucket,
+    key: String,
+    descriptor: ObjectDescriptor,
+) -> Result<(), RunError> {
+    let Some(object) = bucket.get(&key, Priority::Background).await? else {
+        return Err(RunError::NotFound { key });
+    };
+    let cause = if !object.bytes.starts_with(OBJECT_PREFIX) {
+        "unknown magic number or format version"
+    } else if object.bytes.len() as u64 != descriptor.get_length() {
+        "size differs from the size in the manifest"
+    } else if twox_hash::XxHash3_64::oneshot(&object.bytes) != descriptor.checksum {
+        "checksum differs from the checksum in the manifest"
+    } else {
+        return Ok(());
+    };
+    Err(RunError::Corrupt { key, cause: DecodeError(cause) })
+}

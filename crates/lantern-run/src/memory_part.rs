@@ -1,0 +1,122 @@
+//! A small part whose rows are not indexed yet.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_index::codec::DecodeError;
+use lantern_index::table::BlockBuilder;
+
+use crate::row::remove_fields;
+use crate::table::TableWriter;
+use crate::{
+    BuildInput, Destination, Direction, Edge, OrdinalMaps, PartData, PartSummary, RequestRecord,
+    Row, RunError, SectionId, TenantSchema, edges, keys, requests,
+};
+
+/// Recent rows, which queries scan. Keys, edges and request ids are in the same sorted tables as
+/// in a run, one block each, so they are read by the same code.
+#[derive(Clone)]
+pub struct MemoryPart {
+    rows: Vec<Arc<Row>>,
+    keys: Bytes,
+    outgoing_edges: Bytes,
+    incoming_edges: Bytes,
+    requests: Bytes,
+    summary: PartSummary,
+}
+
+impl MemoryPart {
+    /// Creates a part from distinct `rows`, `edges` and `records`, each in any order.
+    pub fn new(mut rows: Vec<Arc<Row>>, edges: Vec<&Edge>, records: &[&RequestRecord]) -> Self {
+        rows.sort_unstable_by(|left, right| left.id.cmp(&right.id));
+        let mut block = BlockBuilder::default();
+        rows.iter().for_each(|row| block.add_entry(row.id.as_bytes(), &[]));
+        let keys = Bytes::copy_from_slice(block.finish_block());
+        let mut summary = PartSummary { edge_count: edges.len() as u32, ..Default::default() };
+        let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
+        let requests = requests::encode_table(records, &mut summary);
+        Self { rows, keys, outgoing_edges, incoming_edges, requests, summary }.update_sizes()
+    }
+
+    /// Merges the live contents of `inputs`, which must be memory parts. Rows are shared, along
+    /// with what has been derived from them.
+    pub async fn merge(inputs: &[BuildInput]) -> Result<Self, RunError> {
+        let options = Destination::Memory.get_read_options();
+        let mut table = TableWriter::new(SectionId::Keys, None);
+        let (_, sources) = keys::merge_keys(inputs, &mut table, options).await?;
+        let (keys, _) = table.finish_block();
+        let mut rows = Vec::with_capacity(sources.len());
+        for source in sources {
+            let PartData::Memory(part) = &inputs[source.input_index as usize].data else {
+                return Err(RunError::InvalidArgument("inputs of MemoryPart::merge has a run"));
+            };
+            rows.push(part.get_row(source.ordinal)?.clone());
+        }
+
+        let mut maps = OrdinalMaps::default();
+        let mut table = TableWriter::new(SectionId::OutgoingEdges, None);
+        edges::merge_edges(inputs, Direction::Outgoing, &mut maps, &mut table, options).await?;
+        let (outgoing_edges, edge_count) = table.finish_block();
+        let mut table = TableWriter::new(SectionId::IncomingEdges, None);
+        edges::merge_edges(inputs, Direction::Incoming, &mut maps, &mut table, options).await?;
+        let (incoming_edges, _) = table.finish_block();
+
+        let mut summary = PartSummary { edge_count, ..Default::default() };
+        let mut table = TableWriter::new(SectionId::Requests, None);
+        requests::merge_requests(inputs, 0, &mut summary, &mut table, options).await?;
+        let (requests, _) = table.finish_block();
+        Ok(Self { rows, keys, outgoing_edges, incoming_edges, requests, summary }.update_sizes())
+    }
+
+    /// Returns a copy without the fields `names` and without vectors that `schema` does not
+    /// declare. Ordinals do not change.
+    pub fn remove_fields(&self, names: &[&str], schema: &TenantSchema) -> Result<Self, RunError> {
+        let mut part = self.clone();
+        for row in &mut part.rows {
+            let fields =
+                remove_fields(&row.fields, names).map_err(RunError::from_memory_corruption)?;
+            let mut vectors = row.vectors.clone();
+            vectors.retain(|(id, _)| schema.vectors.values().any(|field| field.id == *id));
+            if fields.is_some() || vectors.len() < row.vectors.len() {
+                let fields = fields.unwrap_or_else(|| row.fields.clone());
+                *row = Arc::new(Row::new(row.id.clone(), row.version, fields, vectors));
+            }
+        }
+        Ok(part.update_sizes())
+    }
+
+    /// Returns the rows by ordinal, dead ones included.
+    pub fn get_rows(&self) -> &[Arc<Row>] {
+        &self.rows
+    }
+
+    pub fn get_summary(&self) -> &PartSummary {
+        &self.summary
+    }
+
+    pub(crate) fn get_row(&self, ordinal: u32) -> Result<&Arc<Row>, RunError> {
+        self.rows.get(ordinal as usize).ok_or_else(|| {
+            RunError::from_memory_corruption(DecodeError("ordinal exceeds the row count"))
+        })
+    }
+
+    /// Returns the key table for any section other than the edges and the requests.
+    pub(crate) fn get_table(&self, section_id: SectionId) -> &Bytes {
+        match section_id {
+            SectionId::OutgoingEdges => &self.outgoing_edges,
+            SectionId::IncomingEdges => &self.incoming_edges,
+            SectionId::Requests => &self.requests,
+            _ => &self.keys,
+        }
+    }
+
+    fn update_sizes(mut self) -> Self {
+        let row_bytes: usize =
+            self.rows.iter().map(|row| size_of::<Row>() + row.get_byte_count()).sum();
+        let tables = [&self.keys, &self.outgoing_edges, &self.incoming_edges, &self.requests];
+        self.summary.row_count = self.rows.len() as u32;
+        self.summary.request_bytes = self.requests.len() as u64;
+        self.summary.byte_count = (row_bytes + tables.map(Bytes::len).iter().sum::<usize>()) as u64;
+        self
+    }
+}

@@ -1,0 +1,161 @@
+//! The request table: the outcome of each request id.
+//!
+//! ```text
+//! key   = 0x00 uuid:16 spelling?    a UUIDv7; its text follows unless it is in lower case
+//!       | 0x01 id                   any other id
+//! value = fingerprint:16 position:varint outcome
+//! ```
+//!
+//! UUIDv7 keys sort by time, so they share long prefixes and expire from the front of the table.
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use lantern_api::{Position, get_request_id_timestamp};
+use lantern_cache::ReadOptions;
+use lantern_index::bloom::hash_key;
+use lantern_index::codec::{DecodeError, Reader, write_varint};
+use lantern_index::table::BlockBuilder;
+use smallvec::SmallVec;
+use uuid::Uuid;
+
+use crate::table::{Probe, TableMerger, TableWriter};
+use crate::{BuildInput, FilterUse, PartData, PartSummary, RunError, SectionId};
+
+const TIMESTAMPED_TAG: u8 = 0;
+const PERMANENT_TAG: u8 = 1;
+
+/// What the log decided about one request id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RequestRecord {
+    pub id: CompactString,
+    /// A hash of the request's content.
+    pub fingerprint: [u8; 16],
+    pub position: Position,
+    /// Opaque to this crate. The commonest outcome should be the empty one.
+    pub outcome: Bytes,
+}
+
+/// A request id in its stored form.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestKey(SmallVec<[u8; 24]>);
+
+impl RequestKey {
+    pub fn new(id: &str) -> Self {
+        let uuid = get_request_id_timestamp(id).and_then(|_| Uuid::try_parse(id).ok());
+        let mut key = SmallVec::new();
+        key.push(if uuid.is_some() { TIMESTAMPED_TAG } else { PERMANENT_TAG });
+        if let Some(uuid) = uuid {
+            key.extend_from_slice(uuid.as_bytes());
+        }
+        if uuid.is_none() || id.bytes().any(|byte| byte.is_ascii_uppercase()) {
+            key.extend_from_slice(id.as_bytes());
+        }
+        Self(key)
+    }
+
+    /// Returns the Unix time in milliseconds of a UUIDv7. Other ids have none and never expire.
+    pub fn get_timestamp_ms(&self) -> Option<u64> {
+        decode_timestamp_ms(&self.0)
+    }
+}
+
+fn decode_timestamp_ms(key: &[u8]) -> Option<u64> {
+    // The tag is zero, so the first eight bytes are the 48-bit timestamp followed by one byte.
+    let head = key.first_chunk::<8>().filter(|head| head[0] == TIMESTAMPED_TAG)?;
+    Some(u64::from_be_bytes(*head) >> 8)
+}
+
+impl PartSummary {
+    fn add_request(&mut self, key: &[u8]) {
+        self.request_count += 1;
+        match decode_timestamp_ms(key) {
+            Some(time) => {
+                let (oldest, newest) = self.request_time_range_ms.unwrap_or((time, time));
+                self.request_time_range_ms = Some((oldest.min(time), newest.max(time)));
+            }
+            None => self.has_permanent_requests = true,
+        }
+    }
+
+    /// Returns false only if the part does not hold `key`.
+    pub fn may_contain_request(&self, key: &RequestKey) -> bool {
+        match (key.get_timestamp_ms(), self.request_time_range_ms) {
+            (Some(time), Some((oldest, newest))) => (oldest..=newest).contains(&time),
+            (Some(_), None) => false,
+            (None, _) => self.has_permanent_requests,
+        }
+    }
+}
+
+impl PartData {
+    /// Returns this part's record of the request `id`, whose stored form is `key`.
+    pub async fn find_request(
+        &self,
+        id: &str,
+        key: &RequestKey,
+        options: ReadOptions,
+    ) -> Result<Option<RequestRecord>, RunError> {
+        let probe = Probe { key: &key.0, is_prefix: false, hash: hash_key(&key.0) };
+        let table = self.open_table(SectionId::Requests, options).await?;
+        let mut record = None;
+        table
+            .visit_matches(&[probe], FilterUse::All, |_, entry| {
+                record = Some(decode_record(id, entry.value)?);
+                Ok(())
+            })
+            .await?;
+        Ok(record)
+    }
+}
+
+fn decode_record(id: &str, value: &[u8]) -> Result<RequestRecord, DecodeError> {
+    let mut reader = Reader::new(value);
+    Ok(RequestRecord {
+        id: id.into(),
+        fingerprint: reader.read_array()?,
+        position: Position(reader.read_varint()?),
+        outcome: Bytes::copy_from_slice(reader.get_remaining()),
+    })
+}
+
+/// Returns the table of a memory part with these distinct `records`, and adds them to `summary`.
+pub(crate) fn encode_table(records: &[&RequestRecord], summary: &mut PartSummary) -> Bytes {
+    let mut entries: Vec<_> =
+        records.iter().map(|record| (RequestKey::new(&record.id), record)).collect();
+    entries.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    let mut block = BlockBuilder::default();
+    let mut value = Vec::new();
+    for (key, record) in entries {
+        value.clear();
+        value.extend_from_slice(&record.fingerprint);
+        write_varint(&mut value, record.position.0);
+        value.extend_from_slice(&record.outcome);
+        block.add_entry(&key.0, &value);
+        summary.add_request(&key.0);
+    }
+    Bytes::copy_from_slice(block.finish_block())
+}
+
+/// Writes the requests of `inputs`, except those with a timestamp below `cutoff_ms`, and adds them
+/// to `summary`. Returns the newest timestamp that was dropped.
+pub(crate) async fn merge_requests(
+    inputs: &[BuildInput],
+    cutoff_ms: u64,
+    summary: &mut PartSummary,
+    table: &mut TableWriter<'_>,
+    options: ReadOptions,
+) -> Result<Option<u64>, RunError> {
+    let mut merger = TableMerger::open(inputs, SectionId::Requests, options).await?;
+    let mut horizon_ms = None;
+    while let Some((_, entry)) = merger.get_entry() {
+        match decode_timestamp_ms(entry.key) {
+            Some(time) if time < cutoff_ms => horizon_ms = horizon_ms.max(Some(time)),
+            _ => {
+                table.add_entry(entry.key, entry.value).await?;
+                summary.add_request(entry.key);
+            }
+        }
+        merger.advance().await?;
+    }
+    Ok(horizon_ms)
+}

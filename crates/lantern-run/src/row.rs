@@ -1,0 +1,86 @@
+//! One row with its vectors.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use compact_str::CompactString;
+use lantern_api::Position;
+use lantern_index::codec::DecodeError;
+use serde_json::value::RawValue;
+use smallvec::SmallVec;
+
+use crate::{FieldId, attribute, text, vector};
+
+/// The vectors of a row as little-endian `f32` values, in any order and at any alignment.
+pub type RowVectors = SmallVec<[(FieldId, Bytes); 1]>;
+
+/// A row. `fields` and `vectors` are usually slices of a log record or of a run block.
+///
+/// What the indexes derive from a row is computed on first use and kept in the caches, so that
+/// neither a commit nor a replay pays for it.
+#[derive(Debug)]
+pub struct Row {
+    pub id: CompactString,
+    /// The position of the row's last write.
+    pub version: Position,
+    /// A compact JSON object with sorted keys, without the vector fields.
+    pub fields: Bytes,
+    pub vectors: RowVectors,
+    pub attribute_cache: attribute::RowCache,
+    pub text_cache: text::RowCache,
+    pub vector_cache: vector::RowCache,
+}
+
+impl Row {
+    pub fn new(
+        id: impl Into<CompactString>,
+        version: Position,
+        fields: Bytes,
+        vectors: RowVectors,
+    ) -> Self {
+        Self {
+            id: id.into(),
+            version,
+            fields,
+            vectors,
+            attribute_cache: Default::default(),
+            text_cache: Default::default(),
+            vector_cache: Default::default(),
+        }
+    }
+
+    pub fn get_vector(&self, field_id: FieldId) -> Option<&Bytes> {
+        self.vectors.iter().find(|(id, _)| *id == field_id).map(|(_, vector)| vector)
+    }
+
+    /// Returns the size of the id, the fields and the vectors.
+    pub fn get_byte_count(&self) -> usize {
+        let vector_bytes: usize = self.vectors.iter().map(|(_, vector)| vector.len()).sum();
+        self.id.len() + self.fields.len() + vector_bytes
+    }
+}
+
+impl PartialEq for Row {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.id, self.version, &self.fields) == (&other.id, other.version, &other.fields)
+            && self.vectors.len() == other.vectors.len()
+            && self.vectors.iter().all(|(id, vector)| other.get_vector(*id) == Some(vector))
+    }
+}
+
+/// Returns the JSON object `fields` without the top-level keys in `names`, or `None` if it has
+/// none of them. The other values keep their exact bytes.
+pub(crate) fn remove_fields(fields: &[u8], names: &[&str]) -> Result<Option<Bytes>, DecodeError> {
+    const INVALID_JSON: DecodeError = DecodeError("row fields are not a JSON object");
+    if names.is_empty() {
+        return Ok(None);
+    }
+    let mut object: BTreeMap<CompactString, &RawValue> =
+        serde_json::from_slice(fields).map_err(|_| INVALID_JSON)?;
+    let key_count = object.len();
+    object.retain(|name, _| !names.contains(&name.as_str()));
+    if object.len() == key_count {
+        return Ok(None);
+    }
+    Ok(Some(serde_json::to_vec(&object).map_err(|_| INVALID_JSON)?.into()))
+}

@@ -1,0 +1,114 @@
+//! A tenant's schema as the storage engine sees it.
+
+use std::collections::BTreeMap;
+
+use lantern_api::{ApiError, ErrorCode, Language, Metric, Schema, Validate};
+use serde::{Deserialize, Serialize};
+
+/// Identifies one declaration of a vector or text field. It is never reused, so a field that is
+/// dropped and declared again does not see its old index data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FieldId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VectorField {
+    pub id: FieldId,
+    pub dimensions: usize,
+    pub metric: Metric,
+}
+
+impl VectorField {
+    pub fn get_declaration(&self) -> lantern_api::VectorField {
+        lantern_api::VectorField { dimensions: self.dimensions, metric: self.metric }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TextField {
+    pub id: FieldId,
+    pub language: Language,
+}
+
+/// The declared fields by name, and the names that have been dropped.
+///
+/// Each drop starts a new *drop generation*. A run remembers the generation it was built in, and
+/// the fields dropped since then are masked in it. So a drop rewrites no run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantSchema {
+    pub vectors: BTreeMap<String, VectorField>,
+    pub text: BTreeMap<String, TextField>,
+    next_field_id: u32,
+    drop_generation: u64,
+    /// The generation that the latest drop of each name started.
+    dropped_fields: BTreeMap<String, u64>,
+}
+
+impl TenantSchema {
+    /// Returns this schema with the fields of `additions`; declaring a field again in the same way
+    /// changes nothing. The caller must check that no row already uses a new name.
+    pub fn add_fields(&self, additions: &Schema) -> Result<Self, ApiError> {
+        let mut schema = self.clone();
+        let current = self.get_declarations();
+        for (name, field) in &additions.vectors {
+            if current.vectors.get(name) != Some(field) {
+                let id = schema.allocate_field_id(name)?;
+                let field = VectorField { id, dimensions: field.dimensions, metric: field.metric };
+                schema.vectors.insert(name.clone(), field);
+            }
+        }
+        for (name, field) in &additions.text {
+            if current.text.get(name) != Some(field) {
+                let id = schema.allocate_field_id(name)?;
+                schema.text.insert(name.clone(), TextField { id, language: field.language });
+            }
+        }
+        schema.get_declarations().validate()?;
+        Ok(schema)
+    }
+
+    /// Returns this schema after the top-level field `name`, declared or not, has been dropped.
+    pub fn drop_field(&self, name: &str) -> Self {
+        let mut schema = self.clone();
+        schema.vectors.remove(name);
+        schema.text.remove(name);
+        schema.drop_generation += 1;
+        schema.dropped_fields.insert(name.to_owned(), schema.drop_generation);
+        schema
+    }
+
+    pub fn is_declared(&self, name: &str) -> bool {
+        self.vectors.contains_key(name) || self.text.contains_key(name)
+    }
+
+    /// Returns the schema as clients see it.
+    pub fn get_declarations(&self) -> Schema {
+        let vectors =
+            self.vectors.iter().map(|(name, field)| (name.clone(), field.get_declaration()));
+        let text = (self.text.iter()).map(|(name, field)| {
+            (name.clone(), lantern_api::TextField { language: field.language })
+        });
+        Schema { vectors: vectors.collect(), text: text.collect() }
+    }
+
+    pub fn get_drop_generation(&self) -> u64 {
+        self.drop_generation
+    }
+
+    /// Returns the names, in sorted order, that are masked in data from `generation`.
+    pub fn get_fields_dropped_after(&self, generation: u64) -> Vec<&str> {
+        if generation >= self.drop_generation {
+            return Vec::new();
+        }
+        let fields = self.dropped_fields.iter().filter(|(_, dropped)| **dropped > generation);
+        fields.map(|(name, _)| name.as_str()).collect()
+    }
+
+    fn allocate_field_id(&mut self, name: &str) -> Result<FieldId, ApiError> {
+        if self.is_declared(name) {
+            let message = format!("field {name:?} is already declared with other settings");
+            return Err(ApiError::new(ErrorCode::SchemaConflict, message));
+        }
+        self.next_field_id += 1;
+        Ok(FieldId(self.next_field_id - 1))
+    }
+}

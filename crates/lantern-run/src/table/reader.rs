@@ -1,0 +1,265 @@
+//! Batched lookups in a table.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_cache::ReadOptions;
+use lantern_index::bloom::may_contain;
+use lantern_index::codec::DecodeError;
+use lantern_index::table::BlockCursor;
+
+use super::directory::TableDirectory;
+use crate::{BlockAddress, BlockList, Run, RunError, SectionId};
+
+/// A batch holds at most this many blocks at once: 16 MiB of keys or 32 MiB of edges.
+const MAX_BLOCKS_PER_READ: usize = 4096;
+
+/// Which Bloom filters a lookup consults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FilterUse {
+    /// Only those in the run header, so that a cold lookup takes a single round trip.
+    Inline,
+    /// Also the filter blocks of a large run, which pays for a steady stream of lookups.
+    All,
+}
+
+/// A lookup of one key, or of every key with a prefix.
+pub(crate) struct Probe<'a> {
+    pub key: &'a [u8],
+    pub is_prefix: bool,
+    /// The hash that the table's filters hold for a matching entry.
+    pub hash: u64,
+}
+
+pub(crate) struct Entry<'a> {
+    pub ordinal: u32,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+    /// The block that `value` is a slice of.
+    pub block: &'a Bytes,
+}
+
+impl<'a> Entry<'a> {
+    pub(super) fn new(cursor: &'a BlockCursor<Bytes>, first_ordinal: u32) -> Self {
+        Self {
+            ordinal: first_ordinal + cursor.get_index() as u32,
+            key: cursor.get_key(),
+            value: cursor.get_value(),
+            block: cursor.get_block(),
+        }
+    }
+}
+
+/// A table of a run or of a memory part.
+pub(crate) struct TableReader<'a>(Storage<'a>);
+
+enum Storage<'a> {
+    Block { block: &'a Bytes, entry_count: u32 },
+    Run { run: &'a Run, directory: Arc<TableDirectory>, options: ReadOptions },
+}
+
+impl<'a> TableReader<'a> {
+    pub fn from_block(block: &'a Bytes, entry_count: u32) -> Self {
+        Self(Storage::Block { block, entry_count })
+    }
+
+    /// Opens a table whose `entry_count` the run's reference states.
+    pub async fn open(
+        run: &'a Run,
+        section_id: SectionId,
+        entry_count: u32,
+        options: ReadOptions,
+    ) -> Result<Self, RunError> {
+        let directory = run.get_section::<TableDirectory>(section_id, options).await?;
+        if directory.get_entry_count() != entry_count {
+            return Err(run.report_corruption(DecodeError("table has the wrong entry count")));
+        }
+        Ok(Self(Storage::Run { run, directory, options }))
+    }
+
+    pub fn report_corruption(&self, cause: DecodeError) -> RunError {
+        match &self.0 {
+            Storage::Block { .. } => RunError::from_memory_corruption(cause),
+            Storage::Run { run, .. } => run.report_corruption(cause),
+        }
+    }
+
+    pub fn get_entry_count(&self) -> u32 {
+        match &self.0 {
+            Storage::Block { entry_count, .. } => *entry_count,
+            Storage::Run { directory, .. } => directory.get_entry_count(),
+        }
+    }
+
+    pub(super) fn get_directory(&self) -> Option<&TableDirectory> {
+        match &self.0 {
+            Storage::Block { .. } => None,
+            Storage::Run { directory, .. } => Some(directory),
+        }
+    }
+
+    pub(super) fn get_block_count(&self) -> usize {
+        self.get_directory().map_or(1, |directory| directory.blocks.len())
+    }
+
+    pub(super) fn get_ordinals(&self, block_index: usize) -> Range<u32> {
+        self.get_directory()
+            .map_or(0..self.get_entry_count(), |directory| directory.get_ordinals(block_index))
+    }
+
+    pub(super) fn find_block_by_key(&self, key: &[u8]) -> usize {
+        self.get_directory().map_or(0, |directory| directory.find_block_by_key(key))
+    }
+
+    pub(super) fn find_block_by_ordinal(&self, ordinal: u32) -> usize {
+        self.get_directory().map_or(0, |directory| directory.find_block_by_ordinal(ordinal))
+    }
+
+    /// Returns the blocks that can hold a key that starts with `prefix`.
+    pub(super) fn find_blocks_by_prefix(&self, prefix: &[u8]) -> Range<usize> {
+        let Some(directory) = self.get_directory() else { return 0..1 };
+        let start = directory.find_block_by_key(prefix);
+        let has_prefix = |index: &usize| directory.get_separator(*index).starts_with(prefix);
+        let following_count = (start + 1..directory.blocks.len()).take_while(has_prefix).count();
+        start..(start + 1 + following_count).min(directory.blocks.len())
+    }
+
+    /// Returns false only if the table has no entry with this filter `hash`. Reads nothing.
+    pub fn may_contain(&self, hash: u64) -> bool {
+        self.get_entry_count() > 0
+            && self.get_directory().is_none_or(|table| may_contain(&table.inline_filter, hash))
+    }
+
+    /// Reads the blocks with these indexes in parallel.
+    pub(super) async fn read_blocks(
+        &self,
+        block_indexes: &[usize],
+    ) -> Result<Vec<BlockCursor<Bytes>>, RunError> {
+        let blocks = match &self.0 {
+            Storage::Block { block, .. } => vec![(*block).clone(); block_indexes.len()],
+            Storage::Run { run, directory, options } => {
+                run.read_blocks(&select_blocks(&directory.blocks, block_indexes), *options).await?
+            }
+        };
+        let open_block = |(block, &block_index)| {
+            let cursor = BlockCursor::new(block)?;
+            match cursor.get_entry_count() == self.get_ordinals(block_index).len() {
+                true => Ok(cursor),
+                false => Err(DecodeError("table block has the wrong entry count")),
+            }
+        };
+        let cursors: Result<_, _> = blocks.into_iter().zip(block_indexes).map(open_block).collect();
+        cursors.map_err(|cause| self.report_corruption(cause))
+    }
+
+    /// Calls `visit` with the index of each of `ordinals` and its entry, in any order.
+    pub async fn visit_ordinals(
+        &self,
+        ordinals: &[u32],
+        mut visit: impl FnMut(usize, Entry) -> Result<(), DecodeError>,
+    ) -> Result<(), RunError> {
+        if ordinals.iter().any(|&ordinal| ordinal >= self.get_entry_count()) {
+            return Err(self.report_corruption(DecodeError("ordinal exceeds the entry count")));
+        }
+        let locate = |(index, &ordinal)| (self.find_block_by_ordinal(ordinal), index);
+        let visits = ordinals.iter().enumerate().map(locate).collect();
+        self.visit_blocks(visits, |index, cursor, first_ordinal| {
+            cursor.seek_index((ordinals[index] - first_ordinal) as usize)?;
+            visit(index, Entry::new(cursor, first_ordinal))
+        })
+        .await
+    }
+
+    /// Calls `visit` with the index of each of `probes` and each entry that it matches, in any
+    /// order. All filter blocks are read in one round trip, and then all table blocks in another.
+    pub async fn visit_matches(
+        &self,
+        probes: &[Probe<'_>],
+        filter_use: FilterUse,
+        mut visit: impl FnMut(usize, Entry) -> Result<(), DecodeError>,
+    ) -> Result<(), RunError> {
+        let mut candidates = Vec::new();
+        for (index, probe) in probes.iter().enumerate() {
+            if !self.may_contain(probe.hash) {
+                continue;
+            }
+            let blocks = if probe.is_prefix {
+                self.find_blocks_by_prefix(probe.key)
+            } else {
+                let block_index = self.find_block_by_key(probe.key);
+                block_index..block_index + 1
+            };
+            candidates.push((index, blocks));
+        }
+        if filter_use == FilterUse::All {
+            self.apply_filter_blocks(probes, &mut candidates).await?;
+        }
+        let visits = candidates
+            .into_iter()
+            .flat_map(|(index, blocks)| blocks.map(move |block_index| (block_index, index)));
+        self.visit_blocks(visits.collect(), |index, cursor, first_ordinal| {
+            let Probe { key, is_prefix, .. } = probes[index];
+            cursor.seek_key(key)?;
+            while !cursor.is_at_end() && cursor.get_key().starts_with(key) {
+                if is_prefix || cursor.get_key().len() == key.len() {
+                    visit(index, Entry::new(cursor, first_ordinal))?;
+                }
+                if !is_prefix {
+                    break;
+                }
+                cursor.advance()?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Removes the `candidates` (probe index, block range) that a filter block rules out.
+    async fn apply_filter_blocks(
+        &self,
+        probes: &[Probe<'_>],
+        candidates: &mut Vec<(usize, Range<usize>)>,
+    ) -> Result<(), RunError> {
+        let Storage::Run { run, directory, options } = &self.0 else { return Ok(()) };
+        let mut indexes: Vec<usize> =
+            candidates.iter().filter_map(|(_, blocks)| directory.find_filter(blocks)).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        let addresses = select_blocks(&directory.filter_blocks, &indexes);
+        let filters = run.read_blocks(&addresses, *options).await?;
+        candidates.retain(|(index, blocks)| {
+            let filter_index = directory.find_filter(blocks);
+            let slot = filter_index.and_then(|index| indexes.binary_search(&index).ok());
+            slot.is_none_or(|slot| may_contain(&filters[slot], probes[*index].hash))
+        });
+        Ok(())
+    }
+
+    /// Reads each block in `visits` (block index, item index) once, and calls `visit` with the
+    /// item index, a cursor on the block and the block's first ordinal.
+    async fn visit_blocks(
+        &self,
+        mut visits: Vec<(usize, usize)>,
+        mut visit: impl FnMut(usize, &mut BlockCursor<Bytes>, u32) -> Result<(), DecodeError>,
+    ) -> Result<(), RunError> {
+        visits.sort_unstable();
+        let groups: Vec<_> = visits.chunk_by(|left, right| left.0 == right.0).collect();
+        for window in groups.chunks(MAX_BLOCKS_PER_READ) {
+            let block_indexes: Vec<usize> = window.iter().map(|group| group[0].0).collect();
+            for (mut cursor, group) in
+                self.read_blocks(&block_indexes).await?.into_iter().zip(window)
+            {
+                for &(block_index, item_index) in *group {
+                    visit(item_index, &mut cursor, self.get_ordinals(block_index).start)
+                        .map_err(|cause| self.report_corruption(cause))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn select_blocks(blocks: &BlockList, indexes: &[usize]) -> Vec<BlockAddress> {
+    indexes.iter().map(|&index| blocks[index]).collect()
+}

@@ -1,0 +1,135 @@
+//! Writes a table to a run, or to a single block for a memory part.
+
+use bytes::Bytes;
+use lantern_index::bloom::{build_filter, hash_key};
+use lantern_index::edge;
+use lantern_index::table::{BlockBuilder, measure_common_prefix};
+
+use super::directory::TableDirectory;
+use crate::{RunError, RunWriter, SectionId};
+
+/// A filter covers about this many keys, which bounds what one lookup has to load.
+const KEYS_PER_FILTER: usize = 32 * 1024;
+/// A table's only filter goes into the directory if it is at most this large.
+const MAX_INLINE_FILTER_BYTES: usize = 16 * 1024;
+/// Filters are held back up to this size and written together, so one read fetches many.
+const MAX_BUFFERED_FILTER_BYTES: usize = 4 << 20;
+
+/// Returns the target size of a block.
+fn get_block_bytes(section_id: SectionId) -> usize {
+    match section_id {
+        SectionId::Keys => 4 * 1024,
+        SectionId::OutgoingEdges | SectionId::IncomingEdges => 8 * 1024,
+        _ => 16 * 1024,
+    }
+}
+
+fn get_filter_bits_per_key(section_id: SectionId) -> usize {
+    // A false positive on a request id delays an acknowledgement; the others only cost CPU time.
+    if section_id == SectionId::Requests { 24 } else { 12 }
+}
+
+/// Returns the part of `key` that the table's filters hold, or `None` if it has no filters.
+fn get_filter_key(section_id: SectionId, key: &[u8]) -> Option<&[u8]> {
+    match section_id {
+        SectionId::Rows => None,
+        SectionId::OutgoingEdges | SectionId::IncomingEdges => Some(edge::get_prefix(key, 1)),
+        _ => Some(key),
+    }
+}
+
+pub(crate) struct TableWriter<'a> {
+    section_id: SectionId,
+    run_writer: Option<&'a mut RunWriter>,
+    block: BlockBuilder,
+    entry_count: u32,
+    /// The separator of the block being built.
+    separator: Vec<u8>,
+    directory: TableDirectory,
+    filter_hashes: Vec<u64>,
+    buffered_filters: Vec<Vec<u8>>,
+}
+
+impl<'a> TableWriter<'a> {
+    /// Without a `run_writer` the table is one block, which [`Self::finish_block`] returns.
+    pub fn new(section_id: SectionId, run_writer: Option<&'a mut RunWriter>) -> Self {
+        Self {
+            section_id,
+            run_writer,
+            block: BlockBuilder::default(),
+            entry_count: 0,
+            separator: Vec::new(),
+            directory: TableDirectory::new(),
+            filter_hashes: Vec::new(),
+            buffered_filters: Vec::new(),
+        }
+    }
+
+    /// Adds an entry whose `key` is above all earlier ones, and returns its ordinal.
+    pub async fn add_entry(&mut self, key: &[u8], value: &[u8]) -> Result<u32, RunError> {
+        if self.run_writer.is_some() {
+            if self.block.get_byte_count() >= get_block_bytes(self.section_id) {
+                self.write_block(false).await?;
+                // Rows are found by ordinal only, so their separators stay empty.
+                if self.section_id != SectionId::Rows {
+                    let length = measure_common_prefix(key, self.block.get_last_key()) + 1;
+                    self.separator = key[..length.min(key.len())].to_vec();
+                }
+            }
+            let hash = get_filter_key(self.section_id, key).map(hash_key);
+            if hash.is_some() && hash.as_ref() != self.filter_hashes.last() {
+                self.filter_hashes.extend(hash);
+            }
+        }
+        self.block.add_entry(key, value);
+        let ordinal = self.entry_count;
+        self.entry_count = ordinal.saturating_add(1);
+        Ok(ordinal)
+    }
+
+    /// Writes the block being built, and the filters that are due.
+    async fn write_block(&mut self, is_last: bool) -> Result<(), RunError> {
+        let Some(run_writer) = &mut self.run_writer else { return Ok(()) };
+        let directory = &mut self.directory;
+        directory
+            .add_block(&self.separator, self.block.get_entry_count() as u32)
+            .map_err(RunError::TooLarge)?;
+        directory.blocks.0.push(run_writer.write_block(self.block.finish_block()).await?);
+        self.block.clear();
+
+        if self.filter_hashes.len() < if is_last { 1 } else { KEYS_PER_FILTER } {
+            return Ok(());
+        }
+        let filter = build_filter(&self.filter_hashes, get_filter_bits_per_key(self.section_id));
+        self.filter_hashes.clear();
+        if is_last && directory.filter_ends.is_empty() && filter.len() <= MAX_INLINE_FILTER_BYTES {
+            directory.inline_filter = filter.into();
+            return Ok(());
+        }
+        directory.filter_ends.push(directory.blocks.len() as u32);
+        self.buffered_filters.push(filter);
+        let buffered_bytes: usize = self.buffered_filters.iter().map(Vec::len).sum();
+        if is_last || buffered_bytes >= MAX_BUFFERED_FILTER_BYTES {
+            for filter in std::mem::take(&mut self.buffered_filters) {
+                directory.filter_blocks.0.push(run_writer.write_block(&filter).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the rest of the table and its section header to the run. Returns the entry count.
+    pub async fn finish_section(mut self) -> Result<u32, RunError> {
+        if self.entry_count > 0 {
+            self.write_block(true).await?;
+        }
+        if let Some(run_writer) = self.run_writer {
+            run_writer.set_section_header(self.section_id, self.directory.encode()).await?;
+        }
+        Ok(self.entry_count)
+    }
+
+    /// Returns the table of a memory part and its entry count.
+    pub fn finish_block(mut self) -> (Bytes, u32) {
+        (Bytes::copy_from_slice(self.block.finish_block()), self.entry_count)
+    }
+}

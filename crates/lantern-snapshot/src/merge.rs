@@ -1,0 +1,177 @@
+//! Replaces parts by one run while writes go on.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::try_join_all;
+use lantern_api::Position;
+use lantern_run::{
+    BuildInput, BuildOptions, DEAD_ORDINAL, DeadEdges, OrdinalMaps, PartData, Run, RunError,
+    build_run,
+};
+use roaring::RoaringBitmap;
+
+use crate::edge_marks::{DeletionBatch, EdgeMarks};
+use crate::part::SharedPartState;
+use crate::{Part, PartId, Snapshot};
+
+const MISSING_PART: RunError =
+    RunError::InvalidArgument("part_ids names a part that the snapshot lacks");
+
+/// Keeps parts out of other merges, including those that [`Snapshot::apply`] makes of small memory
+/// parts, until it is dropped.
+#[must_use]
+pub struct Reservation(Vec<Arc<SharedPartState>>);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|part| part.is_reserved.store(false, Ordering::Relaxed));
+    }
+}
+
+/// A finished merge, ready to be installed by [`Snapshot::replace_parts`].
+pub struct MergeOutput {
+    /// The position of the snapshot that was merged.
+    position: Position,
+    input_ids: Vec<PartId>,
+    inputs: Vec<BuildInput>,
+    maps: OrdinalMaps,
+    part: Option<Part>,
+    request_horizon_ms: Option<u64>,
+}
+
+impl MergeOutput {
+    /// Returns the new run, or `None` if nothing in the inputs was live.
+    pub fn get_run(&self) -> Option<&Run> {
+        self.part.as_ref().and_then(|part| part.data.get_run())
+    }
+
+    pub fn get_part_id(&self) -> Option<PartId> {
+        self.part.as_ref().map(Part::get_id)
+    }
+
+    pub fn get_input_ids(&self) -> &[PartId] {
+        &self.input_ids
+    }
+}
+
+impl Snapshot {
+    /// Reserves `part_ids`, or returns `None` if one is missing or already reserved.
+    ///
+    /// An `apply` that is already running may still merge the memory parts among them, so the
+    /// caller must not reserve during an `apply` whose result it will keep.
+    pub fn reserve_parts(&self, part_ids: &[PartId]) -> Option<Reservation> {
+        let mut reservation = Reservation(Vec::new());
+        for part in select_parts(&self.0.parts, part_ids).ok()? {
+            if part.shared.is_reserved.swap(true, Ordering::Relaxed) {
+                return None;
+            }
+            reservation.0.push(part.shared.clone());
+        }
+        Some(reservation)
+    }
+
+    /// Builds one run from what is live in the distinct parts `part_ids`. This takes CPU time in
+    /// proportion to their size, so call it on the background pool.
+    pub async fn merge_parts(
+        &self,
+        part_ids: &[PartId],
+        options: &BuildOptions,
+    ) -> Result<MergeOutput, RunError> {
+        let mut resolutions = Vec::new();
+        for part in select_parts(self.load_parts().await?, part_ids)? {
+            resolutions.push(part.create_build_input(options.destination.get_read_options()));
+        }
+        let inputs = try_join_all(resolutions).await?;
+        let output =
+            Box::pin(build_run(self.get_store(), &self.0.schema, &inputs, options)).await?;
+        Ok(MergeOutput {
+            position: self.0.position,
+            input_ids: part_ids.to_vec(),
+            inputs,
+            maps: output.maps,
+            part: output.run.map(|run| self.0.lineage.create_part(PartData::Run(run))),
+            request_horizon_ms: output.request_horizon_ms,
+        })
+    }
+
+    /// Returns this snapshot with the inputs of `merge` replaced by its run, in which the rows and
+    /// edges that died since the merge began are marked dead.
+    ///
+    /// This snapshot must have all the inputs, and be at the position that was merged or later.
+    pub fn replace_parts(&self, merge: &MergeOutput) -> Result<Self, RunError> {
+        if self.0.position < merge.position {
+            return Err(RunError::InvalidArgument("the snapshot is older than the merge"));
+        }
+        let parts = match &self.0.stored_marks {
+            None => &self.0.parts,
+            // Every snapshot that can have been merged derives from this one, which loaded them.
+            Some(marks) => marks.get_loaded_parts().ok_or(MISSING_PART)?,
+        };
+        let inputs = select_parts(parts, &merge.input_ids)?;
+        let mut state = self.copy_state(parts);
+        state.parts.retain(|part| !merge.input_ids.contains(&part.id));
+        state.request_horizon_ms = state.request_horizon_ms.max(merge.request_horizon_ms);
+        if let Some(mut part) = merge.part.clone() {
+            transfer_row_marks(merge, &inputs, &mut part);
+            part.edge_marks = transfer_edge_marks(merge, &inputs);
+            state.parts.push(part);
+        }
+        Ok(Self(Arc::new(state)))
+    }
+}
+
+fn select_parts<'a>(parts: &'a [Part], part_ids: &[PartId]) -> Result<Vec<&'a Part>, RunError> {
+    let select_part = |(index, id)| match part_ids[..index].contains(id) {
+        true => Err(RunError::InvalidArgument("part_ids has a duplicate")),
+        false => parts.iter().find(|part| part.id == *id).ok_or(MISSING_PART),
+    };
+    part_ids.iter().enumerate().map(select_part).collect()
+}
+
+fn transfer_row_marks(merge: &MergeOutput, inputs: &[&Part], output: &mut Part) {
+    for ((part, input), map) in inputs.iter().zip(&merge.inputs).zip(&merge.maps.rows) {
+        if !Arc::ptr_eq(&part.dead_rows, &input.dead_rows) {
+            // Word by word, because few bits differ.
+            let mut new_marks = (*part.dead_rows).clone();
+            new_marks.difference_with(&input.dead_rows);
+            output.mark_rows_dead(new_marks.ones().map(|ordinal| map[ordinal]));
+        }
+    }
+}
+
+fn transfer_edge_marks(merge: &MergeOutput, inputs: &[&Part]) -> Arc<EdgeMarks> {
+    let mut dead_edges = DeadEdges::default();
+    let mut pending_batches = Vec::new();
+    for (index, part) in inputs.iter().enumerate() {
+        let chain = part.edge_marks.get_chain();
+        let (now, before) = (&chain.resolved, &merge.inputs[index].dead_edges);
+        let maps = &merge.maps;
+        dead_edges.outgoing |= remap(&now.outgoing - &before.outgoing, &maps.outgoing_edges[index]);
+        dead_edges.incoming |= remap(&now.incoming - &before.incoming, &maps.incoming_edges[index]);
+        // Every chain is a suffix of the snapshot's sequence of batches, and applying a deletion
+        // twice is harmless.
+        if chain.batches.len() > pending_batches.len() {
+            pending_batches = chain.batches;
+        }
+    }
+    // A deletion up to the merged position is already reflected in the run, and must not remove
+    // an edge that another input has from after it.
+    let is_after_merge = |(position, _): &(Position, _)| *position > merge.position;
+    let mut marks = EdgeMarks::new(dead_edges);
+    for batch in pending_batches.into_iter().rev() {
+        if batch.iter().all(is_after_merge) {
+            marks = marks.add_batch(batch);
+        } else if batch.iter().any(is_after_merge) {
+            let later: DeletionBatch =
+                batch.iter().filter(|item| is_after_merge(item)).cloned().collect();
+            marks = marks.add_batch(Arc::new(later));
+        }
+    }
+    marks
+}
+
+fn remap(ordinals: RoaringBitmap, map: &[u32]) -> RoaringBitmap {
+    let new_ordinals = ordinals.into_iter().map(|ordinal| map[ordinal as usize]);
+    new_ordinals.filter(|&ordinal| ordinal != DEAD_ORDINAL).collect()
+}

@@ -1,0 +1,181 @@
+//! A run or a memory part together with its dead marks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use fixedbitset::FixedBitSet;
+use lantern_run::{
+    BuildInput, CompactString, DeadEdges, EdgePattern, PartData, PartSummary, QUERY_READ_OPTIONS,
+    ReadOptions, RunError,
+};
+
+use crate::edge_marks::EdgeMarks;
+
+/// Identifies a part in all snapshots that derive from one [`Snapshot::open`](crate::Snapshot::open)
+/// or [`Snapshot::new`](crate::Snapshot::new). A part that was created later has a larger id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PartId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PartKind {
+    /// Rows without indexes.
+    Memory,
+    /// A run in memory.
+    Frozen,
+    /// A run in the bucket.
+    Stored,
+}
+
+/// What a compaction policy needs to know about a part.
+#[derive(Clone, Debug)]
+pub struct PartStatistics {
+    pub id: PartId,
+    pub kind: PartKind,
+    pub summary: PartSummary,
+    pub dead_row_count: u32,
+    /// As of the last time that the part's edge deletions were resolved, at the latest in the last
+    /// checkpoint.
+    pub dead_edge_count: u32,
+    /// Whether the part still holds values of a dropped field.
+    pub has_masked_fields: bool,
+    pub is_reserved: bool,
+}
+
+/// The state of a part that is the same in every snapshot.
+#[derive(Default)]
+pub(crate) struct SharedPartState {
+    pub is_reserved: AtomicBool,
+    pub dead_edge_count: AtomicU64,
+    /// Lets concurrent readers wait for one resolution of edge deletions instead of repeating it.
+    resolution_lock: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone)]
+pub struct Part {
+    pub(crate) id: PartId,
+    pub(crate) data: PartData,
+    pub(crate) dead_rows: Arc<FixedBitSet>,
+    pub(crate) dead_row_count: u32,
+    pub(crate) edge_marks: Arc<EdgeMarks>,
+    pub(crate) shared: Arc<SharedPartState>,
+}
+
+impl Part {
+    pub(crate) fn new(id: PartId, data: PartData) -> Self {
+        Self {
+            id,
+            dead_rows: Arc::new(FixedBitSet::with_capacity(data.get_summary().row_count as usize)),
+            dead_row_count: 0,
+            edge_marks: EdgeMarks::new(DeadEdges::default()),
+            shared: Arc::default(),
+            data,
+        }
+    }
+
+    pub fn get_id(&self) -> PartId {
+        self.id
+    }
+
+    pub fn get_data(&self) -> &PartData {
+        &self.data
+    }
+
+    pub fn get_kind(&self) -> PartKind {
+        match &self.data {
+            PartData::Memory(_) => PartKind::Memory,
+            PartData::Run(run) if run.is_in_memory() => PartKind::Frozen,
+            PartData::Run(_) => PartKind::Stored,
+        }
+    }
+
+    /// Returns the number of ordinals, dead rows included.
+    pub fn get_row_count(&self) -> u32 {
+        self.data.get_summary().row_count
+    }
+
+    pub fn get_live_row_count(&self) -> u32 {
+        self.get_row_count() - self.dead_row_count
+    }
+
+    /// Returns one bit for each ordinal. Snapshots share the `Arc` until a row of the part dies.
+    pub fn get_dead_rows(&self) -> &Arc<FixedBitSet> {
+        &self.dead_rows
+    }
+
+    /// Returns the complement of [`Self::get_dead_rows`].
+    pub fn compute_live_rows(&self) -> FixedBitSet {
+        let mut rows = FixedBitSet::clone(&self.dead_rows);
+        rows.toggle_range(..);
+        rows
+    }
+
+    /// Returns the id of each row in `ordinals`, which may be in any order.
+    pub async fn get_ids(&self, ordinals: &[u32]) -> Result<Vec<CompactString>, RunError> {
+        self.data.get_ids(ordinals, QUERY_READ_OPTIONS).await
+    }
+
+    /// Returns the first ordinal whose id is at least `id` in byte order, or the row count.
+    pub async fn find_lower_bound(&self, id: &[u8]) -> Result<u32, RunError> {
+        self.data.find_lower_bound(id, QUERY_READ_OPTIONS).await
+    }
+
+    pub(crate) fn mark_rows_dead(&mut self, ordinals: impl IntoIterator<Item = u32>) {
+        for ordinal in ordinals {
+            if !self.dead_rows.contains(ordinal as usize) {
+                Arc::make_mut(&mut self.dead_rows).insert(ordinal as usize);
+                self.dead_row_count += 1;
+            }
+        }
+    }
+
+    /// Resolves the pending edge deletions, which may read the part's edge tables.
+    pub(crate) async fn resolve_dead_edges(
+        &self,
+        options: ReadOptions,
+    ) -> Result<Arc<DeadEdges>, RunError> {
+        match self.edge_marks.get_resolved() {
+            Some(dead_edges) => Ok(dead_edges),
+            None => Box::pin(self.resolve_edge_deletions(options)).await,
+        }
+    }
+
+    async fn resolve_edge_deletions(
+        &self,
+        options: ReadOptions,
+    ) -> Result<Arc<DeadEdges>, RunError> {
+        let _guard = match self.get_kind() {
+            PartKind::Stored => Some(self.shared.resolution_lock.lock().await),
+            _ => None,
+        };
+        let chain = self.edge_marks.get_chain();
+        let patterns: Vec<&EdgePattern> = chain
+            .batches
+            .iter()
+            .flat_map(|batch| batch.iter().map(|(_, pattern)| pattern))
+            .collect();
+        // Someone may be waiting for the lock, and the next deletions will need the same filters.
+        let options = ReadOptions { retain_in_memory: true, ..options };
+        let found = self.data.find_edges(&patterns, options).await?;
+        let mut dead_edges = chain.resolved;
+        if !found.outgoing.is_subset(&dead_edges.outgoing) {
+            let dead_edges = Arc::make_mut(&mut dead_edges);
+            dead_edges.outgoing |= found.outgoing;
+            dead_edges.incoming |= found.incoming;
+        }
+        self.shared.dead_edge_count.fetch_max(dead_edges.outgoing.len(), Ordering::Relaxed);
+        self.edge_marks.set_resolved(dead_edges.clone());
+        Ok(dead_edges)
+    }
+
+    pub(crate) async fn create_build_input(
+        &self,
+        options: ReadOptions,
+    ) -> Result<BuildInput, RunError> {
+        let dead_edges = self.resolve_dead_edges(options).await?;
+        Ok(BuildInput { data: self.data.clone(), dead_rows: self.dead_rows.clone(), dead_edges })
+    }
+
+    pub(crate) fn is_reserved(&self) -> bool {
+        self.shared.is_reserved.load(Ordering::Relaxed)
+    }
+}

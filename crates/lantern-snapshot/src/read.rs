@@ -1,0 +1,152 @@
+//! Point reads and edge scans across all parts.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use lantern_run::{
+    DeadEdges, Edge, EdgeScan, FilterUse, IdBatch, QUERY_READ_OPTIONS, RequestKey, RequestRecord,
+    Row, RunError, VectorField,
+};
+
+use crate::{Part, Snapshot};
+
+/// How many scans of [`Snapshot::scan_edges_batch`] wait for the bucket at once.
+const CONCURRENT_EDGE_SCANS: usize = 64;
+
+/// Where a row is in one snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RowLocation {
+    /// An index into [`Snapshot::load_parts`].
+    pub part_index: usize,
+    pub ordinal: u32,
+}
+
+impl Snapshot {
+    /// Returns the location of the live row with each of `ids`, reading only key tables.
+    pub async fn locate_rows(&self, ids: &[&str]) -> Result<Vec<Option<RowLocation>>, RunError> {
+        let parts = self.load_parts().await?;
+        let batch = IdBatch::new(ids.iter().copied());
+        let mut lookups = Vec::with_capacity(parts.len());
+        for part in parts {
+            lookups.push(part.data.find_ordinals(&batch, FilterUse::Inline, QUERY_READ_OPTIONS));
+        }
+        let mut locations = vec![None; ids.len()];
+        for (part_index, matches) in try_join_all(lookups).await?.into_iter().enumerate() {
+            for (id_index, ordinal) in matches {
+                if !parts[part_index].dead_rows.contains(ordinal as usize) {
+                    locations[id_index] = Some(RowLocation { part_index, ordinal });
+                }
+            }
+        }
+        Ok(locations)
+    }
+
+    /// Returns the row at each of `locations` in one round trip, without dropped fields and with
+    /// at least its vectors of `vector_fields`.
+    pub async fn read_rows(
+        &self,
+        locations: &[RowLocation],
+        vector_fields: &[VectorField],
+    ) -> Result<Vec<Arc<Row>>, RunError> {
+        let mut order: Vec<usize> = (0..locations.len()).collect();
+        order.sort_unstable_by_key(|&index| locations[index]);
+        let mut reads = Vec::new();
+        for group in order
+            .chunk_by(|&left, &right| locations[left].part_index == locations[right].part_index)
+        {
+            let part = (self.0.parts.get(locations[group[0]].part_index))
+                .ok_or(RunError::InvalidArgument("part_index exceeds the part count"))?;
+            let ordinals: Vec<u32> = group.iter().map(|&index| locations[index].ordinal).collect();
+            reads.push(async move {
+                part.data
+                    .get_rows(&self.0.schema, &ordinals, vector_fields, QUERY_READ_OPTIONS)
+                    .await
+            });
+        }
+        let rows = try_join_all(reads).await?.into_iter().flatten();
+        let mut rows: Vec<_> = order.iter().zip(rows).collect();
+        rows.sort_unstable_by_key(|(index, _)| **index);
+        Ok(rows.into_iter().map(|(_, row)| row).collect())
+    }
+
+    /// Returns the live row with each of `ids`; see [`Self::read_rows`].
+    pub async fn get_rows(
+        &self,
+        ids: &[&str],
+        vector_fields: &[VectorField],
+    ) -> Result<Vec<Option<Arc<Row>>>, RunError> {
+        let locations = self.locate_rows(ids).await?;
+        let found: Vec<RowLocation> = locations.iter().flatten().copied().collect();
+        let mut rows = self.read_rows(&found, vector_fields).await?.into_iter();
+        Ok(locations.iter().map(|location| location.and_then(|_| rows.next())).collect())
+    }
+
+    /// Returns false only if [`Self::find_request`] would find nothing. It reads nothing, and is
+    /// false for a UUIDv7 that is newer than every id in the snapshot.
+    pub fn may_contain_request(&self, key: &RequestKey) -> bool {
+        self.0.parts.iter().any(|part| part.data.get_summary().may_contain_request(key))
+    }
+
+    /// Returns the record of the request `id`. For `None`, also see
+    /// [`Self::get_request_horizon_ms`].
+    pub async fn find_request(&self, id: &str) -> Result<Option<RequestRecord>, RunError> {
+        let key = RequestKey::new(id);
+        let mut lookups = Vec::new();
+        for part in &self.0.parts {
+            if part.data.get_summary().may_contain_request(&key) {
+                lookups.push(part.data.find_request(id, &key, QUERY_READ_OPTIONS));
+            }
+        }
+        Ok(try_join_all(lookups).await?.into_iter().flatten().next())
+    }
+
+    /// Returns the first `scan.limit` live edges that match `scan`. The cost depends on the limit,
+    /// not on the degree of the node.
+    pub async fn scan_edges(&self, scan: &EdgeScan<'_>) -> Result<Vec<Edge>, RunError> {
+        scan_parts(&self.resolve_edge_parts().await?, scan).await
+    }
+
+    /// Returns one page for each of `scans`, with overlapped reads.
+    pub async fn scan_edges_batch(
+        &self,
+        scans: &[EdgeScan<'_>],
+    ) -> Result<Vec<Vec<Edge>>, RunError> {
+        let parts = self.resolve_edge_parts().await?;
+        let mut pages = Vec::with_capacity(scans.len());
+        for scan in scans {
+            pages.push(scan_parts(&parts, scan));
+        }
+        stream::iter(pages).buffered(CONCURRENT_EDGE_SCANS).try_collect().await
+    }
+
+    /// Returns the parts that have edges, with their dead edges.
+    async fn resolve_edge_parts(&self) -> Result<Vec<(&Part, Arc<DeadEdges>)>, RunError> {
+        let mut resolutions = Vec::new();
+        for part in self.load_parts().await? {
+            if part.data.get_summary().edge_count > 0 {
+                resolutions.push(async move {
+                    Ok((part, part.resolve_dead_edges(QUERY_READ_OPTIONS).await?))
+                });
+            }
+        }
+        try_join_all(resolutions).await
+    }
+}
+
+async fn scan_parts(
+    parts: &[(&Part, Arc<DeadEdges>)],
+    scan: &EdgeScan<'_>,
+) -> Result<Vec<Edge>, RunError> {
+    let mut pages = Vec::with_capacity(parts.len());
+    for (part, dead_edges) in parts {
+        pages.push(part.data.scan_edges(scan, dead_edges, QUERY_READ_OPTIONS));
+    }
+    let mut edges: Vec<Edge> = try_join_all(pages).await?.into_iter().flatten().collect();
+    // The stable sort merges the sorted pages instead of sorting from scratch.
+    edges.sort_by(|left, right| {
+        left.get_sort_key(scan.direction).cmp(&right.get_sort_key(scan.direction))
+    });
+    edges.truncate(scan.limit);
+    Ok(edges)
+}

@@ -1,0 +1,168 @@
+//! The checkpoint state: what a manifest stores to restore a snapshot.
+//!
+//! It is a format version byte followed by a postcard encoding; the manifest has the checksum.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use lantern_api::Position;
+use lantern_bucket::{Bucket, Priority};
+use lantern_cache::{ObjectHandle, ReadOptions, verify_block};
+use lantern_run::{
+    DecodeError, PartData, Run, RunError, RunReference, RunStore, TenantSchema, verify_run,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Snapshot;
+use crate::snapshot::SnapshotState;
+use crate::stored_marks::{self, StoredMarks};
+
+const FORMAT_VERSION: u8 = 1;
+/// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
+const MAX_INLINE_MARK_BYTES: usize = 64 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct StoredState {
+    schema: Arc<TenantSchema>,
+    request_horizon_ms: Option<u64>,
+    runs: Vec<StoredRun>,
+    marks: MarksLocation,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredRun {
+    reference: RunReference,
+    dead_row_count: u32,
+    dead_edge_count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+enum MarksLocation {
+    Inline(Bytes),
+    Object { key: String, size: u32 },
+}
+
+pub struct EncodedState {
+    pub bytes: Bytes,
+    /// The key of every object that `bytes` references.
+    pub object_keys: Vec<String>,
+}
+
+impl Snapshot {
+    /// Encodes this snapshot, whose parts must all be in the bucket, for [`Self::open`].
+    ///
+    /// This resolves the pending edge deletions. Large marks are uploaded to `marks_key`, which
+    /// must never have been used.
+    pub async fn encode_state(
+        &self,
+        marks_key: &str,
+        priority: Priority,
+    ) -> Result<EncodedState, RunError> {
+        let parts = self.load_parts().await?;
+        let options = ReadOptions { priority, retain_in_memory: false };
+        let marks = stored_marks::encode_marks(parts, options).await?;
+        let mut runs = Vec::with_capacity(parts.len());
+        let mut object_keys = Vec::new();
+        for part in parts {
+            let run = (part.data.get_run().filter(|run| !run.is_in_memory()))
+                .ok_or(RunError::InvalidArgument("the snapshot has a part that is in memory"))?;
+            let dead_edges = part.resolve_dead_edges(options).await?;
+            object_keys.extend(run.get_reference().get_object_keys());
+            runs.push(StoredRun {
+                reference: run.get_reference().clone(),
+                dead_row_count: part.dead_row_count,
+                dead_edge_count: dead_edges.outgoing.len() as u32,
+            });
+        }
+        let marks = if marks.len() <= MAX_INLINE_MARK_BYTES {
+            MarksLocation::Inline(marks.into())
+        } else {
+            let object = stored_marks::encode_object(&marks);
+            let size = object.len() as u32;
+            let handle = ObjectHandle::new(marks_key, size.into());
+            self.get_store().write_object(&handle, object.into(), priority).await?;
+            object_keys.push(marks_key.to_owned());
+            MarksLocation::Object { key: marks_key.to_owned(), size }
+        };
+        let schema = self.0.schema.clone();
+        let state =
+            StoredState { schema, request_horizon_ms: self.0.request_horizon_ms, runs, marks };
+        let bytes = postcard::to_extend(&state, vec![FORMAT_VERSION])
+            .expect("postcard can encode every type in the state");
+        Ok(EncodedState { bytes: bytes.into(), object_keys })
+    }
+
+    /// Restores the snapshot at `position` from the result of [`Self::encode_state`], or returns
+    /// an empty one if `state` is empty. Nothing is read until the snapshot is used.
+    pub fn open(store: RunStore, position: Position, state: &[u8]) -> Result<Self, RunError> {
+        let mut snapshot = SnapshotState::new(store, position);
+        let Some(stored) = decode_state(state)? else { return Ok(Self(Arc::new(snapshot))) };
+        snapshot.schema = stored.schema;
+        snapshot.request_horizon_ms = stored.request_horizon_ms;
+        for run in stored.runs {
+            let data = PartData::Run(Run::open(&snapshot.lineage.store, run.reference));
+            let mut part = snapshot.lineage.create_part(data);
+            part.dead_row_count = run.dead_row_count;
+            part.shared.dead_edge_count.store(run.dead_edge_count.into(), Ordering::Relaxed);
+            snapshot.parts.push(part);
+        }
+        match stored.marks {
+            MarksLocation::Inline(marks) => {
+                stored_marks::decode_marks(&marks, &mut snapshot.parts)
+                    .map_err(report_corruption)?;
+            }
+            MarksLocation::Object { key, size } => {
+                let marks = StoredMarks::new(ObjectHandle::new(key, size.into()));
+                snapshot.stored_marks = Some(Arc::new(marks));
+            }
+        }
+        Ok(Self(Arc::new(snapshot)))
+    }
+}
+
+/// Reads every object that the checkpoint `state` references from the bucket, and returns one
+/// error for each that is missing, unreadable or damaged.
+pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
+    let stored = match decode_state(state) {
+        Ok(Some(stored)) => stored,
+        other => return other.err().into_iter().collect(),
+    };
+    let mut errors = Vec::new();
+    for run in &stored.runs {
+        errors.extend(verify_run(bucket, &run.reference).await);
+    }
+    if let MarksLocation::Object { key, .. } = stored.marks {
+        errors.extend(match bucket.get(&key, Priority::Background).await {
+            Err(error) => Some(error.into()),
+            Ok(None) => Some(RunError::NotFound { key }),
+            Ok(Some(object)) => (verify_block(object.bytes).is_none())
+                .then_some(RunError::Corrupt { key, cause: DecodeError("wrong checksum") }),
+        });
+    }
+    errors
+}
+
+fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
+    let stored: StoredState = match state {
+        [] => return Ok(None),
+        [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded)
+            .map_err(|_| report_corruption(DecodeError("invalid encoding")))?,
+        _ => return Err(report_corruption(DecodeError("unknown format version"))),
+    };
+    let is_consistent = |run: &StoredRun| {
+        let summary = &run.reference.summary;
+        // A row takes several bytes, which bounds the bitset that is allocated for its marks.
+        run.dead_row_count <= summary.row_count
+            && run.dead_edge_count <= summary.edge_count
+            && u64::from(summary.row_count) <= summary.byte_count
+    };
+    match stored.runs.iter().all(is_consistent) {
+        true => Ok(Some(stored)),
+        false => Err(report_corruption(DecodeError("counts of a run contradict each other"))),
+    }
+}
+
+fn report_corruption(cause: DecodeError) -> RunError {
+    RunError::Corrupt { key: "(checkpoint state)".to_owned(), cause }
+}

@@ -1,0 +1,127 @@
+//! The dead marks of a checkpoint.
+//!
+//! ```text
+//! marks  = (dead_rows dead_edges dead_incoming_ordinals)*    three bitmaps for each run
+//! bitmap = length:varint portable_roaring_bitmap             no bytes if it is empty
+//! object = one block with the payload: magic:"LMRK" version:u32 marks
+//! ```
+
+use futures::future::try_join_all;
+use lantern_cache::{BlockRange, ObjectHandle, ReadOptions, finish_block};
+use lantern_index::codec::{DecodeError, Reader, write_bytes};
+use lantern_run::{DeadEdges, QUERY_READ_OPTIONS, RunError};
+use roaring::RoaringBitmap;
+use tokio::sync::OnceCell;
+
+use crate::edge_marks::EdgeMarks;
+use crate::{Part, Snapshot};
+
+const OBJECT_PREFIX: &[u8; 8] = b"LMRK\x01\0\0\0";
+
+/// Marks in an object of their own, which is read on first use.
+pub(crate) struct StoredMarks {
+    object: ObjectHandle,
+    parts: OnceCell<Vec<Part>>,
+}
+
+impl StoredMarks {
+    pub fn new(object: ObjectHandle) -> Self {
+        Self { object, parts: OnceCell::new() }
+    }
+
+    pub fn get_key(&self) -> &str {
+        self.object.get_key()
+    }
+
+    pub fn get_loaded_parts(&self) -> Option<&[Part]> {
+        self.parts.get().map(Vec::as_slice)
+    }
+
+    /// Returns the parts of `snapshot` with these marks.
+    pub async fn load_parts(&self, snapshot: &Snapshot) -> Result<&[Part], RunError> {
+        let load = || async {
+            let range = BlockRange { offset: 0, length: self.object.get_size() as u32 };
+            let options = ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
+            let read = snapshot.get_store().cache.read_block(&self.object, range, options);
+            // Whoever needs the marks needs the headers next, and reports a failure to read them.
+            let (payload, _) = futures::join!(read, snapshot.prefetch_run_headers());
+            let mut parts = snapshot.0.parts.clone();
+            decode_object(&payload?, &mut parts)
+                .map_err(|cause| RunError::Corrupt { key: self.get_key().to_owned(), cause })?;
+            Ok(parts)
+        };
+        self.parts.get_or_try_init(load).await.map(Vec::as_slice)
+    }
+}
+
+/// Resolves the edge deletions of `parts` and encodes all their marks.
+pub(crate) async fn encode_marks(
+    parts: &[Part],
+    options: ReadOptions,
+) -> Result<Vec<u8>, RunError> {
+    let mut resolutions = Vec::new();
+    for part in parts {
+        resolutions.push(part.resolve_dead_edges(options));
+    }
+    let mut output = Vec::new();
+    for (part, dead_edges) in parts.iter().zip(try_join_all(resolutions).await?) {
+        let words = part.dead_rows.as_slice();
+        let row_bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+        encode_bitmap(RoaringBitmap::from_lsb0_bytes(0, &row_bytes), &mut output);
+        encode_bitmap(dead_edges.outgoing.clone(), &mut output);
+        encode_bitmap(dead_edges.incoming.clone(), &mut output);
+    }
+    Ok(output)
+}
+
+pub(crate) fn encode_object(marks: &[u8]) -> Vec<u8> {
+    let mut object = [OBJECT_PREFIX, marks].concat();
+    finish_block(&mut object, 0);
+    object
+}
+
+pub(crate) fn decode_object(payload: &[u8], parts: &mut [Part]) -> Result<(), DecodeError> {
+    let marks = payload.strip_prefix(OBJECT_PREFIX);
+    decode_marks(marks.ok_or(DecodeError("unknown magic number or format version"))?, parts)
+}
+
+/// Sets the marks of `parts`, which must have their dead row counts already.
+pub(crate) fn decode_marks(marks: &[u8], parts: &mut [Part]) -> Result<(), DecodeError> {
+    let reader = &mut Reader::new(marks);
+    for part in parts {
+        let summary = part.data.get_summary();
+        let dead_rows = decode_bitmap(reader, summary.row_count)?;
+        let outgoing = decode_bitmap(reader, summary.edge_count)?;
+        let incoming = decode_bitmap(reader, summary.edge_count)?;
+        if dead_rows.len() != u64::from(part.dead_row_count) {
+            return Err(DecodeError("dead marks do not match the dead row count"));
+        }
+        let mut rows = fixedbitset::FixedBitSet::with_capacity(summary.row_count as usize);
+        dead_rows.iter().for_each(|ordinal| rows.insert(ordinal as usize));
+        part.dead_rows = rows.into();
+        part.edge_marks = EdgeMarks::new(DeadEdges { outgoing, incoming });
+    }
+    Ok(())
+}
+
+fn encode_bitmap(mut bitmap: RoaringBitmap, output: &mut Vec<u8>) {
+    let mut bytes = Vec::new();
+    if !bitmap.is_empty() {
+        bitmap.optimize();
+        bitmap.serialize_into(&mut bytes).expect("writing to a Vec does not fail");
+    }
+    write_bytes(output, &bytes);
+}
+
+fn decode_bitmap(reader: &mut Reader, ordinal_count: u32) -> Result<RoaringBitmap, DecodeError> {
+    let bitmap = match reader.read_bytes()? {
+        [] => RoaringBitmap::new(),
+        bytes => {
+            RoaringBitmap::deserialize_from(bytes).map_err(|_| DecodeError("invalid bitmap"))?
+        }
+    };
+    match bitmap.max().is_none_or(|ordinal| ordinal < ordinal_count) {
+        true => Ok(bitmap),
+        false => Err(DecodeError("dead mark exceeds the entry count of its run")),
+    }
+}
