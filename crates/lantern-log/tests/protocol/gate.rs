@@ -1,0 +1,122 @@
+//! A backend that stops chosen requests just before or just after they take effect.
+
+use std::{ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use lantern_bucket::{
+    Backend, BackendError, Condition, Etag, ListPage, ListRequest, Object, ObjectMetadata, Payload,
+    RequestKind, simulated::MemoryBucket,
+};
+use lantern_runtime::Runtime;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    BeforeEffect,
+    AfterEffect,
+}
+
+/// Holds every matching request, hedges included, until it is opened.
+#[derive(Clone)]
+pub struct Gate {
+    kind: RequestKind,
+    key_part: String,
+    stage: Stage,
+    reached: CancellationToken,
+    opened: CancellationToken,
+}
+
+impl Gate {
+    pub async fn wait_reached(&self) {
+        self.reached.cancelled().await;
+    }
+
+    pub fn open(&self) {
+        self.opened.cancel();
+    }
+}
+
+#[derive(Clone)]
+pub struct GatedBackend {
+    pub bucket: MemoryBucket,
+    /// Not the client's own process: a held write lands even after the client has died.
+    network: Runtime,
+    gates: Arc<Mutex<Vec<Gate>>>,
+}
+
+impl GatedBackend {
+    pub fn new(bucket: MemoryBucket) -> Self {
+        Self { bucket, network: Runtime::new_simulated(0), gates: Arc::default() }
+    }
+
+    pub fn add_gate(&self, kind: RequestKind, key_part: &str, stage: Stage) -> Gate {
+        let (reached, opened) = Default::default();
+        let gate = Gate { kind, key_part: key_part.to_owned(), stage, reached, opened };
+        self.gates.lock().push(gate.clone());
+        gate
+    }
+
+    async fn pass_gates(&self, kind: RequestKind, key: &str, stage: Stage) {
+        let gates = self.gates.lock().clone();
+        for gate in gates {
+            if gate.kind == kind && gate.stage == stage && key.contains(&gate.key_part) {
+                gate.reached.cancel();
+                gate.opened.cancelled().await;
+            }
+        }
+    }
+
+    async fn send<T: Send + 'static>(
+        &self,
+        kind: RequestKind,
+        key: &str,
+        request: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (backend, key) = (self.clone(), key.to_owned());
+        let gated_request = async move {
+            backend.pass_gates(kind, &key, Stage::BeforeEffect).await;
+            let response = request.await;
+            backend.pass_gates(kind, &key, Stage::AfterEffect).await;
+            response
+        };
+        self.network.spawn(gated_request).await
+    }
+}
+
+#[async_trait]
+impl Backend for GatedBackend {
+    async fn put(
+        &self,
+        key: &str,
+        payload: Payload,
+        condition: Condition,
+    ) -> Result<Etag, BackendError> {
+        let (bucket, owned_key) = (self.bucket.clone(), key.to_owned());
+        let request = async move { bucket.put(&owned_key, payload, condition).await };
+        self.send(RequestKind::Put, key, request).await
+    }
+
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, BackendError> {
+        let (bucket, owned_key) = (self.bucket.clone(), key.to_owned());
+        self.send(RequestKind::Get, key, async move { bucket.get(&owned_key, range).await }).await
+    }
+
+    async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {
+        self.bucket.head(key).await
+    }
+
+    async fn list_page(&self, request: &ListRequest) -> Result<ListPage, BackendError> {
+        self.bucket.list_page(request).await
+    }
+
+    async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
+        let (bucket, owned_keys) = (self.bucket.clone(), keys.to_vec());
+        let request = async move { bucket.delete_many(&owned_keys).await };
+        self.send(RequestKind::Delete, &keys[0], request).await
+    }
+}

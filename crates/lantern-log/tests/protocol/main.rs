@@ -1,0 +1,11 @@
+//! The real log on a simulated bucket and virtual time.
+
+mod append;
+mod collection;
+mod corruption;
+mod format;
+mod gate;
+mod harness;
+mod random_faults;
+mod reads;
+mod takeover;
