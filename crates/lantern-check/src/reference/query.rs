@@ -1,0 +1,280 @@
+//! Filters, scans, counts, edges and traversals, each a loop over every row or edge.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use lantern_api::*;
+use serde_json::Value;
+
+use super::state::State;
+use super::values::{
+    are_equal, collect_values, compare_scalars, satisfies_condition, sort_scalars,
+};
+
+/// A cursor is `position:offset`.
+pub(super) fn parse_cursor(cursor: &str) -> Result<(Position, usize), ApiError> {
+    let parts = cursor.split_once(':');
+    parts
+        .and_then(|(position, offset)| {
+            Some((Position(position.parse().ok()?), offset.parse().ok()?))
+        })
+        .ok_or_else(|| ApiError::invalid_request(format!("invalid cursor {cursor:?}")))
+}
+
+/// A state as one request sees it.
+pub(super) struct View<'a> {
+    pub state: &'a State,
+    /// The rows that fail the request's top-level filter.
+    hidden_ids: BTreeSet<&'a str>,
+    earlier_results: Vec<QueryResult>,
+    vector_encoding: VectorEncoding,
+    position: Position,
+}
+
+impl<'a> View<'a> {
+    pub fn new(state: &'a State) -> Self {
+        Self {
+            state,
+            hidden_ids: BTreeSet::new(),
+            earlier_results: Vec::new(),
+            vector_encoding: VectorEncoding::Array,
+            position: Position(0),
+        }
+    }
+
+    pub fn execute_request(
+        state: &'a State,
+        request: &QueryRequest,
+        position: Position,
+    ) -> Result<Vec<QueryResult>, ApiError> {
+        let mut view =
+            Self { vector_encoding: request.vector_encoding, position, ..Self::new(state) };
+        view.hidden_ids = &view.select_ids(None) - &view.select_ids(request.filter.as_ref());
+        for query in &request.queries {
+            let result = view.execute_query(query)?;
+            view.earlier_results.push(result);
+        }
+        Ok(view.earlier_results)
+    }
+
+    fn execute_query(&self, query: &Query) -> Result<QueryResult, ApiError> {
+        let mut result = match query {
+            Query::Get(get) => self.get_rows(get),
+            Query::Search(search) => self.search_rows(search, query.get_limit())?,
+            Query::Scan(scan) => self.scan_rows(scan),
+            Query::Count(count) => self.count_rows(count),
+            Query::Edges(edges) => self.list_edges(edges),
+            Query::Traverse(traverse) => self.traverse_rows(traverse),
+        };
+        let offset = query.get_cursor().map(parse_cursor).transpose()?.map_or(0, |cursor| cursor.1);
+        let limit = query.get_limit();
+        let has_more = cut_page(&mut result.rows, offset, limit)
+            | cut_page(&mut result.edges, offset, limit)
+            | cut_page(&mut result.groups, offset, limit);
+        match query {
+            Query::Search(_) => {}
+            Query::Scan(_) | Query::Edges(_) => {
+                result.next_cursor =
+                    has_more.then(|| format!("{}:{}", self.position, offset + limit));
+            }
+            _ => result.truncated = has_more,
+        }
+        Ok(result)
+    }
+
+    /// The visible rows that match `filter`.
+    pub fn select_ids(&self, filter: Option<&Filter>) -> BTreeSet<&'a str> {
+        let all_ids = self.state.rows.keys().map(String::as_str);
+        let mut ids: BTreeSet<_> = all_ids.filter(|id| !self.hidden_ids.contains(id)).collect();
+        match filter {
+            None => {}
+            Some(Filter::And(members)) => {
+                members.iter().for_each(|member| ids = &ids & &self.select_ids(Some(member)));
+            }
+            Some(Filter::Or(members)) => {
+                ids = members.iter().flat_map(|member| self.select_ids(Some(member))).collect();
+            }
+            Some(Filter::Not(negated)) => ids = &ids - &self.select_ids(Some(negated)),
+            Some(Filter::Reachable(Reachable { start, steps })) => {
+                let paths = self.find_shortest_paths(start, steps);
+                ids.retain(|id| paths.contains_key(*id));
+            }
+            Some(Filter::Field { path, condition }) => ids.retain(|id| {
+                let row = &self.state.rows[*id];
+                if path == ID_FIELD {
+                    satisfies_condition(&Value::from(*id), condition)
+                } else if row.vectors.contains_key(path) {
+                    *condition == Condition::Exists
+                } else {
+                    let values = collect_values(&row.fields, path);
+                    values.into_iter().any(|value| satisfies_condition(value, condition))
+                }
+            }),
+        }
+        ids
+    }
+
+    /// The distinct scalars of a row at `path`, in ascending order.
+    pub fn get_scalars(&self, id: &str, path: &str) -> Vec<Value> {
+        match path {
+            ID_FIELD => vec![id.into()],
+            _ => sort_scalars(collect_values(&self.state.rows[id].fields, path)),
+        }
+    }
+
+    pub fn project_row(&self, id: &str, select: &Option<Vec<String>>) -> ResultRow {
+        let row = &self.state.rows[id];
+        let mut fields = row.fields.clone();
+        if let Some(names) = select {
+            for (name, vector) in &row.vectors {
+                fields.insert(name.clone(), encode_vector(vector, self.vector_encoding));
+            }
+            fields.retain(|field, _| names.iter().any(|name| name == field || name == "*"));
+        }
+        ResultRow { id: id.to_owned(), version: row.version, fields, ..ResultRow::default() }
+    }
+
+    fn get_rows(&self, query: &GetQuery) -> QueryResult {
+        let mut unreturned = self.select_ids(None);
+        let ids = query.ids.iter().filter(|id| unreturned.remove(id.as_str()));
+        create_row_result(ids.map(|id| self.project_row(id, &query.select)))
+    }
+
+    fn scan_rows(&self, query: &ScanQuery) -> QueryResult {
+        let mut ids: Vec<_> = self.select_ids(query.filter.as_ref()).into_iter().collect();
+        if let Some(OrderBy { field, direction }) = &query.order_by {
+            // The sort is stable, so ties stay in id order.
+            ids.sort_by(|left, right| {
+                let (left, right) = (self.get_scalars(left, field), self.get_scalars(right, field));
+                match (&left[..], &right[..], direction) {
+                    ([left, ..], [right, ..], SortDirection::Ascending) => {
+                        compare_scalars(left, right)
+                    }
+                    ([.., left], [.., right], SortDirection::Descending) => {
+                        compare_scalars(right, left)
+                    }
+                    _ => left.is_empty().cmp(&right.is_empty()),
+                }
+            });
+        }
+        create_row_result(ids.into_iter().map(|id| self.project_row(id, &query.select)))
+    }
+
+    fn count_rows(&self, query: &CountQuery) -> QueryResult {
+        let ids = self.select_ids(query.filter.as_ref());
+        let groups = query.group_by.as_ref().map(|path| {
+            let mut values: Vec<_> = ids.iter().flat_map(|id| self.get_scalars(id, path)).collect();
+            values.sort_by(compare_scalars);
+            let mut groups: Vec<_> = (values.chunk_by(are_equal))
+                .map(|equal| ResultGroup { value: equal[0].clone(), count: equal.len() as u64 })
+                .collect();
+            groups.sort_by_key(|group| std::cmp::Reverse(group.count));
+            groups
+        });
+        QueryResult { count: Some(ids.len() as u64), groups, ..QueryResult::default() }
+    }
+
+    fn resolve_nodes(&self, nodes: &NodeSet) -> BTreeSet<String> {
+        match nodes {
+            NodeSet::Ids(ids) => ids.iter().cloned().collect(),
+            NodeSet::Query(index) => {
+                let rows = self.earlier_results[*index].rows.iter().flatten();
+                rows.map(|row| row.id.clone()).collect()
+            }
+        }
+    }
+
+    fn list_edges(&self, query: &EdgesQuery) -> QueryResult {
+        let sources = query.source.as_ref().map(|nodes| self.resolve_nodes(nodes));
+        let targets = query.target.as_ref().map(|nodes| self.resolve_nodes(nodes));
+        let is_allowed = |nodes: &Option<BTreeSet<String>>, id: &String| {
+            !self.hidden_ids.contains(id.as_str())
+                && nodes.as_ref().is_none_or(|ids| ids.contains(id))
+        };
+        let mut edges = Vec::new();
+        for ((source, label, target), fields) in self.state.edges.clone() {
+            if is_allowed(&sources, &source)
+                && is_allowed(&targets, &target)
+                && query.label.as_ref().is_none_or(|required| *required == label)
+            {
+                edges.push(ResultEdge { source, label, target, fields });
+            }
+        }
+        if sources.is_none() && targets.is_some() {
+            edges.sort_by_key(|edge| (edge.target.clone(), edge.label.clone()));
+        }
+        QueryResult { edges: Some(edges), ..QueryResult::default() }
+    }
+
+    fn traverse_rows(&self, query: &TraverseQuery) -> QueryResult {
+        let mut paths: Vec<_> =
+            self.find_shortest_paths(&query.start, &query.steps).into_iter().collect();
+        paths.sort_by_key(|(_, path)| path.len());
+        create_row_result(paths.into_iter().map(|(id, path)| ResultRow {
+            path: Some(path),
+            ..self.project_row(&id, &query.select)
+        }))
+    }
+
+    /// For each row at the end of `steps`, a shortest path to it.
+    fn find_shortest_paths(&self, start: &NodeSet, steps: &[TraversalStep]) -> Paths {
+        let start_ids = self.resolve_nodes(start).into_iter();
+        let visible_ids = start_ids.filter(|id| !self.hidden_ids.contains(id.as_str()));
+        let mut paths: Paths = visible_ids.map(|id| (id.clone(), vec![id])).collect();
+        for step in steps {
+            let allowed_ids = self.select_ids(step.filter.as_ref());
+            let mut frontier = std::mem::take(&mut paths);
+            for _ in 0..step.max_depth.unwrap_or(1) {
+                frontier = self.extend_paths(&frontier, step, &allowed_ids);
+                frontier.values().for_each(|path| keep_shorter_path(&mut paths, path.clone()));
+            }
+        }
+        paths
+    }
+
+    /// Every way to extend `paths` by exactly one hop, keeping the shortest to each row.
+    fn extend_paths(&self, paths: &Paths, step: &TraversalStep, allowed: &BTreeSet<&str>) -> Paths {
+        let mut extended = Paths::new();
+        for (source, label, target) in self.state.edges.keys() {
+            let hops = match step.direction {
+                Direction::Out => vec![(source, target)],
+                Direction::In => vec![(target, source)],
+                Direction::Both => vec![(source, target), (target, source)],
+            };
+            for (from, to) in hops {
+                if let Some(path) = paths.get(from)
+                    && allowed.contains(to.as_str())
+                    && step.label.as_ref().is_none_or(|required| required == label)
+                {
+                    keep_shorter_path(&mut extended, [path, std::slice::from_ref(to)].concat());
+                }
+            }
+        }
+        extended
+    }
+}
+
+/// Paths by their last id.
+type Paths = BTreeMap<String, Vec<String>>;
+
+/// Among equally short paths, prefers the one whose predecessors have the smallest ids.
+fn keep_shorter_path(paths: &mut Paths, path: Vec<String>) {
+    let kept = paths.entry(path[path.len() - 1].clone()).or_insert_with(|| path.clone());
+    let order = path.len().cmp(&kept.len()).then(path.iter().rev().cmp(kept.iter().rev()));
+    if order == Ordering::Less {
+        *kept = path;
+    }
+}
+
+pub(super) fn create_row_result(rows: impl Iterator<Item = ResultRow>) -> QueryResult {
+    QueryResult { rows: Some(rows.collect()), ..QueryResult::default() }
+}
+
+/// Keeps `limit` items from `offset`, and returns whether more followed.
+fn cut_page<T>(items: &mut Option<Vec<T>>, offset: usize, limit: usize) -> bool {
+    let Some(items) = items else { return false };
+    items.drain(..offset.min(items.len()));
+    let has_more = items.len() > limit;
+    items.truncate(limit);
+    has_more
+}

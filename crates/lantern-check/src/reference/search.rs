@@ -1,0 +1,246 @@
+//! Exact vector distances, BM25 from its formula, and reciprocal rank fusion.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lantern_api::*;
+use lantern_index::text::{Analyzer, Token, TokenKind};
+use serde_json::Value;
+
+use super::query::{View, create_row_result};
+use super::values::are_equal;
+
+const BM25_K1: f64 = 1.2;
+const BM25_B: f64 = 0.75;
+const FUSION_RANK_OFFSET: f64 = 60.0;
+
+type Scores<'a> = BTreeMap<&'a str, f64>;
+
+/// Best first, and ties by id.
+fn rank_ids<'a>(scores: &Scores<'a>) -> Vec<&'a str> {
+    let mut ids: Vec<_> = scores.keys().copied().collect();
+    ids.sort_by(|left, right| (scores[right] + 0.0).total_cmp(&(scores[left] + 0.0)));
+    ids
+}
+
+fn compute_distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
+    let pairs = || left.iter().zip(right).map(|(a, b)| (f64::from(*a), f64::from(*b)));
+    let sum = |term: fn(f64, f64) -> f64| pairs().map(|(a, b)| term(a, b)).sum::<f64>();
+    match metric {
+        Metric::Cosine => 1.0 - sum(|a, b| a * b) / (sum(|a, _| a * a) * sum(|_, b| b * b)).sqrt(),
+        Metric::Dot => -sum(|a, b| a * b),
+        Metric::Euclidean => sum(|a, b| (a - b) * (a - b)).sqrt(),
+    }
+}
+
+fn tokenize_text(analyzer: Analyzer, text: &str) -> Vec<Token> {
+    let mut tokens = Vec::new();
+    analyzer.visit_tokens(text, |token| tokens.push(token));
+    tokens
+}
+
+fn count_term(document: &[Token], query_token: &Token) -> f64 {
+    document.iter().filter(|token| token.term == query_token.term).count() as f64
+}
+
+fn get_document_length(document: &[Token]) -> f64 {
+    document.iter().filter(|token| token.kind != TokenKind::Bigram).count() as f64
+}
+
+fn contains_phrase(document: &[Token], phrase: &[Token]) -> bool {
+    let Some(first) = phrase.first() else { return false };
+    document.iter().any(|start| {
+        phrase.iter().all(|required| {
+            let position = start.position + required.position - first.position;
+            document.iter().any(|token| token.term == required.term && token.position == position)
+        })
+    })
+}
+
+/// One queried text field: the query's tokens and those of every live row that has the field.
+struct TextCorpus<'a> {
+    weight: f64,
+    query: Vec<Token>,
+    documents: BTreeMap<&'a str, Vec<Token>>,
+}
+
+impl<'a> TextCorpus<'a> {
+    fn get_document(&self, id: &str) -> &[Token] {
+        self.documents.get(id).map_or(&[], Vec::as_slice)
+    }
+
+    fn add_scores(&self, scores: &mut Scores<'a>) {
+        let documents = || self.documents.values();
+        let document_count = documents().count() as f64;
+        let total_length: f64 = documents().map(|document| get_document_length(document)).sum();
+        for token in &self.query {
+            let matching_count = documents().filter(|text| count_term(text, token) > 0.0).count();
+            let matching_count = matching_count as f64;
+            let idf =
+                f64::ln(1.0 + (document_count - matching_count + 0.5) / (matching_count + 0.5));
+            for (id, document) in &self.documents {
+                let frequency = count_term(document, token);
+                if frequency > 0.0 {
+                    let length = get_document_length(document) / (total_length / document_count);
+                    let saturation = frequency + BM25_K1 * (1.0 - BM25_B + BM25_B * length);
+                    *scores.entry(id).or_default() +=
+                        self.weight * idf * frequency * (BM25_K1 + 1.0) / saturation;
+                }
+            }
+        }
+    }
+}
+
+/// Whether each query word occurs in some field. A stop word of any field is not required.
+fn contains_all_words(corpora: &[TextCorpus], id: &str) -> bool {
+    corpora[0].query.iter().all(|word| {
+        let mut is_found = false;
+        for corpus in corpora {
+            match corpus.query.iter().find(|token| token.position == word.position) {
+                Some(token) => is_found |= count_term(corpus.get_document(id), token) > 0.0,
+                None => return true,
+            }
+        }
+        is_found
+    })
+}
+
+impl<'a> View<'a> {
+    /// Returns every hit; the caller applies `limit`.
+    pub fn search_rows(&self, query: &SearchQuery, limit: usize) -> Result<QueryResult, ApiError> {
+        let allowed_ids = self.select_ids(query.filter.as_ref());
+        let mut sides = Vec::new();
+        let mut distances = Scores::new();
+        if let Some(vector) = &query.vector {
+            distances = self.compute_distances(vector, &allowed_ids)?;
+            let scores = distances.iter().map(|(id, distance)| (*id, -distance)).collect();
+            sides.push((scores, vector.weight, vector.candidates));
+        }
+        if let Some(text) = &query.text {
+            sides.push((
+                self.compute_text_scores(text, &allowed_ids)?,
+                text.weight,
+                text.candidates,
+            ));
+        }
+        let mut scores = sides[0].0.clone();
+        if sides.len() == 2 {
+            scores.clear();
+            for (side_scores, weight, candidates) in &sides {
+                let candidate_count = candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT).max(limit);
+                for (id, rank) in rank_ids(side_scores).into_iter().take(candidate_count).zip(1..) {
+                    *scores.entry(id).or_default() +=
+                        weight.unwrap_or(1.0) / (FUSION_RANK_OFFSET + f64::from(rank));
+                }
+            }
+        }
+
+        let mut ids = rank_ids(&scores);
+        if let Some(LimitPer { field, limit }) = &query.limit_per {
+            let mut earlier_keys = Vec::new();
+            ids.retain(|id| {
+                let scalars = self.get_scalars(id, field);
+                let is_capped = !scalars.is_empty();
+                let key = Value::Array(scalars);
+                let earlier_count =
+                    earlier_keys.iter().filter(|other| are_equal(other, &key)).count();
+                earlier_keys.push(key);
+                !is_capped || earlier_count < *limit
+            });
+        }
+        let mut rows = Vec::new();
+        for id in ids.into_iter().take(limit) {
+            rows.push(ResultRow {
+                score: Some(scores[id]),
+                distance: distances.get(id).copied(),
+                highlights: self.find_highlights(id, query)?,
+                ..self.project_row(id, &query.select)
+            });
+        }
+        for field in &query.highlight {
+            self.get_analyzer(field)?;
+        }
+        Ok(create_row_result(rows.into_iter()))
+    }
+
+    fn compute_distances(
+        &self,
+        query: &VectorQuery,
+        allowed_ids: &BTreeSet<&'a str>,
+    ) -> Result<Scores<'a>, ApiError> {
+        let declaration = self.state.schema.vectors.get(&query.field).ok_or_else(|| {
+            ApiError::invalid_request(format!("{:?} is not a vector field", query.field))
+        })?;
+        let target = declaration.decode_vector(&query.field, &query.value)?;
+        let distances = allowed_ids.iter().filter_map(|id| {
+            let vector = self.state.rows[*id].vectors.get(&query.field)?;
+            Some((*id, compute_distance(declaration.metric, vector, &target)))
+        });
+        Ok(distances.collect())
+    }
+
+    fn get_analyzer(&self, field: &str) -> Result<Analyzer, ApiError> {
+        (self.state.schema.text.get(field))
+            .and_then(|declaration| serde_json::to_value(declaration.language).ok())
+            .and_then(|language| Analyzer::for_language(language.as_str()?))
+            .ok_or_else(|| ApiError::invalid_request(format!("{field:?} is not a text field")))
+    }
+
+    fn compute_text_scores(
+        &self,
+        query: &TextQuery,
+        allowed_ids: &BTreeSet<&'a str>,
+    ) -> Result<Scores<'a>, ApiError> {
+        let mut corpora = Vec::new();
+        for (field, weight) in query.get_weighted_fields() {
+            let analyzer = self.get_analyzer(field)?;
+            let documents = self.state.rows.iter().filter_map(|(id, row)| {
+                Some((id.as_str(), tokenize_text(analyzer, row.fields.get(field)?.as_str()?)))
+            });
+            let query = analyzer.analyze_query(&query.query);
+            corpora.push(TextCorpus { weight, query, documents: documents.collect() });
+        }
+        let mut scores = Scores::new();
+        corpora.iter().for_each(|corpus| corpus.add_scores(&mut scores));
+        scores.retain(|id, _| match query.match_mode {
+            _ if !allowed_ids.contains(id) => false,
+            MatchMode::Any => true,
+            MatchMode::All => contains_all_words(&corpora, id),
+            MatchMode::Phrase => {
+                corpora.iter().any(|corpus| contains_phrase(corpus.get_document(id), &corpus.query))
+            }
+        });
+        Ok(scores)
+    }
+
+    /// The occurrences of the query's terms in code points, with overlapping ones joined.
+    fn find_highlights(
+        &self,
+        id: &str,
+        query: &SearchQuery,
+    ) -> Result<Option<Highlights>, ApiError> {
+        let Some(text_query) = query.text.as_ref().filter(|_| !query.highlight.is_empty()) else {
+            return Ok(None);
+        };
+        let mut highlights = Highlights::new();
+        for field in &query.highlight {
+            let analyzer = self.get_analyzer(field)?;
+            let query_tokens = analyzer.analyze_query(&text_query.query);
+            let text = self.state.rows[id].fields.get(field).and_then(Value::as_str).unwrap_or("");
+            let mut ranges: Vec<[usize; 2]> = Vec::new();
+            for token in tokenize_text(analyzer, text) {
+                if count_term(&query_tokens, &token) > 0.0 {
+                    let [start, end] =
+                        [token.span.start, token.span.end].map(|end| text[..end].chars().count());
+                    match ranges.last_mut() {
+                        Some(last) if start < last[1] => last[1] = last[1].max(end),
+                        _ => ranges.push([start, end]),
+                    }
+                }
+            }
+            highlights.insert(field.clone(), ranges);
+        }
+        Ok(Some(highlights))
+    }
+}
+
+type Highlights = BTreeMap<String, Vec<[usize; 2]>>;
