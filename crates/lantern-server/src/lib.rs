@@ -1,1 +1,149 @@
-//! HTTP interface, access control, metrics and console.
+//! The HTTP interface of a node: routes, access control, TLS, peer transport, metrics and console.
+
+#![allow(clippy::disallowed_methods)]
+
+mod access;
+mod body;
+mod credentials;
+mod listener;
+mod metrics;
+mod openapi;
+mod peer;
+mod reply;
+mod routes;
+mod tenant_routes;
+mod tls;
+pub mod token;
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+pub use credentials::TlsFiles;
+use lantern_bucket::{Bucket, BucketError};
+use lantern_node::{ClusterError, Node, NodeOptions};
+use lantern_runtime::Runtime;
+pub use openapi::create_openapi_document;
+
+use crate::{credentials::Credentials, listener::Listener, metrics::HttpMetrics, peer::PeerSecret};
+
+/// The settings of a [`Server`].
+#[derive(Clone, Debug)]
+pub struct ServerOptions {
+    pub listen_address: SocketAddr,
+    /// The URL at which peers and clients reach this node; by default, the listen address.
+    pub advertise_url: Option<String>,
+    /// The file of token keys. Without it, requests need no token.
+    pub auth_keys_path: Option<PathBuf>,
+    /// Permits a non-loopback `listen_address` without `auth_keys_path`.
+    pub allows_anonymous_access: bool,
+    pub tls_files: Option<TlsFiles>,
+    /// The node's settings, except for its `advertise_url`.
+    pub node_options: NodeOptions,
+}
+
+/// Why a server could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("{0}")]
+    Configuration(String),
+    #[error("cannot listen on {address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot load {}", path.display())]
+    File { path: PathBuf, source: Box<dyn std::error::Error + Send + Sync> },
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+    #[error(transparent)]
+    Cluster(#[from] ClusterError),
+}
+
+/// What the request handlers share.
+pub(crate) struct ServerState {
+    node: Node,
+    credentials: Arc<Credentials>,
+    peer_secret: PeerSecret,
+    metrics: HttpMetrics,
+    advertise_url: reqwest::Url,
+    is_on_loopback: bool,
+    is_stopping: AtomicBool,
+}
+
+/// A node that serves HTTP.
+pub struct Server {
+    state: Arc<ServerState>,
+    listener: Listener,
+    listen_url: String,
+}
+
+impl Server {
+    /// Binds the listen address, joins the cluster and starts to serve.
+    pub async fn start(
+        options: ServerOptions,
+        runtime: Runtime,
+        bucket: Bucket,
+    ) -> Result<Self, ServerError> {
+        let address = options.listen_address;
+        let is_on_loopback = address.ip().to_canonical().is_loopback();
+        if !is_on_loopback && options.auth_keys_path.is_none() && !options.allows_anonymous_access {
+            return Err(ServerError::Configuration(format!(
+                "--listen {address} is not a loopback address: pass --auth-keys FILE, or --no-auth \
+                 to give everyone who reaches it full access"
+            )));
+        }
+        let scheme = if options.tls_files.is_some() { "https" } else { "http" };
+        let credentials = Credentials::load(options.auth_keys_path, options.tls_files)?;
+        let (socket, bound_address) = listener::bind_socket(address)
+            .map_err(|source| ServerError::Listen { address, source })?;
+        let listen_url = format!("{scheme}://{bound_address}");
+        let advertise_url = match options.advertise_url {
+            Some(url) => url.trim_end_matches('/').to_owned(),
+            None if address.ip().is_unspecified() => {
+                return Err(ServerError::Configuration(format!(
+                    "peers cannot connect to --listen {address}: pass --advertise URL"
+                )));
+            }
+            None => listen_url.clone(),
+        };
+        let parsed_url = (reqwest::Url::parse(&advertise_url).ok())
+            .filter(|url| url.scheme() == scheme && url.path() == "/" && advertise_url.is_ascii())
+            .ok_or_else(|| {
+                ServerError::Configuration(format!(
+                    "--advertise {advertise_url:?} must have the form {scheme}://HOST:PORT"
+                ))
+            })?;
+
+        let peer_secret = PeerSecret::load_or_create(&bucket).await?;
+        let transport = peer::HttpTransport::new(&peer_secret, &credentials)?;
+        let node_options = NodeOptions { advertise_url, ..options.node_options };
+        let node = Node::start(node_options, runtime, bucket, Arc::new(transport)).await?;
+        let state = Arc::new(ServerState {
+            node,
+            credentials: credentials.clone(),
+            peer_secret,
+            metrics: HttpMetrics::default(),
+            advertise_url: parsed_url,
+            is_on_loopback,
+            is_stopping: AtomicBool::new(false),
+        });
+        let listener = Listener::start(socket, routes::create_router(state.clone()), credentials);
+        Ok(Self { state, listener, listen_url })
+    }
+
+    /// Returns the URL of the listen address, with the port that was bound.
+    pub fn get_listen_url(&self) -> &str {
+        &self.listen_url
+    }
+
+    /// Fails `/readyz`, hands the tenants over, and answers the requests in progress.
+    pub async fn stop(self) {
+        self.state.is_stopping.store(true, Ordering::Relaxed);
+        self.state.node.drain().await;
+        self.listener.stop().await;
+    }
+}

@@ -1,0 +1,144 @@
+//! The accept loop, for HTTP/1.1 and HTTP/2 with or without TLS.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::{
+        conn::auto::Builder,
+        graceful::{GracefulShutdown, Watcher},
+    },
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::oneshot,
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{credentials::Credentials, tls};
+
+/// One connection can carry 20,000 commits/s that each wait for up to 0.8 s.
+const MAX_CONCURRENT_STREAM_COUNT: u32 = 16_384;
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the idle timeouts of common clients and load balancers, so that they close first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
+/// A drain takes up to 25 s, and the process exits within 30 s.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    let bound_address = socket.local_addr()?;
+    Ok((socket.listen(8192)?, bound_address))
+}
+
+pub(crate) struct Listener {
+    stop_sender: oneshot::Sender<()>,
+    accept_task: JoinHandle<()>,
+}
+
+impl Listener {
+    pub(crate) fn start(
+        socket: TcpListener,
+        router: Router,
+        credentials: Arc<Credentials>,
+    ) -> Self {
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let accept_task = tokio::spawn(async move {
+            let shutdown = GracefulShutdown::new();
+            let acceptor = tls::create_acceptor(&credentials);
+            tokio::select! {
+                _ = stop_receiver => {}
+                () = accept_connections(&socket, &router, acceptor, &shutdown) => {}
+                () = credentials.reload_periodically() => {}
+            }
+            drop(socket);
+            if timeout(SHUTDOWN_TIMEOUT, shutdown.shutdown()).await.is_err() {
+                tracing::warn!("closing connections that are open after {SHUTDOWN_TIMEOUT:?}");
+            }
+        });
+        Self { stop_sender, accept_task }
+    }
+
+    /// Stops accepting, and waits for the requests in progress.
+    pub(crate) async fn stop(self) {
+        drop(self.stop_sender);
+        self.accept_task.await.expect("the accept loop does not panic");
+    }
+}
+
+async fn accept_connections(
+    socket: &TcpListener,
+    router: &Router,
+    acceptor: Option<TlsAcceptor>,
+    shutdown: &GracefulShutdown,
+) {
+    loop {
+        match socket.accept().await {
+            Ok((stream, _)) => {
+                let (router, acceptor, watcher) =
+                    (router.clone(), acceptor.clone(), shutdown.watcher());
+                tokio::spawn(async move {
+                    if let Err(error) = serve_socket(stream, acceptor, router, watcher).await {
+                        tracing::debug!(%error, "connection failed");
+                    }
+                });
+            }
+            Err(error) => {
+                // Usually the limit of open files, which closing connections relieves.
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve_socket(
+    stream: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+    watcher: Watcher,
+) -> Result<(), axum::BoxError> {
+    stream.set_nodelay(true)?;
+    match acceptor {
+        Some(acceptor) => {
+            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+            serve_connection(stream, router, watcher).await
+        }
+        None => {
+            timeout(IDLE_TIMEOUT, stream.readable()).await??;
+            serve_connection(stream, router, watcher).await
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+    watcher: Watcher,
+) -> Result<(), axum::BoxError> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(Duration::from_secs(60))
+        .keep_alive_timeout(Duration::from_secs(120))
+        .max_concurrent_streams(MAX_CONCURRENT_STREAM_COUNT)
+        // After a pause, every request that timed out at the client arrives already reset.
+        .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAM_COUNT as usize)
+        .max_frame_size(256 << 10)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    let service = TowerToHyperService::new(router);
+    watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await
+}

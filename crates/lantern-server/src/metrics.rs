@@ -1,0 +1,153 @@
+//! Prometheus metrics. Labels come from fixed sets; none holds a tenant name.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use lantern_node::NodeMetrics;
+use prometheus_client::{
+    encoding::EncodeLabelSet,
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::ConstGauge,
+        histogram::Histogram,
+    },
+    registry::Registry,
+};
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The bounds include the latency targets of queries (3 and 13 ms) and commits (75, 140, 300 ms).
+const DURATION_BOUNDS_SECONDS: [f64; 18] = [
+    0.001, 0.003, 0.006, 0.013, 0.025, 0.05, 0.06, 0.075, 0.1, 0.12, 0.14, 0.2, 0.3, 0.5, 1.0, 3.0,
+    10.0, 30.0,
+];
+
+/// Failed requests that are logged in one second; the metrics count all of them.
+const MAX_LOG_LINES_PER_SECOND: u64 = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RouteLabels {
+    route: &'static str,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct StatusLabels {
+    route: &'static str,
+    status: u16,
+}
+
+pub(crate) struct HttpMetrics {
+    request_counts: Family<StatusLabels, Counter>,
+    durations: Family<RouteLabels, Histogram, fn() -> Histogram>,
+    /// The Unix second times `MAX_LOG_LINES_PER_SECOND`, plus the lines logged in that second.
+    log_line_counter: AtomicU64,
+}
+
+impl Default for HttpMetrics {
+    fn default() -> Self {
+        Self {
+            request_counts: Family::default(),
+            durations: Family::new_with_constructor(|| Histogram::new(DURATION_BOUNDS_SECONDS)),
+            log_line_counter: AtomicU64::new(0),
+        }
+    }
+}
+
+impl HttpMetrics {
+    pub(crate) fn record_request(&self, route: &'static str, status: u16, duration: Duration) {
+        self.request_counts.get_or_create(&StatusLabels { route, status }).inc();
+        self.durations.get_or_create(&RouteLabels { route }).observe(duration.as_secs_f64());
+    }
+
+    /// Returns whether a failed request may be logged, so that an outage does not flood the log.
+    pub(crate) fn admit_log_line(&self) -> bool {
+        let second = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let first = second * MAX_LOG_LINES_PER_SECOND;
+        let count_line = |counter: u64| match counter.checked_sub(first) {
+            Some(MAX_LOG_LINES_PER_SECOND) => None,
+            Some(..MAX_LOG_LINES_PER_SECOND) => Some(counter + 1),
+            _ => Some(first + 1),
+        };
+        self.log_line_counter.fetch_update(Relaxed, Relaxed, count_line).is_ok()
+    }
+
+    pub(crate) fn encode_text(&self, node: &NodeMetrics) -> String {
+        let mut root = Registry::default();
+        register_process_metrics(root.sub_registry_with_prefix("process"));
+        let registry = root.sub_registry_with_prefix("lantern");
+        registry.register("http_requests", "Requests from clients", self.request_counts.clone());
+        let help = "Time from a request's headers to its reply";
+        registry.register("http_request_duration_seconds", help, self.durations.clone());
+        register_node_metrics(registry, node);
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &root)
+            .expect("writing to a String does not fail");
+        text
+    }
+}
+
+fn register_process_metrics(registry: &mut Registry) {
+    let process = metrics_process::collector::collect();
+    if let Some(seconds) = process.cpu_seconds_total {
+        registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(seconds));
+    }
+    for (name, help, value) in [
+        ("resident_memory_bytes", "Resident memory", process.resident_memory_bytes),
+        ("open_fds", "Open file descriptors", process.open_fds),
+        ("start_time_seconds", "Unix time of the start", process.start_time_seconds),
+    ] {
+        if let Some(value) = value {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+    }
+}
+
+fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
+    for (name, help, value) in [
+        ("commits", "Commits acknowledged as the owner", node.commits_total),
+        ("queries", "Queries answered as the owner", node.queries_total),
+        ("forwards", "Attempts sent to another node", node.forwards_total),
+        ("overloaded", "Requests refused with overloaded", node.overloaded_total),
+        ("takeovers", "Tenants taken over from a failed owner", node.takeovers_total),
+        ("moves", "Tenants handed to another node", node.moves_total),
+        ("idle_releases", "Tenants released because they were idle", node.idle_releases_total),
+        ("bucket_throttled", "Bucket requests answered with 503", node.bucket.throttled_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    for (name, help, value) in [
+        ("open_tenants", "Tenants that this node owns", node.open_tenant_count),
+        ("unavailable_tenants", "Tenants that cannot be served", node.unavailable_tenant_count),
+        ("members", "Nodes in the cluster", node.member_count),
+        ("healthy_members", "Nodes that answer probes", node.healthy_member_count),
+        ("orphaned_streams", "Uncollected streams without a writer", node.orphaned_stream_count),
+        ("tail_bytes", "Log bytes that a successor would read", node.tail_bytes),
+        ("tail_segments", "Segments that a successor would read", node.tail_segment_count),
+        ("request_memory_bytes", "Memory of requests in progress", node.request_memory_bytes),
+        ("memory_bytes", "Memory of requests, memtables and the cache", node.memory_bytes),
+        ("memory_limit_bytes", "The value of --memory-limit", node.memory_limit_bytes),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("scheduling_delay_seconds", "Recent wait for an I/O thread", node.scheduling_delay),
+        ("bucket_stall_seconds", "Time without any reply from the bucket", node.bucket_stall),
+    ] {
+        registry.register(name, help, ConstGauge::new(value.as_secs_f64()));
+    }
+    let requests = &node.bucket.requests;
+    let request_counts = Family::<[(&str, &str); 1], Counter>::default();
+    for (method, count) in [
+        ("put", requests.put),
+        ("get", requests.get),
+        ("head", requests.head),
+        ("list", requests.list),
+        ("delete", requests.delete),
+    ] {
+        request_counts.get_or_create(&[("method", method)]).inc_by(count);
+    }
+    registry.register("bucket_requests", "Bucket requests, failed ones included", request_counts);
+}

@@ -1,0 +1,133 @@
+//! The OpenAPI document, generated from the route table and the API types.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use lantern_api::{ClusterStatus, ErrorResponse, TenantList, TenantName};
+use serde_json::{Value, json};
+use utoipa::{
+    ToSchema,
+    openapi::{RefOr, Schema},
+};
+
+use crate::{
+    metrics, reply::JSON_CONTENT_TYPE, routes::MAX_TENANT_PAGE_SIZE, tenant_routes::TENANT_ROUTES,
+};
+
+type NamedSchemas = Vec<(String, RefOr<Schema>)>;
+
+/// The schema of an API type, in a form that a static table can hold.
+#[derive(Clone, Copy)]
+pub(crate) struct SchemaReference {
+    get_name: fn() -> Cow<'static, str>,
+    get_schema: fn() -> RefOr<Schema>,
+    collect_dependencies: fn(&mut NamedSchemas),
+}
+
+impl SchemaReference {
+    pub(crate) const fn of<T: ToSchema>() -> Self {
+        Self { get_name: T::name, get_schema: T::schema, collect_dependencies: T::schemas }
+    }
+
+    /// Adds the type and its dependencies to `schemas`, and returns a reference to it.
+    fn register(self, schemas: &mut NamedSchemas) -> Value {
+        let name = (self.get_name)();
+        (self.collect_dependencies)(schemas);
+        schemas.push((name.to_string(), (self.get_schema)()));
+        json!({"$ref": format!("#/components/schemas/{name}")})
+    }
+}
+
+fn describe_body(description: &str, content_type: &str, schema: Value) -> Value {
+    json!({"description": description, "content": {content_type: {"schema": schema}}})
+}
+
+/// Returns the OpenAPI 3.1 document of the HTTP API.
+pub fn create_openapi_document() -> Value {
+    let mut schemas = NamedSchemas::new();
+    let error_schema = SchemaReference::of::<ErrorResponse>().register(&mut schemas);
+    let error = describe_body("An error", JSON_CONTENT_TYPE, error_schema);
+    let describe_operation = |name: &str, summary: &str, content_type: &str, schema: Value| {
+        let success = describe_body("Success", content_type, schema);
+        json!({"operationId": name, "summary": summary, "responses": {"200": success, "default": error}})
+    };
+
+    let mut paths = json!({});
+    let tenant_schema = SchemaReference::of::<TenantName>().register(&mut schemas);
+    for route in TENANT_ROUTES {
+        let response = route.response.register(&mut schemas);
+        let mut operation =
+            describe_operation(route.name, route.summary, JSON_CONTENT_TYPE, response);
+        operation["description"] = format!("Needs the scope `{}`.", route.scope).into();
+        let path = route.get_path();
+        let names =
+            path.split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}'));
+        let describe_parameter = |name| {
+            let schema = match name {
+                "tenant" => tenant_schema.clone(),
+                "position" => json!({"type": "integer", "minimum": 0}),
+                _ => json!({"type": "string", "minLength": 1}),
+            };
+            json!({"name": name, "in": "path", "required": true, "schema": schema})
+        };
+        operation["parameters"] = names.map(describe_parameter).collect();
+        if let Some(request) = route.request {
+            let schema = request.register(&mut schemas);
+            operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, schema);
+            operation["requestBody"]["required"] = route.method.ne("PUT").into();
+        }
+        if route.method == "PUT" {
+            operation["responses"]["201"] = operation["responses"]["200"].clone();
+        }
+        paths[path][route.method.as_str().to_lowercase()] = operation;
+    }
+
+    let tenant_list = SchemaReference::of::<TenantList>().register(&mut schemas);
+    let cluster_status = SchemaReference::of::<ClusterStatus>().register(&mut schemas);
+    let object = json!({"type": "object"});
+    for (path, name, summary, schema) in [
+        ("/v1/tenants", "list_tenants", "List the tenants that the token covers", tenant_list),
+        ("/v1/cluster", "get_cluster", "Report nodes, load and takeovers", cluster_status),
+        ("/healthz", "get_health", "Report that the process runs", object.clone()),
+        ("/readyz", "get_readiness", "Report whether the node should get requests", object.clone()),
+        ("/openapi.json", "get_openapi", "Return this document", object),
+    ] {
+        paths[path]["get"] = describe_operation(name, summary, JSON_CONTENT_TYPE, schema);
+    }
+    let text = json!({"type": "string"});
+    paths["/metrics"]["get"] =
+        describe_operation("get_metrics", "Report metrics", metrics::CONTENT_TYPE, text.clone());
+    let limit = json!({"type": "integer", "minimum": 1, "maximum": MAX_TENANT_PAGE_SIZE});
+    paths["/v1/tenants"]["get"]["parameters"] = json!([
+        {"name": "cursor", "in": "query", "schema": text},
+        {"name": "limit", "in": "query", "schema": limit},
+    ]);
+    for path in ["/healthz", "/readyz"] {
+        paths[path]["get"]["security"] = json!([]);
+    }
+
+    json!({
+        "openapi": "3.1.0",
+        "info": {"title": "Lantern", "version": env!("CARGO_PKG_VERSION")},
+        "security": [{"token": []}],
+        "paths": paths,
+        "components": {
+            "schemas": BTreeMap::from_iter(schemas),
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer", "bearerFormat": "JWT"}},
+        },
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_reference_resolves() {
+        let document = super::create_openapi_document();
+        let text = document.to_string();
+        let references: Vec<_> = text.split("\"$ref\":\"#").skip(1).collect();
+        assert!(references.len() > 50);
+        for reference in references {
+            let pointer = reference.split('"').next().unwrap();
+            assert!(document.pointer(pointer).is_some(), "{pointer}");
+        }
+    }
+}

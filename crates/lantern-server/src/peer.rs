@@ -1,0 +1,133 @@
+//! Messages between nodes: HTTP/2 requests that carry a secret kept in the bucket.
+//!
+//! Whoever can read the bucket can already read every tenant, so the secret needs no other
+//! distribution, and a new node needs nothing but its bucket credentials.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use axum::{
+    extract::{Request, State},
+    http::{HeaderMap, HeaderValue},
+    response::Response,
+};
+use bytes::Bytes;
+use lantern_api::{ApiError, ErrorCode, limits::MAX_REQUEST_BYTES};
+use lantern_bucket::{Bucket, Priority};
+use lantern_node::{PeerTransport, TransportError};
+use subtle::ConstantTimeEq;
+
+use crate::{
+    ServerError, ServerState,
+    body::read_body,
+    credentials::Credentials,
+    listener::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
+    reply::{convert_error, create_response, format_error_chain},
+    tls,
+};
+
+pub(crate) const PEER_PATH: &str = "/internal/peer";
+const SECRET_KEY: &str = "cluster/peer-secret";
+const SECRET_HEADER: &str = "lantern-peer-secret";
+const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
+/// Each size class has its own connection, so that a probe never queues behind forwarded commits,
+/// nor a commit behind a 32 MiB one.
+const SIZE_CLASS_LIMITS: [usize; 2] = [256, 256 << 10];
+
+pub(crate) struct PeerSecret(HeaderValue);
+
+impl PeerSecret {
+    pub(crate) async fn load_or_create(bucket: &Bucket) -> Result<Self, ServerError> {
+        let mut object = bucket.get(SECRET_KEY, Priority::Log).await?;
+        if object.is_none() {
+            let secret = base64_simd::STANDARD.encode_to_string(rand::random::<[u8; 32]>());
+            bucket.create(SECRET_KEY, Bytes::from(secret), Priority::Log).await?;
+            object = bucket.get(SECRET_KEY, Priority::Log).await?;
+        }
+        let mut value = (object.filter(|object| object.bytes.len() >= 32))
+            .and_then(|object| HeaderValue::from_maybe_shared(object.bytes).ok())
+            .ok_or_else(|| {
+                ServerError::Configuration(format!(
+                    "the object {SECRET_KEY} is damaged: stop all nodes and delete it"
+                ))
+            })?;
+        value.set_sensitive(true);
+        Ok(Self(value))
+    }
+}
+
+pub(crate) async fn handle_peer_request(
+    State(state): State<Arc<ServerState>>,
+    request: Request,
+) -> Response {
+    let secret = request.headers().get(SECRET_HEADER).map_or(&[][..], HeaderValue::as_bytes);
+    if !bool::from(secret.ct_eq(state.peer_secret.0.as_bytes())) {
+        let message = "only nodes of this cluster may use this route";
+        return convert_error(ApiError::new(ErrorCode::Unauthenticated, message));
+    }
+    match read_body(&mut request.into_body(), MAX_MESSAGE_BYTES, |_| Ok(())).await {
+        Ok((message, _)) => create_response(
+            "application/octet-stream",
+            state.node.handle_peer_message(message).await,
+        ),
+        Err(error) => convert_error(error),
+    }
+}
+
+pub(crate) struct HttpTransport {
+    clients: Vec<reqwest::Client>,
+}
+
+impl HttpTransport {
+    pub(crate) fn new(
+        secret: &PeerSecret,
+        credentials: &Arc<Credentials>,
+    ) -> Result<Self, ServerError> {
+        let tls_config = tls::create_peer_config(credentials)?;
+        let create_client = |_| {
+            let builder = reqwest::Client::builder()
+                .default_headers(HeaderMap::from_iter([(
+                    axum::http::HeaderName::from_static(SECRET_HEADER),
+                    secret.0.clone(),
+                )]))
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(Duration::from_secs(2))
+                .http2_prior_knowledge()
+                .http2_max_frame_size(256 << 10)
+                .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                // After a partition, a new connection recovers sooner than TCP's retransmission.
+                .http2_keep_alive_interval(Duration::from_secs(2))
+                .http2_keep_alive_timeout(Duration::from_secs(5));
+            match tls_config.clone() {
+                Some(config) => builder.https_only(true).tls_backend_preconfigured(config).build(),
+                None => builder.tls_certs_only([]).build(),
+            }
+        };
+        let clients = (0..=SIZE_CLASS_LIMITS.len()).map(create_client).collect::<Result<_, _>>();
+        let clients =
+            clients.map_err(|error| ServerError::Configuration(format_error_chain(&error)))?;
+        Ok(Self { clients })
+    }
+}
+
+#[async_trait]
+impl PeerTransport for HttpTransport {
+    async fn send(&self, address: &str, message: Bytes) -> Result<Bytes, TransportError> {
+        let convert_error = |error: reqwest::Error| match error.is_connect() || error.is_builder() {
+            true => TransportError::NotSent(format_error_chain(&error)),
+            false => TransportError::Unknown(format_error_chain(&error)),
+        };
+        let size_class = SIZE_CLASS_LIMITS.partition_point(|&limit| limit < message.len());
+        let request = self.clients[size_class].post([address, PEER_PATH].concat()).body(message);
+        let response = request.send().await.map_err(convert_error)?;
+        match response.status().as_u16() {
+            200 => response.bytes().await.map_err(convert_error),
+            401 => Err(TransportError::NotSent(format!("{address} belongs to another cluster"))),
+            status => {
+                Err(TransportError::Unknown(format!("{address} replied with status {status}")))
+            }
+        }
+    }
+}

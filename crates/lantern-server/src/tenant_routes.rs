@@ -1,0 +1,84 @@
+//! The table of routes under `/v1/tenants/{tenant}`, from which both the router and the OpenAPI
+//! document are built.
+
+use axum::http::Method;
+use lantern_api::*;
+
+use crate::{openapi::SchemaReference, token::Scope};
+
+pub(crate) struct TenantRoute {
+    /// The OpenAPI operation id and the `route` label of the metrics.
+    pub(crate) name: &'static str,
+    pub(crate) method: Method,
+    /// The path after `/v1/tenants/{tenant}`, with at most one parameter.
+    pub(crate) path_suffix: &'static str,
+    pub(crate) scope: Scope,
+    pub(crate) summary: &'static str,
+    pub(crate) request: Option<SchemaReference>,
+    pub(crate) response: SchemaReference,
+    /// Takes the decoded parameter of `path_suffix`.
+    pub(crate) create_operation: fn(&str) -> Result<TenantOperation, ApiError>,
+}
+
+impl TenantRoute {
+    pub(crate) fn get_path(&self) -> String {
+        format!("/v1/tenants/{{tenant}}{}", self.path_suffix)
+    }
+}
+
+macro_rules! define_routes {
+    ($($name:literal: $method:ident $suffix:literal, $scope:ident, $summary:literal,
+        ($($request:ty)?) -> $response:ty, $create_operation:expr;)*) => {
+        pub(crate) static TENANT_ROUTES: &[TenantRoute] = &[$(TenantRoute {
+            name: $name,
+            method: Method::$method,
+            path_suffix: $suffix,
+            scope: Scope::$scope,
+            summary: $summary,
+            request: [$(Some(SchemaReference::of::<$request>()),)? None][0],
+            response: SchemaReference::of::<$response>(),
+            create_operation: $create_operation,
+        }),*];
+    };
+}
+
+define_routes! {
+    "commit": POST "/commit", Write, "Commit one serializable transaction",
+        (CommitRequest) -> CommitResponse, |_| Ok(TenantOperation::Commit);
+    "query": POST "/query", Read, "Run queries at one log position",
+        (QueryRequest) -> QueryResponse, |_| Ok(TenantOperation::Query);
+    "resolve": POST "/resolve", Write, "Settle a request id: abort it unless it has committed",
+        (ResolveRequest) -> RequestStatus, |_| Ok(TenantOperation::Resolve);
+    "get_request": GET "/requests/{id}", Read, "Look up a request id",
+        () -> RequestStatus, |id| {
+            check_request_id(id).map(|()| TenantOperation::GetRequest { request_id: id.into() })
+        };
+    "put_tenant": PUT "", Admin, "Create a tenant, or add fields to its schema",
+        (Schema) -> TenantDescription, |_| Ok(TenantOperation::PutSchema);
+    "get_tenant": GET "", Read, "Describe a tenant",
+        () -> TenantDescription, |_| Ok(TenantOperation::Describe);
+    "delete_tenant": DELETE "", Admin, "Delete a tenant and its data",
+        () -> PositionResponse, |_| Ok(TenantOperation::Delete);
+    "drop_field": DELETE "/fields/{name}", Admin, "Drop a field and its values",
+        () -> PositionResponse, |name| Ok(TenantOperation::DropField { name: name.into() });
+    "checkpoint": POST "/checkpoint", Admin, "Write the memtable to the bucket",
+        () -> PositionResponse, |_| Ok(TenantOperation::Checkpoint);
+    "compact": POST "/compact", Admin, "Merge all runs and remove dead data",
+        () -> PositionResponse, |_| Ok(TenantOperation::Compact);
+    "warm": POST "/warm", Admin, "Load the tenant into its owner's cache",
+        () -> PositionResponse, |_| Ok(TenantOperation::Warm);
+    "pin_snapshot": POST "/snapshots", Admin, "Pin the present state",
+        (PinRequest) -> PinnedSnapshot, |_| Ok(TenantOperation::PinSnapshot);
+    "list_snapshots": GET "/snapshots", Read, "List the pinned snapshots",
+        () -> SnapshotList, |_| Ok(TenantOperation::ListSnapshots);
+    "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Unpin a snapshot",
+        () -> PositionResponse, parse_unpin_operation;
+}
+
+fn parse_unpin_operation(position: &str) -> Result<TenantOperation, ApiError> {
+    let position = position.parse().map(Position).map_err(|_| {
+        let position = abbreviate_text(position);
+        ApiError::invalid_request(format!("position {position:?} is not an unsigned integer"))
+    })?;
+    Ok(TenantOperation::UnpinSnapshot { position })
+}

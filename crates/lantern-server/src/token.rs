@@ -1,0 +1,250 @@
+//! Access tokens: JSON Web Tokens signed with HS256 by a key from a JSON Web Key Set.
+
+use std::{collections::BTreeSet, fmt, path::Path, sync::Arc};
+
+use base64_simd::URL_SAFE_NO_PAD;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use lantern_api::{ApiError, ErrorCode, TenantName};
+use serde::{Deserialize, Serialize};
+
+use crate::{ServerError, credentials::load_file};
+
+/// RFC 7518 requires an HS256 key of at least the hash size.
+const MIN_SECRET_BYTES: usize = 32;
+const VERIFIED_TOKEN_CAPACITY: usize = 8192;
+
+/// A class of routes. No scope implies another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Queries and tenant metadata.
+    Read,
+    /// Commits and their request ids.
+    Write,
+    /// Schema changes, deletion, maintenance and, for all tenants, the cluster's status.
+    Admin,
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl std::str::FromStr for Scope {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(name))
+    }
+}
+
+/// The tenants that a token covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TenantSelection {
+    #[serde(rename = "tenants")]
+    Names(BTreeSet<TenantName>),
+    /// The empty prefix covers every tenant.
+    #[serde(rename = "tenant_prefix")]
+    Prefix(String),
+}
+
+/// What a token permits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// The Unix time, in seconds, from which the token is invalid.
+    #[serde(rename = "exp")]
+    pub expires_at: u64,
+    #[serde(flatten)]
+    pub tenants: TenantSelection,
+    pub scopes: BTreeSet<Scope>,
+}
+
+impl Claims {
+    /// Returns the claims of every request to a node without authentication.
+    pub(crate) fn create_unrestricted() -> Self {
+        let scopes = [Scope::Read, Scope::Write, Scope::Admin].into();
+        Self { expires_at: u64::MAX, tenants: TenantSelection::Prefix(String::new()), scopes }
+    }
+
+    /// Requires `scope` for `tenant`, or for every tenant if it is `None`.
+    pub(crate) fn authorize(
+        &self,
+        scope: Scope,
+        tenant: Option<&TenantName>,
+    ) -> Result<(), ApiError> {
+        let is_covered = match (&self.tenants, tenant) {
+            (TenantSelection::Names(names), Some(tenant)) => names.contains(tenant),
+            (TenantSelection::Prefix(prefix), Some(tenant)) => tenant.as_str().starts_with(prefix),
+            (TenantSelection::Names(_), None) => false,
+            (TenantSelection::Prefix(prefix), None) => prefix.is_empty(),
+        };
+        if is_covered && self.scopes.contains(&scope) {
+            return Ok(());
+        }
+        let subject = tenant.map_or("all tenants".into(), |tenant| format!("tenant {tenant}"));
+        Err(ApiError::new(
+            ErrorCode::Forbidden,
+            format!("the token does not have the scope {scope} for {subject}"),
+        ))
+    }
+}
+
+/// A symmetric JSON Web Key.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key {
+    #[serde(rename = "kty")]
+    key_type: String,
+    #[serde(rename = "kid")]
+    pub id: String,
+    #[serde(rename = "k")]
+    encoded_secret: String,
+}
+
+impl Key {
+    /// Creates a key with a random secret.
+    pub fn generate(id: String) -> Self {
+        let secret: [u8; MIN_SECRET_BYTES] = rand::random();
+        Self {
+            key_type: "oct".into(),
+            id,
+            encoded_secret: URL_SAFE_NO_PAD.encode_to_string(secret),
+        }
+    }
+
+    /// Returns a token with `claims`.
+    pub fn sign_token(&self, claims: &Claims) -> String {
+        let header = Header { kid: Some(self.id.clone()), ..Header::new(Algorithm::HS256) };
+        EncodingKey::from_secret(&self.decode_secret())
+            .and_then(|key| jsonwebtoken::encode(&header, claims, &key))
+            .expect("a validated key signs any JSON object")
+    }
+
+    /// Returns no bytes for an invalid secret, which [`KeySet::read_file`] rejects.
+    fn decode_secret(&self) -> Vec<u8> {
+        URL_SAFE_NO_PAD.decode_to_vec(&self.encoded_secret).unwrap_or_default()
+    }
+}
+
+/// The content of a key file. Every key in it is accepted.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySet {
+    pub keys: Vec<Key>,
+}
+
+impl KeySet {
+    /// Reads and validates a key file. An error never quotes the file's secrets.
+    pub fn read_file(path: &Path) -> Result<Self, ServerError> {
+        load_file(path, |bytes| {
+            let key_set: Self = serde_json::from_slice(bytes).map_err(|error| {
+                let (line, column) = (error.line(), error.column());
+                format!("not a JSON Web Key Set at line {line}, column {column}")
+            })?;
+            let mut ids = BTreeSet::new();
+            for key in &key_set.keys {
+                if key.key_type != "oct" || key.decode_secret().len() < MIN_SECRET_BYTES {
+                    let expected = format!("kty \"oct\" and {MIN_SECRET_BYTES} bytes of base64url");
+                    return Err(format!("key {:?} must have {expected}", key.id).into());
+                }
+                if !ids.insert(&key.id) {
+                    return Err(format!("key id {:?} occurs twice", key.id).into());
+                }
+            }
+            Ok(key_set)
+        })
+    }
+}
+
+/// Verifies tokens against one version of the key file, and caches those that were valid.
+pub(crate) struct TokenVerifier {
+    keys: KeySet,
+    verified_tokens: quick_cache::sync::Cache<String, Arc<Claims>>,
+}
+
+impl TokenVerifier {
+    pub(crate) fn new(keys: KeySet) -> Self {
+        Self { keys, verified_tokens: quick_cache::sync::Cache::new(VERIFIED_TOKEN_CAPACITY) }
+    }
+
+    pub(crate) fn get_keys(&self) -> &KeySet {
+        &self.keys
+    }
+
+    /// Returns the claims of `token` at `unix_time`, in seconds, or why it is invalid.
+    pub(crate) fn verify_token(
+        &self,
+        token: &str,
+        unix_time: u64,
+    ) -> Result<Arc<Claims>, &'static str> {
+        let claims = match self.verified_tokens.get(token) {
+            Some(claims) => claims,
+            None => {
+                let claims = Arc::new(self.decode_token(token)?);
+                self.verified_tokens.insert(token.to_owned(), claims.clone());
+                claims
+            }
+        };
+        if unix_time < claims.expires_at { Ok(claims) } else { Err("the token has expired") }
+    }
+
+    fn decode_token(&self, token: &str) -> Result<Claims, &'static str> {
+        let header = jsonwebtoken::decode_header(token).map_err(|_| "the token is not a JWT")?;
+        let key = (self.keys.keys.iter().find(|key| Some(&key.id) == header.kid.as_ref()))
+            .ok_or("the token's key id is not in the key file")?;
+        let mut validation = Validation::new(Algorithm::HS256);
+        // `verify_token` checks the expiry on every use, also of a cached token.
+        validation.validate_exp = false;
+        validation.validate_nbf = true;
+        DecodingKey::from_secret(&key.decode_secret())
+            .and_then(|key| jsonwebtoken::decode(token, &key, &validation))
+            .map(|token| token.claims)
+            .map_err(|_| "the token's signature or claims are invalid")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_claims(tenants: TenantSelection) -> Claims {
+        Claims { expires_at: 100, tenants, scopes: [Scope::Read].into() }
+    }
+
+    #[test]
+    fn only_unexpired_tokens_of_listed_keys_are_valid() {
+        let key = Key::generate("a".into());
+        let verifier = TokenVerifier::new(KeySet { keys: vec![key.clone()] });
+        let claims = create_claims(TenantSelection::Prefix("lab-".into()));
+        let token = key.sign_token(&claims);
+        assert_eq!(*verifier.verify_token(&token, 99).unwrap(), claims);
+        assert_eq!(verifier.verify_token(&token, 100), Err("the token has expired"));
+        for id in ["a", "b"] {
+            let foreign_token = Key::generate(id.into()).sign_token(&claims);
+            assert!(verifier.verify_token(&foreign_token, 0).is_err());
+        }
+        let header = URL_SAFE_NO_PAD.encode_to_string(r#"{"alg":"none","kid":"a"}"#);
+        let unsigned_token = format!("{header}.{}.", token.split('.').nth(1).unwrap());
+        assert!(verifier.verify_token(&unsigned_token, 0).is_err());
+    }
+
+    #[test]
+    fn claims_cover_only_their_tenants_and_scopes() {
+        let [inside, outside] = ["lab-a", "lab"].map(|name| TenantName::new(name).unwrap());
+        let names = TenantSelection::Names([inside.clone()].into());
+        for claims in [names, TenantSelection::Prefix("lab-".into())].map(create_claims) {
+            assert!(claims.authorize(Scope::Read, Some(&inside)).is_ok());
+            assert!(claims.authorize(Scope::Write, Some(&inside)).is_err());
+            assert!(claims.authorize(Scope::Read, Some(&outside)).is_err());
+            assert!(claims.authorize(Scope::Read, None).is_err());
+        }
+    }
+
+    #[test]
+    fn short_secret_is_rejected_without_being_quoted() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, r#"{"keys": [{"kty": "oct", "kid": "a", "k": "c2hvcnQ"}]}"#).unwrap();
+        let error = KeySet::read_file(file.path()).err().unwrap();
+        let message = crate::reply::format_error_chain(&error);
+        assert!(message.contains("32 bytes") && !message.contains("c2hvcnQ"), "{message}");
+    }
+}
