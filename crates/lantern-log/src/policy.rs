@@ -6,14 +6,19 @@
 
 use std::time::Duration;
 
+use lantern_bucket::ErrorKind;
+
 /// The price of a GET relative to a PUT on S3.
 const PROBE_COST: f64 = 0.08;
 
 /// The median PUT latency that a new stream assumes, in seconds.
 const INITIAL_MEDIAN_LATENCY: f64 = 0.05;
 
-/// The fraction of failed PUTs above which the bucket counts as overloaded.
-const OVERLOAD_FAILURE_RATIO: f64 = 0.15;
+/// The fraction of throttled PUTs above which extra requests would only add to an overload.
+const OVERLOAD_THROTTLE_RATIO: f64 = 0.25;
+
+/// How many segments' worth of unused budget a quiet stream may spend without waiting.
+const MAX_BURST_SEGMENT_COUNT: u32 = 2;
 
 /// The flush policy of a stream. Delays are multiples of the observed median PUT latency, so one
 /// policy fits fast and slow buckets.
@@ -34,7 +39,7 @@ pub struct FlushPolicy {
     /// When to read the slot's header, in ascending order. A PUT often takes effect long before
     /// its response arrives, and a probe can observe that.
     pub probe_delays: Vec<f64>,
-    /// Whether the first failed PUT of a segment is resent without a backoff.
+    /// Whether the first few failed PUTs of a segment are resent without a backoff.
     pub retries_immediately: bool,
 }
 
@@ -42,13 +47,13 @@ impl FlushPolicy {
     /// The default for a stream that a node's tenants share.
     pub fn new_shared() -> Self {
         Self {
-            busy_request_rate: 56.0,
-            light_request_rate: 46.0,
+            busy_request_rate: 58.0,
+            light_request_rate: 41.0,
             busy_record_rate: 1500.0,
             max_segment_bytes: 1 << 20,
             max_pipeline_depth: 64,
-            hedge_delays: vec![4.0],
-            probe_delays: vec![0.9, 1.3, 1.8],
+            hedge_delays: vec![0.0, 2.5],
+            probe_delays: vec![0.25, 0.5, 0.75, 1.0, 1.4],
             retries_immediately: true,
         }
     }
@@ -83,13 +88,14 @@ pub(crate) struct UploadPlan {
 pub(crate) struct Pacer {
     policy: FlushPolicy,
     last_flush_time: Duration,
+    next_flush_time: Duration,
     /// Exponentially decaying count of records, with a time constant of one second.
     record_rate: f64,
     /// Mean PUT equivalents for each segment.
     segment_cost: f64,
     median_latency_seconds: f64,
     latency_sample_count: u32,
-    failure_ratio: f64,
+    throttle_ratio: f64,
 }
 
 impl Pacer {
@@ -97,11 +103,12 @@ impl Pacer {
         Self {
             policy,
             last_flush_time: Duration::ZERO,
+            next_flush_time: Duration::ZERO,
             record_rate: 0.0,
             segment_cost: 1.0,
             median_latency_seconds: INITIAL_MEDIAN_LATENCY,
             latency_sample_count: 0,
-            failure_ratio: 0.0,
+            throttle_ratio: 0.0,
         }
     }
 
@@ -109,21 +116,21 @@ impl Pacer {
         &self.policy
     }
 
-    fn is_bucket_overloaded(&self) -> bool {
-        self.failure_ratio > OVERLOAD_FAILURE_RATIO
-    }
-
     /// Returns the earliest time for a segment that is not full. After an idle period it is in
     /// the past, so a lone record goes out at once.
     pub(crate) fn get_next_flush_time(&self) -> Duration {
+        self.next_flush_time
+    }
+
+    /// Returns the time between segments that spends exactly the request budget.
+    fn compute_interval(&self) -> Duration {
         let FlushPolicy { busy_request_rate, light_request_rate, busy_record_rate, .. } =
             self.policy;
         let load = (self.record_rate / busy_record_rate).min(1.0);
         let request_rate = light_request_rate + (busy_request_rate - light_request_rate) * load;
         // Retries already raise the cost; an overloaded bucket also gets fewer requests in total.
-        let slowdown = 1.0 + 8.0 * (self.failure_ratio - OVERLOAD_FAILURE_RATIO).max(0.0);
-        let interval = (self.segment_cost * slowdown / request_rate).min(1.0);
-        self.last_flush_time + Duration::from_secs_f64(interval)
+        let slowdown = 1.0 + 4.0 * (self.throttle_ratio - OVERLOAD_THROTTLE_RATIO).max(0.0);
+        Duration::from_secs_f64((self.segment_cost * slowdown / request_rate).clamp(0.0, 1.0))
     }
 
     /// Records the start of a segment and plans its upload.
@@ -131,23 +138,34 @@ impl Pacer {
         let elapsed = now.saturating_sub(self.last_flush_time).as_secs_f64();
         self.record_rate = self.record_rate * (-elapsed).exp() + record_count as f64;
         self.last_flush_time = now;
+        let interval = self.compute_interval();
+        // A full segment may be early. If it is far ahead of the budget, it gets no extra copy.
+        let is_over_budget = now + interval / 2 < self.next_flush_time;
+        let earliest_time = now.saturating_sub(interval * MAX_BURST_SEGMENT_COUNT);
+        self.next_flush_time = self.next_flush_time.clamp(earliest_time, now) + interval;
+
         let scale = |factor: &f64| Duration::from_secs_f64(factor * self.median_latency_seconds);
-        let resend_interval = scale(&8.0).max(Duration::from_millis(400));
-        if self.is_bucket_overloaded() {
+        let resend_interval = scale(&6.0).max(Duration::from_millis(300));
+        if self.throttle_ratio > OVERLOAD_THROTTLE_RATIO {
             return UploadPlan { resend_interval, ..UploadPlan::default() };
         }
+        let hedge_delays = self.policy.hedge_delays.iter();
         UploadPlan {
-            hedge_delays: self.policy.hedge_delays.iter().map(scale).collect(),
+            hedge_delays: hedge_delays
+                .filter(|delay| !is_over_budget || **delay > 1.0)
+                .map(scale)
+                .collect(),
             probe_delays: self.policy.probe_delays.iter().map(scale).collect(),
             retries_immediately: self.policy.retries_immediately,
             resend_interval,
         }
     }
 
-    /// Records the response to a PUT: its latency, or `None` if it failed.
-    pub(crate) fn record_response(&mut self, latency: Option<Duration>) {
-        self.failure_ratio += (f64::from(latency.is_none()) - self.failure_ratio) / 32.0;
-        let Some(latency) = latency else { return };
+    /// Records the latency of a PUT, or why it failed.
+    pub(crate) fn record_response(&mut self, response: Result<Duration, ErrorKind>) {
+        let is_throttled = response == Err(ErrorKind::Throttled);
+        self.throttle_ratio += (f64::from(is_throttled) - self.throttle_ratio) / 48.0;
+        let Ok(latency) = response else { return };
         // Equal steps up and down converge on the median, and one stalled PUT moves it little.
         self.latency_sample_count = self.latency_sample_count.saturating_add(1);
         let step = 1.0 + (0.5 / f64::from(self.latency_sample_count).sqrt()).max(0.02);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use lantern_bucket::{BucketError, CreateOutcome, Payload, Priority};
+use lantern_bucket::{BucketError, CreateOutcome, ErrorKind, Payload, Priority};
 use tokio::time::sleep;
 
 use crate::{
@@ -19,6 +19,8 @@ const UPLOAD_BYTES_PER_SECOND: f64 = 90e6;
 
 /// Bounds how long a segment stays stuck after the bucket becomes reachable again.
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+
+const MAX_IMMEDIATE_RETRY_COUNT: u32 = 4;
 
 /// What a slot holds.
 pub(crate) enum UploadOutcome {
@@ -130,6 +132,10 @@ impl Upload<'_> {
             Event::PutReturned(Ok(CreateOutcome::Exists)) => self.send_probe(true),
             Event::PutReturned(Err(error)) => {
                 tracing::debug!(%error, "a segment PUT failed");
+                if error.get_kind() == ErrorKind::Conflict {
+                    // A race with our own other attempt is no sign of overload.
+                    self.failure_count = self.failure_count.min(MAX_IMMEDIATE_RETRY_COUNT);
+                }
                 self.schedule_retry();
             }
             Event::ProbeReturned { header: Ok(Some(header)), .. } => {
@@ -168,12 +174,15 @@ impl Upload<'_> {
             return;
         }
         let (bucket, failure_count) = (&self.writer.log.0.store.bucket, self.failure_count);
-        let is_immediate = self.plan.retries_immediately && failure_count < 2;
+        let backoff_count = match self.plan.retries_immediately {
+            true => failure_count.checked_sub(MAX_IMMEDIATE_RETRY_COUNT),
+            false => Some(failure_count + 2),
+        };
         self.failure_count += 1;
         self.active_attempt_count += 1;
         let retry = async move {
-            if !is_immediate {
-                bucket.back_off(Priority::Log, failure_count + 1).await;
+            if let Some(backoff_count) = backoff_count {
+                bucket.back_off(Priority::Log, backoff_count).await;
             }
             Event::RetryDue
         };
@@ -188,8 +197,9 @@ impl Upload<'_> {
             let (bucket, runtime) = (&writer.log.0.store.bucket, &writer.log.0.runtime);
             let sent_time = runtime.now() + transfer_time;
             let result = bucket.try_create(key, payload, Priority::Log).await;
-            let latency = result.is_ok().then(|| runtime.now().saturating_sub(sent_time));
-            writer.state.lock().pacer.record_response(latency);
+            let latency = runtime.now().saturating_sub(sent_time);
+            let response = result.as_ref().map(|_| latency).map_err(BucketError::get_kind);
+            writer.state.lock().pacer.record_response(response);
             Event::PutReturned(result)
         };
         self.events.push(put.boxed());
