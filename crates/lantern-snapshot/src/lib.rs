@@ -26,4 +26,4 @@ pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::RowLocation;
 pub use snapshot::{MemoryUsage, Snapshot};
-pub use state::{EncodedState, verify_state};
+pub use state::{EncodedState, encode_empty_state, verify_state};

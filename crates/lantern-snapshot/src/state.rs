@@ -43,6 +43,20 @@ enum MarksLocation {
     Object { key: String, size: u32 },
 }
 
+impl StoredState {
+    fn encode(&self) -> Bytes {
+        let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
+        bytes.expect("postcard can encode every type in the state").into()
+    }
+}
+
+/// Returns the state of a snapshot that has `schema` and no data.
+pub fn encode_empty_state(schema: TenantSchema) -> Bytes {
+    let marks = MarksLocation::Inline(Bytes::new());
+    StoredState { schema: schema.into(), request_horizon_ms: None, runs: Vec::new(), marks }
+        .encode()
+}
+
 pub struct EncodedState {
     pub bytes: Bytes,
     /// The key of every object that `bytes` references.
@@ -88,9 +102,7 @@ impl Snapshot {
         let schema = self.0.schema.clone();
         let state =
             StoredState { schema, request_horizon_ms: self.0.request_horizon_ms, runs, marks };
-        let bytes = postcard::to_extend(&state, vec![FORMAT_VERSION])
-            .expect("postcard can encode every type in the state");
-        Ok(EncodedState { bytes: bytes.into(), object_keys })
+        Ok(EncodedState { bytes: state.encode(), object_keys })
     }
 
     /// Restores the snapshot at `position` from the result of [`Self::encode_state`], or returns

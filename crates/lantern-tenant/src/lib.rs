@@ -1,1 +1,47 @@
 //! One tenant: sequencer, transactions, checkpoints, compaction and collection.
+//!
+//! A [`Tenant`] turns an open [`lantern_log::TenantLog`] into a database. Each record of the log
+//! passes four positions, which never cross:
+//!
+//! ```text
+//! checkpoint <= applied <= confirmed <= head
+//! ```
+//!
+//! - **Head.** The sequencer evaluates a request against every earlier record, without holding a
+//!   lock, and appends its resolved effects if nothing that it read has changed meanwhile.
+//! - **Confirmed.** The record is durable. Only now may any reply depend on it.
+//! - **Applied.** The first reader that needs them applies the confirmed records to the snapshot
+//!   in one batch. A commit never waits for this.
+//! - **Checkpoint.** The snapshot's memory parts are written as runs and the manifest names them.
+//!
+//! `docs/engine.md` explains the design.
+
+mod checkpoint;
+mod checkpoint_state;
+mod collection;
+mod compaction;
+mod context;
+mod cursors;
+mod engine;
+mod error;
+mod evaluation;
+mod fingerprint;
+mod objects;
+mod options;
+mod pending_query;
+mod pins;
+mod policy;
+mod read;
+mod recent;
+mod record;
+mod schema_change;
+mod sequencer;
+mod tenant;
+
+pub use checkpoint_state::{encode_initial_state, verify_checkpoint};
+pub use context::{TenantContext, TenantMetrics};
+pub use error::TenantError;
+pub use options::TenantOptions;
+pub use policy::CompactionPolicy;
+pub use record::verify_record;
+pub use tenant::{Tenant, TenantStatistics};

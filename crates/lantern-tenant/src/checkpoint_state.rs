@@ -1,0 +1,74 @@
+//! What a manifest stores about the tenant at its checkpoint position: a version byte, then a
+//! postcard encoding. The manifest has the magic number and the checksum.
+
+use bytes::Bytes;
+use lantern_api::{ApiError, ErrorCode, PinnedSnapshot, Position, Schema};
+use lantern_bucket::Bucket;
+use lantern_run::TenantSchema;
+use lantern_snapshot::{encode_empty_state, verify_state};
+use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::VectorFieldHistory;
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CheckpointState {
+    /// The schema, runs and dead marks, as `lantern-snapshot` encodes them.
+    pub snapshot: Bytes,
+    /// The position of the last record that had an effect.
+    pub last_write_position: Position,
+    pub vector_history: VectorFieldHistory,
+    /// Each pin with its encoded snapshot.
+    pub pins: Vec<(PinnedSnapshot, Bytes)>,
+}
+
+impl CheckpointState {
+    pub fn encode(&self) -> Bytes {
+        let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
+        bytes.expect("postcard can encode a checkpoint state").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, ApiError> {
+        let state = match bytes {
+            [] => Ok(Self::default()),
+            [FORMAT_VERSION, encoded @ ..] => {
+                postcard::from_bytes(encoded).map_err(|error| error.to_string())
+            }
+            [version, ..] => Err(format!("unknown format version {version}")),
+        };
+        state.map_err(|cause| {
+            let message = format!("the checkpoint state in the manifest is corrupt: {cause}");
+            ApiError::new(ErrorCode::Corruption, message)
+        })
+    }
+}
+
+/// Returns the checkpoint state of a new tenant with `schema`.
+pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
+    let snapshot = encode_empty_state(TenantSchema::default().add_fields(schema)?);
+    let mut state = CheckpointState { snapshot, ..Default::default() };
+    state.vector_history.record_schema(Position::default(), schema);
+    Ok(state.encode())
+}
+
+/// Reads every object that `checkpoint_state` references, those of pinned snapshots included, and
+/// returns an error that names each missing or damaged one.
+pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<ApiError> {
+    let state = match CheckpointState::decode(checkpoint_state) {
+        Ok(state) => state,
+        Err(error) => return vec![error],
+    };
+    let mut snapshots: Vec<Bytes> = state.pins.into_iter().map(|(_, snapshot)| snapshot).collect();
+    snapshots.push(state.snapshot);
+    snapshots.dedup();
+    let mut errors = Vec::new();
+    for snapshot in snapshots {
+        for error in verify_state(bucket, &snapshot).await.into_iter().map(ApiError::from) {
+            if !errors.contains(&error) {
+                errors.push(error);
+            }
+        }
+    }
+    errors
+}

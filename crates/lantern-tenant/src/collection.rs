@@ -1,0 +1,94 @@
+//! Names a tenant's objects, and finds those that no manifest references.
+//!
+//! A crash or a failed build leaves such orphans. Listings only propose candidates: whether one
+//! is deleted depends on its epoch and on a manifest that this process has read or written.
+
+use std::{sync::Arc, time::Duration};
+
+use lantern_api::{Epoch, TenantName};
+use lantern_bucket::{BucketError, Priority};
+
+use crate::{
+    TenantContext,
+    engine::{Engine, Job},
+};
+
+fn format_object_prefix(tenant: &TenantName) -> String {
+    format!("runs/{tenant}/")
+}
+
+impl TenantContext {
+    /// Lists the objects of `tenant` whose epoch is at most `max_epoch`, each with its epoch.
+    async fn list_objects(
+        &self,
+        tenant: &TenantName,
+        max_epoch: Epoch,
+    ) -> Result<Vec<(Epoch, String)>, BucketError> {
+        let prefix = format_object_prefix(tenant);
+        let objects = self.store.cache.get_bucket().list(&prefix, Priority::Background).await?;
+        let objects = objects.into_iter().filter_map(|object| {
+            let (epoch, _) = object.key.strip_prefix(&prefix)?.split_once('-')?;
+            Some((Epoch(epoch.parse().ok()?), object.key))
+        });
+        Ok(objects.filter(|(epoch, _)| *epoch <= max_epoch).collect())
+    }
+
+    /// Deletes the objects of `tenant` up to `epoch` from the bucket and from this node's cache, in
+    /// the background. The caller must have read or written a tombstone of that epoch.
+    pub fn collect_deleted_tenant(&self, tenant: &TenantName, epoch: Epoch) {
+        let (context, tenant) = (self.clone(), tenant.clone());
+        self.store.runtime.spawn(async move {
+            context.store.cache.remove_prefix(&format_object_prefix(&tenant)).await;
+            // Later passes find what a stale listing has missed and what was still being uploaded.
+            let delay = context.options.orphan_collection_delay;
+            for delay in [Duration::ZERO, delay, 4 * delay] {
+                tokio::time::sleep(delay).await;
+                match context.list_objects(&tenant, epoch).await {
+                    Ok(objects) => objects.into_iter().for_each(|(_, key)| {
+                        let _ = context.deletion_queue.send(key);
+                    }),
+                    Err(error) => {
+                        tracing::warn!(%tenant, %error, "listing a deleted tenant failed")
+                    }
+                }
+            }
+        });
+    }
+}
+
+impl Engine {
+    /// Returns a key that has never been used.
+    pub fn create_object_key(&self) -> String {
+        let prefix = format_object_prefix(self.log.get_tenant());
+        format!("{prefix}{}-{:016x}", self.log.get_epoch(), self.get_runtime().random_u64())
+    }
+
+    /// Deletes the tenant's orphans after a delay, unless that is scheduled already.
+    pub fn start_orphan_collection(self: &Arc<Self>) {
+        self.start_job(&mut self.state.lock(), Job::OrphanCollection, |engine| async move {
+            let (tenant, epoch) = (engine.log.get_tenant(), engine.log.get_epoch());
+            // The jitter spreads the listings of tenants that were taken over together.
+            let factor = 1.0 + engine.get_runtime().random_fraction() / 2.0;
+            let objects = loop {
+                let delay = engine.context.options.orphan_collection_delay.mul_f64(factor);
+                tokio::time::sleep(delay).await;
+                match engine.context.list_objects(tenant, epoch).await {
+                    Ok(objects) => break objects,
+                    Err(error) => tracing::warn!(%tenant, %error, "listing objects failed"),
+                }
+            };
+
+            let checkpoint = engine.checkpoint.lock().await;
+            // An object of this epoch may belong to a build that is running or not published yet.
+            // After a manifest write with an unknown outcome, `linked_objects` may be out of date.
+            let is_epoch_settled = engine.merge_gate.try_write().is_ok()
+                && checkpoint.new_objects.is_empty()
+                && !engine.log.is_deposed();
+            let candidates = (objects.into_iter())
+                .filter(|(object_epoch, _)| *object_epoch < epoch || is_epoch_settled);
+            let candidates = engine.objects.hold_objects(candidates.map(|(_, key)| key));
+            candidates.unlink_except(&checkpoint.linked_objects);
+            Ok(())
+        });
+    }
+}

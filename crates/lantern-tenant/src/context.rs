@@ -1,0 +1,131 @@
+//! What the tenants of one node share.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use lantern_api::{ApiError, Position};
+use lantern_cache::Cache;
+use lantern_run::RunStore;
+use lantern_runtime::Runtime;
+use lantern_snapshot::Snapshot;
+
+use crate::{
+    TenantOptions,
+    checkpoint_state::CheckpointState,
+    objects::{DeletionQueue, delete_queued_objects},
+};
+
+/// Totals of all tenants of a node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TenantMetrics {
+    pub checkpoint_count: u64,
+    /// Background merges; those that a checkpoint does are not counted.
+    pub merge_count: u64,
+    pub freeze_count: u64,
+    pub failed_maintenance_count: u64,
+    /// Bytes of runs written by checkpoints and merges.
+    pub written_run_bytes: u64,
+    pub deleted_object_count: u64,
+    /// Bytes of log records that no checkpoint covers.
+    pub memtable_bytes: u64,
+    /// Bytes that cursors keep alive.
+    pub cursor_bytes: u64,
+    /// Bytes of decoded run headers and dead marks.
+    pub index_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub checkpoint_count: AtomicU64,
+    pub merge_count: AtomicU64,
+    pub freeze_count: AtomicU64,
+    pub failed_maintenance_count: AtomicU64,
+    pub written_run_bytes: AtomicU64,
+    pub deleted_object_count: AtomicU64,
+    pub memtable_bytes: Arc<AtomicU64>,
+    pub cursor_bytes: Arc<AtomicU64>,
+    pub index_bytes: Arc<AtomicU64>,
+}
+
+/// One tenant's share of a node-wide total. Dropping it removes the share.
+pub(crate) struct MemoryCharge {
+    total_bytes: Arc<AtomicU64>,
+    bytes: u64,
+}
+
+impl MemoryCharge {
+    pub fn new(total_bytes: &Arc<AtomicU64>) -> Self {
+        Self { total_bytes: total_bytes.clone(), bytes: 0 }
+    }
+
+    pub fn get_bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes.load(Relaxed)
+    }
+
+    pub fn set_bytes(&mut self, bytes: u64) {
+        self.total_bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.bytes = bytes;
+    }
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        self.set_bytes(0);
+    }
+}
+
+/// What the tenants of one node share. Clones are cheap.
+#[derive(Clone)]
+pub struct TenantContext {
+    pub(crate) store: RunStore,
+    pub(crate) options: Arc<TenantOptions>,
+    pub(crate) counters: Arc<Counters>,
+    pub(crate) deletion_queue: DeletionQueue,
+}
+
+impl TenantContext {
+    /// Starts the node's deletion task, which ends with the last context and tenant.
+    pub fn new(runtime: Runtime, cache: Cache, options: TenantOptions) -> Self {
+        let counters = Arc::<Counters>::default();
+        let (deletion_queue, receiver) = tokio::sync::mpsc::unbounded_channel();
+        let interval = options.deletion_interval;
+        runtime.spawn(delete_queued_objects(receiver, cache.clone(), interval, counters.clone()));
+        let store = RunStore { cache, runtime };
+        Self { store, options: Arc::new(options), counters, deletion_queue }
+    }
+
+    /// Returns an estimate of the memory that all tenants hold outside the cache.
+    pub fn get_memory_bytes(&self) -> u64 {
+        let metrics = self.get_metrics();
+        // Analyzed terms, vector codes and key tables add about a half to the records.
+        metrics.memtable_bytes * 3 / 2 + metrics.cursor_bytes + metrics.index_bytes
+    }
+
+    pub fn get_metrics(&self) -> TenantMetrics {
+        let counters = &self.counters;
+        TenantMetrics {
+            checkpoint_count: counters.checkpoint_count.load(Relaxed),
+            merge_count: counters.merge_count.load(Relaxed),
+            freeze_count: counters.freeze_count.load(Relaxed),
+            failed_maintenance_count: counters.failed_maintenance_count.load(Relaxed),
+            written_run_bytes: counters.written_run_bytes.load(Relaxed),
+            deleted_object_count: counters.deleted_object_count.load(Relaxed),
+            memtable_bytes: counters.memtable_bytes.load(Relaxed),
+            cursor_bytes: counters.cursor_bytes.load(Relaxed),
+            index_bytes: counters.index_bytes.load(Relaxed),
+        }
+    }
+
+    /// Loads into the cache what the first read of `checkpoint_state` needs. Any node may call it.
+    pub async fn prefetch_checkpoint(&self, checkpoint_state: &[u8]) -> Result<(), ApiError> {
+        let state = CheckpointState::decode(checkpoint_state)?;
+        let snapshot = Snapshot::open(self.store.clone(), Position::default(), &state.snapshot)?;
+        Ok(snapshot.prefetch_headers().await?)
+    }
+}

@@ -1,0 +1,284 @@
+//! The state that all operations of a tenant share, and its background tasks.
+//!
+//! Locks are taken in the order of their fields in [`Engine`]. Only `state` is synchronous, and it
+//! is never held across an await.
+
+use std::{
+    collections::BTreeMap,
+    panic::AssertUnwindSafe,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_index::codec::DecodeError;
+use lantern_log::TenantLog;
+use lantern_run::{RequestKey, TenantSchema};
+use lantern_runtime::{Pool, Runtime, Task};
+use lantern_snapshot::Snapshot;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    TenantContext, TenantError,
+    checkpoint::Checkpoint,
+    checkpoint_state::CheckpointState,
+    context::MemoryCharge,
+    cursors::CursorSnapshots,
+    error::Result,
+    fingerprint::VectorFieldHistory,
+    objects::{ObjectRegistry, ObjectSet},
+    pins::Pin,
+    recent::RecentRecords,
+    record::{RecordHeader, decode_header, report_corrupt_record},
+};
+
+/// A snapshot whose objects are not deleted while it is in use.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub snapshot: Snapshot,
+    pub objects: ObjectSet,
+    /// The position of the last record up to the snapshot's that had an effect.
+    pub last_write_position: Position,
+    /// The total size of the records that this epoch has applied up to the snapshot's position.
+    pub record_bytes: u64,
+}
+
+impl View {
+    pub fn open(
+        context: &TenantContext,
+        registry: &ObjectRegistry,
+        position: Position,
+        encoded_snapshot: &[u8],
+    ) -> Result<Self, ApiError> {
+        let snapshot = Snapshot::open(context.store.clone(), position, encoded_snapshot)?;
+        let objects = registry.hold_objects(snapshot.get_object_keys());
+        Ok(Self { snapshot, objects, last_write_position: position, record_bytes: 0 })
+    }
+
+    pub fn get_position(&self) -> Position {
+        self.snapshot.get_position()
+    }
+}
+
+/// A kind of background task, of which at most one runs for a tenant.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Job {
+    Apply,
+    Freeze,
+    Checkpoint,
+    Expiry,
+    OrphanCollection,
+}
+
+pub(crate) struct State {
+    /// The snapshot at the applied position.
+    pub view: View,
+    pub recent: RecentRecords,
+    /// The schema at the head, and the position of its last change.
+    pub schema: Arc<TenantSchema>,
+    pub schema_position: Position,
+    pub vector_history: VectorFieldHistory,
+    /// The position of the last record up to the head that has an effect.
+    pub last_write_position: Position,
+    /// The pins of the last manifest.
+    pub pins: BTreeMap<Position, Pin>,
+    pub cursors: CursorSnapshots,
+    /// The corruption that keeps checkpoints from finishing.
+    pub failure: Option<ApiError>,
+    /// The number of runs in the last manifest.
+    pub run_count: usize,
+    pub record_count: u64,
+    pub record_bytes: u64,
+    pub query_count: u64,
+    pub memtable: MemoryCharge,
+    pub indexes: MemoryCharge,
+    pub is_job_running: [bool; 5],
+}
+
+impl State {
+    /// Moves the head past `record`. `request_key` saves parsing its request id again.
+    pub fn advance_head(
+        &mut self,
+        record: Bytes,
+        request_key: Option<RequestKey>,
+    ) -> Result<(), DecodeError> {
+        let position = self.recent.get_head_position().next();
+        let (request_key, has_effects) = match decode_header(&record)? {
+            RecordHeader::Request { id, has_effects } => {
+                (request_key.or_else(|| Some(RequestKey::new(id))), has_effects)
+            }
+            RecordHeader::Schema(schema) => {
+                self.vector_history.record_schema(position, &schema.get_declarations());
+                (self.schema, self.schema_position) = (schema, position);
+                (None, true)
+            }
+        };
+        if has_effects {
+            self.last_write_position = position;
+        }
+        self.record_count += 1;
+        self.record_bytes += record.len() as u64;
+        self.memtable.set_bytes(self.memtable.get_bytes() + record.len() as u64);
+        self.recent.push_record(record, request_key);
+        Ok(())
+    }
+}
+
+pub(crate) struct Engine {
+    pub context: TenantContext,
+    pub log: TenantLog,
+    pub objects: ObjectRegistry,
+    pub cancellation: CancellationToken,
+    /// Shared by each background merge; exclusive for whoever needs that none is running.
+    pub merge_gate: Arc<tokio::sync::RwLock<()>>,
+    /// Held while a checkpoint is built or the manifest is written.
+    pub checkpoint: tokio::sync::Mutex<Checkpoint>,
+    /// Held while memory parts are being frozen, because a checkpoint needs all of them.
+    pub freeze_lock: tokio::sync::Mutex<()>,
+    /// Shared by each append; exclusive for a transaction that must not be overtaken.
+    pub append_gate: tokio::sync::RwLock<()>,
+    /// Held from reading `State::view` until replacing it.
+    pub view_lock: tokio::sync::Mutex<()>,
+    pub state: Mutex<State>,
+}
+
+impl Engine {
+    /// Restores a tenant from its checkpoint and the confirmed `records` after it, without I/O.
+    pub fn recover(
+        context: &TenantContext,
+        log: TenantLog,
+        checkpoint_position: Position,
+        checkpoint_state: Bytes,
+        records: Vec<(Position, Bytes)>,
+    ) -> Result<Self, ApiError> {
+        let stored = CheckpointState::decode(&checkpoint_state)?;
+        let objects = ObjectRegistry::new(context.deletion_queue.clone());
+        let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
+        view.last_write_position = stored.last_write_position;
+        let mut pins = BTreeMap::new();
+        for (pin, encoded_snapshot) in stored.pins {
+            let view = View::open(context, &objects, pin.position, &encoded_snapshot)?;
+            pins.insert(pin.position, Pin { expires_at: pin.expires_at, encoded_snapshot, view });
+        }
+        let checkpoint = Checkpoint::new(&objects, view.clone(), stored.snapshot, &pins);
+        let mut state = State {
+            recent: RecentRecords::new(checkpoint_position),
+            schema: view.snapshot.get_schema().clone(),
+            schema_position: checkpoint_position,
+            vector_history: stored.vector_history,
+            last_write_position: stored.last_write_position,
+            pins,
+            cursors: CursorSnapshots::new(&context.counters.cursor_bytes),
+            failure: None,
+            run_count: view.snapshot.get_part_statistics().len(),
+            record_count: 0,
+            record_bytes: 0,
+            query_count: 0,
+            memtable: MemoryCharge::new(&context.counters.memtable_bytes),
+            indexes: MemoryCharge::new(&context.counters.index_bytes),
+            is_job_running: Default::default(),
+            view,
+        };
+        for (position, record) in records {
+            (state.advance_head(record, None))
+                .map_err(|cause| report_corrupt_record(position, cause))?;
+        }
+        let (head_position, last_position) =
+            (state.recent.get_head_position(), log.get_last_position());
+        if head_position != last_position {
+            let message = format!("records end at position {head_position}, not {last_position}");
+            return Err(ApiError::new(ErrorCode::Internal, message));
+        }
+        Ok(Self {
+            context: context.clone(),
+            log,
+            objects,
+            cancellation: CancellationToken::new(),
+            merge_gate: Arc::default(),
+            checkpoint: checkpoint.into(),
+            freeze_lock: Default::default(),
+            append_gate: Default::default(),
+            view_lock: Default::default(),
+            state: state.into(),
+        })
+    }
+
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.context.store.runtime
+    }
+
+    pub fn get_view(&self) -> View {
+        self.state.lock().view.clone()
+    }
+
+    pub fn stop(&self) {
+        self.log.abandon();
+        self.cancellation.cancel();
+    }
+
+    /// Runs `future` on `pool` until the tenant stops. A panic becomes an `internal` error.
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Task<Result<T>> {
+        let cancellation = self.cancellation.clone();
+        let future = AssertUnwindSafe(Box::pin(future)).catch_unwind();
+        self.get_runtime().spawn_on(pool, async move {
+            tokio::select! {
+                biased;
+                () = cancellation.cancelled() => Err(TenantError::NotOwner),
+                result = future => result.unwrap_or_else(|_| {
+                    Err(ApiError::new(ErrorCode::Internal, "a task of the tenant panicked").into())
+                }),
+            }
+        })
+    }
+
+    /// Starts `run` unless a task of `job` is running.
+    ///
+    /// Jobs take locks that readers wait for, so they run on the query pool and move only their
+    /// builds to the background pool, where a task can wait long for a thread.
+    pub fn start_job<F>(
+        self: &Arc<Self>,
+        state: &mut State,
+        job: Job,
+        run: impl FnOnce(Arc<Self>) -> F,
+    ) where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        if std::mem::replace(&mut state.is_job_running[job as usize], true) {
+            return;
+        }
+        let task = self.spawn_task(Pool::Query, run(self.clone()));
+        let engine = self.clone();
+        self.get_runtime().spawn_on(Pool::Query, async move {
+            if let Err(error) = task.await {
+                engine.report_failure(&format!("{job:?}"), &error);
+            }
+            let mut state = engine.state.lock();
+            state.is_job_running[job as usize] = false;
+            if matches!(job, Job::Expiry) && !engine.cancellation.is_cancelled() {
+                engine.start_expiry(&mut state);
+            }
+        });
+    }
+
+    pub fn report_failure(&self, task: &str, error: &TenantError) {
+        if let TenantError::Api(error) = error {
+            self.context.counters.failed_maintenance_count.fetch_add(1, Relaxed);
+            let (tenant, epoch) = (self.log.get_tenant(), self.log.get_epoch());
+            tracing::warn!(%tenant, %epoch, task, %error, "background task failed");
+        }
+    }
+
+    /// A missing object is corruption only if no successor can have collected it.
+    pub async fn verify_corruption<T>(&self, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(|error| error.get_corruption().is_some()) {
+            Box::pin(self.log.take_barrier()).await?;
+        }
+        result
+    }
+}

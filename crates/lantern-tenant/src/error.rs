@@ -1,0 +1,56 @@
+//! The error of a tenant operation, divided by what the node does next.
+
+use lantern_api::{ApiError, ErrorCode, Outcome};
+use lantern_log::LogError;
+use lantern_run::RunError;
+
+pub(crate) type Result<T, E = TenantError> = std::result::Result<T, E>;
+
+/// The failure of an operation on a tenant.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum TenantError {
+    /// This process does not serve the tenant any more, and a commit got no position: route again.
+    #[error("this node no longer owns the tenant")]
+    NotOwner,
+    /// The reply to the client.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+}
+
+impl TenantError {
+    pub(crate) fn get_corruption(&self) -> Option<&ApiError> {
+        match self {
+            Self::Api(error) if error.code == ErrorCode::Corruption => Some(error),
+            _ => None,
+        }
+    }
+}
+
+impl From<RunError> for TenantError {
+    fn from(error: RunError) -> Self {
+        Self::Api(error.into())
+    }
+}
+
+/// For a request that has no position; see [`report_unknown_outcome`] for one that has.
+impl From<LogError> for TenantError {
+    fn from(error: LogError) -> Self {
+        let code = match error {
+            LogError::Deposed { .. }
+            | LogError::Closing { .. }
+            | LogError::Superseded { .. }
+            | LogError::StreamStopped { .. } => return Self::NotOwner,
+            LogError::Overloaded { .. } => ErrorCode::Overloaded,
+            LogError::Bucket(_) => ErrorCode::Unavailable,
+            LogError::Corruption { .. } => ErrorCode::Corruption,
+            LogError::InvalidArgument { .. } => ErrorCode::Internal,
+        };
+        ApiError::new(code, error.to_string()).into()
+    }
+}
+
+/// Reports a record that has a position but was not confirmed. The successor may have it.
+pub(crate) fn report_unknown_outcome(cause: LogError) -> TenantError {
+    let message = format!("the write was not confirmed and may still be saved: {cause}");
+    ApiError::new(ErrorCode::Unavailable, message).with_outcome(Outcome::Unknown).into()
+}

@@ -1,0 +1,311 @@
+//! Evaluates a transaction against what it has read, and encodes its resolved effects.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use crate::pending_query::find_matching_rows;
+use foldhash::HashMap;
+use lantern_api::{
+    ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Position,
+    Precondition, check_limit,
+    limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES},
+};
+use lantern_run::{DecodeError, Row, RunError, TenantSchema, VectorField};
+use lantern_snapshot::{Change, Effect, Snapshot};
+use serde::Serialize;
+use serde_json::{Value, value::RawValue};
+
+use crate::{engine::View, record::RecordWriter};
+
+/// The rows of `patch_where` are read in chunks, so that the limit on effects bounds memory too.
+const PATCH_CHUNK_ROW_COUNT: usize = 256;
+
+/// What a transaction has read, as of one position of the log.
+pub(crate) struct ReadSet<'a> {
+    pub position: Position,
+    pub schema: Arc<TenantSchema>,
+    pub last_write_position: Position,
+    /// Every row that [`collect_read_ids`] names; `None` if it does not exist.
+    pub rows: HashMap<&'a str, Option<Arc<Row>>>,
+    /// All data. Required if the request has a filter.
+    pub view: Option<View>,
+}
+
+/// Returns the distinct ids of the rows that `request` reads by id.
+pub(crate) fn collect_read_ids(request: &CommitRequest) -> Vec<&str> {
+    let checked_ids = request.preconditions.iter().filter_map(|precondition| match precondition {
+        Precondition::Row { id, .. } => Some(id.as_str()),
+        Precondition::Position { .. } => None,
+    });
+    let patched_ids = request.operations.iter().filter_map(|operation| match operation {
+        Operation::Patch(patch) => Some(patch.id.as_str()),
+        _ => None,
+    });
+    let mut ids: Vec<&str> = checked_ids.chain(patched_ids).collect();
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
+pub(crate) fn has_filter(request: &CommitRequest) -> bool {
+    let operations = &mut request.operations.iter();
+    operations
+        .any(|operation| matches!(operation, Operation::PatchWhere(_) | Operation::DeleteWhere(_)))
+}
+
+pub(crate) fn collect_vector_fields(schema: &TenantSchema) -> Vec<VectorField> {
+    schema.vectors.values().copied().collect()
+}
+
+/// Writes the effects of `request` to `writer` and returns the row count of each `_where` operation.
+///
+/// An error whose outcome is `aborted` follows from the request and `reads`, and must be logged.
+/// Any other is a failure to read, after which the request may be tried again.
+pub(crate) async fn evaluate_request(
+    request: &CommitRequest,
+    reads: &mut ReadSet<'_>,
+    writer: &mut RecordWriter,
+) -> Result<Vec<u64>, ApiError> {
+    let mut evaluation =
+        Evaluation { reads, writer, applied_effect_bytes: 0, affected: Vec::new() };
+    for (index, precondition) in request.preconditions.iter().enumerate() {
+        (evaluation.check_precondition(precondition))
+            .map_err(|error| classify_error(error, "preconditions", index))?;
+    }
+    for (index, operation) in request.operations.iter().enumerate() {
+        (evaluation.apply_operation(operation).await)
+            .map_err(|error| classify_error(error, "operations", index))?;
+    }
+    Ok(evaluation.affected)
+}
+
+fn classify_error(error: ApiError, key: &str, index: usize) -> ApiError {
+    use ErrorCode::{InvalidRequest, LimitExceeded, PreconditionFailed};
+    let is_final = matches!(error.code, InvalidRequest | LimitExceeded | PreconditionFailed);
+    let outcome = if is_final { Outcome::Aborted } else { Outcome::Refused };
+    error.with_outcome(outcome).with_location(format_args!("{key}[{index}]"))
+}
+
+fn report_version_mismatch(
+    id: &str,
+    current_version: Option<Position>,
+    expected: &str,
+) -> ApiError {
+    let actual = describe_version(current_version);
+    let message = format!("row {id:?} is {actual}; expected it to be {expected}");
+    ApiError::new(ErrorCode::PreconditionFailed, message)
+        .with_detail("id", id)
+        .with_detail("current_version", current_version.map(|version| version.0))
+}
+
+fn describe_version(version: Option<Position>) -> String {
+    version.map_or("absent".to_owned(), |version| format!("at version {version}"))
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum FieldValue<'a> {
+    Stored(&'a RawValue),
+    New(&'a Value),
+}
+
+/// The fields of a request that are not vectors.
+struct ScalarFields<'a>(&'a Fields, &'a TenantSchema);
+
+impl<'a> ScalarFields<'a> {
+    fn iterate_entries(&self) -> impl Iterator<Item = (&'a String, &'a Value)> + use<'a> {
+        let vectors = &self.1.vectors;
+        self.0.iter().filter(|(name, _)| !vectors.contains_key(*name))
+    }
+}
+
+impl Serialize for ScalarFields<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.iterate_entries())
+    }
+}
+
+struct Evaluation<'a, 'b> {
+    /// Kept up to date with the transaction's own writes; the view only when a filter runs.
+    reads: &'a mut ReadSet<'b>,
+    writer: &'a mut RecordWriter,
+    /// The size of the effects that `reads.view` includes.
+    applied_effect_bytes: usize,
+    affected: Vec<u64>,
+}
+
+impl Evaluation<'_, '_> {
+    fn check_precondition(&self, precondition: &Precondition) -> Result<(), ApiError> {
+        match precondition {
+            Precondition::Row { id, version } => {
+                let current_version = self.reads.rows[id.as_str()].as_ref().map(|row| row.version);
+                if current_version != *version {
+                    let expected = describe_version(*version);
+                    return Err(report_version_mismatch(id, current_version, &expected));
+                }
+            }
+            Precondition::Position { position } => {
+                let last_write_position = self.reads.last_write_position;
+                if last_write_position > *position {
+                    let message = format!(
+                        "the tenant was written at position {last_write_position}, after {position}"
+                    );
+                    return Err(ApiError::new(ErrorCode::PreconditionFailed, message)
+                        .with_detail("current_position", last_write_position.0));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_operation(&mut self, operation: &Operation) -> Result<(), ApiError> {
+        match operation {
+            Operation::Upsert(upsert) => self.put_row(&upsert.id, None, &upsert.fields, &[])?,
+            Operation::Patch(patch) => {
+                let old_row = self.reads.rows[patch.id.as_str()].clone();
+                if old_row.is_none() && !patch.create {
+                    return Err(report_version_mismatch(&patch.id, None, "present"));
+                }
+                self.put_row(&patch.id, old_row.as_deref(), &patch.set, &patch.unset)?;
+            }
+            Operation::Delete(delete) => self.delete_row(&delete.id, delete.edges),
+            Operation::PatchWhere(patch) => Box::pin(self.patch_matching_rows(patch)).await?,
+            Operation::DeleteWhere(delete) => {
+                let (_, ids) = Box::pin(self.select_rows(&delete.filter, delete.max_rows)).await?;
+                ids.iter().for_each(|id| self.delete_row(id, delete.edges));
+            }
+            Operation::UpsertEdge(edge) => {
+                let components = [&*edge.source, &edge.label, &edge.target];
+                let size = self.writer.write_edge(components, &edge.fields);
+                check_limit("the size in bytes of the edge's fields", size, MAX_ROW_BYTES)?;
+            }
+            Operation::DeleteEdges(edges) => self.writer.write_edge_deletion(
+                [&edges.source, &edges.label, &edges.target].map(Option::as_deref),
+            ),
+        }
+        self.check_effect_size()
+    }
+
+    fn check_effect_size(&self) -> Result<(), ApiError> {
+        let size = self.writer.get_effect_bytes();
+        check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)
+    }
+
+    /// Writes `old_row`, or an empty row, with the fields `set` and without the fields `unset`.
+    fn put_row(
+        &mut self,
+        id: &str,
+        old_row: Option<&Row>,
+        set: &Fields,
+        unset: &[String],
+    ) -> Result<(), ApiError> {
+        let (writer, schema) = (&mut *self.writer, &*self.reads.schema);
+        let start = writer.get_effect_bytes();
+        let mut size = 0;
+        writer.start_row(id);
+        for (name, field) in &schema.vectors {
+            let old_vector = old_row.and_then(|row| row.get_vector(field.id));
+            size += match (set.get(name), old_vector) {
+                (Some(value), _) => writer.write_vector(field.id, |output| {
+                    field.get_declaration().append_vector(name, value, output)
+                })?,
+                (None, Some(vector)) if !unset.contains(name) => {
+                    writer.write_vector(field.id, |output| {
+                        output.extend_from_slice(vector);
+                        Ok::<_, ApiError>(())
+                    })?
+                }
+                _ => 0,
+            };
+        }
+        let new_fields = ScalarFields(set, schema);
+        size += match old_row {
+            None => writer.finish_row(&new_fields),
+            Some(old_row) => writer.finish_row(&merge_fields(old_row, &new_fields, unset)?),
+        };
+        check_limit("the size in bytes of the row", size, MAX_ROW_BYTES)
+            .map_err(|error| error.with_location(format_args!("row {id:?}")))?;
+
+        if let Some(row) = self.reads.rows.get_mut(id) {
+            let range = start..writer.get_effect_bytes();
+            if let [Effect::PutRow(new_row)] = &writer.read_effects(range, self.reads.position)[..]
+            {
+                *row = Some(new_row.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn delete_row(&mut self, id: &str, edges: EdgeDeletion) {
+        self.writer.write_row_deletion(id);
+        if edges != EdgeDeletion::None {
+            self.writer.write_edge_deletion([Some(id), None, None]);
+        }
+        if edges == EdgeDeletion::All {
+            self.writer.write_edge_deletion([None, None, Some(id)]);
+        }
+        if let Some(row) = self.reads.rows.get_mut(id) {
+            *row = None;
+        }
+    }
+
+    async fn patch_matching_rows(
+        &mut self,
+        patch: &lantern_api::PatchWhere,
+    ) -> Result<(), ApiError> {
+        // An invalid vector fails the transaction even if no row matches.
+        for (name, field) in &self.reads.schema.vectors {
+            if let Some(value) = patch.set.get(name) {
+                field.get_declaration().decode_vector(name, value)?;
+            }
+        }
+        let (snapshot, ids) = self.select_rows(&patch.filter, patch.max_rows).await?;
+        let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
+        let vector_fields = collect_vector_fields(&self.reads.schema);
+        for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT) {
+            for row in snapshot.get_rows(chunk, &vector_fields).await?.iter().flatten() {
+                self.put_row(&row.id, Some(row), &patch.set, &patch.unset)?;
+                self.check_effect_size()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the data after the earlier operations, and the ids in it that match `filter`.
+    async fn select_rows(
+        &mut self,
+        filter: &Filter,
+        max_rows: usize,
+    ) -> Result<(Snapshot, Vec<String>), ApiError> {
+        let view = self.reads.view.as_mut().expect("a request with a filter has a view");
+        let snapshot = &mut view.snapshot;
+        let range = self.applied_effect_bytes..self.writer.get_effect_bytes();
+        self.applied_effect_bytes = range.end;
+        if !range.is_empty() {
+            // The snapshot is private, and no filter reads a version, so any later position does.
+            let position = snapshot.get_position().next();
+            let effects = self.writer.read_effects(range, position);
+            *snapshot = snapshot.apply(&[Change { position, effects, request: None }]).await?;
+        }
+        let ids = find_matching_rows(snapshot, filter, max_rows).await?;
+        self.affected.push(ids.len() as u64);
+        Ok((snapshot.clone(), ids))
+    }
+}
+
+/// The values that a patch does not name keep their exact bytes.
+fn merge_fields<'a>(
+    old_row: &'a Row,
+    set: &ScalarFields<'a>,
+    unset: &[String],
+) -> Result<BTreeMap<String, FieldValue<'a>>, RunError> {
+    let stored: BTreeMap<String, &RawValue> = serde_json::from_slice(&old_row.fields)
+        .map_err(|_| RunError::from_memory_corruption(DecodeError("row is not a JSON object")))?;
+    let mut fields: BTreeMap<_, _> =
+        stored.into_iter().map(|(name, value)| (name, FieldValue::Stored(value))).collect();
+    fields
+        .extend(set.iterate_entries().map(|(name, value)| (name.clone(), FieldValue::New(value))));
+    for name in unset {
+        fields.remove(name);
+    }
+    Ok(fields)
+}

@@ -1,0 +1,216 @@
+//! The fingerprint of a commit request, which tells a retry from a reuse of its request id.
+//!
+//! It hashes the parsed request, so spacing, key order, escapes and omitted defaults do not
+//! matter. Numbers are hashed by value, and vectors as f32 bytes in either encoding. Which fields
+//! are vectors depends on the schema, so a retry is hashed with the vector fields that were
+//! declared at the position of the first attempt (see [`VectorFieldHistory`]).
+
+use lantern_api::{
+    CommitRequest, Fields, Filter, Operation, Position, Precondition, Schema, append_vector_bytes,
+};
+use lantern_index::codec::{write_bytes, write_varint};
+use serde::{Deserialize, Serialize};
+use serde_json::{Number, Value};
+use twox_hash::XxHash3_128;
+
+/// A 128-bit hash of a request without its id. Stored in the log and in runs, so it is stable.
+pub(crate) type Fingerprint = [u8; 16];
+
+/// The positions between which each field has been a vector field.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VectorFieldHistory {
+    /// Name, position of the declaration, and position of the drop.
+    intervals: Vec<(String, Position, Option<Position>)>,
+}
+
+impl VectorFieldHistory {
+    /// Records that `schema` is in force after `position`.
+    pub fn record_schema(&mut self, position: Position, schema: &Schema) {
+        for (name, _, end) in &mut self.intervals {
+            if end.is_none() && !schema.vectors.contains_key(name) {
+                *end = Some(position);
+            }
+        }
+        for name in schema.vectors.keys() {
+            if !self.intervals.iter().any(|(other, _, end)| other == name && end.is_none()) {
+                self.intervals.push((name.clone(), position, None));
+            }
+        }
+    }
+
+    /// Returns the history as it was at `position`.
+    pub fn truncate(mut self, position: Position) -> Self {
+        self.intervals.retain(|(_, start, _)| *start <= position);
+        self.intervals.iter_mut().for_each(|(_, _, end)| *end = end.filter(|end| *end <= position));
+        self
+    }
+
+    /// Returns the vector fields under which the request at `position` was evaluated.
+    pub fn get_names(&self, position: Position) -> Vec<String> {
+        let intervals = self.intervals.iter();
+        intervals
+            .filter(|(_, start, end)| *start < position && end.is_none_or(|end| position < end))
+            .map(|(name, ..)| name.clone())
+            .collect()
+    }
+}
+
+/// Hashes `request`, decoding the fields for which `is_vector_field` holds.
+pub(crate) fn compute_fingerprint(
+    request: &CommitRequest,
+    is_vector_field: impl Fn(&str) -> bool,
+) -> Fingerprint {
+    let mut writer = CanonicalWriter { output: Vec::with_capacity(8192), is_vector_field };
+    writer.write_count(request.preconditions.len());
+    for precondition in &request.preconditions {
+        match precondition {
+            Precondition::Row { id, version } => {
+                writer.write_head(u8::from(version.is_some()), id);
+                write_varint(&mut writer.output, version.unwrap_or_default().0);
+            }
+            Precondition::Position { position } => {
+                writer.output.push(2);
+                write_varint(&mut writer.output, position.0);
+            }
+        }
+    }
+    for operation in &request.operations {
+        writer.write_operation(operation);
+        // Chaining keeps the buffer of a large request within the CPU cache.
+        if writer.output.len() > 65_536 {
+            let digest = writer.compute_digest();
+            writer.output.clear();
+            writer.output.extend_from_slice(&digest);
+        }
+    }
+    writer.compute_digest()
+}
+
+struct CanonicalWriter<F> {
+    output: Vec<u8>,
+    is_vector_field: F,
+}
+
+impl<F: Fn(&str) -> bool> CanonicalWriter<F> {
+    fn compute_digest(&self) -> Fingerprint {
+        XxHash3_128::oneshot(&self.output).to_le_bytes()
+    }
+
+    fn write_count(&mut self, count: usize) {
+        write_varint(&mut self.output, count as u64);
+    }
+
+    fn write_head(&mut self, tag: u8, text: &str) {
+        self.output.push(tag);
+        write_bytes(&mut self.output, text.as_bytes());
+    }
+
+    fn write_operation(&mut self, operation: &Operation) {
+        match operation {
+            Operation::Upsert(upsert) => {
+                self.write_head(0, &upsert.id);
+                self.write_row_fields(&upsert.fields);
+            }
+            Operation::Patch(patch) => {
+                self.write_head(1, &patch.id);
+                self.write_patch(&patch.set, &patch.unset);
+                self.output.push(patch.create.into());
+            }
+            Operation::Delete(delete) => {
+                self.write_head(2, &delete.id);
+                self.output.push(delete.edges as u8);
+            }
+            Operation::PatchWhere(patch) => {
+                self.write_selection(3, &patch.filter, patch.max_rows);
+                self.write_patch(&patch.set, &patch.unset);
+            }
+            Operation::DeleteWhere(delete) => {
+                self.write_selection(4, &delete.filter, delete.max_rows);
+                self.output.push(delete.edges as u8);
+            }
+            Operation::UpsertEdge(edge) => {
+                for component in [&edge.source, &edge.label, &edge.target] {
+                    self.write_head(5, component);
+                }
+                self.write_object(&edge.fields);
+            }
+            Operation::DeleteEdges(edges) => {
+                for component in [&edges.source, &edges.label, &edges.target] {
+                    let tag = if component.is_some() { 6 } else { 7 };
+                    self.write_head(tag, component.as_deref().unwrap_or_default());
+                }
+            }
+        }
+    }
+
+    fn write_selection(&mut self, tag: u8, filter: &Filter, max_rows: usize) {
+        self.output.push(tag);
+        self.write_value(&Value::from(filter.clone()));
+        self.write_count(max_rows);
+    }
+
+    fn write_patch(&mut self, set: &Fields, unset: &[String]) {
+        self.write_row_fields(set);
+        let names: std::collections::BTreeSet<&String> = unset.iter().collect();
+        self.write_count(names.len());
+        names.into_iter().for_each(|name| self.write_head(0, name));
+    }
+
+    fn write_row_fields(&mut self, fields: &Fields) {
+        self.write_count(fields.len());
+        for (name, value) in fields {
+            self.write_head(0, name);
+            if (self.is_vector_field)(name) {
+                let start = self.output.len();
+                self.output.extend_from_slice(&[b'v', 0, 0]);
+                if let Ok(dimension_count) = append_vector_bytes(name, value, &mut self.output) {
+                    let count_bytes = (dimension_count as u16).to_le_bytes();
+                    self.output[start + 1..start + 3].copy_from_slice(&count_bytes);
+                    continue;
+                }
+                self.output.truncate(start);
+            }
+            self.write_value(value);
+        }
+    }
+
+    fn write_object(&mut self, fields: &Fields) {
+        self.output.push(b'{');
+        self.write_count(fields.len());
+        for (name, value) in fields {
+            self.write_head(0, name);
+            self.write_value(value);
+        }
+    }
+
+    fn write_value(&mut self, value: &Value) {
+        match value {
+            Value::Null => self.output.push(b'n'),
+            Value::Bool(flag) => self.output.push(if *flag { b't' } else { b'f' }),
+            Value::Number(number) => self.write_number(number),
+            Value::String(text) => self.write_head(b'"', text),
+            Value::Object(fields) => self.write_object(fields),
+            Value::Array(elements) => {
+                self.output.push(b'[');
+                self.write_count(elements.len());
+                elements.iter().for_each(|element| self.write_value(element));
+            }
+        }
+    }
+
+    /// `1`, `1.0` and `1e0` are one number: JSON libraries turn one into another.
+    fn write_number(&mut self, number: &Number) {
+        let float = number.as_f64().unwrap_or_default();
+        let is_integral = float.fract() == 0.0 && float.abs() < 1e30;
+        match number.as_i128().or(is_integral.then_some(float as i128)) {
+            Some(integer) => {
+                self.output.push(b'i');
+                self.output.extend_from_slice(&integer.to_le_bytes());
+            }
+            None => {
+                self.output.push(b'd');
+                self.output.extend_from_slice(&float.to_le_bytes());
+            }
+        }
+    }
+}

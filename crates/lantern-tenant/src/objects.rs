@@ -1,0 +1,142 @@
+//! Reference counts of bucket objects, and their deletion.
+//!
+//! An object is deleted when two things are true: a manifest write that is known to have won does
+//! not name it ([`ObjectSet::unlink_except`]), and the last [`ObjectSet`] that holds it, which
+//! every reader keeps beside its snapshot, has been dropped.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use lantern_bucket::Priority;
+use lantern_cache::Cache;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::context::Counters;
+
+/// Takes the keys that any tenant of a node wants deleted.
+pub(crate) type DeletionQueue = mpsc::UnboundedSender<String>;
+
+/// Deletes queued keys in bulk, `interval` after the first of them arrives, until the queue closes.
+pub(crate) async fn delete_queued_objects(
+    mut queue: mpsc::UnboundedReceiver<String>,
+    cache: Cache,
+    interval: Duration,
+    counters: Arc<Counters>,
+) {
+    let mut keys = Vec::new();
+    while !keys.is_empty() || queue.recv_many(&mut keys, usize::MAX).await > 0 {
+        tokio::time::sleep(interval).await;
+        keys.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        for key in &keys {
+            cache.remove_object(key).await;
+        }
+        match cache.get_bucket().delete_many(&keys, Priority::Background).await {
+            Ok(()) => {
+                counters.deleted_object_count.fetch_add(keys.len() as u64, Relaxed);
+                keys = Vec::new();
+            }
+            Err(_) if queue.is_closed() => return,
+            Err(error) => {
+                tracing::warn!(%error, key_count = keys.len(), "deletion will be retried")
+            }
+        }
+    }
+}
+
+struct TrackedObject {
+    key: String,
+    is_unlinked: AtomicBool,
+    deletion_queue: DeletionQueue,
+}
+
+impl Drop for TrackedObject {
+    fn drop(&mut self) {
+        if *self.is_unlinked.get_mut() {
+            // The queue is closed only when the process ends; the object is then an orphan.
+            let _ = self.deletion_queue.send(std::mem::take(&mut self.key));
+        }
+    }
+}
+
+/// Objects that are not deleted while this value, or a clone of it, exists.
+#[derive(Clone, Default)]
+pub(crate) struct ObjectSet {
+    /// Sorted by key.
+    objects: Arc<[Arc<TrackedObject>]>,
+}
+
+impl ObjectSet {
+    pub fn iterate_keys(&self) -> impl Iterator<Item = &str> {
+        self.objects.iter().map(|object| object.key.as_str())
+    }
+
+    /// Marks for deletion the members that are not in `linked`, the objects of the last manifest.
+    pub fn unlink_except(&self, linked: &ObjectSet) {
+        for object in self.objects.iter() {
+            if linked.objects.binary_search_by(|other| other.key.cmp(&object.key)).is_err() {
+                object.is_unlinked.store(true, Relaxed);
+            }
+        }
+    }
+}
+
+/// The objects of one tenant that some [`ObjectSet`] holds.
+pub(crate) struct ObjectRegistry {
+    objects: Mutex<BTreeMap<String, Weak<TrackedObject>>>,
+    deletion_queue: DeletionQueue,
+}
+
+impl ObjectRegistry {
+    pub fn new(deletion_queue: DeletionQueue) -> Self {
+        Self { objects: Mutex::default(), deletion_queue }
+    }
+
+    pub fn hold_objects(&self, keys: impl IntoIterator<Item = impl Into<String>>) -> ObjectSet {
+        let mut keys: Vec<String> = keys.into_iter().map(Into::into).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let mut objects = self.objects.lock();
+        objects.retain(|_, object| object.strong_count() > 0);
+        let hold_object = |key: String| {
+            objects.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+                let object = Arc::new(TrackedObject {
+                    key: key.clone(),
+                    is_unlinked: AtomicBool::new(false),
+                    deletion_queue: self.deletion_queue.clone(),
+                });
+                objects.insert(key, Arc::downgrade(&object));
+                object
+            })
+        };
+        ObjectSet { objects: keys.into_iter().map(hold_object).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn object_is_deleted_once_it_is_unlinked_and_has_no_reader() {
+        let (sender, mut deleted_keys) = mpsc::unbounded_channel();
+        let registry = ObjectRegistry::new(sender);
+        let old_manifest = registry.hold_objects(["read", "kept", "unread"]);
+        let reader = registry.hold_objects(["read"]);
+        let new_manifest = registry.hold_objects(["kept"]);
+        old_manifest.unlink_except(&new_manifest);
+        drop(old_manifest);
+        assert_eq!(deleted_keys.try_recv().as_deref(), Ok("unread"));
+        assert!(deleted_keys.is_empty());
+
+        drop((reader, new_manifest));
+        assert_eq!(deleted_keys.try_recv().as_deref(), Ok("read"));
+        assert!(deleted_keys.is_empty());
+    }
+}

@@ -1,0 +1,70 @@
+//! Limits and thresholds, shared by all tenants of a node.
+
+use std::time::Duration;
+
+use crate::CompactionPolicy;
+
+/// Limits and thresholds of a tenant. Memtable sizes are in bytes of log records.
+#[derive(Clone, Debug)]
+pub struct TenantOptions {
+    /// A memtable of this size is checkpointed without being asked.
+    pub checkpoint_bytes: u64,
+    /// Commits are refused while the memtable, including the part being checkpointed, exceeds
+    /// this size. 20,000 commits/s of 4.7 kB fill 256 MiB in 2.8 s; a checkpoint takes under 1 s.
+    pub max_memtable_bytes: u64,
+    /// A checkpoint writes one run for about this many bytes, and builds the runs in parallel.
+    pub checkpoint_run_bytes: u64,
+    /// A merge that rewrites at most this many bytes of runs is done by a checkpoint, which saves
+    /// a run PUT and a manifest write. Larger ones would delay the trimming of the log.
+    pub max_inline_merge_bytes: u64,
+    /// Commits are refused while the tenant has more runs than this, because merges lag.
+    pub max_run_count: usize,
+    /// The number of background merges that one tenant runs at once.
+    pub max_merge_count: usize,
+    /// Confirmed records are applied in the background once this many are waiting, which bounds
+    /// the work that the next read has to do.
+    pub apply_record_count: usize,
+    /// A query that finds this many unindexed rows has them frozen into an indexed run in memory.
+    pub freeze_row_count: u64,
+    /// Selects the runs to merge.
+    pub compaction: CompactionPolicy,
+    /// How long a UUIDv7 request id is kept after its timestamp.
+    pub request_retention: Duration,
+    /// How long the snapshot of a cursor is kept after its last use.
+    pub cursor_retention: Duration,
+    /// The memory that cursors of all tenants may keep alive. Beyond it, a tenant's least recently
+    /// used cursors expire early.
+    pub max_cursor_memory_bytes: u64,
+    /// The number of positions that one tenant keeps for cursors.
+    pub max_cursor_snapshot_count: usize,
+    /// The number of snapshots that one tenant may pin. Each enlarges the manifest.
+    pub max_pin_count: usize,
+    /// Unreferenced objects are gathered for this long and deleted in one request.
+    pub deletion_interval: Duration,
+    /// The time after opening or deleting a tenant at which its objects are listed to find
+    /// orphans. It should exceed the lag of listings and the lifetime of an abandoned PUT.
+    pub orphan_collection_delay: Duration,
+}
+
+impl Default for TenantOptions {
+    fn default() -> Self {
+        Self {
+            checkpoint_bytes: 64 << 20,
+            max_memtable_bytes: 256 << 20,
+            checkpoint_run_bytes: 32 << 20,
+            max_inline_merge_bytes: 16 << 20,
+            max_run_count: 128,
+            max_merge_count: 4,
+            apply_record_count: 512,
+            freeze_row_count: 1024,
+            compaction: CompactionPolicy::default(),
+            request_retention: Duration::from_secs(24 * 3600),
+            cursor_retention: Duration::from_secs(600),
+            max_cursor_memory_bytes: 512 << 20,
+            max_cursor_snapshot_count: 1024,
+            max_pin_count: 32,
+            deletion_interval: Duration::from_secs(5),
+            orphan_collection_delay: Duration::from_secs(120),
+        }
+    }
+}

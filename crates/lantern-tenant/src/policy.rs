@@ -1,0 +1,167 @@
+//! The compaction policy: a pure function from run sizes to the runs that one merge rewrites.
+//!
+//! Runs are unordered, so any subset can be merged. Two rules select one:
+//!
+//! - **Tiering** bounds the run count. The smallest runs are merged once their total is
+//!   `growth_factor` times the largest of them, so a byte is rewritten once for each such factor.
+//! - **Cleaning** bounds space. While the tenant as a whole has too many dead bytes, the run with
+//!   the highest dead fraction is rewritten. A threshold for the tenant lets old runs become much
+//!   emptier than a threshold for each run would, which makes each reclaimed byte cheaper.
+
+use lantern_snapshot::PartStatistics;
+
+/// The typical size of an edge in both of its tables.
+const EDGE_BYTES: u64 = 40;
+
+/// The size of one run, as the policy sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RunSize {
+    /// Bytes that a merge would write again.
+    pub live_bytes: u64,
+    /// Bytes that a merge would reclaim.
+    pub dead_bytes: u64,
+}
+
+impl RunSize {
+    /// Assumes that dead rows, dead edges and expired request ids are of average size. A request id
+    /// has expired if its timestamp is below `request_cutoff_ms`.
+    pub fn estimate(part: &PartStatistics, request_cutoff_ms: u64) -> Self {
+        let scale = |bytes: u64, numerator: u64, denominator: u64| {
+            (bytes as f64 * (numerator as f64 / denominator.max(1) as f64).min(1.0)).ceil() as u64
+        };
+        let summary = &part.summary;
+        let data_bytes = summary.byte_count.saturating_sub(summary.request_bytes);
+        let edge_bytes = match summary.row_count {
+            0 => data_bytes,
+            _ => (u64::from(summary.edge_count) * EDGE_BYTES).min(data_bytes / 2),
+        };
+        let mut dead_bytes =
+            scale(edge_bytes, part.dead_edge_count.into(), summary.edge_count.into())
+                + scale(
+                    data_bytes - edge_bytes,
+                    part.dead_row_count.into(),
+                    summary.row_count.into(),
+                );
+        if part.has_masked_fields {
+            // The size of a dropped field is unknown. This share has the run rewritten soon.
+            dead_bytes += scale(data_bytes - dead_bytes, 1, 3);
+        }
+        if let Some((oldest_ms, newest_ms)) = summary.request_time_range_ms {
+            let expired_ms = request_cutoff_ms.saturating_sub(oldest_ms);
+            dead_bytes +=
+                scale(summary.request_bytes, expired_ms, newest_ms.saturating_sub(oldest_ms));
+        }
+        Self { live_bytes: summary.byte_count.saturating_sub(dead_bytes), dead_bytes }
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.live_bytes + self.dead_bytes
+    }
+
+    fn get_dead_fraction(&self) -> f64 {
+        self.dead_bytes as f64 / self.get_total_bytes().max(1) as f64
+    }
+}
+
+/// Parameters of the compaction policy.
+#[derive(Clone, Debug)]
+pub struct CompactionPolicy {
+    /// A tiering merge writes at least this many times the live bytes of its largest input.
+    pub growth_factor: f64,
+    /// Runs below this size count as this size: their PUT costs more than their bytes.
+    pub min_run_bytes: u64,
+    /// Tiering never writes a run above this size, which bounds the duration of one merge.
+    pub max_run_bytes: u64,
+    /// The highest tolerated ratio of dead bytes to all bytes of the tenant.
+    pub max_dead_fraction: f64,
+}
+
+impl Default for CompactionPolicy {
+    fn default() -> Self {
+        Self {
+            growth_factor: 4.0,
+            min_run_bytes: 32 << 10,
+            max_run_bytes: 4 << 30,
+            max_dead_fraction: 0.22,
+        }
+    }
+}
+
+impl CompactionPolicy {
+    /// Returns the ascending indexes of the `runs` to merge; none if no merge is due.
+    /// `other_live_bytes` are the tenant's bytes outside `runs`, such as those of running merges.
+    pub(crate) fn select_runs(&self, runs: &[RunSize], other_live_bytes: u64) -> Vec<usize> {
+        let mut selected = self.select_for_cleaning(runs, other_live_bytes);
+        if selected.is_empty() {
+            selected = self.select_for_tiering(runs);
+        }
+        selected.sort_unstable();
+        selected
+    }
+
+    /// Returns the indexes of the `runs` that a checkpoint should merge with `memtable_bytes` of
+    /// new data: every merge that would be due after it, up to `max_bytes` of live data.
+    pub(crate) fn select_inline_runs(
+        &self,
+        runs: &[RunSize],
+        other_live_bytes: u64,
+        memtable_bytes: u64,
+        max_bytes: u64,
+    ) -> Vec<usize> {
+        let mut remaining: Vec<usize> = (0..runs.len()).collect();
+        let (mut selected, mut merged_bytes) = (Vec::new(), 0);
+        loop {
+            let mut sizes: Vec<RunSize> = remaining.iter().map(|&index| runs[index]).collect();
+            sizes.push(RunSize { live_bytes: memtable_bytes + merged_bytes, dead_bytes: 0 });
+            let due = self.select_runs(&sizes, other_live_bytes).into_iter();
+            let due: Vec<usize> = due.filter_map(|index| remaining.get(index).copied()).collect();
+            merged_bytes += due.iter().map(|&index| runs[index].live_bytes).sum::<u64>();
+            if due.is_empty() || merged_bytes > max_bytes {
+                return selected;
+            }
+            remaining.retain(|index| !due.contains(index));
+            selected.extend(due);
+        }
+    }
+
+    fn select_for_tiering(&self, runs: &[RunSize]) -> Vec<usize> {
+        let mut indexes: Vec<usize> = (0..runs.len()).collect();
+        indexes.sort_by_key(|&index| runs[index].live_bytes);
+        let mut total_bytes = 0;
+        let mut selected_count = 0;
+        for (count, &index) in (1..).zip(&indexes) {
+            let run_bytes = runs[index].live_bytes.max(self.min_run_bytes);
+            total_bytes += run_bytes;
+            if total_bytes > self.max_run_bytes {
+                break;
+            }
+            if total_bytes as f64 >= self.growth_factor * run_bytes as f64 {
+                selected_count = count;
+            }
+        }
+        indexes.truncate(selected_count);
+        indexes
+    }
+
+    fn select_for_cleaning(&self, runs: &[RunSize], other_live_bytes: u64) -> Vec<usize> {
+        let live_bytes = other_live_bytes + runs.iter().map(|run| run.live_bytes).sum::<u64>();
+        let dead_bytes = runs.iter().map(|run| run.dead_bytes).sum();
+        let mut tenant_size = RunSize { live_bytes, dead_bytes };
+        let mut indexes: Vec<usize> = (0..runs.len()).collect();
+        indexes.sort_by(|&left, &right| {
+            runs[right].get_dead_fraction().total_cmp(&runs[left].get_dead_fraction())
+        });
+        let mut selected = Vec::new();
+        let mut output_bytes = 0;
+        for index in indexes {
+            output_bytes += runs[index].live_bytes;
+            let is_too_large = !selected.is_empty() && output_bytes > self.max_run_bytes;
+            if is_too_large || tenant_size.get_dead_fraction() <= self.max_dead_fraction {
+                break;
+            }
+            tenant_size.dead_bytes -= runs[index].dead_bytes;
+            selected.push(index);
+        }
+        selected
+    }
+}

@@ -1,0 +1,286 @@
+//! The format of a log record. It holds resolved effects, so replay evaluates nothing, and decoded
+//! rows are slices of the record. It does not hold its position, so it is encoded before it has one.
+//!
+//! ```text
+//! record  = 0x01 request_id:bytes fingerprint:16 effect* 0x00 outcome
+//!         | 0x02 schema                                    postcard
+//! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
+//!         | 0x02 id:bytes
+//!         | 0x03 source:bytes label:bytes target:bytes fields:blob
+//!         | 0x04 presence_bits:u8 source:bytes? label:bytes? target:bytes?
+//! outcome = 0x00 epoch:varint affected:varint*             committed
+//!         | 0x01 error                                     aborted; JSON
+//!         | 0x02                                           aborted by resolve
+//! bytes   = length:varint byte*
+//! blob    = length:u32 byte*
+//! ```
+//!
+//! The segment that holds a record has the magic number and the checksum.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use lantern_api::{ApiError, Epoch, ErrorCode, Position};
+use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
+use lantern_run::{Edge, FieldId, RequestRecord, Row, RowVectors, TenantSchema};
+use lantern_snapshot::{Change, Effect};
+use serde::Serialize;
+
+use crate::fingerprint::Fingerprint;
+
+const REQUEST_RECORD: u8 = 1;
+const SCHEMA_RECORD: u8 = 2;
+const END_OF_LIST: u8 = 0;
+const PUT_ROW: u8 = 1;
+const DELETE_ROW: u8 = 2;
+const PUT_EDGE: u8 = 3;
+const DELETE_EDGES: u8 = 4;
+
+/// What the log decided about a request.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum RequestOutcome {
+    Committed {
+        epoch: Epoch,
+        affected: Vec<u64>,
+    },
+    Aborted(ApiError),
+    /// `resolve` found no record of the id.
+    Resolved,
+}
+
+impl RequestOutcome {
+    fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Committed { epoch, affected } => {
+                output.push(0);
+                write_varint(output, epoch.0);
+                affected.iter().for_each(|&row_count| write_varint(output, row_count));
+            }
+            Self::Aborted(error) => {
+                output.push(1);
+                write_json(output, error);
+            }
+            Self::Resolved => output.push(2),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes {
+            [0, counts @ ..] => {
+                let mut reader = Reader::new(counts);
+                let epoch = Epoch(reader.read_varint()?);
+                let mut affected = Vec::new();
+                while !reader.is_empty() {
+                    affected.push(reader.read_varint()?);
+                }
+                Ok(Self::Committed { epoch, affected })
+            }
+            [1, json @ ..] => (serde_json::from_slice(json).map(Self::Aborted))
+                .map_err(|_| DecodeError("logged error is not valid JSON")),
+            [2] => Ok(Self::Resolved),
+            _ => Err(DecodeError("unknown request outcome")),
+        }
+    }
+}
+
+fn write_json(output: &mut Vec<u8>, value: &impl Serialize) {
+    serde_json::to_writer(output, value).expect("all keys are strings and a Vec accepts any write");
+}
+
+/// Encodes the record of one request.
+pub(crate) struct RecordWriter {
+    output: Vec<u8>,
+    effects_offset: usize,
+}
+
+impl RecordWriter {
+    pub fn new(request_id: &str, fingerprint: &Fingerprint) -> Self {
+        let mut output = Vec::with_capacity(8192);
+        output.push(REQUEST_RECORD);
+        write_bytes(&mut output, request_id.as_bytes());
+        output.extend_from_slice(fingerprint);
+        Self { effects_offset: output.len(), output }
+    }
+
+    /// Returns the size of the effects so far, which is the offset of the next one.
+    pub fn get_effect_bytes(&self) -> usize {
+        self.output.len() - self.effects_offset
+    }
+
+    /// Decodes a copy of the effects in `range`, as if they were at `position`.
+    pub fn read_effects(&self, range: Range<usize>, position: Position) -> Vec<Effect> {
+        let mut bytes = self.output[self.effects_offset..][range].to_vec();
+        bytes.push(END_OF_LIST);
+        let bytes = Bytes::from(bytes);
+        decode_effects(&mut Reader::new(&bytes), &bytes, position)
+            .expect("this writer has encoded the effects")
+    }
+
+    /// Starts a row. Calls of [`Self::write_vector`] and one of [`Self::finish_row`] follow.
+    pub fn start_row(&mut self, id: &str) {
+        self.output.push(PUT_ROW);
+        write_bytes(&mut self.output, id.as_bytes());
+    }
+
+    /// Adds the vector that `append` writes, and returns its size.
+    pub fn write_vector<E>(
+        &mut self,
+        field_id: FieldId,
+        append: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
+    ) -> Result<usize, E> {
+        write_varint(&mut self.output, u64::from(field_id.0) + 1);
+        let mut result = Ok(());
+        let size = self.write_blob(|output| result = append(output));
+        result.map(|()| size)
+    }
+
+    /// Ends a row with its other fields, and returns their size.
+    pub fn finish_row(&mut self, fields: &impl Serialize) -> usize {
+        self.output.push(END_OF_LIST);
+        self.write_blob(|output| write_json(output, fields))
+    }
+
+    pub fn write_row_deletion(&mut self, id: &str) {
+        self.output.push(DELETE_ROW);
+        write_bytes(&mut self.output, id.as_bytes());
+    }
+
+    /// Adds the edge with this source, label and target, and returns the size of its fields.
+    pub fn write_edge(&mut self, components: [&str; 3], fields: &impl Serialize) -> usize {
+        self.output.push(PUT_EDGE);
+        components.iter().for_each(|text| write_bytes(&mut self.output, text.as_bytes()));
+        self.write_blob(|output| write_json(output, fields))
+    }
+
+    /// Adds the deletion of the edges with this source, label and target; `None` matches any.
+    pub fn write_edge_deletion(&mut self, components: [Option<&str>; 3]) {
+        let presence_bits = (0..3).map(|index| u8::from(components[index].is_some()) << index);
+        self.output.extend([DELETE_EDGES, presence_bits.sum()]);
+        components.iter().flatten().for_each(|text| write_bytes(&mut self.output, text.as_bytes()));
+    }
+
+    /// Returns the record. The effects are left out unless `outcome` is a commit.
+    pub fn finish(mut self, outcome: &RequestOutcome) -> Bytes {
+        if !matches!(outcome, RequestOutcome::Committed { .. }) {
+            self.output.truncate(self.effects_offset);
+        }
+        self.output.push(END_OF_LIST);
+        outcome.encode(&mut self.output);
+        // The record stays in memory until a checkpoint, so it must have no spare capacity.
+        Bytes::copy_from_slice(&self.output)
+    }
+
+    fn write_blob(&mut self, append: impl FnOnce(&mut Vec<u8>)) -> usize {
+        self.output.extend_from_slice(&[0; 4]);
+        let start = self.output.len();
+        append(&mut self.output);
+        let size = self.output.len() - start;
+        self.output[start - 4..start].copy_from_slice(&(size as u32).to_le_bytes());
+        size
+    }
+}
+
+pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
+    let record = postcard::to_extend(schema, vec![SCHEMA_RECORD]);
+    record.expect("postcard can encode a schema").into()
+}
+
+/// What the sequencer needs to know about a record, read without decoding its effects.
+pub(crate) enum RecordHeader<'a> {
+    Request { id: &'a str, has_effects: bool },
+    Schema(Arc<TenantSchema>),
+}
+
+pub(crate) fn decode_header(record: &[u8]) -> Result<RecordHeader<'_>, DecodeError> {
+    let mut reader = Reader::new(record);
+    match reader.read_u8()? {
+        REQUEST_RECORD => {
+            let id = reader.read_str()?;
+            reader.read_slice(size_of::<Fingerprint>())?;
+            Ok(RecordHeader::Request { id, has_effects: reader.read_u8()? != END_OF_LIST })
+        }
+        SCHEMA_RECORD => (postcard::from_bytes(reader.get_remaining()).map(RecordHeader::Schema))
+            .map_err(|_| DecodeError("invalid schema")),
+        _ => Err(DecodeError("unknown record type")),
+    }
+}
+
+pub(crate) fn decode_record(position: Position, record: &Bytes) -> Result<Change, ApiError> {
+    let decode = || {
+        if let RecordHeader::Schema(schema) = decode_header(record)? {
+            return Ok(Change {
+                position,
+                effects: vec![Effect::SetSchema(schema)],
+                request: None,
+            });
+        }
+        let reader = &mut Reader::new(&record[1..]);
+        let (id, fingerprint) = (reader.read_str()?.into(), reader.read_array()?);
+        let effects = decode_effects(reader, record, position)?;
+        let outcome = record.slice_ref(reader.get_remaining());
+        let request = Some(RequestRecord { id, fingerprint, position, outcome });
+        Ok(Change { position, effects, request })
+    };
+    decode().map_err(|cause| report_corrupt_record(position, cause))
+}
+
+/// Checks that the log record at `position` can be replayed.
+pub fn verify_record(position: Position, record: &Bytes) -> Result<(), ApiError> {
+    let request = decode_record(position, record)?.request;
+    let outcome = request.map(|request| RequestOutcome::decode(&request.outcome)).transpose();
+    outcome.map(drop).map_err(|cause| report_corrupt_record(position, cause))
+}
+
+pub(crate) fn report_corrupt_record(position: Position, cause: DecodeError) -> ApiError {
+    let message = format!("the log record at position {position} is corrupt: {cause}");
+    ApiError::new(ErrorCode::Corruption, message)
+}
+
+/// `reader` reads a part of `record`.
+fn decode_effects(
+    reader: &mut Reader,
+    record: &Bytes,
+    position: Position,
+) -> Result<Vec<Effect>, DecodeError> {
+    let read_blob = |reader: &mut Reader| {
+        let size = u32::from_le_bytes(reader.read_array()?);
+        Ok(match reader.read_slice(size as usize)? {
+            b"{}" => Bytes::from_static(b"{}"),
+            blob => record.slice_ref(blob),
+        })
+    };
+    let mut effects = Vec::with_capacity(7);
+    loop {
+        effects.push(match reader.read_u8()? {
+            END_OF_LIST => return Ok(effects),
+            PUT_ROW => {
+                let id = reader.read_str()?;
+                let mut vectors = RowVectors::new();
+                while let Some(field_id) = reader.read_varint_u32()?.checked_sub(1) {
+                    vectors.push((FieldId(field_id), read_blob(reader)?));
+                }
+                Effect::PutRow(Arc::new(Row::new(id, position, read_blob(reader)?, vectors)))
+            }
+            DELETE_ROW => Effect::DeleteRow(reader.read_str()?.into()),
+            PUT_EDGE => Effect::PutEdge(Edge {
+                source: reader.read_str()?.into(),
+                label: reader.read_str()?.into(),
+                target: reader.read_str()?.into(),
+                fields: read_blob(reader)?,
+            }),
+            DELETE_EDGES => {
+                let presence_bits = reader.read_u8()?;
+                let mut read_component = |index: u8| {
+                    let is_present = presence_bits >> index & 1 == 1;
+                    is_present.then(|| reader.read_str().map(Into::into)).transpose()
+                };
+                Effect::DeleteEdges {
+                    source: read_component(0)?,
+                    label: read_component(1)?,
+                    target: read_component(2)?,
+                }
+            }
+            _ => return Err(DecodeError("unknown effect type")),
+        });
+    }
+}

@@ -1,0 +1,269 @@
+//! The public handle of a tenant.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use lantern_api::{
+    ApiError, CommitRequest, CommitResponse, ErrorCode, PinRequest, PinnedSnapshot, Position,
+    QueryRequest, QueryResponse, RequestStatus, Schema, SnapshotList, TenantDescription,
+    check_limit, limits::MAX_ID_BYTES,
+};
+use lantern_bucket::Priority;
+use lantern_log::TenantLog;
+use lantern_runtime::Pool;
+use lantern_snapshot::PartKind;
+use tokio_util::sync::DropGuard;
+
+use crate::{
+    TenantContext,
+    engine::{Engine, Job},
+    error::Result,
+    policy::RunSize,
+};
+
+/// Recovered records are checkpointed after one to two times this delay, which leaves the CPU and
+/// the bucket to the first requests of all the tenants that were taken over together.
+const RECOVERY_CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
+
+/// The size and activity of one tenant in this epoch.
+#[derive(Clone, Debug, Default)]
+pub struct TenantStatistics {
+    /// Records that were recovered or got a position.
+    pub record_count: u64,
+    pub record_bytes: u64,
+    pub query_count: u64,
+    /// Bytes of log records that no checkpoint covers.
+    pub memtable_bytes: u64,
+    /// As of the last applied record.
+    pub row_count: u64,
+    /// Runs in the bucket.
+    pub run_count: usize,
+    pub run_bytes: u64,
+    /// The share of `run_bytes` that request ids take.
+    pub request_bytes: u64,
+    /// An estimate of the share of `run_bytes` that a full compaction would reclaim.
+    pub dead_bytes: u64,
+    /// Whether a release would end a cursor or interrupt a merge or a collection.
+    pub is_busy: bool,
+    /// The corruption that keeps checkpoints from finishing. Commits are refused with it.
+    pub failure: Option<ApiError>,
+}
+
+/// A tenant that this process serves. Dropping the last clone stops its background work.
+///
+/// Every future may be dropped at any time. A dropped write has an unknown outcome, and dropped
+/// maintenance goes on.
+#[derive(Clone)]
+pub struct Tenant {
+    engine: Arc<Engine>,
+    _cancellation_guard: Arc<DropGuard>,
+}
+
+impl Tenant {
+    /// Starts serving from a checkpoint and the `records` after it. This reads nothing, and decodes
+    /// only the request id of each record.
+    pub fn start(
+        context: &TenantContext,
+        log: TenantLog,
+        checkpoint_position: Position,
+        checkpoint_state: Bytes,
+        records: Vec<(Position, Bytes)>,
+    ) -> Result<Self, ApiError> {
+        let has_records = !records.is_empty();
+        let is_new = log.get_epoch().0 <= 1;
+        let engine = Engine::recover(context, log, checkpoint_position, checkpoint_state, records)?;
+        let engine = Arc::new(engine);
+        engine.start_expiry(&mut engine.state.lock());
+        if !is_new {
+            engine.start_orphan_collection();
+        }
+        if has_records {
+            let delay =
+                RECOVERY_CHECKPOINT_DELAY.mul_f64(1.0 + engine.get_runtime().random_fraction());
+            let task_engine = engine.clone();
+            engine.spawn_task(Pool::Io, async move {
+                tokio::time::sleep(delay).await;
+                task_engine.start_checkpoint(&mut task_engine.state.lock());
+                Ok(())
+            });
+        }
+        let guard = engine.cancellation.clone().drop_guard();
+        Ok(Self { engine, _cancellation_guard: Arc::new(guard) })
+    }
+
+    pub fn get_log(&self) -> &TenantLog {
+        &self.engine.log
+    }
+
+    /// Runs a validated transaction, or replays the outcome of its request id. It has no timeout.
+    pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
+        self.engine.commit(request).await
+    }
+
+    /// Returns the outcome of `request_id`, and aborts the id if it has none.
+    pub async fn resolve(&self, request_id: &str) -> Result<RequestStatus> {
+        self.engine.resolve(request_id).await
+    }
+
+    /// Returns the outcome of `request_id` without changing it.
+    pub async fn get_request(&self, request_id: &str) -> Result<RequestStatus> {
+        self.engine.get_request(request_id).await
+    }
+
+    /// Runs validated queries on the query pool, within their `timeout_ms`.
+    pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
+        let needs_barrier = request.min_position.or(request.at_position).is_none();
+        let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
+        let timeout = request.get_timeout();
+        let engine = self.engine.clone();
+        let query = async move { engine.query(&request, barrier).await };
+        let task = self.engine.spawn_task(Pool::Query, query).abort_on_drop();
+        tokio::time::timeout(timeout, task).await.unwrap_or_else(|_| {
+            let message = format!("the query exceeded its timeout_ms of {}", timeout.as_millis());
+            Err(ApiError::new(ErrorCode::Timeout, message).into())
+        })
+    }
+
+    /// Returns the tenant's present state. `owner` is the URL of this node.
+    pub async fn describe(&self, owner: &str) -> Result<TenantDescription> {
+        let view =
+            self.run_task(|engine| async move { engine.read_linearizable_view().await }).await?;
+        Ok(TenantDescription {
+            name: self.engine.log.get_tenant().clone(),
+            schema: view.snapshot.get_schema().get_declarations(),
+            position: view.get_position(),
+            epoch: self.engine.log.get_epoch(),
+            owner: owner.to_owned(),
+            row_count: view.snapshot.get_row_count(),
+        })
+    }
+
+    /// Declares the fields of `additions` that are new, and returns a position that has them all.
+    pub async fn update_schema(&self, additions: Schema) -> Result<Position> {
+        self.run_task(|engine| async move { engine.update_schema(&additions).await }).await
+    }
+
+    /// Removes the top-level field `name` from the schema and from every row.
+    pub async fn drop_field(&self, name: &str) -> Result<Position> {
+        check_limit("the length in bytes of the field name", name.len(), MAX_ID_BYTES)?;
+        self.engine.drop_field(name).await
+    }
+
+    /// Writes every confirmed record to runs, and returns the checkpoint position.
+    pub async fn checkpoint(&self) -> Result<Position> {
+        let barrier = self.engine.log.take_barrier();
+        let position =
+            self.run_task(|engine| async move { engine.write_checkpoint().await }).await?;
+        barrier.await?;
+        Ok(position)
+    }
+
+    /// Merges every confirmed record into one run without dead data, and returns its position.
+    pub async fn compact(&self) -> Result<Position> {
+        self.run_task(|engine| async move { engine.compact().await }).await
+    }
+
+    /// Downloads the tenant's runs into the cache, and returns the position that they are of.
+    pub async fn warm(&self) -> Result<Position> {
+        self.run_task(|engine| async move {
+            let view = engine.read_linearizable_view().await?;
+            view.snapshot.warm(Priority::Checkpoint).await?;
+            Ok(view.get_position())
+        })
+        .await
+    }
+
+    /// Checkpoints and pins the present state.
+    pub async fn pin_snapshot(&self, request: PinRequest) -> Result<PinnedSnapshot> {
+        self.run_task(|engine| async move { engine.pin_snapshot(request.ttl_seconds).await }).await
+    }
+
+    pub async fn list_snapshots(&self) -> Result<SnapshotList> {
+        self.engine.list_snapshots().await
+    }
+
+    /// Removes the pin at `position`, if there is one.
+    pub async fn unpin_snapshot(&self, position: Position) -> Result<Position> {
+        self.run_task(|engine| async move { engine.unpin_snapshot(position).await }).await
+    }
+
+    /// Closes admission, checkpoints and gives the tenant up. This epoch is never served again,
+    /// whatever the result.
+    pub async fn release(&self) -> Result<()> {
+        let engine = self.engine.clone();
+        let release = async move {
+            let result = engine.release().await;
+            engine.stop();
+            result
+        };
+        self.engine.get_runtime().spawn_on(Pool::Query, release).await
+    }
+
+    /// Writes the tombstone and returns the last position. The runs are deleted in the background.
+    pub async fn delete(&self) -> Result<Position> {
+        let engine = self.engine.clone();
+        let delete = async move {
+            let result = engine.log.delete().await;
+            engine.stop();
+            result?;
+            engine.context.collect_deleted_tenant(engine.log.get_tenant(), engine.log.get_epoch());
+            Ok(engine.log.get_last_position())
+        };
+        self.engine.get_runtime().spawn(delete).await
+    }
+
+    /// Starts a checkpoint in the background, unless one is running or there is nothing to write.
+    pub fn request_checkpoint(&self) {
+        let mut state = self.engine.state.lock();
+        if state.memtable.get_bytes() > 0 {
+            self.engine.start_checkpoint(&mut state);
+        }
+    }
+
+    pub fn get_statistics(&self) -> TenantStatistics {
+        let state = self.engine.state.lock();
+        let mut statistics = TenantStatistics {
+            record_count: state.record_count,
+            record_bytes: state.record_bytes,
+            query_count: state.query_count,
+            memtable_bytes: state.memtable.get_bytes(),
+            row_count: state.view.snapshot.get_row_count(),
+            is_busy: !state.cursors.is_empty()
+                || state.is_job_running[Job::OrphanCollection as usize],
+            failure: state.failure.clone(),
+            ..Default::default()
+        };
+        let snapshot = state.view.snapshot.clone();
+        drop(state);
+        for part in
+            snapshot.get_part_statistics().iter().filter(|part| part.kind == PartKind::Stored)
+        {
+            statistics.is_busy |= part.is_reserved;
+            statistics.run_count += 1;
+            statistics.run_bytes += part.summary.byte_count;
+            statistics.request_bytes += part.summary.request_bytes;
+            statistics.dead_bytes += RunSize::estimate(part, 0).dead_bytes;
+        }
+        statistics
+    }
+
+    /// Abandons the log and cancels background work, without any request.
+    pub fn stop(&self) {
+        self.engine.stop();
+    }
+
+    /// Completes once the tenant is deposed, stopped, released or deleted.
+    pub async fn wait_stopped(&self) {
+        self.engine.log.wait_deposed().await;
+    }
+
+    /// Runs `operation` in a task of its own, so that it finishes even if the caller goes away.
+    async fn run_task<T, F>(&self, operation: impl FnOnce(Arc<Engine>) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let result = self.engine.spawn_task(Pool::Query, operation(self.engine.clone())).await;
+        self.engine.verify_corruption(result).await
+    }
+}
