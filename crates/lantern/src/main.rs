@@ -1,1 +1,71 @@
-fn main() {}
+//! The `lantern` command: parses flags and wires the parts together.
+
+#![allow(clippy::disallowed_methods)]
+
+mod connection;
+mod dev;
+mod output;
+mod process;
+mod query;
+mod serve;
+mod status;
+mod token;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A multi-tenant database for rows, vectors, full text and graph edges on an S3 bucket.
+#[derive(Parser)]
+#[command(name = "lantern", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+#[allow(clippy::large_enum_variant)]
+enum Command {
+    /// Run the S3 simulator and several nodes on this machine
+    Dev(dev::DevArguments),
+    /// Run one node
+    Serve(serve::ServeArguments),
+    /// Query a tenant and print a table or JSON
+    Query(query::QueryArguments),
+    /// Show the nodes, the busiest tenants and recent takeovers
+    Status(status::StatusArguments),
+    /// Create signing keys and access tokens
+    #[command(subcommand)]
+    Token(token::TokenCommand),
+}
+
+fn main() -> ExitCode {
+    let command = Arguments::parse().command;
+    process::raise_open_file_limit();
+    match run_command(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if output::is_closed_output(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(arguments) => run_async(dev::run_cluster(arguments)),
+        Command::Serve(arguments) => serve::run_node(arguments),
+        Command::Query(arguments) => run_async(query::run_query(arguments)),
+        Command::Status(arguments) => run_async(status::print_status(arguments)),
+        Command::Token(command) => token::run_command(command),
+    }
+}
+
+fn run_async<E: Into<anyhow::Error>>(future: impl Future<Output = Result<(), E>>) -> Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(future).map_err(Into::into)
+}

@@ -1,0 +1,46 @@
+//! The flags of the commands that call a cluster.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use lantern_client::{Client, ClientOptions};
+
+#[derive(Args)]
+pub struct ConnectionArguments {
+    /// The URL of a node; several are separated by commas
+    #[arg(
+        long,
+        env = "LANTERN_URL",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7700"
+    )]
+    url: Vec<String>,
+    /// The access token
+    #[arg(long, env = "LANTERN_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// PEM certificates to trust, in addition to the system's
+    #[arg(long, env = "LANTERN_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+    /// How long a request is retried
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Send requests straight to each tenant's owner, which must be reachable from here
+    #[arg(long)]
+    follow_owner: bool,
+}
+
+impl ConnectionArguments {
+    pub fn create_client(self) -> Result<Client> {
+        let read_certificates = |path: PathBuf| {
+            std::fs::read(&path).with_context(|| format!("cannot read --tls-ca {}", path.display()))
+        };
+        Ok(Client::new(ClientOptions {
+            token: self.token,
+            ca_certificates: self.tls_ca.map(read_certificates).transpose()?,
+            timeout: self.timeout,
+            follow_owner: self.follow_owner,
+            ..ClientOptions::new(self.url)
+        })?)
+    }
+}

@@ -1,0 +1,26 @@
+//! Signals and resource limits of this process.
+
+use std::io;
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Raises the soft limit, often 1,024, to the hard one: each request in flight holds a socket.
+pub fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    // Some systems report a hard limit that they do not grant; the soft limit then stays.
+    let _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// Installs the handlers at once, and returns a future that completes on SIGINT or SIGTERM.
+pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

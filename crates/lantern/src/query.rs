@@ -1,0 +1,179 @@
+//! `lantern query`: runs a request, given as JSON or as flags, and prints its results.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, Read, Write},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use lantern_api::{
+    CountQuery, Filter, GetQuery, Query, QueryRequest, QueryResult, ResultRow, ScanQuery, Schema,
+    SearchQuery, TenantName, TextQuery, VectorQuery, parse_request,
+};
+use lantern_client::TenantClient;
+use serde_json::Value;
+
+use crate::{
+    connection::ConnectionArguments,
+    output::{print_json, print_table},
+};
+
+#[derive(Args)]
+pub struct QueryArguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The tenant to query
+    #[arg(long, env = "LANTERN_TENANT")]
+    tenant: TenantName,
+    /// A whole query request: JSON, a file name, or - for standard input
+    #[arg(conflicts_with = "QueryFlags")]
+    request: Option<String>,
+    #[command(flatten)]
+    flags: QueryFlags,
+    /// Print the reply as JSON instead of tables
+    #[arg(long)]
+    json: bool,
+}
+
+/// Without --text, --vector, --id or --count, the query is a scan in id order.
+#[derive(Args)]
+struct QueryFlags {
+    /// Search every text field for these words
+    #[arg(long)]
+    text: Option<String>,
+    /// Search for this vector, a JSON array or base64; with --text, the search is hybrid
+    #[arg(long)]
+    vector: Option<String>,
+    /// The field of --vector [default: the only vector field]
+    #[arg(long, value_name = "NAME", requires = "vector")]
+    vector_field: Option<String>,
+    /// Read the row with this id; can be repeated
+    #[arg(long, conflicts_with_all = ["text", "vector", "count"])]
+    id: Vec<String>,
+    /// Count the rows
+    #[arg(long, conflicts_with_all = ["text", "vector"])]
+    count: bool,
+    /// A filter, such as '{"year": {"$gte": 2020}}'
+    #[arg(long, value_parser = |text: &str| serde_json::from_str::<Filter>(text))]
+    filter: Option<Filter>,
+    /// The most rows to return [default: 10]
+    #[arg(long)]
+    limit: Option<usize>,
+    /// The fields to return, separated by commas; '*' includes vectors
+    #[arg(long, value_name = "FIELDS", value_delimiter = ',')]
+    select: Option<Vec<String>>,
+}
+
+pub async fn run_query(arguments: QueryArguments) -> Result<()> {
+    let tenant = arguments.connection.create_client()?.get_tenant(arguments.tenant);
+    let request = match arguments.request {
+        Some(source) => parse_request(&read_request(source)?)?,
+        None => build_request(&tenant, arguments.flags).await?,
+    };
+    let response = tenant.query(request).await?;
+    if arguments.json {
+        return Ok(print_json(&response)?);
+    }
+    response.results.into_iter().try_for_each(print_result)?;
+    Ok(writeln!(io::stdout(), "position {}", response.position)?)
+}
+
+fn read_request(source: String) -> Result<Vec<u8>> {
+    if source.trim_start().starts_with('{') {
+        return Ok(source.into_bytes());
+    }
+    if source == "-" {
+        let mut body = Vec::new();
+        io::stdin().read_to_end(&mut body)?;
+        return Ok(body);
+    }
+    std::fs::read(&source)
+        .with_context(|| format!("cannot read the request file {source:?}; to search, use --text"))
+}
+
+async fn build_request(tenant: &TenantClient, flags: QueryFlags) -> Result<QueryRequest> {
+    let QueryFlags { text, vector, vector_field, id: ids, count, filter, limit, select } = flags;
+    let query: Query = if text.is_some() || vector.is_some() {
+        let schema = tenant.describe().await?.schema;
+        let text = text.map(|text| build_text_query(&schema, text)).transpose()?;
+        let vector =
+            vector.map(|text| build_vector_query(&schema, vector_field, text)).transpose()?;
+        SearchQuery { text, vector, limit, select, ..Default::default() }.into()
+    } else if count {
+        CountQuery::default().into()
+    } else if ids.is_empty() {
+        ScanQuery { limit: limit.or(Some(10)), select, ..Default::default() }.into()
+    } else {
+        GetQuery { ids, limit, select }.into()
+    };
+    Ok(QueryRequest { filter, queries: vec![query], ..Default::default() })
+}
+
+fn build_text_query(schema: &Schema, query: String) -> Result<TextQuery> {
+    ensure!(!schema.text.is_empty(), "--text needs a text field, but the tenant declares none");
+    let fields = schema.text.keys().map(|name| (name.clone(), 1.0)).collect();
+    Ok(TextQuery { fields: Some(fields), query, ..Default::default() })
+}
+
+fn build_vector_query(schema: &Schema, field: Option<String>, text: String) -> Result<VectorQuery> {
+    let names: Vec<&String> = schema.vectors.keys().collect();
+    let field = match (field, names.as_slice()) {
+        (Some(field), _) => field,
+        (None, &[name]) => name.clone(),
+        (None, _) => {
+            bail!("--vector needs --vector-field; the tenant's vector fields are {names:?}")
+        }
+    };
+    let value = match text.trim_start().starts_with('[') {
+        true => serde_json::from_str(&text).context("--vector is not a JSON array")?,
+        false => text.into(),
+    };
+    Ok(VectorQuery { field, value, ..Default::default() })
+}
+
+fn print_result(result: QueryResult) -> io::Result<()> {
+    if let Some(rows) = result.rows {
+        print_rows(&rows)?;
+    }
+    if let Some(edges) = result.edges {
+        let rows = (edges.into_iter()).map(|edge| {
+            vec![edge.source, edge.label, edge.target, Value::from(edge.fields).to_string()]
+        });
+        print_table(["source", "label", "target", "fields"], rows)?;
+    }
+    if let Some(groups) = result.groups.filter(|groups| !groups.is_empty()) {
+        let rows =
+            groups.iter().map(|group| vec![format_value(&group.value), group.count.to_string()]);
+        print_table(["value", "count"], rows)?;
+    }
+    if let Some(count) = result.count {
+        writeln!(io::stdout(), "count {count}")?;
+    }
+    if result.truncated || result.next_cursor.is_some() {
+        writeln!(io::stdout(), "more results exist beyond the limit")?;
+    }
+    Ok(())
+}
+
+fn print_rows(rows: &[ResultRow]) -> io::Result<()> {
+    let field_names: BTreeSet<&str> =
+        rows.iter().flat_map(|row| row.fields.keys().map(String::as_str)).collect();
+    let score_column = rows.first().and_then(|row| row.score).map(|_| "score");
+    let path_column = rows.first().and_then(|row| row.path.as_ref()).map(|_| "path");
+    let header = ["id"].into_iter().chain(score_column).chain(path_column);
+    let format_row = |row: &ResultRow| {
+        let format_field =
+            |name: &&str| row.fields.get(*name).map(format_value).unwrap_or_default();
+        ([row.id.clone()].into_iter())
+            .chain(row.score.map(|score| format!("{score:.4}")))
+            .chain(row.path.as_ref().map(|path| path.join(" > ")))
+            .chain(field_names.iter().map(format_field))
+            .collect()
+    };
+    print_table(header.chain(field_names.iter().copied()), rows.iter().map(format_row))
+}
+
+fn format_value(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}

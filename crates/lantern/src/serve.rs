@@ -1,0 +1,154 @@
+//! `lantern serve`: one node.
+
+use std::{net::SocketAddr, net::ToSocketAddrs, num::NonZeroUsize, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum, builder::BoolishValueParser};
+use lantern_api::TenantName;
+use lantern_bucket::{Bucket, S3Backend, S3Credentials, S3Options};
+use lantern_node::{Layout, NodeOptions};
+use lantern_runtime::{Runtime, ThreadPools};
+use lantern_server::{Server, ServerOptions, TlsFiles};
+use tracing_subscriber::EnvFilter;
+
+use crate::process::listen_for_termination;
+
+/// Below this, one request of the largest size does not fit beside the memtables and the cache.
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(128);
+
+#[derive(Args)]
+pub struct ServeArguments {
+    #[command(flatten)]
+    bucket: BucketArguments,
+    /// The address to listen on
+    #[arg(long, env = "LANTERN_LISTEN", value_name = "ADDR", value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// The URL at which peers and clients reach this node [default: the listen address]
+    #[arg(long, env = "LANTERN_ADVERTISE", value_name = "URL")]
+    advertise: Option<String>,
+    /// The directory of the disk cache; its content can be lost at any time
+    #[arg(long, env = "LANTERN_CACHE_DIR", value_name = "DIR")]
+    cache_dir: PathBuf,
+    /// The size of the disk cache
+    #[arg(long, env = "LANTERN_CACHE_LIMIT", value_name = "SIZE", default_value = "10GiB")]
+    cache_limit: ByteSize,
+    /// The memory that requests, memtables and the memory cache share
+    #[arg(long, env = "LANTERN_MEMORY_LIMIT", value_name = "SIZE", default_value = "4GiB")]
+    memory_limit: ByteSize,
+    /// Require tokens signed by a key in this file, which is reloaded when it changes
+    #[arg(long, env = "LANTERN_AUTH_KEYS", value_name = "FILE")]
+    auth_keys: Option<PathBuf>,
+    /// Serve without tokens on an address other than loopback
+    #[arg(long, env = "LANTERN_NO_AUTH", value_parser = BoolishValueParser::new())]
+    no_auth: bool,
+    /// Serve TLS with this PEM certificate chain, which is reloaded when it changes
+    #[arg(long, env = "LANTERN_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert
+    #[arg(long, env = "LANTERN_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// PEM authorities of the other nodes' certificates, in addition to the system's
+    #[arg(long, env = "LANTERN_TLS_CA", value_name = "FILE", requires = "tls_cert")]
+    tls_ca: Option<PathBuf>,
+    /// Whether this node's tenants share one stream of segments, or have one each
+    #[arg(long, env = "LANTERN_LAYOUT", default_value = "dedicated")]
+    layout: LayoutName,
+    /// Tenants that get a stream of their own under --layout shared
+    #[arg(long, env = "LANTERN_DEDICATED_TENANTS", value_name = "NAMES", value_delimiter = ',')]
+    dedicated_tenants: Vec<TenantName>,
+    /// The number of cores to size the thread pools for [default: all available]
+    #[arg(long, env = "LANTERN_CORES", value_name = "COUNT")]
+    cores: Option<NonZeroUsize>,
+    /// The log level, or comma-separated directives such as `info,lantern_log=debug`
+    #[arg(long, env = "LANTERN_LOG", value_name = "FILTER", default_value = "info")]
+    log: String,
+}
+
+/// The flags that select a bucket. Credentials and region come from the `AWS_*` variables.
+#[derive(Args)]
+pub struct BucketArguments {
+    /// The bucket and prefix that hold the database
+    #[arg(long, env = "LANTERN_BUCKET", value_name = "s3://NAME/PREFIX")]
+    bucket: String,
+    /// The URL of an S3-compatible store [default: AWS]
+    #[arg(long, env = "LANTERN_ENDPOINT", value_name = "URL")]
+    endpoint: Option<String>,
+    /// Take credentials from the EC2 instance metadata service if the AWS_* variables have none
+    #[arg(long, env = "LANTERN_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
+    instance_credentials: bool,
+}
+
+impl BucketArguments {
+    pub fn create_bucket(self, runtime: &Runtime) -> Result<Bucket> {
+        let credentials =
+            S3Credentials::Environment { allows_instance_metadata: self.instance_credentials };
+        let options = S3Options { uri: self.bucket, endpoint: self.endpoint, credentials };
+        Ok(Bucket::new(Arc::new(S3Backend::new(options, runtime.clone())?), runtime.clone()))
+    }
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LayoutName {
+    Shared,
+    Dedicated,
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let addresses = text.to_socket_addrs().context("expected HOST:PORT")?;
+    addresses.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
+}
+
+pub fn run_node(arguments: ServeArguments) -> Result<()> {
+    ensure!(
+        arguments.memory_limit >= MIN_MEMORY_LIMIT,
+        "--memory-limit is {}; it must be at least {MIN_MEMORY_LIMIT}",
+        arguments.memory_limit
+    );
+    ensure!(
+        !(arguments.no_auth && arguments.auth_keys.is_some()),
+        "--no-auth and --auth-keys exclude each other"
+    );
+    let filter = EnvFilter::try_new(&arguments.log).context("invalid --log")?;
+    (tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter))
+        .with_writer(std::io::stderr)
+        .init();
+
+    let overrides = arguments.dedicated_tenants.into_iter().map(|name| (name, Layout::Dedicated));
+    let options = ServerOptions {
+        listen_address: arguments.listen,
+        advertise_url: arguments.advertise,
+        auth_keys_path: arguments.auth_keys,
+        allows_anonymous_access: arguments.no_auth,
+        tls_files: arguments.tls_cert.zip(arguments.tls_key).map(|(certificate_path, key_path)| {
+            TlsFiles { certificate_path, key_path, authority_path: arguments.tls_ca }
+        }),
+        node_options: NodeOptions {
+            cache_directory: Some(arguments.cache_dir),
+            cache_limit: arguments.cache_limit.as_u64(),
+            memory_limit: arguments.memory_limit.as_u64(),
+            layout: match arguments.layout {
+                LayoutName::Shared => Layout::Shared,
+                LayoutName::Dedicated => Layout::Dedicated,
+            },
+            layout_overrides: overrides.collect(),
+            ..NodeOptions::default()
+        },
+    };
+    let core_count = arguments.cores.map_or_else(std::thread::available_parallelism, Ok)?;
+    let pools = ThreadPools::start(core_count.get())?;
+    let runtime = pools.get_runtime();
+    pools.run_to_completion(async {
+        let mut termination = std::pin::pin!(listen_for_termination()?);
+        let bucket = arguments.bucket.create_bucket(&runtime)?;
+        let server = tokio::select! {
+            server = Server::start(options, runtime, bucket) => server?,
+            () = &mut termination => return Ok(()),
+        };
+        println!("listening on {}", server.get_listen_url());
+        termination.await;
+        tracing::info!("received a termination signal; handing the tenants over");
+        server.stop().await;
+        Ok(())
+    })
+}

@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Runs the formatters, the linters and every test, without retries.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+cargo fmt --all --check
+cargo clippy --locked --workspace --all-targets -- -D warnings
+cargo test --locked --workspace
