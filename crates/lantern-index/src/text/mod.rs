@@ -1,8 +1,29 @@
 //! Full-text search: analysis, posting lists and BM25.
+//!
+//! An [`Analyzer`] turns text into terms. [`merge_terms`] writes term blocks from analyzed rows
+//! and from older blocks. A query is parsed into clauses ([`ParsedQuery`]), combined with the
+//! statistics of the live rows ([`Bm25Scorer`]) and evaluated on each run ([`RunSearch`]).
 
 mod analyzed;
 mod analyzer;
+mod bm25;
+mod cursor;
+mod lengths;
+mod merge;
+mod postings;
+mod query;
+mod search;
 mod stem_cache;
+mod term_block;
+#[cfg(test)]
+mod tests;
 
 pub use analyzed::AnalyzedText;
 pub use analyzer::{Analyzer, Term, Token, TokenKind};
+pub use bm25::Bm25Scorer;
+pub use lengths::{FieldStatistics, RowLengths};
+pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
+pub use postings::PostingList;
+pub use query::{Clause, MatchMode, ParsedQuery, find_matching_spans};
+pub use search::{ClausePostings, RunSearch, ScoredRow};
+pub use term_block::{EncodedTermBlock, TermBlock};

@@ -1,0 +1,97 @@
+//! BM25 scores that depend only on the live rows, never on how they are divided into parts.
+
+use super::postings::BlockBound;
+use super::{AnalyzedText, FieldStatistics, ParsedQuery};
+
+const K1: f64 = 1.2;
+const B: f64 = 0.75;
+
+/// Scores one clause.
+#[derive(Clone, Copy)]
+pub(super) struct ClauseScorer {
+    /// The limit of the score for an infinite frequency.
+    max_score: f64,
+    length_factor: f64,
+    /// A power of two above any total score. Adding and subtracting it rounds a score to a
+    /// multiple of 2^-52 of it, so sums are exact and the order of evaluation cannot change them.
+    rounding_offset: f64,
+}
+
+impl ClauseScorer {
+    #[inline]
+    pub fn compute_score(&self, frequency: u32, length: u32) -> f64 {
+        let frequency = f64::from(frequency);
+        let saturation = frequency + K1 * (1.0 - B) + self.length_factor * f64::from(length);
+        (self.max_score * (frequency / saturation) + self.rounding_offset) - self.rounding_offset
+    }
+
+    /// Returns at least the score of every posting in a block.
+    #[inline]
+    pub fn compute_bound(&self, bound: BlockBound) -> f64 {
+        let frequency = match bound.max_frequency {
+            u16::MAX => f64::INFINITY,
+            frequency => f64::from(frequency),
+        };
+        let ratio = f64::from(bound.min_ratio) / f64::from(BlockBound::RATIO_SCALE);
+        let score =
+            self.max_score / (1.0 + K1 * (1.0 - B) / frequency + self.length_factor * ratio);
+        // The margin covers the rounding errors of this formula and of sums of bounds.
+        score + self.rounding_offset * 1e-11
+    }
+}
+
+/// A query with the statistics of one snapshot.
+pub struct Bm25Scorer<'a> {
+    pub(super) query: &'a ParsedQuery,
+    pub(super) clauses: Vec<ClauseScorer>,
+}
+
+impl<'a> Bm25Scorer<'a> {
+    /// `statistics` has an entry for each field, and `document_frequencies` for each clause.
+    pub fn new(
+        query: &'a ParsedQuery,
+        statistics: &[FieldStatistics],
+        document_frequencies: &[u64],
+    ) -> Self {
+        let mut clauses: Vec<_> = (query.clauses.iter().zip(document_frequencies))
+            .map(|(clause, &matching_count)| {
+                let FieldStatistics { row_count, total_length } = statistics[clause.field_index];
+                let other_count = row_count.saturating_sub(matching_count) as f64;
+                let idf = ((other_count + 0.5) / (matching_count as f64 + 0.5)).ln_1p();
+                ClauseScorer {
+                    max_score: (clause.weight * idf * (K1 + 1.0)).clamp(0.0, 1e300),
+                    length_factor: K1 * B * row_count as f64 / total_length.max(1) as f64,
+                    rounding_offset: 0.0,
+                }
+            })
+            .collect();
+        let max_total: f64 = clauses.iter().map(|clause| clause.max_score).sum();
+        let rounding_offset = f64::from_bits(((max_total.to_bits() >> 52) + 1) << 52);
+        clauses.iter_mut().for_each(|clause| clause.rounding_offset = rounding_offset);
+        Self { query, clauses }
+    }
+
+    /// Scores a row that is not in a run, given the text of each field and the frequency of each
+    /// clause in it. Returns `None` if the row does not match.
+    pub fn score_row<'b>(
+        &self,
+        frequencies: &[u32],
+        get_text: impl Fn(usize) -> Option<&'b AnalyzedText>,
+    ) -> Option<f64> {
+        let clauses = &self.query.clauses;
+        let mut required_groups = self.query.groups.iter().filter(|group| group.is_required);
+        let has_term = |frequencies: &[u32]| frequencies.iter().any(|&frequency| frequency > 0);
+        let get_positions = |index: usize| {
+            let text = get_text(clauses[index].field_index);
+            text.map_or(&[][..], |text| text.get_positions(clauses[index].term))
+        };
+        let is_match = has_term(frequencies)
+            && required_groups.all(|group| has_term(&frequencies[group.clauses.clone()]))
+            && self.query.matches_phrase(get_positions);
+        let score_clause = |index: usize| {
+            let length = get_text(clauses[index].field_index).map_or(0, AnalyzedText::get_length);
+            self.clauses[index].compute_score(frequencies[index], length)
+        };
+        is_match.then(|| (0..clauses.len()).filter(|&i| frequencies[i] > 0).map(score_clause).sum())
+    }
+}

@@ -1,0 +1,129 @@
+//! A text query as clauses: one for each distinct query token and field.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::{Analyzer, Term};
+
+/// Which rows match. It does not affect the score.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MatchMode {
+    /// At least one token occurs.
+    Any,
+    /// Every token occurs in at least one of the fields.
+    All,
+    /// One field has all tokens at the same relative positions as the query.
+    Phrase,
+}
+
+/// One term in one field.
+#[derive(Clone, Copy, Debug)]
+pub struct Clause {
+    pub field_index: usize,
+    pub term: Term,
+    /// The weight of the field times the number of times that the query has the token.
+    pub weight: f64,
+}
+
+/// The clauses of one query token. The analyzers of the fields may give it different terms.
+#[derive(Clone, Debug)]
+pub(super) struct ClauseGroup {
+    pub clauses: Range<usize>,
+    /// Whether a matching row must match one of these clauses.
+    pub is_required: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct ParsedQuery {
+    pub(super) clauses: Vec<Clause>,
+    pub(super) groups: Vec<ClauseGroup>,
+    /// For each field that has tokens, their clause indexes and positions. Empty unless the mode
+    /// is [`MatchMode::Phrase`].
+    pub(super) phrases: Vec<Vec<(usize, u32)>>,
+}
+
+impl ParsedQuery {
+    /// `fields` are the analyzer and the non-negative weight of each queried field.
+    pub fn new(text: &str, fields: &[(Analyzer, f64)], mode: MatchMode) -> Self {
+        let mut terms_by_position: BTreeMap<u32, Vec<(usize, Term)>> = BTreeMap::new();
+        for (field_index, (analyzer, _)) in fields.iter().enumerate() {
+            for token in analyzer.analyze_query(text) {
+                terms_by_position
+                    .entry(token.position)
+                    .or_default()
+                    .push((field_index, token.term));
+            }
+        }
+        let (mut clauses, mut groups) = (Vec::new(), Vec::new());
+        let mut phrases = vec![Vec::new(); fields.len()];
+        let mut first_clause_indexes = BTreeMap::new();
+        for (&position, terms) in &terms_by_position {
+            let first_index = *first_clause_indexes.entry(terms).or_insert_with(|| {
+                let start = clauses.len();
+                let create_clause =
+                    |&(field_index, term)| Clause { field_index, term, weight: 0.0 };
+                clauses.extend(terms.iter().map(create_clause));
+                // A stop word of any field cannot be required, since that field may contain it.
+                let is_required = mode != MatchMode::Any && terms.len() == fields.len();
+                groups.push(ClauseGroup { clauses: start..clauses.len(), is_required });
+                start
+            });
+            for (clause_index, &(field_index, _)) in (first_index..).zip(terms) {
+                clauses[clause_index].weight += fields[field_index].1;
+                phrases[field_index].push((clause_index, position));
+            }
+        }
+        phrases.retain(|phrase| mode == MatchMode::Phrase && !phrase.is_empty());
+        Self { clauses, groups, phrases }
+    }
+
+    /// Empty if the query has no terms, in which case nothing matches.
+    pub fn get_clauses(&self) -> &[Clause] {
+        &self.clauses
+    }
+
+    pub fn needs_positions(&self) -> bool {
+        !self.phrases.is_empty()
+    }
+
+    /// Whether a row satisfies the phrase condition, if there is one, given the positions of each
+    /// clause in it.
+    pub(super) fn matches_phrase<'a>(&self, get_positions: impl Fn(usize) -> &'a [u32]) -> bool {
+        let contains_phrase = |phrase: &Vec<(usize, u32)>| {
+            let (first_clause, first_position) = phrase[0];
+            get_positions(first_clause).iter().any(|start| {
+                phrase[1..].iter().all(|&(clause, position)| {
+                    let expected = start.saturating_add(position - first_position);
+                    get_positions(clause).binary_search(&expected).is_ok()
+                })
+            })
+        };
+        self.phrases.is_empty() || self.phrases.iter().any(contains_phrase)
+    }
+}
+
+/// Returns the ranges of `text`, in code points, that match a token of `query`. They are sorted,
+/// and ranges that overlap are joined.
+pub fn find_matching_spans(analyzer: Analyzer, query: &str, text: &str) -> Vec<Range<usize>> {
+    let mut terms: Vec<Term> =
+        analyzer.analyze_query(query).iter().map(|token| token.term).collect();
+    terms.sort_unstable();
+    let mut spans: Vec<Range<usize>> = Vec::new();
+    analyzer.visit_tokens(text, |token| {
+        if terms.binary_search(&token.term).is_ok() {
+            match spans.last_mut() {
+                Some(last) if token.span.start < last.end => {
+                    last.end = last.end.max(token.span.end)
+                }
+                _ => spans.push(token.span),
+            }
+        }
+    });
+    let (mut byte_offset, mut code_point_offset) = (0, 0);
+    let mut convert_offset = |offset: usize| {
+        code_point_offset += text[byte_offset..offset].chars().count();
+        byte_offset = offset;
+        code_point_offset
+    };
+    spans.into_iter().map(|span| convert_offset(span.start)..convert_offset(span.end)).collect()
+}

@@ -1,0 +1,334 @@
+//! The best rows of one run, by block-max MaxScore.
+//!
+//! Rows are processed in windows. In each, the clauses whose bounds sum to less than the current
+//! threshold cannot produce a result by themselves, so they are only probed for the candidates
+//! that the other clauses, the drivers, produce. A conjunction is driven by its rarest token.
+
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+
+use super::bm25::ClauseScorer;
+use super::cursor::PostingCursor;
+use super::{Bm25Scorer, PostingList, RowLengths};
+use crate::codec::DecodeError;
+
+/// The first window is small so that a threshold exists early; later ones double up to the limit.
+const FIRST_WINDOW_ROW_COUNT: u32 = 512;
+const MAX_WINDOW_ROW_COUNT: u32 = 8192;
+
+/// What one run stores for one clause.
+#[derive(Clone, Copy)]
+pub struct ClausePostings<'a> {
+    pub list: PostingList<'a>,
+    /// Needed only for phrases.
+    pub positions: &'a [u8],
+    pub lengths: &'a RowLengths,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ScoredRow {
+    pub ordinal: u32,
+    pub score: f64,
+}
+
+struct ClauseCursor<'a> {
+    cursor: PostingCursor<'a>,
+    scorer: ClauseScorer,
+    lengths: &'a RowLengths,
+    group_index: usize,
+    posting_count: u32,
+    /// The ordinals that the varint tail of the list spans, and its best score.
+    tail: (Range<u32>, f64),
+    /// At least the score of every posting in the current window; `None` if there is none.
+    bound: Option<f64>,
+}
+
+impl<'a> ClauseCursor<'a> {
+    fn new(
+        postings: ClausePostings<'a>,
+        scorer: ClauseScorer,
+        group_index: usize,
+    ) -> Result<Self, DecodeError> {
+        let ClausePostings { list, lengths, .. } = postings;
+        let mut tail_cursor = PostingCursor::new(list);
+        tail_cursor.skip_blocks(u32::MAX);
+        let mut tail = (0..0, 0.0);
+        tail_cursor.visit_window(
+            0..u32::MAX,
+            |_| true,
+            |ordinals, frequencies| {
+                if let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) {
+                    let scores =
+                        (ordinals.iter().zip(frequencies)).map(|(&ordinal, &frequency)| {
+                            scorer.compute_score(frequency, lengths.get_length(ordinal))
+                        });
+                    tail = (first..last + 1, scores.fold(0.0, f64::max));
+                }
+            },
+        )?;
+        let posting_count = list.get_posting_count();
+        // A list without full blocks is already decoded.
+        let cursor = if list.is_at_tail() { tail_cursor } else { PostingCursor::new(list) };
+        Ok(Self { cursor, scorer, lengths, group_index, posting_count, tail, bound: None })
+    }
+
+    fn start_window(&mut self, window: &Range<u32>) {
+        self.cursor.skip_blocks(window.start);
+        let (tail_ordinals, tail_score) = &self.tail;
+        let has_tail = tail_ordinals.start < window.end && window.start < tail_ordinals.end;
+        self.bound = has_tail.then_some(*tail_score);
+        let mut list = self.cursor.get_list();
+        while let Some((last_ordinal, block)) = list.get_block_summary() {
+            self.bound = Some(self.scorer.compute_bound(block).max(self.get_bound()));
+            if last_ordinal >= window.end - 1 {
+                break;
+            }
+            list.skip_block();
+        }
+    }
+
+    fn get_bound(&self) -> f64 {
+        self.bound.unwrap_or(0.0)
+    }
+}
+
+/// The state of a search of one run. Call [`RunSearch::search_window`] until it returns false.
+pub struct RunSearch<'a> {
+    scorer: &'a Bm25Scorer<'a>,
+    /// The clauses that have postings, in order of evaluation within the current window.
+    cursors: Vec<ClauseCursor<'a>>,
+    /// For each clause of a phrase query, a second cursor with its encoded positions.
+    phrase_cursors: Vec<(PostingCursor<'a>, &'a [u8])>,
+    /// For a conjunction, the number of leading cursors that belong to its rarest token.
+    required_driver_count: Option<usize>,
+    allowed: &'a FixedBitSet,
+    limit: usize,
+    next_window: Range<u32>,
+    /// A row needs at least this score.
+    threshold: f64,
+    accumulators: Vec<f64>,
+    candidates: Vec<ScoredRow>,
+    best_rows: Vec<ScoredRow>,
+}
+
+impl<'a> RunSearch<'a> {
+    /// Searches for the best `limit` rows in `allowed` that score at least `min_score`. `postings`
+    /// has an entry for each clause.
+    pub fn new(
+        scorer: &'a Bm25Scorer<'a>,
+        postings: &[Option<ClausePostings<'a>>],
+        allowed: &'a FixedBitSet,
+        limit: usize,
+        min_score: f64,
+    ) -> Result<Self, DecodeError> {
+        let groups = &scorer.query.groups;
+        let count_postings = |group_index: usize| -> u64 {
+            let lists = postings[groups[group_index].clauses.clone()].iter().flatten();
+            lists.map(|postings| u64::from(postings.list.get_posting_count())).sum()
+        };
+        let mut group_order: Vec<usize> = (0..groups.len()).collect();
+        group_order.sort_by_key(|&index| (!groups[index].is_required, count_postings(index)));
+        let driver_group = group_order.first().copied().filter(|&index| groups[index].is_required);
+        if limit == 0 || driver_group.is_some_and(|index| count_postings(index) == 0) {
+            group_order.clear();
+        }
+        let mut cursors = Vec::new();
+        for group_index in group_order {
+            for index in groups[group_index].clauses.clone() {
+                if let Some(postings) = postings[index] {
+                    cursors.push(ClauseCursor::new(postings, scorer.clauses[index], group_index)?);
+                }
+            }
+        }
+        let phrase_cursors = (postings.iter().filter(|_| scorer.query.needs_positions()))
+            .map(|postings| postings.map(|p| (p.list, p.positions)).unwrap_or_default())
+            .map(|(list, positions)| (PostingCursor::new(list), positions))
+            .collect();
+        let required_driver_count = driver_group
+            .map(|index| cursors.iter().take_while(|cursor| cursor.group_index == index).count());
+        Ok(Self {
+            scorer,
+            cursors,
+            phrase_cursors,
+            required_driver_count,
+            allowed,
+            limit,
+            next_window: 0..FIRST_WINDOW_ROW_COUNT,
+            threshold: min_score,
+            accumulators: Vec::new(),
+            candidates: Vec::new(),
+            best_rows: Vec::new(),
+        })
+    }
+
+    /// Searches the next window of rows. Returns false if none was left.
+    pub fn search_window(&mut self) -> Result<bool, DecodeError> {
+        let window = self.next_window.start..self.next_window.end.min(self.allowed.len() as u32);
+        if window.is_empty() || self.cursors.is_empty() {
+            return Ok(false);
+        }
+        self.next_window =
+            window.end..window.end.saturating_add(window.end.min(MAX_WINDOW_ROW_COUNT));
+        self.cursors.iter_mut().for_each(|cursor| cursor.start_window(&window));
+        let total_bound: f64 = self.cursors.iter().map(|cursor| cursor.get_bound()).sum();
+        if total_bound >= self.threshold {
+            let driver_count = self.required_driver_count.unwrap_or_else(|| self.choose_drivers());
+            self.collect_candidates(window, driver_count, total_bound)?;
+            self.probe_candidates(driver_count)?;
+            self.accept_candidates()?;
+        }
+        Ok(true)
+    }
+
+    /// Returns the best rows in no particular order. Of rows that tie, lower ordinals are kept.
+    pub fn finish(mut self) -> Vec<ScoredRow> {
+        self.raise_threshold();
+        self.best_rows
+    }
+
+    /// Orders the cursors of a disjunction by bound for each posting, and returns how many of
+    /// them must drive.
+    fn choose_drivers(&mut self) -> usize {
+        let get_priority =
+            |cursor: &ClauseCursor| cursor.get_bound() / f64::from(cursor.posting_count);
+        self.cursors.sort_by(|left, right| get_priority(right).total_cmp(&get_priority(left)));
+        let mut probed_bound = 0.0;
+        let last_driver = self.cursors.iter().rposition(|cursor| {
+            probed_bound += cursor.get_bound();
+            cursor.bound.is_some() && probed_bound >= self.threshold
+        });
+        last_driver.map_or(0, |index| index + 1)
+    }
+
+    /// Replaces the candidates with the allowed rows of the drivers that can reach the threshold.
+    fn collect_candidates(
+        &mut self,
+        window: Range<u32>,
+        driver_count: usize,
+        total_bound: f64,
+    ) -> Result<(), DecodeError> {
+        let (drivers, probed) = self.cursors.split_at_mut(driver_count);
+        let probed_bound: f64 = probed.iter().map(|cursor| cursor.get_bound()).sum();
+        let (threshold, allowed, candidates) = (self.threshold, self.allowed, &mut self.candidates);
+        candidates.clear();
+        let mut add_candidate = |ordinal: u32, score: f64| {
+            if score + probed_bound >= threshold && allowed.contains(ordinal as usize) {
+                candidates.push(ScoredRow { ordinal, score });
+            }
+        };
+        if let [driver] = drivers {
+            return driver.visit_scores(window, total_bound, threshold, add_candidate);
+        }
+        let accumulators = &mut self.accumulators;
+        accumulators.resize(accumulators.len().max(window.len()), 0.0);
+        let mut matched = [0u64; MAX_WINDOW_ROW_COUNT as usize / 64];
+        for driver in drivers {
+            driver.visit_scores(window.clone(), total_bound, threshold, |ordinal, score| {
+                let index = (ordinal - window.start) as usize;
+                accumulators[index] += score;
+                matched[index / 64] |= 1 << (index % 64);
+            })?;
+        }
+        for (word_index, &(mut word)) in matched[..window.len().div_ceil(64)].iter().enumerate() {
+            while word != 0 {
+                let index = word_index * 64 + word.trailing_zeros() as usize;
+                add_candidate(
+                    window.start + index as u32,
+                    std::mem::take(&mut accumulators[index]),
+                );
+                word &= word - 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the scores of the other clauses, dropping candidates as soon as they cannot match or
+    /// cannot reach the threshold.
+    fn probe_candidates(&mut self, driver_count: usize) -> Result<(), DecodeError> {
+        let is_conjunction = self.required_driver_count.is_some();
+        let mut remaining = &mut self.cursors[driver_count..];
+        while let Some(first) = remaining.first().filter(|_| !self.candidates.is_empty()) {
+            let group_index = first.group_index;
+            let is_required = is_conjunction && self.scorer.query.groups[group_index].is_required;
+            let length = remaining.iter().take_while(|c| c.group_index == group_index).count();
+            let group;
+            (group, remaining) = remaining.split_at_mut(length);
+            let remaining_bound: f64 = remaining.iter().map(|cursor| cursor.get_bound()).sum();
+            let mut kept_count = 0;
+            for index in 0..self.candidates.len() {
+                let ScoredRow { ordinal, mut score } = self.candidates[index];
+                let mut is_match = !is_required;
+                for clause in group.iter_mut().filter(|clause| clause.bound.is_some()) {
+                    if let Some(frequency) = clause.cursor.find_frequency(ordinal)? {
+                        score += clause
+                            .scorer
+                            .compute_score(frequency, clause.lengths.get_length(ordinal));
+                        is_match = true;
+                    }
+                }
+                self.candidates[kept_count] = ScoredRow { ordinal, score };
+                kept_count += usize::from(is_match && score + remaining_bound >= self.threshold);
+            }
+            self.candidates.truncate(kept_count);
+        }
+        Ok(())
+    }
+
+    fn accept_candidates(&mut self) -> Result<(), DecodeError> {
+        let mut positions = vec![Vec::new(); self.phrase_cursors.len()];
+        for index in 0..self.candidates.len() {
+            let row = self.candidates[index];
+            if row.score < self.threshold {
+                continue;
+            }
+            for ((cursor, encoded), output) in self.phrase_cursors.iter_mut().zip(&mut positions) {
+                cursor.read_positions(row.ordinal, encoded, output)?;
+            }
+            if self.scorer.query.matches_phrase(|clause_index| &positions[clause_index]) {
+                self.best_rows.push(row);
+                if self.best_rows.len() > self.limit + self.limit / 2 {
+                    self.raise_threshold();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the best `limit` rows. Later rows have higher ordinals, so they must beat the worst.
+    fn raise_threshold(&mut self) {
+        if self.best_rows.len() > self.limit {
+            let (_, worst, _) =
+                self.best_rows.select_nth_unstable_by(self.limit - 1, |left, right| {
+                    right.score.total_cmp(&left.score).then(left.ordinal.cmp(&right.ordinal))
+                });
+            self.threshold = worst.score.next_up();
+            self.best_rows.truncate(self.limit);
+        }
+    }
+}
+
+impl ClauseCursor<'_> {
+    /// Calls `visit` with the ordinal and score of each posting in `window`, except in blocks
+    /// whose rows cannot reach `threshold` even with the best scores of all other clauses.
+    #[inline]
+    fn visit_scores(
+        &mut self,
+        window: Range<u32>,
+        total_bound: f64,
+        threshold: f64,
+        mut visit: impl FnMut(u32, f64),
+    ) -> Result<(), DecodeError> {
+        let (scorer, lengths, other_bound) =
+            (self.scorer, self.lengths, total_bound - self.get_bound());
+        self.cursor.visit_window(
+            window,
+            |block| scorer.compute_bound(block) + other_bound >= threshold,
+            |ordinals, frequencies| {
+                for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
+                    visit(ordinal, scorer.compute_score(frequency, lengths.get_length(ordinal)));
+                }
+            },
+        )
+    }
+}

@@ -1,0 +1,227 @@
+//! Compares the index with scoring every row, and feeds it corrupt blocks.
+
+use fixedbitset::FixedBitSet;
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::codec::DecodeError;
+
+fn get_analyzer() -> Analyzer {
+    Analyzer::for_language("english").unwrap()
+}
+
+/// Words with a skewed distribution, so that lists range from one posting to many blocks.
+fn generate_text(random: &mut StdRng, max_word_count: usize) -> String {
+    let generate_word = |_| match random.random_range(0.0..7.0f64).exp() as u32 {
+        3 => "the ".to_owned(),
+        rank => format!("w{rank} "),
+    };
+    (0..max_word_count).map(generate_word).collect()
+}
+
+fn generate_rows(random: &mut StdRng, row_count: usize) -> Vec<AnalyzedText> {
+    let generate_row = |_| {
+        let word_count = random.random_range(0.0..5.5f64).exp() as usize - 1;
+        get_analyzer().analyze(&generate_text(random, word_count))
+    };
+    (0..row_count).map(generate_row).collect()
+}
+
+fn get_lengths(rows: &[AnalyzedText]) -> RowLengths {
+    RowLengths::new(&rows.iter().map(|row| Some(row.get_length())).collect::<Vec<_>>())
+}
+
+fn build_blocks(
+    rows: &[(u32, &AnalyzedText)],
+    inputs: &[MergeInput],
+    lengths: &RowLengths,
+) -> Result<Vec<EncodedTermBlock>, MergeError> {
+    let inverted = InvertedRows::new(rows);
+    let mut blocks = Vec::new();
+    for range in TermRange::split(3) {
+        blocks.extend(merge_terms(range, &inverted, inputs, lengths)?);
+    }
+    Ok(blocks)
+}
+
+fn index_rows(rows: &[AnalyzedText]) -> Vec<EncodedTermBlock> {
+    build_blocks(&(0..).zip(rows).collect::<Vec<_>>(), &[], &get_lengths(rows)).unwrap()
+}
+
+fn get_merge_inputs<'a>(
+    blocks: &'a [EncodedTermBlock],
+    new_ordinals: &'a [u32],
+) -> Vec<MergeInput<'a>> {
+    let create_input = |encoded: &'a EncodedTermBlock| {
+        let block = TermBlock::decode(&encoded.postings).ok()?;
+        Some(MergeInput { block, positions: &encoded.positions, new_ordinals })
+    };
+    blocks.iter().filter_map(create_input).collect()
+}
+
+/// Searches fields that share one index.
+fn search_blocks(
+    scorer: &Bm25Scorer,
+    blocks: &[EncodedTermBlock],
+    lengths: &RowLengths,
+    allowed: &FixedBitSet,
+    limit: usize,
+) -> Result<Vec<ScoredRow>, DecodeError> {
+    let mut postings = vec![None; scorer.query.clauses.len()];
+    for (clause, output) in scorer.query.clauses.iter().zip(&mut postings) {
+        for encoded in blocks {
+            let block = TermBlock::decode(&encoded.postings)?;
+            if let Some(index) = block.find_term(clause.term) {
+                let positions = block.get_positions(&encoded.positions, index)?;
+                let list = block.get_list(index)?;
+                list.count_live(allowed)?;
+                *output = Some(ClausePostings { list, positions, lengths });
+            }
+        }
+    }
+    let mut search = RunSearch::new(scorer, &postings, allowed, limit, 0.0)?;
+    while search.search_window()? {}
+    Ok(sort_rows(search.finish()))
+}
+
+fn sort_rows(mut rows: Vec<ScoredRow>) -> Vec<ScoredRow> {
+    rows.sort_by(|left, right| {
+        right.score.total_cmp(&left.score).then(left.ordinal.cmp(&right.ordinal))
+    });
+    rows
+}
+
+fn create_scorer<'a>(query: &'a ParsedQuery, rows: &[AnalyzedText]) -> Bm25Scorer<'a> {
+    let mut statistics = FieldStatistics::default();
+    rows.iter().for_each(|row| statistics.add_row(Some(row.get_length())));
+    let count_rows = |clause: &Clause| {
+        rows.iter().filter(|row| !row.get_positions(clause.term).is_empty()).count() as u64
+    };
+    Bm25Scorer::new(
+        query,
+        &[statistics; 2],
+        &query.clauses.iter().map(count_rows).collect::<Vec<_>>(),
+    )
+}
+
+#[test]
+fn pruned_search_equals_scoring_every_row() {
+    let mut random = StdRng::seed_from_u64(1);
+    let rows = generate_rows(&mut random, 20_000);
+    let (blocks, lengths) = (index_rows(&rows), get_lengths(&rows));
+    let fields = [(get_analyzer(), 1.0), (Analyzer::for_language("none").unwrap(), 0.3)];
+    for index in 0..300 {
+        let mode = [MatchMode::Any, MatchMode::All, MatchMode::Phrase][index % 3];
+        let text = generate_text(&mut random, 1 + index % 5);
+        let query = ParsedQuery::new(&text, &fields[..1 + index % 2], mode);
+        let scorer = create_scorer(&query, &rows);
+        let selectivity = [1.0, 0.5, 0.01][random.random_range(0..3)];
+        let mut allowed = FixedBitSet::with_capacity(rows.len());
+        allowed.extend((0..rows.len()).filter(|_| random.random_bool(selectivity)));
+        let score_row = |ordinal: usize| {
+            let get_frequency =
+                |clause: &Clause| rows[ordinal].get_positions(clause.term).len() as u32;
+            let frequencies: Vec<u32> = query.clauses.iter().map(get_frequency).collect();
+            let score = scorer.score_row(&frequencies, |_| Some(&rows[ordinal]))?;
+            Some(ScoredRow { ordinal: ordinal as u32, score })
+        };
+        let limit = [1, 10, 300][random.random_range(0..3)];
+        let mut expected = sort_rows(allowed.ones().filter_map(score_row).collect());
+        expected.truncate(limit);
+        let actual = search_blocks(&scorer, &blocks, &lengths, &allowed, limit).unwrap();
+        assert_eq!(actual, expected, "{mode:?} query {text:?}");
+    }
+}
+
+#[test]
+fn score_follows_the_bm25_formula() {
+    let rows = ["fox fox owl", "owl", "elm oak"].map(|text| get_analyzer().analyze(text));
+    let query = ParsedQuery::new("Foxes", &[(get_analyzer(), 3.0)], MatchMode::Any);
+    let score = create_scorer(&query, &rows).score_row(&[2], |_| Some(&rows[0])).unwrap();
+    let expected = 3.0 * (1.0f64 + 2.5 / 1.5).ln() * 2.0 * 2.2 / (2.0 + 1.2 * (0.25 + 0.75 * 1.5));
+    assert!((score - expected).abs() < 1e-12, "{score} != {expected}");
+}
+
+#[test]
+fn phrase_requires_the_same_gaps() {
+    let rows = ["seal the log", "seal log", "log the seal", "seal one log"]
+        .map(|text| get_analyzer().analyze(text));
+    let query = ParsedQuery::new("sealing a log", &[(get_analyzer(), 1.0)], MatchMode::Phrase);
+    let scorer = create_scorer(&query, &rows);
+    let matches = rows.each_ref().map(|row| scorer.score_row(&[1, 1], |_| Some(row)).is_some());
+    assert_eq!(matches, [true, false, false, true]);
+}
+
+#[test]
+fn spans_are_in_code_points_and_join_overlapping_bigrams() {
+    let spans = find_matching_spans(get_analyzer(), "the log 向量检索", "😀 The logs加速向量检索");
+    assert_eq!(spans, [6..10, 12..16]);
+}
+
+#[test]
+fn merging_equals_indexing_the_remaining_rows() {
+    let mut random = StdRng::seed_from_u64(2);
+    // Sources 0 and 1 are runs, and source 2 is in memory.
+    let mut sources = [(); 3].map(|()| (Vec::new(), Vec::new()));
+    let mut live_rows = Vec::new();
+    for row in generate_rows(&mut random, 15_000) {
+        let (rows, new_ordinals) = &mut sources[random.random_range(0..3)];
+        let is_live = random.random_bool(0.8);
+        new_ordinals.push(if is_live { live_rows.len() as u32 } else { u32::MAX });
+        live_rows.extend(is_live.then(|| row.clone()));
+        rows.push(row);
+    }
+    let runs = [index_rows(&sources[0].0), index_rows(&sources[1].0)];
+    let inputs: Vec<_> = (0..2).flat_map(|i| get_merge_inputs(&runs[i], &sources[i].1)).collect();
+    let rows = sources[2].1.iter().copied().zip(&sources[2].0);
+    let rows: Vec<_> = rows.filter(|row| row.0 != u32::MAX).collect();
+    let merged = build_blocks(&rows, &inputs, &get_lengths(&live_rows)).unwrap();
+    let get_bytes = |blocks: Vec<EncodedTermBlock>| -> Vec<_> {
+        blocks.into_iter().map(|block| (block.postings, block.positions)).collect()
+    };
+    assert!(get_bytes(merged) == get_bytes(index_rows(&live_rows)));
+}
+
+proptest! {
+    #[test]
+    fn lengths_round_trip_and_give_live_statistics(
+        rows in prop::collection::vec((prop::option::of(0..100_000u32), any::<[bool; 2]>()), 0..200),
+    ) {
+        let encoded = RowLengths::new(&rows.iter().map(|row| row.0).collect::<Vec<_>>());
+        let lengths = RowLengths::decode(encoded.get_bytes().to_vec().into(), rows.len() as u32)?;
+        let [old, new] = [0, 1].map(|version| {
+            let mut statistics = FieldStatistics::default();
+            rows.iter().filter(|row| !row.1[version]).for_each(|row| statistics.add_row(row.0));
+            (statistics, (0..rows.len()).filter(|&i| rows[i].1[version]).collect::<FixedBitSet>())
+        });
+        prop_assert_eq!(lengths.update_statistics(old.0, &old.1, &new.1), new.0);
+    }
+
+    #[test]
+    fn corrupt_blocks_give_errors_or_valid_ordinals(
+        seed: u64,
+        changes in prop::collection::vec(any::<(prop::sample::Index, bool, u8)>(), 1..6),
+    ) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let texts = ["w1 w2", "w2 w1 w1 w4", "w1"];
+        let rows: Vec<_> =
+            (0..600).map(|_| get_analyzer().analyze(texts[random.random_range(0..3)])).collect();
+        let (mut blocks, lengths) = (index_rows(&rows), get_lengths(&rows));
+        for (index, is_positions, byte) in changes {
+            let block_index = random.random_range(0..blocks.len());
+            let block = &mut blocks[block_index];
+            *index.get_mut(if is_positions { &mut block.positions } else { &mut block.postings }) = byte;
+        }
+        let allowed: FixedBitSet = (0..rows.len()).collect();
+        for mode in [MatchMode::Any, MatchMode::Phrase] {
+            let query = ParsedQuery::new("w2 w1", &[(get_analyzer(), 1.0)], mode);
+            let found = search_blocks(&create_scorer(&query, &rows), &blocks, &lengths, &allowed, 500);
+            prop_assert!(found.iter().flatten().all(|row| row.ordinal < 600));
+        }
+        let new_ordinals: Vec<u32> = (0..600).collect();
+        let merged = build_blocks(&[], &get_merge_inputs(&blocks, &new_ordinals), &lengths);
+        prop_assert!(merged.iter().flatten().all(|block| TermBlock::decode(&block.postings).is_ok()));
+    }
+}
