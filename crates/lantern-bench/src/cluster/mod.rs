@@ -153,14 +153,19 @@ impl LocalCluster {
 
     /// Starts the given nodes again on their previous addresses, killing any that still run.
     pub async fn restart_nodes(&mut self, indexes: &[usize]) -> Result<()> {
-        for &index in indexes {
-            self.kill_node(index).await?;
-        }
+        self.kill_nodes(indexes).await?;
         let started = indexes.iter().map(|&index| self.start_node(index));
         for (&index, node) in indexes.iter().zip(futures::future::try_join_all(started).await?) {
             self.nodes[index] = node;
         }
         self.write_description()
+    }
+
+    /// Like [`Self::restart_nodes`], and deletes their cache files in between.
+    pub async fn restart_with_empty_caches(&mut self, indexes: &[usize]) -> Result<()> {
+        self.kill_nodes(indexes).await?;
+        indexes.iter().try_for_each(|&index| self.wipe_cache(index))?;
+        self.restart_nodes(indexes).await
     }
 
     async fn start_node(&self, index: usize) -> Result<Node> {
@@ -275,19 +280,25 @@ impl LocalCluster {
         self.options.data_directory.join(format!("node-{index}.log"))
     }
 
-    /// Sends SIGKILL and waits for the process to exit.
-    pub async fn kill_node(&mut self, index: usize) -> Result<()> {
-        self.end_node(index, Signal::KILL).await.map(drop)
+    /// Sends SIGKILL to all the given nodes, and then waits for them to exit.
+    pub async fn kill_nodes(&mut self, indexes: &[usize]) -> Result<()> {
+        for &index in indexes {
+            self.nodes[index].server.send_signal(Signal::KILL)?;
+        }
+        for &index in indexes {
+            self.wait_for_exit(index).await?;
+        }
+        Ok(())
     }
 
     /// Sends SIGTERM and waits for the node to hand over its tenants and exit.
     pub async fn terminate_node(&mut self, index: usize) -> Result<ExitStatus> {
-        self.end_node(index, Signal::TERM).await
+        self.nodes[index].server.send_signal(Signal::TERM)?;
+        self.wait_for_exit(index).await
     }
 
-    async fn end_node(&mut self, index: usize, signal: Signal) -> Result<ExitStatus> {
+    async fn wait_for_exit(&mut self, index: usize) -> Result<ExitStatus> {
         let node = &mut self.nodes[index];
-        node.server.send_signal(signal)?;
         let status = node.server.wait_for_exit(EXIT_TIMEOUT).await;
         if let Some(proxy) = node.proxy.take() {
             proxy.stop().await;

@@ -1,0 +1,308 @@
+//! The flags of `lantern bench`, and the settings that they resolve to.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+use serde::{Deserialize, Serialize};
+
+use crate::faults::{FaultKind, Victim};
+use crate::load::{CommitMix, TrafficPattern};
+
+/// The full workloads run on this many nodes. Fewer nodes get a proportional share by default.
+const FULL_NODE_COUNT: usize = 15;
+const FULL_COMMIT_RATE: f64 = 25_000.0;
+const FULL_TENANT_COUNT: f64 = 3_000.0;
+const QUERIES_PER_COMMIT: f64 = 0.1;
+const CORES_PER_NODE: usize = 2;
+const REQUESTS_PER_SECOND_PER_THREAD: f64 = 10_000.0;
+const MAX_SECONDS: f64 = 86_400.0;
+const MAX_RATE: f64 = 10e6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WorkloadName {
+    /// 50% insert, 45% overwrite, 5% delete on 500,000 rows, for 120 s.
+    Peak,
+    /// 10% insert, 80% overwrite, 10% delete on 2 million rows, for 30 minutes.
+    Churn,
+}
+
+impl WorkloadName {
+    pub(crate) fn get_commit_mix(self) -> CommitMix {
+        match self {
+            Self::Peak => CommitMix { insert_percent: 50, delete_percent: 5 },
+            Self::Churn => CommitMix { insert_percent: 10, delete_percent: 10 },
+        }
+    }
+}
+
+fn parse_seconds(text: &str) -> Result<f64, String> {
+    parse_bounded_number(text, MAX_SECONDS)
+}
+
+fn parse_rate(text: &str) -> Result<f64, String> {
+    parse_bounded_number(text, MAX_RATE)
+}
+
+fn parse_bounded_number(text: &str, max: f64) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (0.0..=max).contains(number));
+    number.ok_or_else(|| format!("expected a number from 0 to {max}"))
+}
+
+/// Runs an open-loop workload, checks every answer, and reports latency, cost and CPU.
+#[derive(Args, Clone, Debug)]
+pub struct BenchArguments {
+    #[arg(value_enum, default_value = "peak")]
+    pub workload: WorkloadName,
+    /// Also writes the report to this file, as JSON with histograms and time series.
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Runs nothing: merges the JSON reports of the generators of one run.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    pub merge: Vec<PathBuf>,
+    #[command(flatten, next_help_heading = "Load")]
+    pub load: LoadArguments,
+    #[command(flatten, next_help_heading = "Local cluster")]
+    pub local: LocalArguments,
+    #[command(flatten, next_help_heading = "Running cluster")]
+    pub remote: RemoteArguments,
+    #[command(flatten, next_help_heading = "Faults")]
+    pub faults: FaultArguments,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct LoadArguments {
+    /// Commits a second [default: 1,667 for each node].
+    #[arg(long, value_parser = parse_rate)]
+    pub rate: Option<f64>,
+    /// Hybrid queries a second [default: a tenth of --rate].
+    #[arg(long, value_parser = parse_rate)]
+    pub query_rate: Option<f64>,
+    /// More commits a second, all to the first tenant, which the report keeps apart.
+    #[arg(long, default_value_t = 0.0, value_parser = parse_rate)]
+    pub hot_tenant_rate: f64,
+    /// [default: 200 for each node]
+    #[arg(long)]
+    pub tenants: Option<usize>,
+    /// Rows loaded before the run [default: the workload's, in proportion to the nodes].
+    #[arg(long)]
+    pub preload: Option<u64>,
+    #[arg(long, value_enum, default_value = "zipf")]
+    pub traffic: TrafficPattern,
+    /// The exponent of Zipf's law.
+    #[arg(long, default_value_t = 1.0)]
+    pub skew: f64,
+    /// Seeds the data, the arrivals, the faults and the simulator [default: random].
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Measured seconds [default: the workload's].
+    #[arg(long, value_parser = parse_seconds)]
+    pub duration: Option<f64>,
+    /// Seconds of load before the measurement.
+    #[arg(long, default_value_t = 10.0, value_parser = parse_seconds)]
+    pub warm_up: f64,
+    /// Idle seconds after the load, before the bucket's size is read. Their bill is reported too.
+    #[arg(long, default_value_t = 0.0, value_parser = parse_seconds)]
+    pub settle: f64,
+    /// Seconds after which a request counts as failed.
+    #[arg(long, default_value_t = 30.0, value_parser = parse_seconds)]
+    pub request_timeout: f64,
+    /// Attempts for each request; 1 shows refusals under overload [default: no limit].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_attempts: Option<u32>,
+    /// Rows of each tenant that the audit reads in all four models; 0 reads all.
+    #[arg(long, default_value_t = 500)]
+    pub audit_rows: usize,
+    /// Sends requests to the nodes in turn, which makes them forward.
+    #[arg(long)]
+    pub no_follow_owner: bool,
+    /// Threads that send the load [default: one for each 10,000 requests a second].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct LocalArguments {
+    /// Node processes [default: 15, or one for every two cores if that is fewer].
+    #[arg(long, conflicts_with = "url")]
+    pub nodes: Option<usize>,
+    /// The simulator's fault profile.
+    #[arg(long, default_value = "standard", value_parser = ["none", "standard", "slow", "hostile"])]
+    pub profile: String,
+    /// Changes settings of that profile, as a JSON object for `PUT /_admin/profile`.
+    #[arg(long, value_name = "JSON")]
+    pub profile_settings: Option<String>,
+    /// The nodes' `--layout`.
+    #[arg(long)]
+    pub layout: Option<String>,
+    /// More flags for `lantern serve`, separated by spaces.
+    #[arg(long, value_name = "FLAGS", default_value = "", allow_hyphen_values = true)]
+    pub node_flags: String,
+    /// Flags for `lantern s3sim`, separated by spaces.
+    #[arg(long, value_name = "FLAGS", default_value = "--in-memory", allow_hyphen_values = true)]
+    pub simulator_flags: String,
+    /// Keeps caches and logs here [default: a temporary directory, removed unless the run fails].
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// The `lantern` executable of the cluster, to measure another version [default: this one].
+    #[arg(long, value_name = "FILE")]
+    pub executable: Option<PathBuf>,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct RemoteArguments {
+    /// Drives these nodes instead of starting a cluster. Use the URLs that they advertise.
+    #[arg(long, value_delimiter = ',')]
+    pub url: Vec<String>,
+    /// The simulator or its shards, for the bill and the bucket's size.
+    #[arg(long, value_delimiter = ',', value_name = "URL", requires = "url")]
+    pub bucket_url: Vec<String>,
+    /// A bearer token with the read, write and admin scopes.
+    #[arg(long, env = "LANTERN_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// The PEM certificates that sign the nodes' certificates.
+    #[arg(long, value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+    /// [default: bench-SEED]
+    #[arg(long)]
+    pub tenant_prefix: Option<String>,
+    /// Skips the preload: an earlier run with the same tenants and --preload has loaded the rows.
+    #[arg(long, requires = "url")]
+    pub reuse_data: bool,
+    /// The number of generators that share the load, each with a disjoint set of tenants.
+    #[arg(long, default_value_t = 1, requires_all = ["url", "seed"])]
+    pub generator_count: usize,
+    /// Which of them this is, from 0.
+    #[arg(long, default_value_t = 0)]
+    pub generator_index: usize,
+    /// The Unix time at which the warm-up begins, so that all generators start together.
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct FaultArguments {
+    /// Faults to inject, in order.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub fault: Vec<FaultKind>,
+    /// Seconds from the start of the measurement to the first fault.
+    #[arg(long, default_value_t = 10.0, value_parser = parse_seconds)]
+    pub fault_at: f64,
+    /// Seconds until a fault is undone, and a killed node restarts with an empty cache.
+    #[arg(long, default_value_t = 30.0, value_parser = parse_seconds)]
+    pub fault_duration: f64,
+    /// Seconds from the end of one fault to the next.
+    #[arg(long, default_value_t = 10.0, value_parser = parse_seconds)]
+    pub fault_gap: f64,
+    /// Repeats the list of faults until the run ends.
+    #[arg(long)]
+    pub repeat_faults: bool,
+    /// The node that fails: `hottest` (the busiest tenant's owner), `largest` (the owner of the
+    /// most tenants), `random`, or an index.
+    #[arg(long, default_value = "largest")]
+    pub victim: Victim,
+}
+
+/// The load of a run, with every default filled in. Reports include it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub workload: WorkloadName,
+    pub node_count: usize,
+    pub commit_rate: f64,
+    pub query_rate: f64,
+    pub hot_tenant_rate: f64,
+    pub tenant_count: usize,
+    pub preload_row_count: u64,
+    pub traffic: TrafficPattern,
+    pub skew: f64,
+    pub seed: u64,
+    pub duration_seconds: f64,
+    pub warm_up_seconds: f64,
+    pub settle_seconds: f64,
+    pub request_timeout_seconds: f64,
+    pub max_attempts: Option<u32>,
+    pub audit_row_count: usize,
+    pub tenant_prefix: String,
+    pub reuses_data: bool,
+    pub generator_count: usize,
+    pub generator_index: usize,
+    /// The bucket profile and node flags of a local cluster.
+    pub cluster: String,
+}
+
+pub(crate) fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+impl LocalArguments {
+    pub(crate) fn get_node_arguments(&self) -> Vec<String> {
+        let layout = self.layout.iter().flat_map(|layout| ["--layout", layout]);
+        layout.chain(self.node_flags.split_whitespace()).map(str::to_owned).collect()
+    }
+}
+
+impl BenchArguments {
+    pub(crate) fn resolve_settings(&self) -> Result<Settings> {
+        let Self { workload, load, local, remote, .. } = self;
+        let (node_count, cluster) = if remote.url.is_empty() {
+            let fitting_count = (get_core_count() / CORES_PER_NODE).clamp(1, FULL_NODE_COUNT);
+            let mut parts = vec![format!("profile {}", local.profile)];
+            parts.extend(
+                local.profile_settings.clone().into_iter().chain(local.get_node_arguments()),
+            );
+            (local.nodes.unwrap_or(fitting_count), parts.join(" "))
+        } else {
+            (remote.url.len(), "running cluster".to_owned())
+        };
+        let share = node_count as f64 / FULL_NODE_COUNT as f64;
+        let (full_row_count, duration) = match workload {
+            WorkloadName::Peak => (500_000.0, 120.0),
+            WorkloadName::Churn => (2_000_000.0, 1_800.0),
+        };
+        let commit_rate = load.rate.unwrap_or((FULL_COMMIT_RATE * share).round());
+        let seed = load.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let settings = Settings {
+            workload: *workload,
+            node_count,
+            commit_rate,
+            query_rate: load.query_rate.unwrap_or(commit_rate * QUERIES_PER_COMMIT),
+            hot_tenant_rate: load.hot_tenant_rate,
+            tenant_count: load.tenants.unwrap_or((FULL_TENANT_COUNT * share).round() as usize),
+            preload_row_count: load.preload.unwrap_or((full_row_count * share).round() as u64),
+            traffic: load.traffic,
+            skew: load.skew,
+            seed,
+            duration_seconds: load.duration.unwrap_or(duration),
+            warm_up_seconds: load.warm_up,
+            settle_seconds: load.settle,
+            request_timeout_seconds: load.request_timeout,
+            max_attempts: load.max_attempts,
+            audit_row_count: load.audit_rows,
+            tenant_prefix: remote.tenant_prefix.clone().unwrap_or_else(|| format!("bench-{seed}")),
+            reuses_data: remote.reuse_data,
+            generator_count: remote.generator_count,
+            generator_index: remote.generator_index,
+            cluster,
+        };
+        let Settings { tenant_count, generator_count, generator_index, .. } = settings;
+        ensure!(node_count > 0, "--nodes is 0; it must be at least 1");
+        ensure!(settings.duration_seconds > 0.0, "--duration is 0; it must be positive");
+        ensure!(
+            generator_index < generator_count && generator_count <= tenant_count,
+            "expected --generator-index ({generator_index}) < --generator-count ({generator_count}) <= --tenants ({tenant_count})"
+        );
+        for fault in &self.faults.fault {
+            fault.check_support(node_count, remote.url.is_empty())?;
+        }
+        Ok(settings)
+    }
+
+    pub(crate) fn get_thread_count(&self, settings: &Settings) -> usize {
+        let shared_rate =
+            (settings.commit_rate + settings.query_rate) / settings.generator_count as f64;
+        let needed_count =
+            ((shared_rate + settings.hot_tenant_rate) / REQUESTS_PER_SECOND_PER_THREAD).ceil();
+        self.load.threads.map_or((needed_count as usize).clamp(1, get_core_count()), usize::from)
+    }
+}

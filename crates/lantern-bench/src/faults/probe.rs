@@ -1,0 +1,87 @@
+//! Measures how long each tenant of a failed node takes to commit and to answer again.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::FaultKind;
+use crate::http::{RetryPolicy, Workers};
+use crate::load::{Driver, Tenant};
+use crate::report::{FaultReport, Latencies};
+
+/// A probe starts at the failed node like any client, and then tries other nodes often enough
+/// that its own retries add little to the measured time.
+const PROBE_POLICY: RetryPolicy = RetryPolicy {
+    timeout: Duration::from_secs(90),
+    max_attempts: u32::MAX,
+    resend_interval: Duration::from_millis(500),
+    always_resends: true,
+};
+
+/// Marks exactly the tenants that `nodes` own as affected, and returns them.
+pub(super) fn mark_affected_tenants(driver: &Driver, nodes: &[usize]) -> Vec<Arc<Tenant>> {
+    let mark_tenant = |tenant: &&Arc<Tenant>| {
+        let is_affected = tenant.route.get_owner().is_some_and(|owner| nodes.contains(&owner));
+        tenant.is_affected.store(is_affected, Ordering::Relaxed);
+        is_affected
+    };
+    driver.tenants.iter().filter(mark_tenant).cloned().collect()
+}
+
+/// The time and nodes of a fault.
+pub(super) struct Onset {
+    pub kind: FaultKind,
+    pub nodes: Vec<usize>,
+    pub measurement_start: Instant,
+    pub time: Instant,
+}
+
+/// Sends one new commit and one hybrid query to each tenant, starting at the first poll. A tenant
+/// with little traffic is thereby measured like a busy one. The report ends when all have answered.
+pub(super) async fn probe_tenants(
+    driver: Arc<Driver>,
+    workers: Arc<Workers>,
+    tenants: Vec<Arc<Tenant>>,
+    onset: Onset,
+) -> FaultReport {
+    let probes = tenants.into_iter().map(|tenant| {
+        let (driver, time) = (driver.clone(), onset.time);
+        workers.spawn(async move {
+            let mut randoms = [(); 2].map(|()| SmallRng::seed_from_u64(rand::random()));
+            let [commit_random, query_random] = &mut randoms;
+            tokio::join!(
+                async {
+                    driver
+                        .send_random_commit(&tenant, PROBE_POLICY, commit_random)
+                        .await
+                        .then(|| time.elapsed())
+                },
+                async {
+                    driver
+                        .send_hybrid_query(&tenant, PROBE_POLICY, query_random)
+                        .await
+                        .then(|| time.elapsed())
+                },
+            )
+        })
+    });
+    let (mut first_commits, mut first_queries) = (Latencies::default(), Latencies::default());
+    for result in join_all(probes).await {
+        let (commit_time, query_time) = result.unwrap_or_default();
+        first_commits.record(commit_time);
+        first_queries.record(query_time);
+    }
+    let endpoints = driver.router.get_endpoints();
+    FaultReport {
+        kind: onset.kind,
+        nodes: onset.nodes.iter().map(|index| endpoints[*index].url.clone()).collect(),
+        start_seconds: (onset.time - onset.measurement_start).as_secs_f64(),
+        end_seconds: onset.measurement_start.elapsed().as_secs_f64(),
+        first_commits,
+        first_queries,
+    }
+}

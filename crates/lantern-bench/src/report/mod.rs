@@ -1,0 +1,142 @@
+//! The result of a run: raw measurements, which merge across generators, and figures derived
+//! from them.
+
+mod latency;
+mod recorder;
+mod resources;
+mod summary;
+mod text;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use lantern_check::history::CheckReport;
+use serde::{Deserialize, Serialize};
+
+use crate::arguments::Settings;
+use crate::faults::FaultKind;
+pub use latency::Latencies;
+pub use recorder::{LoadMeasurements, Recorder, RequestKind, RequestLatencies};
+pub use resources::{ResourceSample, ResourceSampler};
+pub use summary::Summary;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub settings: Settings,
+    /// The cores of the generator's machine.
+    pub core_count: usize,
+    pub load: LoadMeasurements,
+    /// One sample a second, from the start to the end of the measurement.
+    pub resources: Vec<ResourceSample>,
+    /// One sample a second during `--settle`, and at least one.
+    pub idle_resources: Vec<ResourceSample>,
+    pub faults: Vec<FaultReport>,
+    pub recall: Vec<TenantRecall>,
+    /// The data size of every chunk written, preload included, and of the rows that remain.
+    pub committed_bytes: u64,
+    pub live_bytes: u64,
+    pub live_row_count: u64,
+    /// Whether every node was killed and its cache deleted before the audit.
+    pub is_audit_cold: bool,
+    pub check: CheckReport,
+    /// What kept the run or its audit from finishing.
+    pub failures: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantRecall {
+    pub row_count: usize,
+    /// How many of the `expected_count` true nearest rows the searches returned.
+    pub found_count: usize,
+    pub expected_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FaultReport {
+    pub kind: FaultKind,
+    /// The URLs of the nodes that failed.
+    pub nodes: Vec<String>,
+    /// Seconds from the start of the measurement.
+    pub start_seconds: f64,
+    pub end_seconds: f64,
+    /// For each affected tenant, the time from the fault to its first commit and hybrid query.
+    pub first_commits: Latencies,
+    pub first_queries: Latencies,
+}
+
+#[derive(Serialize)]
+struct ReportFile<'a> {
+    summary: Summary,
+    #[serde(flatten)]
+    report: &'a Report,
+}
+
+impl Report {
+    /// Whether the run finished and no promise was violated.
+    pub fn is_clean(&self) -> bool {
+        self.check.is_clean() && self.failures.is_empty()
+    }
+
+    pub fn write_json(&self, path: &Path) -> Result<()> {
+        let json =
+            serde_json::to_vec(&ReportFile { summary: self.compute_summary(), report: self })?;
+        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Combines the reports of all generators of one run.
+    pub fn merge_files(paths: &[PathBuf]) -> Result<Self> {
+        let read_report = |path: &PathBuf| -> Result<Self> {
+            let parsed = std::fs::read(path).and_then(|json| Ok(serde_json::from_slice(&json)?));
+            parsed.with_context(|| format!("cannot read report {}", path.display()))
+        };
+        let mut reports = paths.iter().map(read_report).collect::<Result<Vec<_>>>()?;
+        reports.sort_by_key(|report| report.settings.generator_index);
+        let mut reports = reports.into_iter();
+        let mut merged = reports.next().context("--merge needs at least one report")?;
+        let first_settings = merged.settings.clone();
+        ensure!(
+            first_settings.generator_count == paths.len(),
+            "the run had {} generators, but --merge got {} reports",
+            first_settings.generator_count,
+            paths.len()
+        );
+        for (report, generator_index) in reports.zip(1..) {
+            let expected = Settings { generator_index, ..first_settings.clone() };
+            ensure!(
+                report.settings == expected,
+                "expected a report with {expected:?}, found {:?}",
+                report.settings
+            );
+            merged.add_generator(report);
+        }
+        Ok(merged)
+    }
+
+    /// Every generator samples the whole cluster, so only its own CPU time is added.
+    fn add_generator(&mut self, other: Self) {
+        self.load.merge(&other.load);
+        for (sample, other) in self.resources.iter_mut().zip(&other.resources) {
+            sample.generator_cpu_seconds += other.generator_cpu_seconds;
+        }
+        for fault in other.faults {
+            let is_same = |known: &&mut FaultReport| {
+                known.nodes == fault.nodes
+                    && (known.start_seconds - fault.start_seconds).abs() < 2.0
+            };
+            match self.faults.iter_mut().find(is_same) {
+                Some(known) => {
+                    known.first_commits.merge(&fault.first_commits);
+                    known.first_queries.merge(&fault.first_queries);
+                    known.end_seconds = known.end_seconds.max(fault.end_seconds);
+                }
+                None => self.faults.push(fault),
+            }
+        }
+        self.recall.extend(other.recall);
+        self.committed_bytes += other.committed_bytes;
+        self.live_bytes += other.live_bytes;
+        self.live_row_count += other.live_row_count;
+        self.check.merge("", other.check);
+        self.failures.extend(other.failures);
+    }
+}

@@ -1,0 +1,193 @@
+//! The report as text.
+
+use std::fmt::{self, Display, Formatter};
+
+use indicatif::{DecimalBytes, HumanCount};
+
+use super::summary::{MAX_GENERATOR_LAG_MS, Summary};
+use super::{FaultReport, Latencies, Report};
+
+fn format_bytes(bytes: f64) -> DecimalBytes {
+    DecimalBytes(bytes as u64)
+}
+
+fn format_count(count: f64) -> HumanCount {
+    HumanCount(count.round() as u64)
+}
+
+fn format_name(value: impl serde::Serialize) -> String {
+    serde_json::to_string(&value).unwrap_or_default().replace('"', "")
+}
+
+fn write_latency_row<const DIGITS: u8>(
+    output: &mut Formatter,
+    name: &str,
+    latencies: &Latencies<DIGITS>,
+) -> fmt::Result {
+    if latencies.get_request_count() == 0 {
+        return Ok(());
+    }
+    let [count, failed_count] = [latencies.get_request_count(), latencies.failed_count]
+        .map(|count| HumanCount(count).to_string());
+    write!(output, "  {name:<26}{count:>12}{failed_count:>9}")?;
+    for quantile in [0.5, 0.9, 0.99, 0.999, 1.0] {
+        write!(output, "{:>9.1}", latencies.get_quantile_ms(quantile))?;
+    }
+    writeln!(output)
+}
+
+impl Display for Report {
+    fn fmt(&self, output: &mut Formatter) -> fmt::Result {
+        let summary = self.compute_summary();
+        self.write_settings(output)?;
+        self.write_latencies(output, &summary)?;
+        self.faults.iter().try_for_each(|fault| self.write_fault(output, fault))?;
+        writeln!(output)?;
+        self.write_resources(output, &summary)?;
+        self.write_verdict(output, &summary)
+    }
+}
+
+impl Report {
+    fn write_settings(&self, output: &mut Formatter) -> fmt::Result {
+        let settings = &self.settings;
+        writeln!(
+            output,
+            "Workload {}: {} commits/s and {} queries/s for {} s; {} tenants, {} traffic, {} rows preloaded; seed {}",
+            format_name(settings.workload),
+            format_count(settings.commit_rate + settings.hot_tenant_rate),
+            format_count(settings.query_rate),
+            settings.duration_seconds,
+            HumanCount(settings.tenant_count as u64),
+            format_name(settings.traffic),
+            HumanCount(settings.preload_row_count),
+            settings.seed,
+        )?;
+        writeln!(
+            output,
+            "Cluster: {} nodes (the full workload has 15), {}; this machine has {} cores\n",
+            settings.node_count, settings.cluster, self.core_count
+        )
+    }
+
+    fn write_latencies(&self, output: &mut Formatter, summary: &Summary) -> fmt::Result {
+        write!(output, "{:<28}{:>12}", "Latency in ms", "requests")?;
+        for heading in ["failed", "p50", "p90", "p99", "p99.9", "max"] {
+            write!(output, "{heading:>9}")?;
+        }
+        writeln!(output)?;
+        let latencies = &self.load.latencies;
+        write_latency_row(output, "commits", &summary.commits)?;
+        if self.settings.hot_tenant_rate > 0.0 {
+            write_latency_row(output, "  of the hot tenant", &latencies.affected_commits)?;
+            write_latency_row(output, "  of the other tenants", &latencies.commits)?;
+        }
+        write_latency_row(output, "hybrid queries", &summary.queries)?;
+        write_latency_row(output, "overload refusals", &self.load.overload_refusals)?;
+        write_latency_row(output, "generator lag", &self.load.generator_lag)
+    }
+
+    fn write_fault(&self, output: &mut Formatter, fault: &FaultReport) -> fmt::Result {
+        let FaultReport { kind, nodes, start_seconds, end_seconds, .. } = fault;
+        let (kind, nodes) = (format_name(kind), nodes.join(" "));
+        writeln!(output, "\nFault {kind} from {start_seconds:.1} s to {end_seconds:.1} s {nodes}")?;
+        let latencies = self.collect_fault_latencies(fault);
+        write_latency_row(output, "first commit of a tenant", &fault.first_commits)?;
+        write_latency_row(output, "first query of a tenant", &fault.first_queries)?;
+        write_latency_row(output, "commits, affected tenants", &latencies.affected_commits)?;
+        write_latency_row(output, "commits, other tenants", &latencies.commits)?;
+        write_latency_row(output, "queries, other tenants", &latencies.queries)?;
+        if fault.first_commits.get_request_count() > 0 {
+            writeln!(
+                output,
+                "  Takeover time of the worst tenant: a commit after {:.2} s, a hybrid query after {:.2} s",
+                fault.first_commits.get_quantile_ms(1.0) / 1e3,
+                fault.first_queries.get_quantile_ms(1.0) / 1e3,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_resources(&self, output: &mut Formatter, summary: &Summary) -> fmt::Result {
+        writeln!(output, "Goodput  {} commits/s", format_count(summary.goodput))?;
+        if let Some(bucket) = &summary.bucket {
+            let (per_million, per_hour) =
+                (bucket.dollars_per_million_commits, bucket.dollars_per_hour);
+            writeln!(
+                output,
+                "Bill     ${per_million:.3} a million commits, ${per_hour:.2} an hour"
+            )?;
+            write!(output, "Bucket   each second: ")?;
+            for (kind, rate) in &bucket.requests_per_second {
+                write!(output, "{} {}, ", format_count(*rate), kind.to_uppercase())?;
+            }
+            writeln!(
+                output,
+                "{} throttled; {} up, {} down",
+                format_count(bucket.throttled_per_second),
+                format_bytes(bucket.uploaded_bytes_per_second),
+                format_bytes(bucket.downloaded_bytes_per_second),
+            )?;
+        }
+        if let Some(idle) = &summary.idle_bucket {
+            writeln!(output, "Idle     ${:.3} an hour", idle.dollars_per_hour)?;
+        }
+        if let Some(cpu) = &summary.cpu {
+            write!(
+                output,
+                "CPU      {} commits a node CPU-second; cores: nodes {:.2} (busiest {:.2}), generator {:.2}",
+                format_count(cpu.commits_per_cpu_second),
+                cpu.node_cores,
+                cpu.busiest_node_cores,
+                cpu.generator_cores,
+            )?;
+            cpu.simulator_cores.map_or(Ok(()), |cores| write!(output, ", simulator {cores:.2}"))?;
+            let (node, total) =
+                (format_bytes(cpu.max_node_memory_bytes), format_bytes(cpu.max_total_memory_bytes));
+            writeln!(output, "\nMemory   at most {node} on one node, {total} on all")?;
+        }
+        if let Some(space) = &summary.space {
+            writeln!(
+                output,
+                "Space    {} stored, {:.2} times the data of {} live rows; uploaded {:.2} times the committed data",
+                DecimalBytes(space.stored_bytes),
+                space.stored_per_live_byte,
+                HumanCount(self.live_row_count),
+                space.uploaded_per_committed_byte,
+            )?;
+        }
+        if let Some((recall, worst)) = summary.recall.zip(summary.worst_tenant_recall) {
+            let row_count = self.recall.iter().map(|tenant| tenant.row_count).max().unwrap_or(0);
+            writeln!(
+                output,
+                "Recall   {recall:.3} at 10, and {worst:.3} for the worst of {} tenants of up to {} rows",
+                self.recall.len(),
+                HumanCount(row_count as u64),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_verdict(&self, output: &mut Formatter, summary: &Summary) -> fmt::Result {
+        for (cause, errors) in &self.load.errors {
+            writeln!(
+                output,
+                "Attempts {} failed with {cause} {}",
+                HumanCount(errors.count),
+                errors.example
+            )?;
+        }
+        if summary.is_void {
+            writeln!(
+                output,
+                "VOID     the generator's p99 lag exceeds {MAX_GENERATOR_LAG_MS} ms, so the latencies do not count"
+            )?;
+        }
+        for failure in &self.failures {
+            writeln!(output, "FAILED   {failure}")?;
+        }
+        let caches = if self.is_audit_cold { "empty" } else { "warm" };
+        let verdict = if self.is_clean() { "clean" } else { "NOT CLEAN" };
+        write!(output, "Audit    {verdict}, from {caches} caches: {}", self.check)
+    }
+}
