@@ -13,4 +13,4 @@ pub use catalog::{CatalogPage, StoredObject};
 pub use injector::StoreError;
 pub use memory::MemoryBucket;
 pub use profile::{Connectivity, FaultProfile, Latency};
-pub use store::{Persistence, Request, SimulatedStore, StoreStatistics};
+pub use store::{ALL_CLIENTS, Persistence, Request, SimulatedStore, StoreStatistics};

@@ -19,6 +19,9 @@ use crate::{Condition, ListRequest, RequestCounts, RequestKind};
 /// How long a connection that did not survive a partition stays silent before it closes.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The client name whose connectivity applies to every client that has no partition of its own.
+pub const ALL_CLIENTS: &str = "*";
+
 /// Where a [`SimulatedStore`] records its changes. Both methods do nothing by default.
 pub trait Persistence: Send + Sync + 'static {
     /// The content of an object, or a reference to it.
@@ -333,7 +336,9 @@ impl<P: Persistence> SimulatedStore<P> {
         client: &str,
         blocking: Connectivity,
     ) -> Result<(), StoreError> {
-        let is_open = |partitions: &BTreeMap<_, _>| partitions.get(client) != Some(&blocking);
+        let is_open = |partitions: &BTreeMap<_, _>| {
+            partitions.get(client).or(partitions.get(ALL_CLIENTS)) != Some(&blocking)
+        };
         if is_open(&self.partitions.borrow()) {
             return Ok(());
         }

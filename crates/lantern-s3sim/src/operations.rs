@@ -1,0 +1,282 @@
+//! The S3 operations. The store holds every bucket, under keys of the form `<bucket>/<key>`.
+
+use std::{sync::Arc, time::SystemTime};
+
+use lantern_bucket::{
+    Condition, Etag, ListRequest, MAX_KEYS_PER_REQUEST, RequestKind,
+    simulated::{Request, SimulatedStore, StoreError, StoredObject},
+};
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, dto::*, s3_error};
+
+use crate::{
+    server::ConnectionControl,
+    storage::Storage,
+    upload::{discard_body, receive_upload},
+};
+
+/// S3 accepts 5 GiB in one PUT; the simulator buffers a body in memory and accepts less.
+const MAX_OBJECT_SIZE: u64 = 1 << 30;
+
+pub(crate) struct Operations {
+    store: Arc<SimulatedStore<Storage>>,
+}
+
+impl Operations {
+    pub(crate) fn new(store: Arc<SimulatedStore<Storage>>) -> Self {
+        Self { store }
+    }
+
+    async fn admit<T: Sync>(
+        &self,
+        request: &S3Request<T>,
+        kind: RequestKind,
+        upload_size: u64,
+    ) -> S3Result<Request> {
+        let client = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
+        let admission = self.store.admit_request(client, kind, upload_size).await;
+        admission.map_err(|error| report_error(request, error))
+    }
+
+    /// Returns the keys that were not deleted.
+    async fn delete_keys<T: Sync>(
+        &self,
+        request: &S3Request<T>,
+        keys: Vec<String>,
+    ) -> S3Result<Vec<String>> {
+        let admitted = self.admit(request, RequestKind::Delete, 0).await?;
+        self.store.delete(admitted, keys).await.map_err(|error| report_error(request, error))
+    }
+}
+
+#[async_trait::async_trait]
+impl S3 for Operations {
+    async fn create_bucket(
+        &self,
+        _: S3Request<CreateBucketInput>,
+    ) -> S3Result<S3Response<CreateBucketOutput>> {
+        Ok(S3Response::new(CreateBucketOutput::default()))
+    }
+
+    async fn head_bucket(
+        &self,
+        _: S3Request<HeadBucketInput>,
+    ) -> S3Result<S3Response<HeadBucketOutput>> {
+        Ok(S3Response::new(HeadBucketOutput::default()))
+    }
+
+    async fn put_object(
+        &self,
+        mut request: S3Request<PutObjectInput>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
+        let condition = match (&request.input.if_none_match, &request.input.if_match) {
+            (None, None) => Condition::None,
+            (Some(ETagCondition::Any), None) => Condition::Absent,
+            (None, Some(ETagCondition::ETag(etag))) => Condition::Matches(Etag::new(etag.value())),
+            _ => return Err(s3_error!(NotImplemented, "use If-None-Match: * or If-Match: ETAG")),
+        };
+        let size =
+            request.input.content_length.ok_or_else(|| s3_error!(MissingContentLength))? as u64;
+        if size > MAX_OBJECT_SIZE {
+            return Err(s3_error!(EntityTooLarge, "{size} bytes exceed {MAX_OBJECT_SIZE}"));
+        }
+        let admitted = self.admit(&request, RequestKind::Put, size).await?;
+        if let Some(error) = admitted.get_rejection() {
+            let is_cut = error == StoreError::ConnectionClosed;
+            discard_body(&mut request.input, if is_cut { size / 2 } else { u64::MAX }).await;
+            return Err(report_error(&request, self.store.fail_request(admitted, error).await));
+        }
+        let upload = receive_upload(&mut request).await?;
+        let body = self.store.get_persistence().write_body(upload.chunks).await;
+        let object = StoredObject {
+            body: body.map_err(report_disk_error)?,
+            etag: upload.etag,
+            size: upload.size,
+            modification_time: SystemTime::now(),
+        };
+        let output = PutObjectOutput { e_tag: format_etag(&object), ..Default::default() };
+        let key = format_key(&request.input.bucket, &request.input.key);
+        let result = self.store.put(admitted, key, object, condition).await;
+        result.map_err(|error| report_error(&request, error))?;
+        Ok(S3Response::new(output))
+    }
+
+    async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = &request.input;
+        let resolve_range = |size| range.map_or(Ok(0..size), |range| range.check(size));
+        let get_download_size =
+            |size| resolve_range(size).map_or(0, |range| range.end - range.start);
+        let admitted = self.admit(&request, RequestKind::Get, 0).await?;
+        let result = self.store.read(admitted, &format_key(bucket, key), get_download_size).await;
+        let object = result.map_err(|error| report_error(&request, error))?;
+        let object = check_read_conditions(object, if_match, if_none_match)?;
+        let std::ops::Range { start, end } = resolve_range(object.size)?;
+        let e_tag = format_etag(&object);
+        let bytes = object.body.read_range(start..end).await.map_err(report_disk_error)?;
+        Ok(S3Response::new(GetObjectOutput {
+            content_length: Some(bytes.len() as i64),
+            content_range: range
+                .map(|_| format!("bytes {start}-{}/{}", end.max(1) - 1, object.size)),
+            body: Some(s3s::Body::from(bytes).into()),
+            last_modified: Some(object.modification_time.into()),
+            e_tag,
+            ..Default::default()
+        }))
+    }
+
+    async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        let HeadObjectInput { bucket, key, if_match, if_none_match, .. } = &request.input;
+        let admitted = self.admit(&request, RequestKind::Head, 0).await?;
+        let result = self.store.read(admitted, &format_key(bucket, key), |_| 0).await;
+        let object = result.map_err(|error| report_error(&request, error))?;
+        let object = check_read_conditions(object, if_match, if_none_match)?;
+        Ok(S3Response::new(HeadObjectOutput {
+            content_length: Some(object.size as i64),
+            last_modified: Some(object.modification_time.into()),
+            e_tag: format_etag(&object),
+            ..Default::default()
+        }))
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        let input = &request.input;
+        let qualify = |key: &str| format_key(&input.bucket, key);
+        let unqualify = |key: String| key[input.bucket.len() + 1..].to_owned();
+        let selection = ListRequest {
+            prefix: qualify(input.prefix.as_deref().unwrap_or_default()),
+            groups_directories: match input.delimiter.as_deref() {
+                None | Some("") => false,
+                Some("/") => true,
+                Some(other) => {
+                    return Err(s3_error!(NotImplemented, "delimiter {other:?} is not /"));
+                }
+            },
+            start_after: input.start_after.as_deref().map(qualify),
+            page_token: input.continuation_token.as_deref().map(qualify),
+            max_keys: (input.max_keys.unwrap_or(i32::MAX).max(0) as usize)
+                .min(MAX_KEYS_PER_REQUEST),
+        };
+        let admitted = self.admit(&request, RequestKind::List, 0).await?;
+        let result = self.store.list(admitted, &selection).await;
+        let page = result.map_err(|error| report_error(&request, error))?;
+        let key_count = page.objects.len() + page.directories.len();
+        let objects = page.objects.into_iter().map(|(key, object)| Object {
+            key: Some(unqualify(key)),
+            size: Some(object.size as i64),
+            last_modified: Some(object.modification_time.into()),
+            e_tag: format_etag(&object),
+            ..Default::default()
+        });
+        let directories = (page.directories.into_iter())
+            .map(|directory| CommonPrefix { prefix: Some(unqualify(directory)) });
+        Ok(S3Response::new(ListObjectsV2Output {
+            name: Some(input.bucket.clone()),
+            prefix: input.prefix.clone(),
+            delimiter: input.delimiter.clone(),
+            max_keys: Some(selection.max_keys as i32),
+            key_count: Some(key_count as i32),
+            is_truncated: Some(page.next_page_token.is_some()),
+            next_continuation_token: page.next_page_token.map(unqualify),
+            contents: Some(objects.collect()),
+            common_prefixes: Some(directories.collect()),
+            ..Default::default()
+        }))
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> S3Result<S3Response<DeleteObjectOutput>> {
+        let key = format_key(&request.input.bucket, &request.input.key);
+        if !self.delete_keys(&request, vec![key]).await?.is_empty() {
+            return Err(s3_error!(InternalError));
+        }
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, .. } = &request.input;
+        if objects.len() > MAX_KEYS_PER_REQUEST {
+            return Err(s3_error!(
+                MalformedXML,
+                "{} keys exceed {MAX_KEYS_PER_REQUEST}",
+                objects.len()
+            ));
+        }
+        let keys = objects.iter().map(|object| format_key(bucket, &object.key)).collect();
+        let failed_keys = self.delete_keys(&request, keys).await?;
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+        for ObjectIdentifier { key, .. } in objects {
+            if failed_keys.contains(&format_key(bucket, key)) {
+                errors.push(Error {
+                    key: Some(key.clone()),
+                    code: Some("InternalError".into()),
+                    message: Some("injected failure".into()),
+                    version_id: None,
+                });
+            } else if *quiet != Some(true) {
+                deleted.push(DeletedObject { key: Some(key.clone()), ..Default::default() });
+            }
+        }
+        let (deleted, errors) = (Some(deleted), Some(errors));
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
+    }
+}
+
+fn format_key(bucket: &str, key: &str) -> String {
+    format!("{bucket}/{key}")
+}
+
+fn format_etag<B>(object: &StoredObject<B>) -> Option<ETag> {
+    Some(ETag::Strong(object.etag.as_str().to_owned()))
+}
+
+fn check_read_conditions<B>(
+    object: Option<StoredObject<B>>,
+    if_match: &Option<ETagCondition>,
+    if_none_match: &Option<ETagCondition>,
+) -> S3Result<StoredObject<B>> {
+    let object = object.ok_or_else(|| s3_error!(NoSuchKey))?;
+    let is_match = |condition: &ETagCondition| {
+        condition.as_etag().is_none_or(|etag| etag.value() == object.etag.as_str())
+    };
+    if !if_match.as_ref().is_none_or(is_match) {
+        return Err(s3_error!(PreconditionFailed));
+    }
+    if if_none_match.as_ref().is_some_and(is_match) {
+        return Err(s3_error!(NotModified));
+    }
+    Ok(object)
+}
+
+fn report_error<T>(request: &S3Request<T>, error: StoreError) -> S3Error {
+    match error {
+        StoreError::Throttled => s3_error!(SlowDown, "Please reduce your request rate."),
+        StoreError::PreconditionFailed => s3_error!(PreconditionFailed),
+        StoreError::NoSuchKey => s3_error!(NoSuchKey),
+        StoreError::Conflict => s3_error!(ConditionalRequestConflict),
+        StoreError::Internal => s3_error!(InternalError),
+        StoreError::ConnectionClosed => {
+            request
+                .extensions
+                .get::<ConnectionControl>()
+                .inspect(|control| control.close_connection());
+            s3_error!(InternalError)
+        }
+    }
+}
+
+fn report_disk_error(error: std::io::Error) -> S3Error {
+    s3_error!(InternalError, "the data directory of the simulator failed: {error}")
+}

@@ -1,0 +1,148 @@
+//! Persistence, authentication, admin endpoints and injected faults of the simulator.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper_util::{client::legacy::Client, rt::TokioExecutor};
+use lantern_bucket::{Condition, ErrorKind, ListRequest};
+use lantern_s3sim::Server;
+use serde_json::{Value, json};
+
+use crate::{connect, connect_to_simulator, start_simulator};
+
+async fn call_admin(server: &Server, method: &str, path: &str, body: Value) -> (u16, Value) {
+    let url = format!("{}/_admin/{path}", server.get_url());
+    let body = Full::new(Bytes::from(body.to_string()));
+    let request = http::Request::builder().method(method).uri(url).body(body).unwrap();
+    let response =
+        Client::builder(TokioExecutor::new()).build_http().request(request).await.unwrap();
+    let status = response.status().as_u16();
+    (status, serde_json::from_slice(&response.collect().await.unwrap().to_bytes()).unwrap())
+}
+
+async fn change_profile(server: &Server, change: Value) {
+    let (status, reply) = call_admin(server, "PUT", "profile", change).await;
+    assert_eq!(status, 200, "{reply}");
+}
+
+/// The first simulator runs on a runtime of its own, whose end releases the directory lock.
+#[test]
+fn objects_survive_a_restart_with_a_torn_journal() {
+    let directory = tempfile::tempdir().unwrap();
+    let flags = ["--data-dir", directory.path().to_str().unwrap()];
+    let etag = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let server = start_simulator(&flags).await.unwrap();
+        assert!(start_simulator(&flags).await.is_err(), "the directory must be locked");
+        let backend = connect_to_simulator(&server, "client");
+        for key in ["kept", "deleted"] {
+            backend.put(key, "old".into(), Condition::Absent).await.unwrap();
+        }
+        backend.put("kept", "refused".into(), Condition::Absent).await.unwrap_err();
+        backend.delete_many(&["deleted".into()]).await.unwrap();
+        backend.put("kept", "new".into(), Condition::None).await.unwrap()
+    });
+    let journal_path = directory.path().join("journal");
+    let journal = std::fs::read_to_string(&journal_path).unwrap();
+    std::fs::write(journal_path, journal + "\n{\"key\":\"lantern/a/prefix/kept\",\"obj").unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let server = start_simulator(&flags).await.unwrap();
+        let backend = connect_to_simulator(&server, "client");
+        let object = backend.get("kept", None).await.unwrap().unwrap();
+        assert_eq!((object.bytes, object.etag), ("new".into(), etag));
+        assert_eq!(backend.list_page(&ListRequest::new("")).await.unwrap().objects.len(), 1);
+        assert_eq!(std::fs::read_dir(directory.path().join("objects")).unwrap().count(), 1);
+    });
+}
+
+#[tokio::test]
+async fn wrong_secret_key_is_rejected() {
+    let server = start_simulator(&["--in-memory"]).await.unwrap();
+    let backend = connect(server.get_url(), "", "client", "wrong-secret");
+    let error = backend.put("key", "value".into(), Condition::None).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Rejected);
+}
+
+#[tokio::test]
+async fn statistics_count_requests_and_bytes() {
+    let server = start_simulator(&["--in-memory"]).await.unwrap();
+    let backend = connect_to_simulator(&server, "client");
+    let etag = backend.put("key", "value".into(), Condition::Absent).await.unwrap();
+    let error = backend.put("missing", "x".into(), Condition::Matches(etag)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::PreconditionFailed);
+    backend.get("key", Some(1..3)).await.unwrap();
+    backend.head("key").await.unwrap();
+    let expected = json!({
+        "requests": {"put": 2, "get": 1, "head": 1, "list": 0, "delete": 0},
+        "throttled": 0, "bytes_in": 6, "bytes_out": 2, "stored_bytes": 5, "object_count": 1,
+    });
+    assert_eq!(call_admin(&server, "GET", "stats", Value::Null).await, (200, expected));
+}
+
+#[tokio::test]
+async fn settings_of_an_access_key_overlay_the_common_ones() {
+    let server = start_simulator(&["--in-memory", "--set", "read_latency.max_ms=7"]).await.unwrap();
+    let get_settings = async |path| call_admin(&server, "GET", path, Value::Null).await.1;
+    assert_eq!(get_settings("profile").await["read_latency"]["max_ms"], 7.0);
+    change_profile(&server, json!({"access_key": "a", "throttle_probability": 1})).await;
+    change_profile(&server, json!({"name": "hostile", "write_latency": {"sigma": 1}})).await;
+    let settings = get_settings("profile?access_key=a").await;
+    assert_eq!(
+        (&settings["name"], &settings["throttle_probability"]),
+        (&json!("hostile"), &json!(1.0))
+    );
+    assert_eq!(
+        settings["write_latency"],
+        json!({"median_ms": 45.0, "sigma": 1.0, "min_ms": 20.0, "max_ms": 150.0})
+    );
+    change_profile(&server, json!({"access_key": "a", "reset": true})).await;
+    let common_settings = get_settings("profile").await;
+    assert_eq!(get_settings("profile?access_key=a").await, common_settings);
+    for (change, cause) in [
+        (json!({"name": "friendly"}), "friendly"),
+        (json!({"listing_lag_ms": 1, "throtle_probability": 1}), "throtle_probability"),
+        (json!({"throttle_probability": 2}), "throttle_probability"),
+        (json!({"unreachable": 1}), "unreachable"),
+    ] {
+        let (status, reply) = call_admin(&server, "PUT", "profile", change).await;
+        assert!(status == 400 && reply["error"].as_str().unwrap().contains(cause), "{reply}");
+    }
+    change_profile(&server, common_settings.clone()).await;
+    assert_eq!(get_settings("profile").await, common_settings);
+}
+
+#[tokio::test]
+async fn each_fault_reaches_only_its_access_key() {
+    let server = start_simulator(&["--in-memory"]).await.unwrap();
+    let healthy_backend = connect_to_simulator(&server, "healthy");
+    for (setting, expected_kind, is_applied) in [
+        ("throttle_probability", ErrorKind::Throttled, false),
+        ("cut_upload_probability", ErrorKind::Unavailable, false),
+        ("lost_response_probability", ErrorKind::Unavailable, true),
+    ] {
+        change_profile(&server, json!({"access_key": setting, setting: 1})).await;
+        let backend = connect_to_simulator(&server, setting);
+        for index in 0..8 {
+            let key = format!("{setting}/{index}");
+            let error =
+                backend.put(&key, vec![7; 1 << 20].into(), Condition::Absent).await.unwrap_err();
+            assert_eq!(error.kind, expected_kind, "{error}");
+            assert_eq!(healthy_backend.head(&key).await.unwrap().is_some(), is_applied, "{key}");
+        }
+    }
+
+    change_profile(&server, json!({"access_key": "partial", "partial_delete_probability": 1}))
+        .await;
+    let keys: Vec<_> = (0..8).map(|index| format!("lost_response_probability/{index}")).collect();
+    let failed_keys = connect_to_simulator(&server, "partial").delete_many(&keys).await.unwrap();
+    assert!(!failed_keys.is_empty());
+    for key in &keys {
+        assert_eq!(healthy_backend.head(key).await.unwrap().is_some(), failed_keys.contains(key));
+    }
+
+    change_profile(&server, json!({"access_key": "isolated", "unreachable": true})).await;
+    let backend = connect_to_simulator(&server, "isolated");
+    assert!(tokio::time::timeout(Duration::from_millis(200), backend.head("key")).await.is_err());
+    change_profile(&server, json!({"access_key": "isolated", "unreachable": false})).await;
+    assert_eq!(backend.head("key").await.unwrap(), None);
+}
