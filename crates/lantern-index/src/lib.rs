@@ -7,3 +7,4 @@ pub mod edge;
 pub mod table;
 
 pub mod text;
+pub mod vector;

@@ -1,0 +1,183 @@
+//! The centroids of a run's lists, in the rotated space.
+//!
+//! A centroid *is* its 8-bit form, and residuals are taken from exactly that. So the header that a
+//! cold query reads is a quarter of the size, and assignment uses integer dot products.
+
+use super::simd::{BYTE_BIAS, InstructionSet, dispatch, multiply_tile, quantize_to_bytes};
+use crate::codec::{DecodeError, Reader};
+
+/// The number of centroids, and of vectors, in one tile of the multiplication.
+pub(super) const TILE_SIZE: usize = 4;
+
+/// Rotated vectors in 8 bits.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct ByteVectors {
+    pub length: usize,
+    /// See [`BYTE_BIAS`].
+    pub values: Vec<u8>,
+    pub steps: Vec<f32>,
+}
+
+impl ByteVectors {
+    pub fn new(length: usize) -> Self {
+        Self { length, ..Self::default() }
+    }
+
+    #[inline(always)]
+    pub fn push_vector(&mut self, vector: &[f32]) {
+        let start = self.values.len();
+        self.values.resize(start + self.length, 0);
+        self.steps.push(quantize_to_bytes(vector, &mut self.values[start..]));
+    }
+
+    #[inline(always)]
+    pub fn get_vector(&self, index: usize) -> &[u8] {
+        &self.values[index * self.length..][..self.length]
+    }
+}
+
+/// A multiple of [`TILE_SIZE`] centroids; none if the run has a single list around its origin.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Centroids {
+    length: usize,
+    values: Vec<i8>,
+    steps: Vec<f32>,
+    /// What the bias of a vector adds to its integer dot product with each centroid.
+    bias_terms: Vec<i32>,
+    squared_norms: Vec<f32>,
+}
+
+impl Centroids {
+    pub fn from_vectors(vectors: &ByteVectors) -> Self {
+        let values = vectors.values.iter().map(|&byte| (byte ^ BYTE_BIAS as u8) as i8).collect();
+        Self::new(vectors.length, values, vectors.steps.clone())
+    }
+
+    fn new(length: usize, values: Vec<i8>, steps: Vec<f32>) -> Self {
+        let (mut bias_terms, mut squared_norms) = (Vec::new(), Vec::new());
+        for (centroid, step) in values.chunks_exact(length).zip(&steps) {
+            let values = centroid.iter().map(|&value| i32::from(value));
+            bias_terms.push(BYTE_BIAS * values.clone().sum::<i32>());
+            squared_norms.push(values.map(|value| value * value).sum::<i32>() as f32 * step * step);
+        }
+        Self { length, values, steps, bias_terms, squared_norms }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.steps.len()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.values.len() + self.steps.len() * 12
+    }
+
+    /// Adds `weight` times the centroid `index`, if there is one, to `output`.
+    #[inline(always)]
+    pub fn add_centroid(&self, index: usize, weight: f32, output: &mut [f32]) {
+        if let Some(step) = self.steps.get(index) {
+            for (output, &value) in output.iter_mut().zip(&self.values[index * self.length..]) {
+                *output += weight * step * f32::from(value);
+            }
+        }
+    }
+
+    /// Calls `visit` for each tile of centroids with its first index and, for each vector, the
+    /// values of `norm_weight * |centroid|^2 - 2 <vector, centroid>`.
+    #[inline(always)]
+    fn visit_costs<const N: usize>(
+        &self,
+        vectors: &ByteVectors,
+        indexes: [usize; N],
+        norm_weight: f32,
+        mut visit: impl FnMut(usize, [[f32; TILE_SIZE]; N]),
+    ) {
+        let instruction_set = InstructionSet::select();
+        let rows = indexes.map(|index| vectors.get_vector(index));
+        let row_steps = indexes.map(|index| 2.0 * vectors.steps[index]);
+        for tile in 0..self.get_count() / TILE_SIZE {
+            let start = tile * TILE_SIZE;
+            let centroids =
+                std::array::from_fn(|i| &self.values[(start + i) * self.length..][..self.length]);
+            let dots = multiply_tile(instruction_set, rows, centroids);
+            let steps: [f32; TILE_SIZE] = self.steps.as_chunks().0[tile];
+            let bias_terms: [i32; TILE_SIZE] = self.bias_terms.as_chunks().0[tile];
+            let squared_norms: [f32; TILE_SIZE] = self.squared_norms.as_chunks().0[tile];
+            let mut costs = [[0.0; TILE_SIZE]; N];
+            for row in 0..N {
+                for i in 0..TILE_SIZE {
+                    let dot = dots[row][i].wrapping_sub(bias_terms[i]) as f32 * steps[i];
+                    costs[row][i] = norm_weight * squared_norms[i] - row_steps[row] * dot;
+                }
+            }
+            visit(start, costs);
+        }
+    }
+
+    /// Appends the index of the nearest centroid of each vector in `indexes` to `output`.
+    pub fn assign_vectors(
+        &self,
+        vectors: &ByteVectors,
+        indexes: std::ops::Range<usize>,
+        output: &mut Vec<u32>,
+    ) {
+        for start in indexes.clone().step_by(TILE_SIZE) {
+            let tile: [usize; TILE_SIZE] =
+                std::array::from_fn(|i| (start + i).min(indexes.end - 1));
+            let mut nearest = [(f32::INFINITY, 0); TILE_SIZE];
+            dispatch(
+                #[inline(always)]
+                || {
+                    self.visit_costs(
+                        vectors,
+                        tile,
+                        1.0,
+                        #[inline(always)]
+                        |first_index, costs| {
+                            for (nearest, costs) in nearest.iter_mut().zip(costs) {
+                                if costs.iter().fold(false, |any, &cost| any | (cost < nearest.0)) {
+                                    for (index, cost) in (first_index as u32..).zip(costs) {
+                                        if cost < nearest.0 {
+                                            *nearest = (cost, index);
+                                        }
+                                    }
+                                }
+                            }
+                        },
+                    );
+                },
+            );
+            output.extend(nearest.iter().take(indexes.end - start).map(|nearest| nearest.1));
+        }
+    }
+
+    /// Returns the indexes of all centroids by ascending distance from `query` or, for a
+    /// `norm_weight` of zero, by descending dot product.
+    #[inline(always)]
+    pub fn rank_centroids(&self, query: &[f32], norm_weight: f32) -> Vec<u32> {
+        let mut vectors = ByteVectors::new(query.len());
+        vectors.push_vector(query);
+        let mut costs = Vec::with_capacity(self.get_count());
+        self.visit_costs(&vectors, [0], norm_weight, |_, [tile]| costs.extend(tile));
+        // Integer keys, ordered like the costs, sort faster than pairs.
+        let create_key = |(cost, index): (f32, u64)| {
+            let bits = cost.to_bits();
+            u64::from(bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)) << 32 | index
+        };
+        let mut keys: Vec<u64> = costs.into_iter().zip(0..).map(create_key).collect();
+        keys.sort_unstable();
+        keys.into_iter().map(|key| key as u32).collect()
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(((self.get_count() / TILE_SIZE) as u16).to_le_bytes());
+        output.extend(self.steps.iter().flat_map(|step| step.to_le_bytes()));
+        output.extend(self.values.iter().map(|&value| value as u8));
+    }
+
+    pub fn decode(reader: &mut Reader, length: usize) -> Result<Self, DecodeError> {
+        let count = usize::from(u16::from_le_bytes(reader.read_array()?)) * TILE_SIZE;
+        let steps = super::distance::decode_values(reader.read_slice(count * 4)?).collect();
+        let values = reader.read_slice(count * length)?.iter().map(|&byte| byte as i8).collect();
+        Ok(Self::new(length, values, steps))
+    }
+}

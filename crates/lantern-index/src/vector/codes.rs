@@ -1,0 +1,176 @@
+//! The codes of a vector's residual from its centroid, and their layout in chunks.
+//!
+//! Both codes follow RaBitQ: a rotated residual `r` is rounded to a grid point `g`, and `<q, r>` is
+//! estimated without bias as `<q, g> * |r|^2 / <r, g>`. The last factor is the code's *scale*.
+//!
+//! The *coarse* block of a chunk has the ordinals and then groups of 16 vectors: their offsets
+//! (the part of a distance that does not depend on the query), their scales, and their sign bits
+//! with the 32-bit words interleaved, so that one instruction handles a word of all 16.
+//! The *fine* block has a scale and 4 bits a dimension for each vector.
+
+use lantern_api::Metric;
+
+use super::Quantizer;
+use super::centroids::ByteVectors;
+use super::simd::{compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize};
+use super::transform::RotationBuffer;
+
+pub(super) const GROUP_SIZE: usize = 16;
+/// One 32-bit value for each vector of a group.
+pub(super) type Lanes = [[u8; 4]; GROUP_SIZE];
+
+/// A fine block of 768 dimensions is then 97 KiB, which bounds what one candidate costs to read.
+const CHUNK_VECTOR_COUNT: usize = 256;
+
+/// A 4-bit level `u` stands for `u - LEVEL_CENTER` steps.
+pub(super) const LEVEL_CENTER: f32 = 7.5;
+/// The step, in standard deviations, of the best uniform 4-bit quantizer of a normal variable.
+const FINE_STEP: f32 = 0.3352;
+
+/// The two blocks of up to 256 vectors of one list.
+#[derive(Default)]
+pub struct EncodedChunk {
+    pub coarse: Vec<u8>,
+    pub fine: Vec<u8>,
+}
+
+#[derive(Default)]
+struct ListBuffer {
+    full_chunks: Vec<EncodedChunk>,
+    ordinals: Vec<u32>,
+    groups: Vec<Lanes>,
+    fine: Vec<u8>,
+}
+
+impl ListBuffer {
+    fn finish_chunk(&mut self) {
+        if self.ordinals.is_empty() {
+            return;
+        }
+        self.ordinals.resize(self.ordinals.len().next_multiple_of(GROUP_SIZE), u32::MAX);
+        let groups = self.groups.as_flattened().as_flattened();
+        let mut coarse = Vec::with_capacity(self.ordinals.len() * 4 + groups.len());
+        coarse.extend(self.ordinals.drain(..).flat_map(u32::to_le_bytes));
+        coarse.extend_from_slice(groups);
+        self.groups.clear();
+        self.fine.shrink_to_fit();
+        self.full_chunks.push(EncodedChunk { coarse, fine: std::mem::take(&mut self.fine) });
+    }
+
+    /// `levels` is scratch space.
+    #[inline(always)]
+    fn push_residual(
+        &mut self,
+        ordinal: u32,
+        residual: &[f32],
+        offset: Option<f32>,
+        levels: &mut [u8],
+    ) {
+        let squared_norm = compute_dot(residual, residual);
+        let step = FINE_STEP * (squared_norm / residual.len() as f32).sqrt();
+        quantize(residual, 1.0 / step, LEVEL_CENTER, 15.0, levels);
+        let add = |sum, term| sum + term;
+        let sign_dot = fold_lanes(residual, residual, |value, _| value.abs(), add);
+        let level_dot =
+            fold_lanes(residual, levels, |value, u| value * (f32::from(u) - LEVEL_CENTER), add);
+        let get_scale = |dot: f32| if squared_norm == 0.0 { 0.0 } else { squared_norm / dot };
+
+        let (lane, group_length) = (self.ordinals.len() % GROUP_SIZE, 2 + levels.len() / 32);
+        if lane == 0 {
+            self.groups.resize(self.groups.len() + group_length, Lanes::default());
+        }
+        let group_start = self.groups.len() - group_length;
+        let group = &mut self.groups[group_start..];
+        group[0][lane] = offset.unwrap_or(squared_norm).to_le_bytes();
+        group[1][lane] = get_scale(sign_dot).to_le_bytes();
+        for (words, levels) in group[2..].iter_mut().zip(levels.as_chunks().0) {
+            words[lane] = extract_bit_plane(levels, 3).to_le_bytes();
+        }
+        let (low, high) = levels.split_at_mut(residual.len() / 2);
+        for (low, high) in low.iter_mut().zip(high) {
+            *low |= *high << 4;
+        }
+        self.fine.extend(get_scale(level_dot).to_le_bytes());
+        self.fine.extend_from_slice(low);
+        self.ordinals.push(ordinal);
+        if self.ordinals.len() == CHUNK_VECTOR_COUNT {
+            self.finish_chunk();
+        }
+    }
+}
+
+/// Assigns vectors to lists and buffers their codes.
+pub struct ListEncoder<'a> {
+    quantizer: &'a Quantizer,
+    lists: Vec<ListBuffer>,
+    buffered_bytes: usize,
+}
+
+impl<'a> ListEncoder<'a> {
+    pub fn new(quantizer: &'a Quantizer) -> Self {
+        let lists = (0..quantizer.get_list_count()).map(|_| ListBuffer::default()).collect();
+        Self { quantizer, lists, buffered_bytes: 0 }
+    }
+
+    /// Encodes stored `vectors` of the quantizer's dimension count, which belong to `ordinals`.
+    pub fn add_vectors(&mut self, ordinals: &[u32], vectors: &[&[u8]]) {
+        const BATCH_SIZE: usize = super::centroids::TILE_SIZE;
+        let Quantizer { transform, centroids, .. } = self.quantizer;
+        let length = transform.get_padded_length();
+        let mut buffers: [_; BATCH_SIZE] = std::array::from_fn(|_| RotationBuffer::new(length));
+        let (mut list_indexes, mut levels, mut centroid) =
+            (Vec::new(), vec![0; length], Vec::new());
+        for (ordinals, vectors) in ordinals.chunks(BATCH_SIZE).zip(vectors.chunks(BATCH_SIZE)) {
+            let mut rotated = ByteVectors::new(length);
+            dispatch(
+                #[inline(always)]
+                || {
+                    for (buffer, vector) in buffers.iter_mut().zip(vectors) {
+                        transform.apply(vector, buffer);
+                        if centroids.get_count() > 0 {
+                            rotated.push_vector(&buffer.values);
+                        }
+                    }
+                },
+            );
+            list_indexes.clear();
+            centroids.assign_vectors(&rotated, 0..rotated.steps.len(), &mut list_indexes);
+            for (index, &ordinal) in ordinals.iter().enumerate() {
+                let list_index = list_indexes.get(index).map_or(0, |&index| index as usize);
+                let residual = &mut buffers[index].values;
+                dispatch(
+                    #[inline(always)]
+                    || {
+                        centroids.add_centroid(list_index, -1.0, residual);
+                        let mut offset = None;
+                        if transform.metric == Metric::Dot {
+                            self.quantizer.get_uncentred_centroid(list_index, &mut centroid);
+                            offset = Some(compute_dot(&centroid, residual));
+                        }
+                        self.lists[list_index].push_residual(
+                            ordinal,
+                            residual,
+                            offset,
+                            &mut levels,
+                        );
+                    },
+                );
+            }
+        }
+        self.buffered_bytes += ordinals.len() * (length * 5 / 8 + 16);
+    }
+
+    /// Returns the size of the codes that were added since the last [`Self::take_chunks`].
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffered_bytes
+    }
+
+    /// Removes the buffered codes, yielding the chunks of each list in turn.
+    pub fn take_chunks(&mut self) -> impl Iterator<Item = Vec<EncodedChunk>> {
+        self.buffered_bytes = 0;
+        self.lists.iter_mut().map(|list| {
+            list.finish_chunk();
+            std::mem::take(&mut list.full_chunks)
+        })
+    }
+}

@@ -1,0 +1,77 @@
+//! Exact distances. They use `f64`, in which no product of `f32` values overflows or underflows.
+
+use lantern_api::Metric;
+
+use super::simd::{dispatch, reduce_lanes};
+
+const LANE_COUNT: usize = 16;
+
+/// Yields the values of a stored vector: little-endian `f32` at any alignment.
+#[inline(always)]
+pub(super) fn decode_values(vector: &[u8]) -> impl Iterator<Item = f32> {
+    vector.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes))
+}
+
+/// Sums the two terms that `map` returns for each pair of values of two stored vectors.
+#[inline(always)]
+fn sum_terms(left: &[u8], right: &[u8], map: impl Fn(f64, f64) -> [f64; 2]) -> [f64; 2] {
+    let (mut first, mut second) = ([0.0; LANE_COUNT], [0.0; LANE_COUNT]);
+    let map = |left, right| map(f32::from_le_bytes(left).into(), f32::from_le_bytes(right).into());
+    let (left, left_rest) = left.as_chunks().0.as_chunks::<LANE_COUNT>();
+    let (right, right_rest) = right.as_chunks().0.as_chunks::<LANE_COUNT>();
+    for (left, right) in left.iter().zip(right) {
+        for lane in 0..LANE_COUNT {
+            let terms = map(left[lane], right[lane]);
+            first[lane] += terms[0];
+            second[lane] += terms[1];
+        }
+    }
+    let mut sums = [reduce_lanes(first, |a, b| a + b), reduce_lanes(second, |a, b| a + b)];
+    for (&left, &right) in left_rest.iter().zip(right_rest) {
+        let terms = map(left, right);
+        sums = [sums[0] + terms[0], sums[1] + terms[1]];
+    }
+    sums
+}
+
+#[inline(always)]
+pub(super) fn compute_squared_norm(vector: &[u8]) -> f64 {
+    sum_terms(vector, vector, |value, _| [value * value, 0.0])[0]
+}
+
+/// A query vector.
+pub struct QueryVector {
+    pub(super) metric: Metric,
+    pub(super) bytes: Vec<u8>,
+    pub(super) squared_norm: f64,
+}
+
+impl QueryVector {
+    /// `bytes` are finite little-endian `f32` values, not all zero under the cosine metric.
+    pub fn new(metric: Metric, bytes: Vec<u8>) -> Self {
+        Self { metric, squared_norm: compute_squared_norm(&bytes), bytes }
+    }
+
+    /// Returns the sort key of a stored `vector`: its distance, except that a Euclidean distance
+    /// is squared. Estimates from codes are in the same unit.
+    pub fn compute_key(&self, vector: &[u8]) -> f64 {
+        dispatch(
+            #[inline(always)]
+            || match self.metric {
+                Metric::Cosine => {
+                    let [dot, squared_norm] = sum_terms(&self.bytes, vector, |q, x| [q * x, x * x]);
+                    (1.0 - dot / (self.squared_norm * squared_norm).sqrt()).clamp(0.0, 2.0)
+                }
+                Metric::Dot => 0.0 - sum_terms(&self.bytes, vector, |q, x| [q * x, 0.0])[0],
+                Metric::Euclidean => {
+                    sum_terms(&self.bytes, vector, |q, x| [(q - x) * (q - x), 0.0])[0]
+                }
+            },
+        )
+    }
+
+    /// Converts a sort key to 1 - cosine, the negated dot product or the Euclidean distance.
+    pub fn convert_to_distance(&self, key: f64) -> f64 {
+        if self.metric == Metric::Euclidean { key.max(0.0).sqrt() } else { key }
+    }
+}

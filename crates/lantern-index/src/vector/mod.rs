@@ -1,0 +1,27 @@
+//! Nearest-neighbour search over quantized codes.
+//!
+//! A [`Trainer`] fits a [`Quantizer`] to a run: an origin and, for a large run, the centroids of an
+//! inverted file. A [`ListEncoder`] writes two codes for each vector. A search takes the lists that
+//! a [`ProbePlan`] chooses, rejects most vectors by their 1-bit codes, puts the others on a
+//! [`Shortlist`] with estimates from their 4-bit codes, and reranks that with a [`QueryVector`].
+
+mod centroids;
+mod codes;
+mod distance;
+mod probe;
+mod quantizer;
+mod scan;
+mod shortlist;
+mod simd;
+#[cfg(test)]
+mod tests;
+mod training;
+mod transform;
+
+pub use codes::{EncodedChunk, ListEncoder};
+pub use distance::QueryVector;
+pub use probe::{MIN_OBSERVED_ROW_COUNT, ProbePlan};
+pub use quantizer::Quantizer;
+pub use scan::{CoarseChunk, CoarseMatch, ListQuery, RunQuery};
+pub use shortlist::{Candidate, Shortlist, sort_candidates};
+pub use training::Trainer;

@@ -1,0 +1,76 @@
+//! Decides how many lists of a run to scan.
+//!
+//! No fixed number suits all data: tight clusters need one list, uniform noise needs all, and a
+//! filter or a deletion can empty the lists near the query. So the number doubles until the later
+//! half of what was scanned has stopped contributing to the nearest rows.
+
+use std::ops::Range;
+
+use super::Candidate;
+
+/// The stopping rule looks at this many nearest rows or more, since fewer are too noisy.
+pub const MIN_OBSERVED_ROW_COUNT: usize = 40;
+/// The share of the nearest rows that may come from the later half when the scan stops. The lists
+/// that were not scanned then hold a smaller share still.
+const MAX_LATE_SHARE: f64 = 0.06;
+/// The first round scans at least this many lists, and one in `FIRST_ROUND_DIVISOR`.
+const MIN_LIST_COUNT: usize = 8;
+const FIRST_ROUND_DIVISOR: usize = 64;
+/// The scan sees at least this many allowed rows for each of the nearest rows.
+const MIN_OVERSAMPLING: usize = 8;
+
+/// The progress of the scan of one run.
+pub struct ProbePlan {
+    list_count: usize,
+    allowed_count: usize,
+    /// The number of allowed rows in the scanned lists up to and including each rank.
+    cumulative_counts: Vec<usize>,
+}
+
+impl ProbePlan {
+    /// `allowed_count` is the number of rows in all lists that the query may return.
+    pub fn new(list_count: usize, allowed_count: usize) -> Self {
+        Self { list_count, allowed_count, cumulative_counts: Vec::new() }
+    }
+
+    /// Records that the next list was scanned and had `allowed_count` allowed rows.
+    pub fn record_list(&mut self, allowed_count: usize) {
+        self.cumulative_counts.push(self.get_seen_count() + allowed_count);
+    }
+
+    fn get_seen_count(&self) -> usize {
+        self.cumulative_counts.last().copied().unwrap_or(0)
+    }
+
+    /// Returns the ranks of the lists to scan first, to find `row_count` rows.
+    pub fn plan_first_round(&self, row_count: usize) -> Range<usize> {
+        let for_filter = MIN_OVERSAMPLING * row_count * self.list_count / self.allowed_count.max(1);
+        let count = MIN_LIST_COUNT.max(self.list_count / FIRST_ROUND_DIVISOR).max(for_filter + 1);
+        0..count.min(self.list_count)
+    }
+
+    /// Returns the ranks of the lists to scan next, which is empty if the scan is complete.
+    ///
+    /// `nearest` are this run's rows among the `row_count` nearest so far, and `run_share` is its
+    /// share of the allowed rows of all runs.
+    pub fn plan_next_round<'a>(
+        &self,
+        nearest: impl Iterator<Item = &'a Candidate>,
+        row_count: usize,
+        run_share: f64,
+    ) -> Range<usize> {
+        let (scanned_count, seen_count) = (self.cumulative_counts.len(), self.get_seen_count());
+        // The later half by lists or by allowed rows, whichever starts first.
+        let median_rank = self.cumulative_counts.partition_point(|&count| count * 2 < seen_count);
+        let first_late_rank = (scanned_count / 2).min(median_rank + 1) as u32;
+        let late_count = nearest.filter(|candidate| candidate.list_rank >= first_late_rank).count();
+        let has_converged = seen_count >= MIN_OVERSAMPLING * row_count
+            && late_count as f64 <= MAX_LATE_SHARE * row_count as f64 * run_share;
+        let is_complete = has_converged || seen_count >= self.allowed_count;
+        scanned_count..if is_complete {
+            scanned_count
+        } else {
+            self.list_count.min(2 * scanned_count)
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! Estimates distances from codes: sign bits reject most vectors, and 4-bit codes rank the rest.
+
+use fixedbitset::FixedBitSet;
+use lantern_api::Metric;
+
+use super::codes::{GROUP_SIZE, LEVEL_CENTER, Lanes};
+use super::distance::decode_values;
+use super::simd::{
+    BYTE_BIAS, compute_dot, dispatch, extract_bit_plane, find_max_magnitude, quantize,
+    quantize_to_bytes,
+};
+use super::transform::RotationBuffer;
+use super::{Candidate, Quantizer, QueryVector, Shortlist};
+use crate::codec::DecodeError;
+
+/// The standard deviation of an estimated dot product, in units of the code's scale times the
+/// norm of the query. For signs it is about `sqrt(1 - 2 / pi)`; both include the query's rounding.
+const COARSE_DEVIATION: f32 = 0.62;
+const FINE_DEVIATION: f32 = 0.33;
+/// A vector is refined if its coarse estimate is within this many deviations of the threshold.
+const COARSE_CONFIDENCE: f32 = 2.0;
+/// The relative error of the `f32` arithmetic in an estimate.
+const ROUNDING_ERROR: f32 = 1e-6;
+
+/// A query in the space of one run.
+pub struct RunQuery<'a> {
+    quantizer: &'a Quantizer,
+    rotated: Vec<f32>,
+    /// A sort key is `key_base + key_unit *` the distance in this space.
+    key_base: f64,
+    key_unit: f64,
+}
+
+impl<'a> RunQuery<'a> {
+    /// The metric and the dimension count of `query` must be those of the `quantizer`.
+    pub fn new(quantizer: &'a Quantizer, query: &QueryVector) -> Self {
+        let transform = &quantizer.transform;
+        let mut buffer = RotationBuffer::new(transform.get_padded_length());
+        let (key_base, key_unit) = dispatch(
+            #[inline(always)]
+            || {
+                if transform.metric != Metric::Dot {
+                    transform.apply(&query.bytes, &mut buffer);
+                    let unit = if transform.metric == Metric::Cosine { 0.5 } else { 1.0 };
+                    return (0.0, unit / (transform.scale * transform.scale));
+                }
+                let norm = if query.squared_norm > 0.0 { query.squared_norm.sqrt() } else { 1.0 };
+                let values = || decode_values(&query.bytes).map(f64::from);
+                buffer.rotate(values().map(|value| (value / norm) as f32));
+                let products = values().zip(&transform.origin).map(|(q, &x)| q * f64::from(x));
+                (-products.sum::<f64>(), norm / transform.scale)
+            },
+        );
+        Self { quantizer, rotated: buffer.values, key_base, key_unit }
+    }
+
+    /// Returns the indexes of all lists, the most promising first.
+    pub fn rank_lists(&self) -> Vec<u32> {
+        let centroids = &self.quantizer.centroids;
+        if centroids.get_count() == 0 {
+            return vec![0];
+        }
+        let norm_weight = if self.quantizer.get_metric() == Metric::Dot { 0.0 } else { 1.0 };
+        dispatch(
+            #[inline(always)]
+            || centroids.rank_centroids(&self.rotated, norm_weight),
+        )
+    }
+
+    /// Prepares the scan of one list. The query is taken relative to the list's centroid, because
+    /// the error of an estimate is proportional to the norm of the quantized query.
+    pub fn prepare_list(&self, list_index: u32) -> ListQuery {
+        dispatch(
+            #[inline(always)]
+            || {
+                let mut residual = self.rotated.clone();
+                if self.quantizer.get_metric() != Metric::Dot {
+                    // |q - c - r|^2 = |q - c|^2 + |r|^2 - 2 <q - c, r>
+                    self.quantizer.centroids.add_centroid(list_index as usize, -1.0, &mut residual);
+                    return self.quantize_query(
+                        &residual,
+                        compute_dot(&residual, &residual),
+                        1.0,
+                        2.0,
+                    );
+                }
+                // -<q, c + r> = -<q, c> - a <C, r> - <q - a C, r>, for the uncentred centroid C.
+                let mut centroid = vec![0.0; residual.len()];
+                self.quantizer.centroids.add_centroid(list_index as usize, 1.0, &mut centroid);
+                let constant = -compute_dot(&residual, &centroid);
+                self.quantizer.get_uncentred_centroid(list_index as usize, &mut centroid);
+                let projection = compute_dot(&residual, &centroid)
+                    / compute_dot(&centroid, &centroid).max(ROUNDING_ERROR);
+                for (residual, centroid) in residual.iter_mut().zip(&centroid) {
+                    *residual -= projection * centroid;
+                }
+                self.quantize_query(&residual, constant, -projection, 1.0)
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn quantize_query(
+        &self,
+        query: &[f32],
+        constant: f32,
+        offset_weight: f32,
+        dot_weight: f32,
+    ) -> ListQuery {
+        let mut levels = vec![0; query.len()];
+        let coarse_step = find_max_magnitude(query) / LEVEL_CENTER;
+        quantize(query, 1.0 / coarse_step, LEVEL_CENTER, 15.0, &mut levels);
+        let mut planes = vec![[0; 4]; query.len() / 32];
+        for (words, levels) in planes.iter_mut().zip(levels.as_chunks().0) {
+            for (plane, word) in words.iter_mut().enumerate() {
+                *word = extract_bit_plane(levels, plane);
+            }
+        }
+        let fine_step = quantize_to_bytes(query, &mut levels);
+        let (mut fine_values, mut fine_sum) = (vec![0; query.len()], 0i32);
+        for (value, &level) in fine_values.iter_mut().zip(&levels) {
+            *value = i16::from(level).wrapping_sub(BYTE_BIAS as i16);
+            fine_sum = fine_sum.wrapping_add((*value).into());
+        }
+        ListQuery {
+            planes,
+            coarse_step: coarse_step * dot_weight,
+            fine_values,
+            fine_step: fine_step * dot_weight,
+            fine_sum,
+            norm: compute_dot(query, query).sqrt() * dot_weight,
+            constant,
+            offset_weight,
+            key_base: self.key_base,
+            key_unit: self.key_unit,
+        }
+    }
+}
+
+/// A query quantized for one list. The distance of a vector is `constant + offset_weight * offset
+/// - scale * <query, code>`.
+pub struct ListQuery {
+    /// For each word of a sign code, the four bit planes of the query in 4 bits.
+    planes: Vec<[u32; 4]>,
+    coarse_step: f32,
+    /// The query in 8 bits.
+    fine_values: Vec<i16>,
+    fine_step: f32,
+    fine_sum: i32,
+    norm: f32,
+    constant: f32,
+    offset_weight: f32,
+    key_base: f64,
+    key_unit: f64,
+}
+
+/// A decoded view of a coarse block, with the vectors that a query may return.
+pub struct CoarseChunk<'a> {
+    ordinals: &'a [Lanes],
+    groups: &'a [Lanes],
+    /// For each group, a bit for each allowed vector.
+    masks: Vec<u16>,
+}
+
+impl<'a> CoarseChunk<'a> {
+    pub fn decode(
+        block: &'a [u8],
+        quantizer: &Quantizer,
+        allowed: &FixedBitSet,
+    ) -> Result<Self, DecodeError> {
+        let group_bytes = (3 + quantizer.transform.get_padded_length() / 32) * size_of::<Lanes>();
+        if !block.len().is_multiple_of(group_bytes) {
+            return Err(DecodeError("vector code block has the wrong size"));
+        }
+        let (ordinals, groups) =
+            block.as_chunks().0.as_chunks().0.split_at(block.len() / group_bytes);
+        let create_mask = |ordinals: &Lanes| {
+            let is_allowed = |ordinal| allowed.contains(u32::from_le_bytes(ordinal) as usize);
+            ordinals
+                .iter()
+                .rev()
+                .fold(0, |mask, &ordinal| mask << 1 | u16::from(is_allowed(ordinal)))
+        };
+        Ok(Self { ordinals, groups, masks: ordinals.iter().map(create_mask).collect() })
+    }
+
+    pub fn count_allowed(&self) -> usize {
+        self.masks.iter().map(|mask| mask.count_ones() as usize).sum()
+    }
+}
+
+/// A vector that its sign code could not reject.
+#[derive(Clone, Copy)]
+pub struct CoarseMatch {
+    index: u32,
+    ordinal: u32,
+    offset: f32,
+    lower_bound: f32,
+}
+
+impl ListQuery {
+    fn convert_threshold(&self, shortlist: &Shortlist) -> f32 {
+        (((shortlist.get_threshold() - self.key_base) / self.key_unit) as f32).next_up()
+    }
+
+    /// Replaces `matches` with the allowed vectors of `chunk` that may belong in `shortlist`.
+    pub fn scan_chunk(
+        &self,
+        chunk: &CoarseChunk,
+        shortlist: &Shortlist,
+        matches: &mut Vec<CoarseMatch>,
+    ) {
+        let threshold = self.convert_threshold(shortlist);
+        matches.clear();
+        let groups = chunk.groups.chunks_exact(2 + self.planes.len()).zip(chunk.ordinals);
+        dispatch(
+            #[inline(always)]
+            || {
+                for (group_index, ((group, ordinals), &mask)) in
+                    groups.zip(&chunk.masks).enumerate()
+                {
+                    if mask == 0 {
+                        continue;
+                    }
+                    let lower_bounds = self.compute_lower_bounds(group);
+                    // A bound that overflowed to NaN rejects nothing.
+                    let mut rejected = 0;
+                    for (lane, &lower_bound) in lower_bounds.iter().enumerate() {
+                        rejected |= u16::from(lower_bound > threshold) << lane;
+                    }
+                    let mut remaining = mask & !rejected;
+                    while remaining != 0 {
+                        let lane = remaining.trailing_zeros() as usize;
+                        matches.push(CoarseMatch {
+                            index: (group_index * GROUP_SIZE + lane) as u32,
+                            ordinal: u32::from_le_bytes(ordinals[lane]),
+                            offset: f32::from_le_bytes(group[0][lane]),
+                            lower_bound: lower_bounds[lane],
+                        });
+                        remaining &= remaining - 1;
+                    }
+                }
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn compute_lower_bounds(&self, group: &[Lanes]) -> [f32; GROUP_SIZE] {
+        let mut distances = [0u32; GROUP_SIZE];
+        for (words, planes) in group[2..].iter().zip(&self.planes) {
+            for lane in 0..GROUP_SIZE {
+                let word = u32::from_le_bytes(words[lane]);
+                let count = |plane: usize| (word ^ planes[plane]).count_ones() << plane;
+                let sum =
+                    count(0).wrapping_add(count(1)).wrapping_add(count(2).wrapping_add(count(3)));
+                distances[lane] = distances[lane].wrapping_add(sum);
+            }
+        }
+        // With bit planes as signs, the dot product is linear in the weighted Hamming distance.
+        let max_dot = self.coarse_step * LEVEL_CENTER * (self.planes.len() * 32) as f32
+            + COARSE_CONFIDENCE * COARSE_DEVIATION * self.norm;
+        let constant = self.constant - ROUNDING_ERROR * self.constant.abs();
+        let mut bounds = [0.0; GROUP_SIZE];
+        for lane in 0..GROUP_SIZE {
+            let (offset, scale) =
+                (f32::from_le_bytes(group[0][lane]), f32::from_le_bytes(group[1][lane]));
+            let dot = max_dot - self.coarse_step * distances[lane] as i32 as f32;
+            let offset = self.offset_weight * offset;
+            bounds[lane] = constant + (offset - ROUNDING_ERROR * offset.abs()) - scale * dot;
+        }
+        bounds
+    }
+
+    /// Offers `matches` to `shortlist` with the estimates from their `fine` block. The candidates
+    /// take their other fields from `template`.
+    pub fn refine_matches(
+        &self,
+        matches: &[CoarseMatch],
+        fine: &[u8],
+        template: Candidate,
+        shortlist: &mut Shortlist,
+    ) -> Result<(), DecodeError> {
+        let (low_values, high_values) = self.fine_values.split_at(self.fine_values.len() / 2);
+        let code_bytes = 4 + low_values.len();
+        dispatch(
+            #[inline(always)]
+            || {
+                let mut threshold = self.convert_threshold(shortlist);
+                for vector in matches {
+                    if vector.lower_bound > threshold {
+                        continue;
+                    }
+                    let start = vector.index as usize * code_bytes;
+                    let (scale, levels) = (fine.get(start..start + code_bytes))
+                        .and_then(<[u8]>::split_first_chunk)
+                        .ok_or(DecodeError("fine vector codes are truncated"))?;
+                    let (mut low_dot, mut high_dot) = (0i32, 0i32);
+                    for ((&level, &low), &high) in levels.iter().zip(low_values).zip(high_values) {
+                        low_dot =
+                            low_dot.wrapping_add(i32::from(level & 15).wrapping_mul(low.into()));
+                        high_dot =
+                            high_dot.wrapping_add(i32::from(level >> 4).wrapping_mul(high.into()));
+                    }
+                    let dot = (low_dot + high_dot) as f32 - LEVEL_CENTER * self.fine_sum as f32;
+                    let (scale, offset) =
+                        (f32::from_le_bytes(*scale), self.offset_weight * vector.offset);
+                    let estimate = self.constant + offset - scale * self.fine_step * dot;
+                    let deviation = FINE_DEVIATION * self.norm * scale
+                        + ROUNDING_ERROR * (self.constant.abs() + offset.abs());
+                    let candidate = Candidate {
+                        ordinal: vector.ordinal,
+                        key: self.key_base + self.key_unit * f64::from(estimate),
+                        deviation: self.key_unit * f64::from(deviation),
+                        ..template
+                    };
+                    if shortlist.offer_candidate(candidate) {
+                        threshold = self.convert_threshold(shortlist);
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+}

@@ -1,0 +1,104 @@
+//! The rows that may be among the nearest, across all parts of a snapshot.
+
+/// Deviations by which a key may exceed its estimate. An error here loses true neighbours of every
+/// rank, and the smallest of thousands of estimates are the most wrong, so it is generous.
+const UPPER_CONFIDENCE: f64 = 4.0;
+/// Deviations by which a key may fall short of its estimate.
+const LOWER_CONFIDENCE: f64 = 2.5;
+
+/// A row with its exact or estimated sort key.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Candidate {
+    pub part_index: u32,
+    pub ordinal: u32,
+    /// The rank of the row's list in the probe order of its run.
+    pub list_rank: u32,
+    /// Whether `key` comes from the stored vector and not from a code.
+    pub is_exact: bool,
+    pub key: f64,
+    /// The standard deviation of `key`.
+    pub deviation: f64,
+}
+
+impl Candidate {
+    /// Whether the exact key is plausibly at most `threshold`.
+    pub fn may_reach(&self, threshold: f64) -> bool {
+        self.deviation == f64::INFINITY || self.key - LOWER_CONFIDENCE * self.deviation <= threshold
+    }
+}
+
+/// Keeps every candidate that may be among the `capacity` nearest. So the number of rows to rerank
+/// follows from the error of the codes on this data, and needs no tuning.
+pub struct Shortlist {
+    capacity: usize,
+    candidates: Vec<Candidate>,
+    /// The least upper bounds of keys, unordered. Selecting in batches beats a heap.
+    upper_bounds: Vec<f64>,
+    threshold: f64,
+}
+
+impl Shortlist {
+    /// `capacity` must be positive.
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            candidates: Vec::new(),
+            upper_bounds: Vec::new(),
+            threshold: f64::INFINITY,
+        }
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// Returns a key that `capacity` rows are known to reach, or infinity.
+    #[inline]
+    pub fn get_threshold(&self) -> f64 {
+        self.threshold
+    }
+
+    /// Adds `candidate` unless it is too far. Returns whether the threshold may have fallen.
+    #[inline]
+    pub fn offer_candidate(&mut self, mut candidate: Candidate) -> bool {
+        let upper_bound = candidate.key + UPPER_CONFIDENCE * candidate.deviation;
+        if !upper_bound.is_finite() {
+            // The estimate overflowed, so only the exact key can tell.
+            (candidate.key, candidate.deviation) = (f64::INFINITY, f64::INFINITY);
+        } else if upper_bound < self.threshold {
+            self.upper_bounds.push(upper_bound);
+        }
+        if candidate.may_reach(self.threshold) {
+            self.candidates.push(candidate);
+        }
+        let is_full = self.upper_bounds.len() > self.capacity + self.capacity / 4;
+        if is_full {
+            self.lower_threshold();
+        }
+        is_full
+    }
+
+    fn lower_threshold(&mut self) {
+        if self.upper_bounds.len() >= self.capacity {
+            self.threshold =
+                *self.upper_bounds.select_nth_unstable_by(self.capacity - 1, f64::total_cmp).1;
+            self.upper_bounds.truncate(self.capacity);
+        }
+    }
+
+    /// Returns the candidates that may be among the nearest, by ascending key, part and ordinal.
+    pub fn sort_candidates(&mut self) -> &mut Vec<Candidate> {
+        self.lower_threshold();
+        self.candidates.retain(|candidate| candidate.may_reach(self.threshold));
+        sort_candidates(&mut self.candidates);
+        &mut self.candidates
+    }
+}
+
+/// Sorts by ascending key, part and ordinal.
+pub fn sort_candidates(candidates: &mut [Candidate]) {
+    candidates.sort_unstable_by(|left, right| {
+        let get_location = |candidate: &Candidate| (candidate.part_index, candidate.ordinal);
+        left.key.total_cmp(&right.key).then_with(|| get_location(left).cmp(&get_location(right)))
+    });
+}
