@@ -155,23 +155,21 @@ impl Bucket {
         priority: Priority,
     ) -> Result<(), BucketError> {
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
-            let remaining_keys = Mutex::new(batch.to_vec());
-            let start_attempt = || async {
-                let keys = remaining_keys.lock().clone();
-                let request = self.0.backend.delete_many(&keys);
-                let failed_keys = self.send(RequestKind::Delete, request).await?;
-                if failed_keys.is_empty() {
-                    return Ok(());
-                }
-                let message =
-                    format!("{} of {} keys were not deleted", failed_keys.len(), keys.len());
-                *remaining_keys.lock() = failed_keys;
-                Err(BackendError::new(ErrorKind::Unavailable, message))
-            };
-            // S3 needs a few milliseconds for each key, which this size adds to the timeouts.
-            let size = 32_768 * batch.len() as u64;
-            let operation = Operation { kind: RequestKind::Delete, key: &batch[0], priority, size };
-            self.run_with_retries(operation, start_attempt).await?;
+            let mut remaining_keys = batch.to_vec();
+            while let Some(key) = remaining_keys.first() {
+                // An attempt that deletes some of the keys is progress and needs no backoff.
+                let start_attempt = || async {
+                    let request = self.0.backend.delete_many(&remaining_keys);
+                    match self.send(RequestKind::Delete, request).await? {
+                        failed_keys if failed_keys.len() < remaining_keys.len() => Ok(failed_keys),
+                        _ => Err(BackendError::new(ErrorKind::Unavailable, "no key was deleted")),
+                    }
+                };
+                // S3 needs a few milliseconds for each key, which this size adds to the timeouts.
+                let size = 32_768 * remaining_keys.len() as u64;
+                let operation = Operation { kind: RequestKind::Delete, key, priority, size };
+                remaining_keys = self.run_with_retries(operation, start_attempt).await?;
+            }
         }
         Ok(())
     }

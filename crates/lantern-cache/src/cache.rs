@@ -1,4 +1,4 @@
-//! The read path through the tiers.
+//! The cache handle: creation, write-through, prefetch and removal.
 
 use std::{
     io,
@@ -17,11 +17,10 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    BLOCK_TRAILER_SIZE, BlockRange, CacheError, ObjectHandle,
+    BlockRange, CacheError, ObjectHandle,
     disk::DiskTier,
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
-    verify_block,
 };
 
 /// The number of concurrent GETs of one prefetch.
@@ -73,11 +72,11 @@ pub(crate) struct CacheState {
     pub(crate) bucket: Bucket,
     pub(crate) runtime: Runtime,
     pub(crate) downloads: Mutex<Downloads>,
-    memory: MemoryTier,
-    disk: Option<DiskTier>,
-    memory_hit_count: AtomicU64,
-    disk_hit_count: AtomicU64,
-    miss_count: AtomicU64,
+    pub(crate) memory: MemoryTier,
+    pub(crate) disk: Option<DiskTier>,
+    pub(crate) memory_hit_count: AtomicU64,
+    pub(crate) disk_hit_count: AtomicU64,
+    pub(crate) miss_count: AtomicU64,
     disk_error_count: AtomicU64,
 }
 
@@ -127,53 +126,10 @@ impl Cache {
         Ok(Box::pin(self.read_blocks(object, &[range], options)).await?.swap_remove(0))
     }
 
-    /// Returns the verified payloads of `ranges` in the same order, after at most one round trip.
-    pub async fn read_blocks(
-        &self,
-        object: &ObjectHandle,
-        ranges: &[BlockRange],
-        options: ReadOptions,
-    ) -> Result<Vec<Bytes>, CacheError> {
-        let mut read =
-            BlockRead { object, ranges, options, payloads: Vec::with_capacity(ranges.len()) };
-        let (mut blocked_indexes, mut missing_indexes) = (Vec::new(), Vec::new());
-        let mut hit_count = 0;
-        for (index, &range) in ranges.iter().enumerate() {
-            if let Some(payload) = self.0.memory.get_block(object, range) {
-                read.payloads.push(payload);
-                hit_count += 1;
-                continue;
-            }
-            read.payloads.push(Bytes::new());
-            if range.to_byte_range().end > object.size
-                || (range.length as usize) < BLOCK_TRAILER_SIZE
-            {
-                return Err(object.report_corruption(range));
-            }
-            match self.read_local_block(object, range, false) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    blocked_indexes.push(index)
-                }
-                result => missing_indexes.extend(self.accept_local_block(&mut read, index, result)),
-            }
-        }
-        self.0.memory_hit_count.fetch_add(hit_count, Relaxed);
-        if !blocked_indexes.is_empty() {
-            let (cache, object) = (self.clone(), object.clone());
-            let blocked_ranges: Vec<_> =
-                blocked_indexes.iter().map(|&index| ranges[index]).collect();
-            let results = self.0.runtime.run_blocking(move || {
-                let read_block = |range| cache.read_local_block(&object, range, true);
-                blocked_ranges.into_iter().map(read_block).collect::<Vec<_>>()
-            });
-            for (index, result) in blocked_indexes.into_iter().zip(results.await) {
-                missing_indexes.extend(self.accept_local_block(&mut read, index, result));
-            }
-        }
-        if !missing_indexes.is_empty() {
-            Box::pin(self.download_blocks(&mut read, missing_indexes)).await?;
-        }
-        Ok(read.payloads)
+    /// Returns whether a block can be read without a bucket request.
+    pub fn is_block_cached(&self, object: &ObjectHandle, range: BlockRange) -> bool {
+        self.0.disk.as_ref().is_some_and(|disk| disk.contains(object, &range.to_byte_range()))
+            || self.0.memory.contains_block(object, range)
     }
 
     /// Caches an object that this process has built, so that it is never downloaded.
@@ -268,85 +224,7 @@ impl Cache {
         self.0.runtime.run_blocking(move || cache.0.disk.as_ref().map(function)).await
     }
 
-    /// Returns the verified payload of a block that is on disk or in a whole object in memory.
-    fn read_local_block(
-        &self,
-        object: &ObjectHandle,
-        range: BlockRange,
-        may_block: bool,
-    ) -> io::Result<Option<Bytes>> {
-        let range = range.to_byte_range();
-        let mut block = match &self.0.disk {
-            Some(disk) => disk.read(object, range.clone(), may_block)?,
-            None => None,
-        };
-        if block.is_none() {
-            let whole = self.0.memory.get_object(object);
-            let whole = whole.filter(|bytes| bytes.len() as u64 == object.size);
-            block = whole.map(|bytes| bytes.slice(range.start as usize..range.end as usize));
-        }
-        let verify = |block| verify_block(block).ok_or(io::Error::other("checksum mismatch"));
-        block.map(verify).transpose()
-    }
-
-    /// Returns `index` if the block has to be downloaded.
-    fn accept_local_block(
-        &self,
-        read: &mut BlockRead<'_>,
-        index: usize,
-        result: io::Result<Option<Bytes>>,
-    ) -> Option<usize> {
-        match result {
-            Ok(Some(payload)) => {
-                self.0.disk_hit_count.fetch_add(1, Relaxed);
-                self.deliver_block(read, index, payload);
-                return None;
-            }
-            Ok(None) => {}
-            Err(error) => {
-                self.report_disk_error(read.object, &error);
-                self.0.memory.remove_whole_object(read.object);
-                self.0.disk.iter().for_each(|disk| disk.remove_object(&read.object.key));
-            }
-        }
-        Some(index)
-    }
-
-    async fn download_blocks(
-        &self,
-        read: &mut BlockRead<'_>,
-        mut indexes: Vec<usize>,
-    ) -> Result<(), CacheError> {
-        let BlockRead { object, ranges, options: ReadOptions { priority, .. }, .. } = *read;
-        self.0.miss_count.fetch_add(indexes.len() as u64, Relaxed);
-        indexes.sort_by_key(|&index| ranges[index]);
-        let byte_ranges: Vec<_> =
-            indexes.iter().map(|&index| ranges[index].to_byte_range()).collect();
-        let downloads = self.start_downloads(object, &byte_ranges, priority);
-        for ((index, range), download) in indexes.into_iter().zip(byte_ranges).zip(downloads) {
-            let payload = match verify_block(download.read(range.clone()).await?) {
-                Some(payload) => payload,
-                // A second read tells damage in transit from damage in the bucket.
-                None => verify_block(self.get_exact_range(object, range, priority).await?)
-                    .ok_or_else(|| object.report_corruption(ranges[index]))?,
-            };
-            self.deliver_block(read, index, payload);
-        }
-        Ok(())
-    }
-
-    fn deliver_block(&self, read: &mut BlockRead<'_>, index: usize, mut payload: Bytes) {
-        if read.options.retain_in_memory {
-            // A slice would keep its whole download alive without being charged for it.
-            if !payload.is_unique() {
-                payload = Bytes::copy_from_slice(&payload);
-            }
-            self.0.memory.insert_block(read.object, read.ranges[index], payload.clone());
-        }
-        read.payloads[index] = payload;
-    }
-
-    fn report_disk_error(&self, object: &ObjectHandle, error: &io::Error) {
+    pub(crate) fn report_disk_error(&self, object: &ObjectHandle, error: &io::Error) {
         // A full or broken disk fails every write, so log only a logarithmic number of them.
         let error_count = self.0.disk_error_count.fetch_add(1, Relaxed) + 1;
         if error_count.is_power_of_two() {
@@ -359,12 +237,4 @@ impl std::fmt::Debug for Cache {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("Cache").finish_non_exhaustive()
     }
-}
-
-/// The progress of one call of [`Cache::read_blocks`].
-struct BlockRead<'a> {
-    object: &'a ObjectHandle,
-    ranges: &'a [BlockRange],
-    options: ReadOptions,
-    payloads: Vec<Bytes>,
 }

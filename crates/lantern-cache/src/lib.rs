@@ -10,6 +10,7 @@ mod disk;
 mod fetch;
 mod memory;
 mod object;
+mod read;
 
 pub use block::{BLOCK_TRAILER_SIZE, BlockRange, append_block, finish_block, verify_block};
 pub use cache::{Cache, CacheMetrics, CacheOptions, ReadOptions};

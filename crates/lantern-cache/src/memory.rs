@@ -57,6 +57,10 @@ impl MemoryTier {
         self.0.get(&(object.id, range)).map(|entry| entry.bytes)
     }
 
+    pub(crate) fn contains_block(&self, object: &ObjectHandle, range: BlockRange) -> bool {
+        self.0.contains_key(&(object.id, range)) || self.0.contains_key(&(object.id, WHOLE_OBJECT))
+    }
+
     pub(crate) fn insert_block(&self, object: &ObjectHandle, range: BlockRange, bytes: Bytes) {
         self.0.insert((object.id, range), Entry { bytes, object_key: object.key.clone() });
     }

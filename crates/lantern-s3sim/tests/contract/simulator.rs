@@ -146,3 +146,13 @@ async fn each_fault_reaches_only_its_access_key() {
     change_profile(&server, json!({"access_key": "isolated", "unreachable": false})).await;
     assert_eq!(backend.head("key").await.unwrap(), None);
 }
+
+#[cfg(feature = "external-s3")]
+#[tokio::test]
+async fn boto3_works_against_the_simulator() {
+    let server = start_simulator(&["--in-memory"]).await.unwrap();
+    let python = std::env::var("LANTERN_TEST_PYTHON").expect("use scripts/with-external-s3");
+    let mut command = tokio::process::Command::new(python);
+    command.args(["tests/contract/check_boto3.py", &server.get_url()]);
+    assert!(command.status().await.unwrap().success());
+}

@@ -1,0 +1,215 @@
+//! The read path: memory, then the page cache inline, then the disk, then the bucket.
+
+use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+
+use crate::{
+    BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions, verify_block,
+};
+
+/// Blocks at most this far apart share one disk read. Copying the gap costs less than a system call.
+const MAX_SPAN_GAP: u64 = 4096;
+
+/// Blocks are not added to a disk read beyond this size.
+const MAX_SPAN_SIZE: u64 = 1 << 20;
+
+/// Nearby blocks that are read from the disk together.
+struct Span {
+    bytes: Range<u64>,
+    /// A range of [`BlockRead::absent_indexes`].
+    blocks: Range<usize>,
+}
+
+/// The progress of one call of [`Cache::read_blocks`].
+struct BlockRead<'a> {
+    cache: &'a Cache,
+    object: &'a ObjectHandle,
+    ranges: &'a [BlockRange],
+    options: ReadOptions,
+    payloads: Vec<Bytes>,
+    /// The indexes of the blocks that are not in memory, sorted by offset.
+    absent_indexes: Vec<usize>,
+    /// The indexes of the blocks that must come from the bucket.
+    missing_indexes: Vec<usize>,
+}
+
+impl Cache {
+    /// Returns the verified payloads of `ranges` in the same order, after at most one round trip.
+    pub async fn read_blocks(
+        &self,
+        object: &ObjectHandle,
+        ranges: &[BlockRange],
+        options: ReadOptions,
+    ) -> Result<Vec<Bytes>, CacheError> {
+        let mut payloads = Vec::with_capacity(ranges.len());
+        let mut absent_indexes = Vec::new();
+        for (index, &range) in ranges.iter().enumerate() {
+            let payload = self.0.memory.get_block(object, range);
+            if payload.is_none() {
+                let is_too_short = (range.length as usize) < BLOCK_TRAILER_SIZE;
+                if is_too_short || range.to_byte_range().end > object.size {
+                    return Err(object.report_corruption(range));
+                }
+                absent_indexes.push(index);
+            }
+            payloads.push(payload.unwrap_or_default());
+        }
+        self.0.memory_hit_count.fetch_add((ranges.len() - absent_indexes.len()) as u64, Relaxed);
+        if absent_indexes.is_empty() {
+            return Ok(payloads);
+        }
+        absent_indexes.sort_by_key(|&index| ranges[index]);
+        let missing_indexes = Vec::new();
+        let mut read = BlockRead {
+            cache: self,
+            object,
+            ranges,
+            options,
+            payloads,
+            absent_indexes,
+            missing_indexes,
+        };
+        let blocked_spans = read.read_without_blocking();
+        // Boxing the slow paths keeps the future of a hit small.
+        if !blocked_spans.is_empty() {
+            Box::pin(read.read_from_device(blocked_spans)).await;
+        }
+        if !read.missing_indexes.is_empty() {
+            Box::pin(read.download_missing_blocks()).await?;
+        }
+        Ok(read.payloads)
+    }
+
+    /// Returns unverified bytes from the disk tier or from a whole object in memory.
+    fn read_local_range(
+        &self,
+        object: &ObjectHandle,
+        range: Range<u64>,
+        may_block: bool,
+    ) -> io::Result<Option<Bytes>> {
+        if let Some(disk) = &self.0.disk
+            && let Some(bytes) = disk.read(object, range.clone(), may_block)?
+        {
+            return Ok(Some(bytes));
+        }
+        let whole =
+            self.0.memory.get_object(object).filter(|bytes| bytes.len() as u64 == object.size);
+        Ok(whole.map(|bytes| bytes.slice(range.start as usize..range.end as usize)))
+    }
+}
+
+impl BlockRead<'_> {
+    /// Reads what the page cache holds, and returns the spans that have to wait for the device.
+    fn read_without_blocking(&mut self) -> Vec<Span> {
+        let mut blocked_spans = Vec::new();
+        let mut start = 0;
+        while start < self.absent_indexes.len() {
+            let span = self.find_span(start);
+            start = span.blocks.end;
+            match self.cache.read_local_range(self.object, span.bytes.clone(), false) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => blocked_spans.push(span),
+                result => self.accept_span(&span, result),
+            }
+        }
+        blocked_spans
+    }
+
+    /// Returns the longest span that starts at `absent_indexes[start]`. A span is either on disk
+    /// as a whole or a single block, so a missing block never hides its cached neighbours.
+    fn find_span(&self, start: usize) -> Span {
+        let get_bytes = |&index: &usize| self.ranges[index].to_byte_range();
+        let mut span =
+            Span { bytes: get_bytes(&self.absent_indexes[start]), blocks: start..start + 1 };
+        let Some(disk) = &self.cache.0.disk else { return span };
+        for next in self.absent_indexes[start + 1..].iter().map(get_bytes) {
+            let bytes = span.bytes.start..span.bytes.end.max(next.end);
+            if next.start > span.bytes.end + MAX_SPAN_GAP
+                || bytes.end - bytes.start > MAX_SPAN_SIZE
+                || !disk.contains(self.object, &bytes)
+            {
+                break;
+            }
+            span = Span { bytes, blocks: start..span.blocks.end + 1 };
+        }
+        span
+    }
+
+    async fn read_from_device(&mut self, spans: Vec<Span>) {
+        let (cache, object) = (self.cache.clone(), self.object.clone());
+        let read_spans = move || {
+            let read =
+                |span: Span| (cache.read_local_range(&object, span.bytes.clone(), true), span);
+            spans.into_iter().map(read).collect::<Vec<_>>()
+        };
+        for (result, span) in self.cache.0.runtime.run_blocking(read_spans).await {
+            self.accept_span(&span, result);
+        }
+    }
+
+    /// Delivers the blocks of a span, or marks them as missing and discards a bad local copy.
+    fn accept_span(&mut self, span: &Span, result: io::Result<Option<Bytes>>) {
+        let result =
+            result.and_then(|bytes| bytes.map(|bytes| self.deliver_span(span, bytes)).transpose());
+        let state = &self.cache.0;
+        match result {
+            Ok(Some(())) => {
+                state.disk_hit_count.fetch_add(span.blocks.len() as u64, Relaxed);
+                return;
+            }
+            Ok(None) => {}
+            Err(error) => {
+                self.cache.report_disk_error(self.object, &error);
+                state.memory.remove_whole_object(self.object);
+                state.disk.iter().for_each(|disk| disk.remove_object(&self.object.key));
+            }
+        }
+        self.missing_indexes.extend(&self.absent_indexes[span.blocks.clone()]);
+    }
+
+    fn deliver_span(&mut self, span: &Span, mut bytes: Bytes) -> io::Result<()> {
+        for position in span.blocks.clone() {
+            let index = self.absent_indexes[position];
+            let start = (self.ranges[index].offset - span.bytes.start) as usize;
+            let block = match span.blocks.len() {
+                1 => std::mem::take(&mut bytes),
+                _ => bytes.slice(start..start + self.ranges[index].length as usize),
+            };
+            let payload =
+                verify_block(block).ok_or_else(|| io::Error::other("checksum mismatch"))?;
+            self.deliver_block(index, payload);
+        }
+        Ok(())
+    }
+
+    async fn download_missing_blocks(&mut self) -> Result<(), CacheError> {
+        let Self { cache, object, ranges, options: ReadOptions { priority, .. }, .. } = *self;
+        let mut indexes = std::mem::take(&mut self.missing_indexes);
+        cache.0.miss_count.fetch_add(indexes.len() as u64, Relaxed);
+        indexes.sort_by_key(|&index| ranges[index]);
+        let byte_ranges: Vec<_> =
+            indexes.iter().map(|&index| ranges[index].to_byte_range()).collect();
+        let downloads = cache.start_downloads(object, &byte_ranges, priority);
+        for ((index, range), download) in indexes.into_iter().zip(byte_ranges).zip(downloads) {
+            let payload = match verify_block(download.read(range.clone()).await?) {
+                Some(payload) => payload,
+                // A second read tells damage in transit from damage in the bucket.
+                None => verify_block(cache.get_exact_range(object, range, priority).await?)
+                    .ok_or_else(|| object.report_corruption(ranges[index]))?,
+            };
+            self.deliver_block(index, payload);
+        }
+        Ok(())
+    }
+
+    fn deliver_block(&mut self, index: usize, mut payload: Bytes) {
+        if self.options.retain_in_memory {
+            // A slice would keep its whole buffer alive without being charged for it.
+            if !payload.is_unique() {
+                payload = Bytes::copy_from_slice(&payload);
+            }
+            self.cache.0.memory.insert_block(self.object, self.ranges[index], payload.clone());
+        }
+        self.payloads[index] = payload;
+    }
+}

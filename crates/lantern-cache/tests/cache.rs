@@ -1,0 +1,190 @@
+//! The cache against the simulated store and a real directory.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
+use lantern_cache::{
+    BlockRange, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, append_block,
+};
+use lantern_runtime::Runtime;
+use tempfile::TempDir;
+
+const PAYLOAD_SIZE: usize = 10_000;
+const TRANSIENT: ReadOptions = ReadOptions { priority: Priority::Query, retain_in_memory: false };
+const RETAINED: ReadOptions = ReadOptions { priority: Priority::Query, retain_in_memory: true };
+
+struct Fixture {
+    store: MemoryBucket,
+    runtime: Runtime,
+    directory: TempDir,
+}
+
+struct TestObject {
+    handle: ObjectHandle,
+    content: Bytes,
+    ranges: Vec<BlockRange>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let profile = FaultProfile { throttle_probability: 0.0, ..FaultProfile::STANDARD };
+        let directory = tempfile::tempdir().unwrap();
+        Self { store: MemoryBucket::new(profile, 1), runtime: Runtime::new_simulated(1), directory }
+    }
+
+    /// Creates a cache with a disk tier unless `disk_limit` is 0.
+    fn open_cache(&self, disk_limit: u64) -> Cache {
+        let directory = (disk_limit > 0).then(|| self.directory.path().to_owned());
+        let options = CacheOptions { memory_limit: 4 << 20, directory, disk_limit };
+        Cache::new(self.store.open_bucket(&self.runtime), self.runtime.clone(), options)
+    }
+
+    fn store_object(&self, key: &str, block_count: usize) -> TestObject {
+        let mut content = Vec::new();
+        let mut append = |_| {
+            let payload = self.runtime.random_u64().to_le_bytes().repeat(PAYLOAD_SIZE / 8);
+            append_block(&mut content, &payload)
+        };
+        let ranges = (0..block_count).map(&mut append).collect();
+        let content = Bytes::from(content);
+        self.store.overwrite_object(key, Some(content.clone()));
+        TestObject { handle: ObjectHandle::new(key, content.len() as u64), content, ranges }
+    }
+
+    fn count_downloads(&self) -> u64 {
+        self.store.get_statistics().requests.get
+    }
+
+    fn list_files(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.directory.path().join("objects")).unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+impl TestObject {
+    async fn assert_blocks(&self, cache: &Cache, indexes: &[usize], options: ReadOptions) {
+        let ranges: Vec<_> = indexes.iter().map(|&index| self.ranges[index]).collect();
+        let payloads = cache.read_blocks(&self.handle, &ranges, options).await.unwrap();
+        assert_eq!(payloads.len(), ranges.len());
+        for (range, payload) in ranges.iter().zip(payloads) {
+            assert!(payload == self.content[range.offset as usize..][..PAYLOAD_SIZE], "{range:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_object_is_downloaded_once_with_or_without_a_disk() {
+    for disk_limit in [0, 1 << 30] {
+        let fixture = Fixture::new();
+        let (cache, object) = (fixture.open_cache(disk_limit), fixture.store_object("a/b", 100));
+        assert!(!cache.is_block_cached(&object.handle, object.ranges[50]));
+        join_all(
+            [[0], [99], [0]].iter().map(|index| object.assert_blocks(&cache, index, RETAINED)),
+        )
+        .await;
+        object.assert_blocks(&cache, &[7, 5, 6, 6, 99], TRANSIENT).await;
+        assert_eq!(fixture.count_downloads(), 1);
+        assert!(cache.is_block_cached(&object.handle, object.ranges[50]));
+        assert!(cache.get_resident_block(&object.handle, object.ranges[99]).is_some());
+        assert!(cache.get_resident_block(&object.handle, object.ranges[5]).is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nearby_blocks_of_a_large_object_share_a_download() {
+    let fixture = Fixture::new();
+    let (cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("large", 1000));
+    object.assert_blocks(&cache, &[999, 20, 0, 1, 500], TRANSIENT).await;
+    object.assert_blocks(&cache, &[10, 999], TRANSIENT).await;
+    assert_eq!(fixture.count_downloads(), 3);
+    assert!(fixture.store.get_statistics().bytes_out < 500_000);
+    cache.prefetch_object(&object.handle, Priority::Query).await.unwrap();
+    let download_count = fixture.count_downloads();
+    drop(cache);
+    object.assert_blocks(&fixture.open_cache(1 << 30), &Vec::from_iter(0..1000), TRANSIENT).await;
+    assert_eq!(fixture.count_downloads(), download_count, "a restart keeps complete objects");
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_disk_copy_is_replaced() {
+    let damages: [fn(&PathBuf); 3] = [
+        |path| fs::write(path, vec![0; 100 * (PAYLOAD_SIZE + 4)]).unwrap(),
+        |path| fs::write(path, "truncated").unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for (damage, restarts) in damages.iter().flat_map(|damage| [(damage, false), (damage, true)]) {
+        let fixture = Fixture::new();
+        let (mut cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("key", 100));
+        cache.insert_object(&object.handle, object.content.clone()).await;
+        object.assert_blocks(&cache, &[1], TRANSIENT).await;
+        assert_eq!(fixture.count_downloads(), 0);
+        fixture.list_files().iter().for_each(damage);
+        if restarts {
+            cache = fixture.open_cache(1 << 30);
+        }
+        for _ in 0..3 {
+            object.assert_blocks(&cache, &[1, 2, 50], TRANSIENT).await;
+        }
+        assert!(fixture.count_downloads() <= 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_bucket_object_is_reported() {
+    let fixture = Fixture::new();
+    let TestObject { handle, content, ranges } = fixture.store_object("key", 10);
+    let read = async |range| fixture.open_cache(0).read_block(&handle, range, RETAINED).await;
+    for range in [BlockRange { offset: u64::MAX, length: 8 }, BlockRange { offset: 0, length: 3 }] {
+        assert!(matches!(read(range).await, Err(CacheError::Corrupt { .. })));
+    }
+    let mut flipped_content = content.to_vec();
+    flipped_content[5] ^= 1;
+    for damaged_content in [flipped_content.into(), content.slice(..50_000), Bytes::new()] {
+        fixture.store.overwrite_object("key", Some(damaged_content));
+        assert!(matches!(read(ranges[0]).await, Err(CacheError::Corrupt { .. })));
+    }
+    fixture.store.overwrite_object("key", None);
+    assert!(matches!(read(ranges[0]).await, Err(CacheError::NotFound { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_reads_are_correct_within_the_limits_and_survive_cancellation() {
+    let fixture = Fixture::new();
+    fixture.store.set_profile(FaultProfile::HOSTILE);
+    let cache = fixture.open_cache(3 << 20);
+    let block_counts = [1, 30, 100, 200, 400, 900, 1000];
+    let objects = block_counts.map(|count| fixture.store_object(&format!("runs/{count}"), count));
+    let draw = |bound: usize| fixture.runtime.random_u64() as usize % bound;
+    let run_reader = async |_| {
+        for _ in 0..100 {
+            let object = &objects[draw(objects.len())];
+            let indexes: Vec<_> = (0..draw(9)).map(|_| draw(object.ranges.len())).collect();
+            let read = object.assert_blocks(&cache, &indexes, [TRANSIENT, RETAINED][draw(2)]);
+            let _ = tokio::time::timeout(Duration::from_millis(draw(600) as u64), read).await;
+            let metrics = cache.get_metrics();
+            assert!(
+                metrics.disk_bytes <= 3 << 20 && metrics.memory_bytes <= 4 << 20,
+                "{metrics:?}"
+            );
+        }
+    };
+    join_all((0..4).map(run_reader)).await;
+    let metrics = cache.get_metrics();
+    assert!(metrics.disk_hit_count > 50 && metrics.disk_error_count == 0, "{metrics:?}");
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    cache.remove_prefix("runs/").await;
+    assert_eq!((cache.get_metrics().disk_bytes, cache.get_metrics().memory_bytes), (0, 0));
+    assert_eq!(fixture.list_files().len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unusable_directory_leaves_a_working_cache() {
+    let fixture = Fixture::new();
+    fs::write(fixture.directory.path().join("objects"), "not a directory").unwrap();
+    let (cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("key", 10));
+    object.assert_blocks(&cache, &[0], TRANSIENT).await;
+    object.assert_blocks(&cache, &[9], TRANSIENT).await;
+    assert_eq!(fixture.count_downloads(), 1);
+}
