@@ -1,1 +1,94 @@
-//! Query execution on a snapshot.
+//! Runs queries on a snapshot.
+//!
+//! A snapshot is a set of parts, and exactly one live copy of each row exists among them. A filter
+//! therefore evaluates to one bitmap for each part, and every query type is a union over the parts
+//! of the rows in those bitmaps. Ids and rows are read last, and only for what is returned.
+//!
+//! The queries of a request, the conditions of a filter and the parts of a snapshot are all read
+//! concurrently, so the number of bucket round trips of a cold query does not depend on their count.
+
+mod budget;
+mod count;
+mod cursor;
+mod edge_pages;
+mod edges;
+mod execution;
+mod filter;
+mod get;
+mod highlights;
+mod page;
+mod projection;
+mod ranking;
+mod row_set;
+mod scan;
+mod search;
+mod text_search;
+mod traversal;
+mod vector_search;
+
+use lantern_api::{ApiError, ErrorCode, Filter, QueryRequest, QueryResponse, TenantName};
+use lantern_snapshot::Snapshot;
+
+pub use cursor::get_cursor_position;
+
+use crate::execution::Execution;
+
+/// The memory that one request may use for its working state and its results. It leaves room for a
+/// traversal through a million rows, or for several full pages.
+pub const DEFAULT_MEMORY_LIMIT: usize = 256 << 20;
+
+/// What a request needs besides its snapshot.
+#[derive(Clone, Copy, Debug)]
+pub struct QueryContext<'a> {
+    /// The tenant to which cursors are bound.
+    pub tenant: &'a TenantName,
+    /// A request that needs more bytes than this fails with `limit_exceeded`.
+    pub memory_limit: usize,
+}
+
+/// Runs the queries of a validated `request` on `snapshot`, within the request's timeout.
+///
+/// If the request has a cursor, `snapshot` must be the one at [`get_cursor_position`].
+pub async fn execute_request(
+    snapshot: &Snapshot,
+    request: &QueryRequest,
+    context: &QueryContext<'_>,
+) -> Result<QueryResponse, ApiError> {
+    let timeout = request.get_timeout();
+    let run_queries = async {
+        let execution = Execution::for_request(snapshot, request, context.memory_limit).await?;
+        execution.run_queries(request, context.tenant).await
+    };
+    // Long loops yield, which is when the timeout can cancel them.
+    let results = tokio::time::timeout(timeout, run_queries).await.map_err(|_| {
+        let message = format!("the request did not finish in timeout_ms {}", timeout.as_millis());
+        ApiError::new(ErrorCode::Timeout, message)
+    })??;
+    Ok(QueryResponse { position: snapshot.get_position(), results })
+}
+
+/// Returns the ids of the rows that match `filter` in ascending order, or `limit_exceeded` if there
+/// are more than `max_rows`.
+pub async fn find_matching_rows(
+    snapshot: &Snapshot,
+    filter: &Filter,
+    max_rows: usize,
+) -> Result<Vec<String>, ApiError> {
+    let execution = Execution::for_filter(snapshot).await?;
+    let rows = execution.find_allowed_rows(Some(filter)).await?;
+    let row_count = rows.count_rows();
+    if row_count > max_rows {
+        let message = format!("the filter matches {row_count} rows, but max_rows is {max_rows}");
+        return Err(ApiError::limit_exceeded(message));
+    }
+    let locations: Vec<_> = rows.iter_locations().collect();
+    let mut ids = execution.read_ids(&locations).await?;
+    ids.sort_unstable();
+    Ok(ids.into_iter().map(String::from).collect())
+}
+
+/// Returns the number of rows that match `filter`.
+pub async fn count_matching_rows(snapshot: &Snapshot, filter: &Filter) -> Result<u64, ApiError> {
+    let execution = Execution::for_filter(snapshot).await?;
+    Ok(execution.find_allowed_rows(Some(filter)).await?.count_rows() as u64)
+}

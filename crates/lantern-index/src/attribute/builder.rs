@@ -21,12 +21,15 @@ pub struct DictionaryBuilder<'a> {
 impl<'a> DictionaryBuilder<'a> {
     /// Adds the `keys` of the row `ordinal`.
     pub fn add_row(&mut self, ordinal: u32, keys: &'a RowKeys) {
-        for (path, value) in keys.iter() {
-            let leading_bytes =
-                (0..8).fold(0, |bytes, i| bytes << 8 | u64::from(*value.get(i).unwrap_or(&0)));
-            let occurrences = self.occurrences_by_path.entry(path).or_default();
-            occurrences.push(Occurrence { leading_bytes, value, ordinal });
-        }
+        keys.iter().for_each(|(path, value)| self.add_value(ordinal, path, value));
+    }
+
+    /// Adds one key of the row `ordinal`.
+    pub fn add_value(&mut self, ordinal: u32, path: &'a [u8], value: &'a [u8]) {
+        let leading_bytes =
+            (0..8).fold(0, |bytes, i| bytes << 8 | u64::from(*value.get(i).unwrap_or(&0)));
+        let occurrences = self.occurrences_by_path.entry(path).or_default();
+        occurrences.push(Occurrence { leading_bytes, value, ordinal });
     }
 
     /// Sorts the keys and encodes them for a run of `row_count` rows.
@@ -46,9 +49,7 @@ impl<'a> DictionaryBuilder<'a> {
                 key.extend_from_slice(group[0].value);
                 ordinals.clear();
                 ordinals.extend(group.iter().map(|occurrence| occurrence.ordinal));
-                ordinals.sort_unstable();
-                ordinals.dedup();
-                writer.push(&key, &ordinals);
+                writer.push(&key, &mut ordinals);
             }
         }
         writer.finish()

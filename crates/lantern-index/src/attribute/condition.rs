@@ -101,6 +101,12 @@ impl Condition {
         Self { certain: ranges.clone(), exact: ranges, ..Self::default() }
     }
 
+    /// Holds at least for the rows that have several scalars at the path.
+    pub fn for_repeated_values() -> Self {
+        let certain = KeyRanges::new([KeyRange::cover_repeated_marker()]);
+        Self { certain, ..Self::for_presence() }
+    }
+
     /// `$eq` and `$in`.
     pub fn for_values(values: &[Value]) -> Self {
         let cover_scalars = |encode: fn(&Value) -> Option<Vec<u8>>| {
@@ -168,6 +174,23 @@ impl Condition {
             exact,
             composites: Vec::new(),
         }
+    }
+
+    /// The values that satisfy all `conditions`, if each is a single range that keys can decide.
+    pub fn intersect_ranges(conditions: &[Self]) -> Option<KeyRanges> {
+        let mut intersection = KeyRange::cover_scalars();
+        for condition in conditions {
+            let ([range], []) = (condition.certain.as_slice(), condition.uncertain.as_slice())
+            else {
+                return None;
+            };
+            if range.start[0] < tag::NULL {
+                return None;
+            }
+            intersection.start = intersection.start.max(range.start.clone());
+            intersection.end = intersection.end.min(range.end.clone());
+        }
+        Some(KeyRanges::new([intersection]))
     }
 
     /// The exact test, for one result of [`collect_path_values`].

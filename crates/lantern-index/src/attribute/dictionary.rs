@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 
 use super::postings::encode_postings;
 use super::{KeyRange, Postings};
@@ -43,9 +44,8 @@ impl BlockWriter {
         Self { target_bytes, blocks: Vec::new(), previous_key: Vec::new(), postings: Vec::new() }
     }
 
-    /// Adds a `key` of at most 255 bytes, above all earlier ones, with strictly ascending
-    /// `ordinals`.
-    pub fn push(&mut self, key: &[u8], ordinals: &[u32]) {
+    /// Adds a `key` of at most 255 bytes, above all earlier ones, with `ordinals` in any order.
+    pub fn push(&mut self, key: &[u8], ordinals: &mut [u32]) {
         debug_assert!(self.previous_key.as_slice() < key && key.len() <= usize::from(u8::MAX));
         self.postings.clear();
         let is_bitmap = encode_postings(ordinals, &mut self.postings);
@@ -142,11 +142,11 @@ impl BlockCursor {
         Postings { bytes: &self.block[self.postings.clone()], is_bitmap: self.is_bitmap }
     }
 
-    /// Calls `visit` for each remaining entry whose key is in one of the sorted, disjoint `ranges`.
-    pub fn visit_ranges(
-        &mut self,
+    /// Adds to `rows` the ordinals of the keys that are in one of the sorted, disjoint `ranges`.
+    pub fn insert_ranges(
+        mut self,
         mut ranges: &[KeyRange],
-        mut visit: impl FnMut(&[u8], Postings) -> Result<(), DecodeError>,
+        rows: &mut FixedBitSet,
     ) -> Result<(), DecodeError> {
         while self.advance()? {
             let key = self.get_key();
@@ -155,10 +155,81 @@ impl BlockCursor {
             }
             match ranges.first() {
                 None => break,
-                Some(range) if range.start.as_slice() <= key => visit(key, self.get_postings())?,
+                Some(range) if range.start.as_slice() <= key => {
+                    self.get_postings().insert_into(rows)?
+                }
                 Some(_) => {}
             }
         }
         Ok(())
+    }
+
+    /// Adds the ordinals of every key to `rows`, without reconstructing the keys.
+    pub fn insert_all(self, rows: &mut FixedBitSet) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(&self.block);
+        while !reader.is_empty() {
+            let [_, suffix_length] = reader.read_array()?;
+            reader.read_slice(suffix_length.into())?;
+            let descriptor = reader.read_varint_u32()? as usize;
+            let bytes = reader.read_slice(descriptor >> 1)?;
+            Postings { bytes, is_bitmap: descriptor & 1 == 1 }.insert_into(rows)?;
+        }
+        Ok(())
+    }
+}
+
+/// The entries of one block that lie in a range, decoded for access in either direction.
+#[derive(Debug, Default)]
+pub struct BlockEntries {
+    block: Bytes,
+    values: Vec<u8>,
+    entries: Vec<DecodedEntry>,
+}
+
+#[derive(Debug)]
+struct DecodedEntry {
+    value: Range<usize>,
+    postings: Range<usize>,
+    is_bitmap: bool,
+}
+
+impl BlockEntries {
+    /// Replaces the contents by the entries of `block` in `range`, and returns their count. A value
+    /// is its key without the first `path_length` bytes.
+    pub fn decode(
+        &mut self,
+        block: Bytes,
+        range: &KeyRange,
+        path_length: usize,
+    ) -> Result<usize, DecodeError> {
+        self.values.clear();
+        self.entries.clear();
+        let mut cursor = BlockCursor::new(block);
+        while cursor.advance()? && cursor.get_key() < range.end.as_slice() {
+            if cursor.get_key() >= range.start.as_slice() {
+                let start = self.values.len();
+                self.values
+                    .extend_from_slice(cursor.get_key().get(path_length..).unwrap_or_default());
+                let (postings, is_bitmap) = (cursor.postings.clone(), cursor.is_bitmap);
+                self.entries.push(DecodedEntry {
+                    value: start..self.values.len(),
+                    postings,
+                    is_bitmap,
+                });
+            }
+        }
+        self.block = cursor.block;
+        Ok(self.entries.len())
+    }
+
+    /// The encoded value of the entry at `index`.
+    pub fn get_value(&self, index: usize) -> &[u8] {
+        &self.values[self.entries[index].value.clone()]
+    }
+
+    /// The postings of the entry at `index`.
+    pub fn get_postings(&self, index: usize) -> Postings<'_> {
+        let entry = &self.entries[index];
+        Postings { bytes: &self.block[entry.postings.clone()], is_bitmap: entry.is_bitmap }
     }
 }

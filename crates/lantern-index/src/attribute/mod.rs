@@ -20,9 +20,10 @@ mod value;
 
 pub use builder::DictionaryBuilder;
 pub use condition::{Condition, KeyRange, KeyRanges, collect_path_values};
-pub use dictionary::{Block, BlockCursor, BlockWriter, find_blocks};
+pub use dictionary::{Block, BlockCursor, BlockEntries, BlockWriter, find_blocks};
 pub use postings::Postings;
 pub use row_keys::{MAX_PATH_BYTES, RowKeys, encode_path, encode_vector_path, is_under_field};
 pub use value::{
-    STRING_PREFIX_BYTES, decode_value, encode_exact_value, get_order_prefix, is_hashed_value,
+    STRING_PREFIX_BYTES, decode_value, encode_exact_value, encode_indexed_value, get_order_prefix,
+    is_hashed_value,
 };

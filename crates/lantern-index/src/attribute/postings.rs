@@ -12,18 +12,19 @@ const WORD_BYTES: usize = size_of::<usize>();
 const ORDINAL_OUT_OF_RANGE: DecodeError =
     DecodeError("attribute ordinal is not below the row count");
 
-/// Encodes strictly ascending `ordinals` into the empty `output`, and returns whether it chose a
-/// bitmap.
-pub(super) fn encode_postings(ordinals: &[u32], output: &mut Vec<u8>) -> bool {
-    let bit_count = ordinals.last().map_or(0, |&last| last as usize + 1);
+/// Encodes `ordinals`, which may be in any order, into the empty `output`. Returns whether it chose
+/// a bitmap, which needs no sorting.
+pub(super) fn encode_postings(ordinals: &mut [u32], output: &mut Vec<u8>) -> bool {
+    let bit_count = ordinals.iter().max().map_or(0, |&last| last as usize + 1);
     let is_bitmap = ordinals.len() >= MIN_BITMAP_ORDINALS
         && ordinals.len() * BITMAP_DENSITY_DIVISOR > bit_count;
     if is_bitmap {
         output.resize(bit_count.div_ceil(8), 0);
         ordinals.iter().for_each(|&ordinal| output[ordinal as usize / 8] |= 1 << (ordinal % 8));
     } else {
+        ordinals.sort_unstable();
         let mut previous = 0;
-        for &ordinal in ordinals {
+        for &ordinal in ordinals.chunk_by(u32::eq).map(|duplicates| &duplicates[0]) {
             write_varint(output, u64::from(ordinal - previous));
             previous = ordinal;
         }

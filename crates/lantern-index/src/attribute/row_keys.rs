@@ -3,7 +3,9 @@
 use std::fmt;
 
 use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde_json::{Map, Value};
 
+use super::collect_path_values;
 use super::value::{self, END, HASH_MARKER, tag};
 use crate::codec::DecodeError;
 
@@ -68,6 +70,20 @@ impl RowKeys {
         Ok(keys)
     }
 
+    /// Extracts the scalars at `path`, which may have any length, as keys with an empty path.
+    pub fn extract_path(fields: &Map<String, Value>, path: &str) -> Self {
+        let mut keys = Self::default();
+        let empty_path = keys.store_path(&[]);
+        let values = collect_path_values(fields, path);
+        if values.len() > 1 {
+            keys.push(empty_path, |output| output.push(tag::PRESENT_REPEATED));
+        }
+        for encoded in values.into_iter().filter_map(value::encode_indexed_value) {
+            keys.push(empty_path, |output| output.extend(encoded));
+        }
+        keys
+    }
+
     /// Iterates over `(encoded path, encoded value)`.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.entries.iter().map(|entry| {
@@ -79,11 +95,6 @@ impl RowKeys {
     /// The encoded values, presence markers included, at the encoded path `path`.
     pub fn get_values(&self, path: &[u8]) -> impl Iterator<Item = &[u8]> {
         self.iter().filter(move |(other, _)| *other == path).map(|(_, value)| value)
-    }
-
-    /// The encoded scalars at the encoded path `path`.
-    pub fn get_scalars(&self, path: &[u8]) -> impl Iterator<Item = &[u8]> {
-        self.get_values(path).filter(|value| value[0] >= tag::NULL)
     }
 
     /// Whether a top-level name contains a dot, so that a path does not identify its field.

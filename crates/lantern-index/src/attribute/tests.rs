@@ -90,7 +90,7 @@ fn find_rows(blocks: &[Block], path: &[u8], ranges: &KeyRanges, row_count: usize
     for range in ranges.as_slice().iter().map(|range| range.prepend_path(path)) {
         for block in &blocks[find_blocks(&separators, &range)] {
             BlockCursor::new(Bytes::from(block.bytes.clone()))
-                .visit_ranges(std::slice::from_ref(&range), |_, found| found.insert_into(&mut rows))
+                .insert_ranges(std::slice::from_ref(&range), &mut rows)
                 .unwrap();
         }
     }

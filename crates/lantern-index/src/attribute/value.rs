@@ -88,7 +88,7 @@ pub fn encode_exact_value(value: &Value) -> Option<Vec<u8>> {
 }
 
 /// Encodes a scalar as the dictionary stores it. Returns `None` for an array or object.
-pub(super) fn encode_indexed_value(value: &Value) -> Option<Vec<u8>> {
+pub fn encode_indexed_value(value: &Value) -> Option<Vec<u8>> {
     let Value::String(text) = value else { return encode_exact_value(value) };
     let mut output = Vec::new();
     write_indexed_string(text, &mut output);

@@ -1,0 +1,173 @@
+//! The `count` query and its groups.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
+
+use futures::future::try_join_all;
+use lantern_api::{ApiError, CountQuery, ErrorCode, Fields, ID_FIELD, QueryResult, ResultGroup};
+use lantern_index::attribute::{
+    KeyRange, collect_path_values, decode_value, encode_exact_value, encode_indexed_value,
+    get_order_prefix, is_hashed_value,
+};
+use lantern_run::attribute::PathIndex;
+use lantern_snapshot::RowLocation;
+use serde_json::Value;
+
+use crate::execution::Execution;
+use crate::page::{ItemSize, Page};
+use crate::projection::parse_stored_json;
+use crate::ranking::keep_first_with_ties;
+use crate::row_set::RowSet;
+use crate::scan::find_first_rows_by_id;
+use lantern_run::QUERY_READ_OPTIONS;
+
+struct Group {
+    /// The encoded value. It is hashed until [`resolve_long_strings`] has read `sample_row`.
+    value: Vec<u8>,
+    count: u64,
+    /// A row with the value, if the value is hashed.
+    sample_row: Option<RowLocation>,
+}
+
+impl Group {
+    fn compare_by_order_prefix(&self, other: &Self) -> Ordering {
+        fn get_key(group: &Group) -> (Reverse<u64>, &[u8]) {
+            (Reverse(group.count), get_order_prefix(&group.value))
+        }
+        get_key(self).cmp(&get_key(other))
+    }
+}
+
+pub(crate) async fn run_count(
+    execution: &Execution<'_>,
+    query: &CountQuery,
+    mut page: Page<'_>,
+) -> Result<QueryResult, ApiError> {
+    let allowed = execution.find_allowed_rows(query.filter.as_ref()).await?;
+    let mut result = QueryResult { count: Some(allowed.count_rows() as u64), ..Default::default() };
+    let Some(path) = &query.group_by else { return Ok(result) };
+    // One more group shows whether the result is truncated.
+    let limit = page.limit + 1;
+    let groups = if path == ID_FIELD {
+        let locations = find_first_rows_by_id(execution, &allowed, limit).await?;
+        let ids = execution.read_ids(&locations).await?;
+        ids.into_iter().map(|id| ResultGroup { value: id.as_str().into(), count: 1 }).collect()
+    } else {
+        let groups = find_largest_groups(execution, path, &allowed, limit).await?;
+        resolve_long_strings(execution, path, groups, limit).await?
+    };
+    let result_groups = result.groups.insert(Vec::new());
+    for group in groups {
+        if !page.admit_item(ItemSize::for_text(group.value.as_str().unwrap_or_default()))? {
+            result.truncated = true;
+            break;
+        }
+        result_groups.push(group);
+    }
+    Ok(result)
+}
+
+/// Merges the sorted values of all parts, so memory depends on `limit` and not on their number.
+async fn find_largest_groups(
+    execution: &Execution<'_>,
+    path: &str,
+    allowed: &RowSet<'_>,
+    limit: usize,
+) -> Result<Vec<Group>, ApiError> {
+    let snapshot = execution.snapshot;
+    let parts = execution.parts.iter().zip(&allowed.parts);
+    let indexes = try_join_all(parts.map(|(part, rows)| {
+        PathIndex::open(part.get_data(), snapshot.get_schema(), path, rows, QUERY_READ_OPTIONS)
+    }))
+    .await?;
+    let all_scalars = KeyRange::cover_scalars();
+    let mut walks: Vec<_> =
+        indexes.iter().map(|index| index.walk_values(&all_scalars, false)).collect();
+    let has_values = try_join_all(walks.iter_mut().map(|walk| walk.advance())).await?;
+    let mut next_values: BinaryHeap<_> = (0..walks.len())
+        .filter(|&part_index| has_values[part_index])
+        .map(|part_index| Reverse((walks[part_index].get_value().to_vec(), part_index)))
+        .collect();
+
+    let mut groups: Vec<Group> = Vec::new();
+    let mut group = Group { value: Vec::new(), count: 0, sample_row: None };
+    // The last group that survived a pruning. Whatever sorts after it cannot be in the result.
+    let mut threshold_index = None;
+    let mut pruning_length = 2 * limit;
+    loop {
+        let Some(mut next_value) = next_values.peek_mut() else { break };
+        let Reverse((value, part_index)) = &mut *next_value;
+        let (part_index, walk) = (*part_index, &mut walks[*part_index]);
+        let rows = &allowed.parts[part_index];
+        group.value.clone_from(value);
+        group.count += walk.count_ordinals(rows)?;
+        if is_hashed_value(value) && group.sample_row.is_none() {
+            walk.visit_ordinals(|ordinal| {
+                if rows.contains(ordinal as usize) {
+                    group.sample_row = Some(RowLocation { part_index, ordinal });
+                }
+            })?;
+        }
+        if walk.advance().await? {
+            walk.get_value().clone_into(value);
+            drop(next_value);
+        } else {
+            PeekMut::pop(next_value);
+        }
+        if next_values.peek().is_some_and(|Reverse((value, _))| *value == group.value) {
+            continue;
+        }
+        let is_candidate = |index: usize| group.compare_by_order_prefix(&groups[index]).is_le();
+        if group.count > 0 && threshold_index.is_none_or(is_candidate) {
+            groups.push(Group { value: group.value.clone(), ..group });
+        }
+        (group.count, group.sample_row) = (0, None);
+        if groups.len() >= pruning_length {
+            keep_first_with_ties(&mut groups, limit, Group::compare_by_order_prefix);
+            threshold_index = Some(groups.len() - 1);
+            pruning_length = 2 * groups.len();
+            execution.budget.reserve(pruning_length * 3 * size_of::<Group>())?;
+        }
+    }
+    keep_first_with_ties(&mut groups, limit, Group::compare_by_order_prefix);
+    Ok(groups)
+}
+
+/// Replaces each hashed value by the string from a row, and returns the first `limit` groups.
+async fn resolve_long_strings(
+    execution: &Execution<'_>,
+    path: &str,
+    groups: Vec<Group>,
+    limit: usize,
+) -> Result<Vec<ResultGroup>, ApiError> {
+    let report_corruption = || {
+        let message = format!("the index of field {path:?} has a value that its rows do not have");
+        ApiError::new(ErrorCode::Corruption, message)
+    };
+    let (hashed_groups, mut groups): (Vec<_>, Vec<_>) =
+        groups.into_iter().partition(|group| group.sample_row.is_some());
+    let select_first = |groups: &mut Vec<Group>| {
+        groups.sort_by(|a, b| b.count.cmp(&a.count).then_with(|| a.value.cmp(&b.value)));
+        groups.truncate(limit);
+        execution.budget.reserve(groups.iter().map(|group| group.value.len()).sum()).map(drop)
+    };
+    for batch in hashed_groups.chunks(execution.get_row_batch_size()) {
+        let locations: Vec<_> = batch.iter().filter_map(|group| group.sample_row).collect();
+        for (group, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
+            tokio::task::consume_budget().await;
+            let fields: Fields = parse_stored_json(&row.fields)?;
+            let is_group_value = |value: &&Value| {
+                encode_indexed_value(value).is_some_and(|encoded| encoded == group.value)
+            };
+            let value = collect_path_values(&fields, path).into_iter().find(is_group_value);
+            let value = value.and_then(encode_exact_value).ok_or_else(report_corruption)?;
+            groups.push(Group { value, count: group.count, sample_row: None });
+        }
+        select_first(&mut groups)?;
+    }
+    select_first(&mut groups)?;
+    let decode_group = |Group { value, count, .. }| {
+        Ok(ResultGroup { value: decode_value(&value).ok_or_else(report_corruption)?, count })
+    };
+    groups.into_iter().map(decode_group).collect()
+}

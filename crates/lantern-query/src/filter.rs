@@ -1,0 +1,207 @@
+//! Evaluates a filter to the set of matching rows.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use fixedbitset::FixedBitSet;
+use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use lantern_api::{ApiError, Comparison, Filter, ID_FIELD};
+use lantern_index::attribute::{Condition, KeyRange};
+use lantern_run::attribute::{find_rows, find_rows_with_vector};
+use lantern_run::{PartData, RunError};
+use serde_json::Value;
+
+use crate::execution::Execution;
+use crate::row_set::RowSet;
+use crate::traversal::find_reachable_rows;
+use lantern_run::QUERY_READ_OPTIONS;
+
+/// The members of one `$and` or `$or` that are evaluated at once. Each holds a bitmap of all rows.
+const MAX_CONCURRENT_MEMBERS: usize = 16;
+const MAX_CONCURRENT_ID_LOOKUPS: usize = 64;
+
+/// The rows that a traversal in `$reachable` may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Visibility {
+    /// For the top-level filter itself, which cannot depend on its own result.
+    AllRows,
+    /// Those that pass the top-level filter.
+    Permitted,
+}
+
+/// Returns the rows that match `filter`. Dead and hidden rows may or may not be in the result.
+pub(crate) fn evaluate_filter<'a, 'b: 'c, 'c>(
+    execution: &'a Execution<'_>,
+    filter: &'b Filter,
+    visibility: Visibility,
+) -> BoxFuture<'c, Result<RowSet<'a>, ApiError>>
+where
+    'a: 'c,
+{
+    async move {
+        tokio::task::consume_budget().await;
+        let create_empty = || RowSet::create_empty(execution.parts, &execution.budget);
+        match filter {
+            Filter::And(members) => {
+                let conjunction = Conjunction::from_members(members);
+                let mut operands = Vec::new();
+                for (path, conditions) in conjunction.comparisons {
+                    operands.push(evaluate_conditions(execution, path, conditions).boxed());
+                }
+                for member in conjunction.other_members {
+                    operands.push(evaluate_filter(execution, member, visibility));
+                }
+                let rows = combine_operands(operands, FixedBitSet::intersect_with).await?;
+                rows.map_or_else(|| Ok(create_empty()?.negate()), Ok)
+            }
+            Filter::Or(members) => {
+                let evaluate = |member| evaluate_filter(execution, member, visibility);
+                let operands = members.iter().map(evaluate).collect();
+                combine_operands(operands, FixedBitSet::union_with)
+                    .await?
+                    .map_or_else(create_empty, Ok)
+            }
+            Filter::Not(negated) => {
+                Ok(evaluate_filter(execution, negated, visibility).await?.negate())
+            }
+            Filter::Field { path, condition } => {
+                evaluate_conditions(execution, path, vec![condition]).await
+            }
+            Filter::Reachable(reachable) => {
+                Box::pin(find_reachable_rows(execution, reachable, visibility)).await
+            }
+        }
+    }
+    .boxed()
+}
+
+/// The members of nested `$and`s, with the order comparisons on each path together, so that
+/// `a <= x < b` reads one narrow range of the index instead of two wide ones.
+#[derive(Default)]
+struct Conjunction<'a> {
+    comparisons: BTreeMap<&'a str, Vec<&'a lantern_api::Condition>>,
+    other_members: Vec<&'a Filter>,
+}
+
+impl<'a> Conjunction<'a> {
+    fn from_members(members: &'a [Filter]) -> Self {
+        let mut conjunction = Self::default();
+        let mut pending: Vec<_> = members.iter().collect();
+        while let Some(member) = pending.pop() {
+            match member {
+                Filter::And(members) => pending.extend(members),
+                Filter::Field {
+                    path,
+                    condition: condition @ lantern_api::Condition::Compare(..),
+                } => {
+                    conjunction.comparisons.entry(path).or_default().push(condition);
+                }
+                _ => conjunction.other_members.push(member),
+            }
+        }
+        conjunction
+    }
+}
+
+async fn combine_operands<'a>(
+    operands: Vec<BoxFuture<'_, Result<RowSet<'a>, ApiError>>>,
+    operation: fn(&mut FixedBitSet, &FixedBitSet),
+) -> Result<Option<RowSet<'a>>, ApiError> {
+    let mut results = stream::iter(operands).buffer_unordered(MAX_CONCURRENT_MEMBERS);
+    let Some(mut rows) = results.try_next().await? else { return Ok(None) };
+    while let Some(other_rows) = results.try_next().await? {
+        rows.combine(&other_rows, operation);
+    }
+    Ok(Some(rows))
+}
+
+/// Returns the rows for which all `conditions` hold at `path`.
+async fn evaluate_conditions<'a>(
+    execution: &'a Execution<'_>,
+    path: &str,
+    conditions: Vec<&lantern_api::Condition>,
+) -> Result<RowSet<'a>, ApiError> {
+    let is_vector_field = execution.snapshot.get_schema().vectors.contains_key(path);
+    if is_vector_field && conditions != [&lantern_api::Condition::Exists] {
+        return RowSet::create_empty(execution.parts, &execution.budget);
+    }
+    let conditions: Vec<_> = conditions.into_iter().map(compile_condition).collect();
+    find_rows_in_parts(execution, path, &conditions).await
+}
+
+async fn find_rows_in_parts<'a>(
+    execution: &'a Execution<'_>,
+    path: &str,
+    conditions: &[Condition],
+) -> Result<RowSet<'a>, ApiError> {
+    let schema = execution.snapshot.get_schema();
+    let vector_field = schema.vectors.get(path);
+    let evaluations = execution.parts.iter().map(|part| async move {
+        match vector_field {
+            Some(field) => {
+                find_rows_with_vector(part.get_data(), field.id, QUERY_READ_OPTIONS).await
+            }
+            None if path == ID_FIELD => find_rows_by_id(part.get_data(), conditions).await,
+            None => find_rows(part.get_data(), schema, path, conditions, QUERY_READ_OPTIONS).await,
+        }
+    });
+    RowSet::new(try_join_all(evaluations).await?, &execution.budget)
+}
+
+/// Returns rows whose only scalar at `path` is one of `values`. Rows with arrays are left out.
+pub(crate) async fn find_rows_with_only<'a>(
+    execution: &'a Execution<'_>,
+    path: &str,
+    values: &[Value],
+) -> Result<RowSet<'a>, ApiError> {
+    let (mut rows, repeated_rows) = try_join(
+        find_rows_in_parts(execution, path, &[Condition::for_values(values)]),
+        find_rows_in_parts(execution, path, &[Condition::for_repeated_values()]),
+    )
+    .await?;
+    rows.combine(&repeated_rows, FixedBitSet::difference_with);
+    Ok(rows)
+}
+
+fn compile_condition(condition: &lantern_api::Condition) -> Condition {
+    use lantern_api::Condition::{Compare, Equal, Exists, In, Prefix};
+    match condition {
+        Equal(value) => Condition::for_values(std::slice::from_ref(value)),
+        In(values) => Condition::for_values(values),
+        Exists => Condition::for_presence(),
+        Prefix(prefix) => Condition::for_prefix(prefix),
+        Compare(comparison, value) => match comparison {
+            Comparison::Greater => Condition::for_lower_bound(Bound::Excluded(value)),
+            Comparison::GreaterOrEqual => Condition::for_lower_bound(Bound::Included(value)),
+            Comparison::Less => Condition::for_upper_bound(Bound::Excluded(value)),
+            Comparison::LessOrEqual => Condition::for_upper_bound(Bound::Included(value)),
+        },
+    }
+}
+
+/// Ordinals follow id order, so a range of ids is a range of ordinals.
+async fn find_rows_by_id(
+    part: &PartData,
+    conditions: &[Condition],
+) -> Result<FixedBitSet, RunError> {
+    let row_count = part.get_summary().row_count as usize;
+    let find_ordinals = |KeyRange { start, end }| async move {
+        tokio::task::consume_budget().await;
+        let find_bound = |id| part.find_lower_bound(id, QUERY_READ_OPTIONS);
+        try_join(find_bound(&start), find_bound(&end)).await
+    };
+    let mut rows = FixedBitSet::with_capacity(row_count);
+    rows.insert_range(..);
+    for condition in conditions {
+        let lookups = stream::iter(condition.get_string_ranges()).map(find_ordinals);
+        let mut lookups = lookups.buffer_unordered(MAX_CONCURRENT_ID_LOOKUPS);
+        let mut matches = FixedBitSet::with_capacity(row_count);
+        while let Some((start, end)) = lookups.try_next().await? {
+            let end = row_count.min(end as usize);
+            matches.insert_range(end.min(start as usize)..end);
+        }
+        rows.intersect_with(&matches);
+    }
+    Ok(rows)
+}

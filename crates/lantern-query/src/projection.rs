@@ -1,0 +1,122 @@
+//! Turns stored rows into result rows with the fields of `select`.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use lantern_api::{ApiError, ErrorCode, Fields, ResultRow, VectorEncoding, encode_vector_bytes};
+use lantern_run::{Row, TenantSchema, VectorField};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::page::ItemSize;
+
+/// The longest JSON spelling of an f32 that was widened to f64, and its comma.
+const MAX_ELEMENT_JSON_BYTES: usize = 24;
+
+pub(crate) struct Projection<'a> {
+    /// The selected names and dotted paths, or `None` for all stored fields.
+    paths: Option<BTreeSet<&'a str>>,
+    vector_names: Vec<&'a str>,
+    pub vector_fields: Vec<VectorField>,
+    vector_encoding: VectorEncoding,
+}
+
+impl<'a> Projection<'a> {
+    pub fn new(
+        schema: &'a TenantSchema,
+        select: &'a Option<Vec<String>>,
+        vector_encoding: VectorEncoding,
+    ) -> Self {
+        let names: Option<BTreeSet<&str>> =
+            select.as_ref().map(|names| names.iter().map(String::as_str).collect());
+        let is_selected = |name| names.as_ref().is_some_and(|names| names.contains(name));
+        let selects_all = is_selected("*");
+        let (vector_names, vector_fields) = (schema.vectors.iter())
+            .filter(|(name, _)| selects_all || is_selected(name))
+            .map(|(name, field)| (name.as_str(), *field))
+            .unzip();
+        Self { paths: names.filter(|_| !selects_all), vector_names, vector_fields, vector_encoding }
+    }
+
+    /// `row` must have been read with `self.vector_fields`.
+    pub fn project_row(&self, row: &Row) -> Result<(ResultRow, ItemSize), ApiError> {
+        let mut size = ItemSize::for_text(&row.id);
+        let mut fields = match &self.paths {
+            None => {
+                size.add_json(&row.fields);
+                parse_stored_json(&row.fields)?
+            }
+            Some(paths) => select_stored_fields(&row.fields, paths, &mut size)?,
+        };
+        for (name, field) in self.vector_names.iter().zip(&self.vector_fields) {
+            let Some(vector) = row.get_vector(field.id) else { continue };
+            let (json_bytes, memory_bytes) = match self.vector_encoding {
+                VectorEncoding::Array => (MAX_ELEMENT_JSON_BYTES, size_of::<Value>()),
+                VectorEncoding::Base64 => (6, 6),
+            };
+            size.json_bytes += name.len() + vector.len() / 4 * json_bytes;
+            size.memory_bytes += name.len() + vector.len() / 4 * memory_bytes;
+            fields.insert((*name).to_owned(), encode_vector_bytes(vector, self.vector_encoding));
+        }
+        let id = row.id.to_string();
+        Ok((ResultRow { id, version: row.version, fields, ..ResultRow::default() }, size))
+    }
+}
+
+pub(crate) fn parse_stored_json<'a, T: serde::Deserialize<'a>>(
+    json: &'a [u8],
+) -> Result<T, ApiError> {
+    serde_json::from_slice(json).map_err(|error| {
+        ApiError::new(ErrorCode::Corruption, format!("stored fields are not valid JSON: {error}"))
+    })
+}
+
+/// Parses only the members of the object `json` that `paths` select.
+fn select_stored_fields(
+    json: &[u8],
+    paths: &BTreeSet<&str>,
+    size: &mut ItemSize,
+) -> Result<Fields, ApiError> {
+    let mut fields = Fields::new();
+    if paths.is_empty() {
+        return Ok(fields);
+    }
+    for (name, raw_value) in parse_stored_json::<BTreeMap<Cow<str>, &RawValue>>(json)? {
+        if paths.contains(name.as_ref()) || has_path_below(paths, &name) {
+            let value_json = raw_value.get().as_bytes();
+            size.add_text(&name);
+            size.add_json(value_json);
+            let value = select_value(parse_stored_json(value_json)?, &name, paths);
+            fields.extend(value.map(|value| (name.into_owned(), value)));
+        }
+    }
+    Ok(fields)
+}
+
+fn has_path_below(paths: &BTreeSet<&str>, path: &str) -> bool {
+    let prefix = format!("{path}.");
+    let mut following = paths.range::<str, _>((Bound::Included(prefix.as_str()), Bound::Unbounded));
+    following.next().is_some_and(|other| other.starts_with(&prefix))
+}
+
+/// Returns what `paths` select of the `value` at `path`, or `None` if that is nothing.
+fn select_value(value: Value, path: &str, paths: &BTreeSet<&str>) -> Option<Value> {
+    match value {
+        _ if paths.contains(path) => Some(value),
+        Value::Array(elements) => {
+            let select = |element| select_value(element, path, paths);
+            let elements: Vec<_> = elements.into_iter().filter_map(select).collect();
+            (!elements.is_empty()).then(|| elements.into())
+        }
+        Value::Object(members) if has_path_below(paths, path) => {
+            let select = |(name, member)| {
+                let selected = select_value(member, &format!("{path}.{name}"), paths)?;
+                Some((name, selected))
+            };
+            let members: Fields = members.into_iter().filter_map(select).collect();
+            (!members.is_empty()).then(|| members.into())
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,62 @@
+//! Selects the first rows in some order, with ties broken by id.
+
+use std::cmp::Ordering;
+
+use lantern_api::ApiError;
+use lantern_snapshot::RowLocation;
+
+use crate::execution::Execution;
+
+/// Sorts `items` and keeps the first `limit`, and those that tie with the last of them.
+pub(crate) fn keep_first_with_ties<T>(
+    items: &mut Vec<T>,
+    limit: usize,
+    compare: impl Fn(&T, &T) -> Ordering,
+) {
+    items.sort_by(&compare);
+    if let Some(last) = limit.checked_sub(1).and_then(|index| items.get(index)) {
+        items.truncate(items.partition_point(|item| compare(item, last).is_le()));
+    }
+}
+
+/// Sorts `items` by `compare` and then by id, and keeps the first `limit`.
+///
+/// Within a part, ordinals are in id order, so ids are read only for ties between parts.
+pub(crate) async fn keep_first_by_id<T>(
+    execution: &Execution<'_>,
+    items: &mut Vec<(T, RowLocation)>,
+    limit: usize,
+    compare: impl Fn(&T, &T) -> Ordering,
+) -> Result<(), ApiError> {
+    items.sort_unstable_by_key(|(_, location)| (location.part_index, location.ordinal));
+    keep_first_with_ties(items, limit, |(left, _), (right, _)| compare(left, right));
+    let mut ties: Vec<_> = (items
+        .chunk_by_mut(|(left, _), (right, _)| compare(left, right).is_eq()))
+    .filter(|tie| tie[0].1.part_index != tie[tie.len() - 1].1.part_index)
+    .collect();
+    let locations: Vec<_> = ties.iter().flat_map(|tie| tie.iter().map(|item| item.1)).collect();
+    let ids = execution.read_ids(&locations).await?;
+    let mut remaining_ids = ids.as_slice();
+    for tie in &mut ties {
+        let (tie_ids, rest) = remaining_ids.split_at(tie.len());
+        remaining_ids = rest;
+        let mut order: Vec<_> = (0..tie.len()).collect();
+        order.sort_by_key(|&index| tie_ids[index].as_str());
+        apply_order(tie, order);
+    }
+    items.truncate(limit);
+    Ok(())
+}
+
+/// Moves `items[order[i]]` to index `i`, by following the cycles of the permutation.
+fn apply_order<T>(items: &mut [T], mut order: Vec<usize>) {
+    for start in 0..items.len() {
+        let mut index = start;
+        while order[index] != start {
+            let source = std::mem::replace(&mut order[index], index);
+            items.swap(index, source);
+            index = source;
+        }
+        order[index] = index;
+    }
+}

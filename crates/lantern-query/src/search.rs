@@ -1,0 +1,226 @@
+//! The `search` query: filtering, fusion, `limit_per` and the order of ties.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+use futures::future::try_join;
+use lantern_api::{
+    ApiError, DEFAULT_CANDIDATE_COUNT, Fields, ID_FIELD, LimitPer, QueryResult, SearchQuery,
+    limits::MAX_RESULT_COUNT,
+};
+use lantern_index::attribute::{collect_path_values, encode_exact_value};
+use lantern_run::Row;
+use lantern_snapshot::RowLocation;
+use serde_json::Value;
+
+use crate::execution::Execution;
+use crate::filter::find_rows_with_only;
+use crate::highlights::Highlighter;
+use crate::page::{ItemSize, Page};
+use crate::projection::{Projection, parse_stored_json};
+use crate::ranking::{keep_first_by_id, keep_first_with_ties};
+use crate::row_set::RowSet;
+use crate::text_search::search_text;
+use crate::vector_search::search_vector;
+
+/// The constant of reciprocal rank fusion.
+const FUSION_RANK_OFFSET: f64 = 60.0;
+/// Up to this many hits are read whole before their ties are ordered. That saves a cold search the
+/// round trip for ids; fused scores tie in most searches.
+const MAX_UNORDERED_READ_COUNT: usize = 32;
+
+/// A row that one side of a search found. A higher score is better.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Hit {
+    pub part_index: usize,
+    pub ordinal: u32,
+    pub score: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Relevance {
+    score: f64,
+    distance: Option<f64>,
+}
+
+type RankedRows = Vec<(Relevance, RowLocation)>;
+
+fn compare_relevance(left: &Relevance, right: &Relevance) -> std::cmp::Ordering {
+    right.score.total_cmp(&left.score)
+}
+
+pub(crate) async fn run_search(
+    execution: &Execution<'_>,
+    query: &SearchQuery,
+    projection: &Projection<'_>,
+    mut page: Page<'_>,
+) -> Result<QueryResult, ApiError> {
+    let schema = execution.snapshot.get_schema();
+    let highlighter = (query.text.as_ref().filter(|_| !query.highlight.is_empty()))
+        .map(|text| Highlighter::new(schema, text, &query.highlight))
+        .transpose()?;
+    let allowed = execution.find_allowed_rows(query.filter.as_ref()).await?;
+    let mut ranked = match &query.limit_per {
+        Some(limit_per) if limit_per.field != ID_FIELD => {
+            Box::pin(rank_with_limit_per(execution, query, limit_per, allowed, page.limit)).await?
+        }
+        _ => find_candidates(execution, query, &allowed.parts, page.limit).await?,
+    };
+    keep_first_with_ties(&mut ranked, page.limit, |a, b| compare_relevance(&a.0, &b.0));
+
+    let annotate = |relevance: Relevance,
+                    row: &Row,
+                    result: &mut lantern_api::ResultRow,
+                    size: &mut ItemSize| {
+        (result.score, result.distance) = (Some(relevance.score), relevance.distance);
+        result.highlights =
+            highlighter.as_ref().map(|highlighter| highlighter.find_highlights(row));
+        for (name, ranges) in result.highlights.iter().flatten() {
+            size.add_text(name);
+            size.json_bytes += 18 * ranges.len();
+            size.memory_bytes += size_of_val(ranges.as_slice());
+        }
+    };
+    let get_locations = |ranked: &RankedRows| ranked.iter().map(|row| row.1).collect::<Vec<_>>();
+    let mut result_rows = Vec::new();
+    if ranked.len() <= MAX_UNORDERED_READ_COUNT {
+        let rows = execution.read_rows(&get_locations(&ranked), &projection.vector_fields).await?;
+        let mut rows: Vec<_> = ranked.iter().map(|row| row.0).zip(rows).collect();
+        rows.sort_by(|a, b| compare_relevance(&a.0, &b.0).then_with(|| a.1.id.cmp(&b.1.id)));
+        for (relevance, row) in rows.into_iter().take(page.limit) {
+            let (mut result_row, mut size) = projection.project_row(&row)?;
+            annotate(relevance, &row, &mut result_row, &mut size);
+            if !page.admit_item(size)? {
+                break;
+            }
+            result_rows.push(result_row);
+        }
+    } else {
+        keep_first_by_id(execution, &mut ranked, page.limit, compare_relevance).await?;
+        let locations = get_locations(&ranked);
+        result_rows = page
+            .read_rows(execution, &locations, projection, |index, row, result_row, size| {
+                annotate(ranked[index].0, row, result_row, size);
+            })
+            .await?;
+    }
+    let truncated = result_rows.len() < ranked.len().min(page.limit);
+    Ok(QueryResult { rows: Some(result_rows), truncated, ..QueryResult::default() })
+}
+
+/// Returns at least the best `limit` rows and their ties, in any order.
+async fn find_candidates(
+    execution: &Execution<'_>,
+    query: &SearchQuery,
+    allowed: &[FixedBitSet],
+    limit: usize,
+) -> Result<RankedRows, ApiError> {
+    let is_hybrid = query.vector.is_some() && query.text.is_some();
+    let get_count = |candidates: Option<usize>| match is_hybrid {
+        true => candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT).max(limit),
+        false => limit,
+    };
+    // Fusion needs each side's exact ranks, so ties are ordered first.
+    let rank_side = |hits: Vec<Hit>, count, weight: Option<f64>, is_vector_side: bool| async move {
+        // Adding 0.0 turns -0.0 into 0.0, so that the two tie.
+        let convert = |Hit { part_index, ordinal, score }| {
+            let distance = is_vector_side.then_some(0.0 - score);
+            (Relevance { score: score + 0.0, distance }, RowLocation { part_index, ordinal })
+        };
+        let mut rows: RankedRows = hits.into_iter().map(convert).collect();
+        if is_hybrid {
+            keep_first_by_id(execution, &mut rows, count, compare_relevance).await?;
+            for (rank, (relevance, _)) in (1..).zip(&mut rows) {
+                relevance.score = weight.unwrap_or(1.0) / (FUSION_RANK_OFFSET + f64::from(rank));
+            }
+        }
+        Ok::<_, ApiError>(rows)
+    };
+    let vector_side = async {
+        let Some(vector) = &query.vector else { return Ok(Vec::new()) };
+        let count = get_count(vector.candidates);
+        let hits = search_vector(execution.snapshot, vector, allowed, count).await?;
+        rank_side(hits, count, vector.weight, true).await
+    };
+    let text_side = async {
+        let Some(text) = &query.text else { return Ok(Vec::new()) };
+        let count = get_count(text.candidates);
+        let hits = search_text(execution.snapshot, text, allowed, count).await?;
+        rank_side(hits, count, text.weight, false).await
+    };
+    let (mut rows, text_rows) = try_join(vector_side, text_side).await?;
+    rows.extend(text_rows);
+    if is_hybrid {
+        // The sort is stable, so a row's entry from the vector side, with its distance, is kept.
+        rows.sort_by_key(|(_, location)| *location);
+        rows.dedup_by(|(text, location), (vector, kept_location)| {
+            let is_same_row = location == kept_location;
+            vector.score += if is_same_row { text.score } else { 0.0 };
+            is_same_row
+        });
+    }
+    Ok(rows)
+}
+
+/// Returns the best `limit` rows within the cap of `limit_per`.
+///
+/// A search with one side repeats until it has enough rows. Each repetition excludes, through the
+/// index, all rows of the values that have reached the cap, so a value with a million good rows
+/// costs one more search.
+async fn rank_with_limit_per(
+    execution: &Execution<'_>,
+    query: &SearchQuery,
+    limit_per: &LimitPer,
+    mut allowed: RowSet<'_>,
+    limit: usize,
+) -> Result<RankedRows, ApiError> {
+    let is_hybrid = query.vector.is_some() && query.text.is_some();
+    let mut row_counts: BTreeMap<Vec<Vec<u8>>, usize> = BTreeMap::new();
+    let mut reservation = execution.budget.reserve(0)?;
+    let mut accepted_rows = RankedRows::new();
+    let mut candidate_count = if is_hybrid { limit } else { (2 * limit).min(MAX_RESULT_COUNT) };
+    loop {
+        let mut candidates =
+            find_candidates(execution, query, &allowed.parts, candidate_count).await?;
+        let kept_count = if is_hybrid { usize::MAX } else { candidate_count };
+        keep_first_by_id(execution, &mut candidates, kept_count, compare_relevance).await?;
+        let mut capped_values = Vec::new();
+        for batch in candidates.chunks((2 * limit).clamp(32, execution.get_row_batch_size())) {
+            let locations: Vec<_> = batch.iter().map(|(_, location)| *location).collect();
+            for (candidate, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
+                tokio::task::consume_budget().await;
+                allowed.set(candidate.1, false);
+                let scalars = collect_scalars(&row, &limit_per.field)?;
+                if !scalars.is_empty() {
+                    let key_bytes = scalars.keys().map(|key| key.len() + size_of_val(key)).sum();
+                    let row_count =
+                        row_counts.entry(scalars.keys().cloned().collect()).or_default();
+                    *row_count += 1;
+                    if *row_count > limit_per.limit {
+                        continue;
+                    } else if *row_count == limit_per.limit && scalars.len() == 1 {
+                        capped_values.extend(scalars.into_values());
+                    }
+                    reservation.grow(key_bytes)?;
+                }
+                accepted_rows.push(*candidate);
+                if accepted_rows.len() == limit {
+                    return Ok(accepted_rows);
+                }
+            }
+        }
+        if is_hybrid || candidates.len() < candidate_count {
+            return Ok(accepted_rows);
+        }
+        let capped_rows = find_rows_with_only(execution, &limit_per.field, &capped_values).await?;
+        allowed.combine(&capped_rows, FixedBitSet::difference_with);
+        candidate_count = (2 * candidate_count).min(MAX_RESULT_COUNT);
+    }
+}
+
+/// Returns the distinct scalars at `path` by their exact encoding.
+fn collect_scalars(row: &Row, path: &str) -> Result<BTreeMap<Vec<u8>, Value>, ApiError> {
+    let fields: Fields = parse_stored_json(&row.fields)?;
+    let values = collect_path_values(&fields, path).into_iter();
+    Ok(values.filter_map(|value| Some((encode_exact_value(value)?, value.clone()))).collect())
+}

@@ -1,0 +1,210 @@
+//! Builds the dictionary of a run: inverts the rows in memory, and merges the result with the
+//! dictionaries of the input runs, one block of each at a time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lantern_index::attribute::{
+    Block, BlockCursor, BlockWriter, DictionaryBuilder, is_under_field,
+};
+use lantern_index::codec::DecodeError;
+
+use super::Directory;
+use crate::{
+    BlockStream, BuildContext, DEAD_ORDINAL, PartData, Row, Run, RunError, RunWriter, SectionId,
+    VectorField,
+};
+
+/// Bounds the rows in memory when a run has to be indexed again from its rows.
+const REINDEX_BATCH_ROWS: usize = 4096;
+
+/// Writes the section's blocks and returns its header.
+pub(crate) async fn build_section(
+    context: &BuildContext<'_>,
+    writer: &mut RunWriter,
+) -> Result<Vec<u8>, RunError> {
+    let mut output = Output { writer, directory: Directory::default() };
+    let mut sources = Vec::new();
+    let mut memory_rows = Vec::new();
+    for (input_index, input) in context.inputs.iter().enumerate() {
+        let row_map = context.row_maps[input_index].as_slice();
+        match &input.data {
+            _ if row_map.iter().all(|&ordinal| ordinal == DEAD_ORDINAL) => {}
+            PartData::Memory(part) => {
+                memory_rows.extend(row_map.iter().copied().zip(part.get_rows()))
+            }
+            PartData::Run(run) => {
+                sources.extend(open_run(context, input_index, run, &mut output.directory).await?);
+            }
+        }
+    }
+    let blocks = invert_rows(context, memory_rows, &mut output.directory)?;
+    if sources.is_empty() {
+        output.write_blocks(blocks).await?;
+    } else {
+        sources.push(Source::from_blocks(blocks));
+        merge_sources(context, sources, &mut output).await?;
+    }
+    Ok(output.directory.encode())
+}
+
+/// Indexes each row under its new ordinal.
+fn invert_rows<'a>(
+    context: &BuildContext,
+    rows: impl IntoIterator<Item = (u32, &'a Arc<Row>)>,
+    directory: &mut Directory,
+) -> Result<Vec<Block>, RunError> {
+    let mut builder = DictionaryBuilder::default();
+    for (ordinal, row) in rows.into_iter().filter(|(ordinal, _)| *ordinal != DEAD_ORDINAL) {
+        let keys = row.get_attribute_keys()?;
+        directory.has_dotted_names |= keys.has_dotted_name();
+        builder.add_row(ordinal, keys);
+    }
+    Ok(builder.finish(context.get_row_count() as usize))
+}
+
+async fn open_run<'a>(
+    context: &BuildContext<'a>,
+    input_index: usize,
+    run: &'a Run,
+    output_directory: &mut Directory,
+) -> Result<Vec<Source<'a>>, RunError> {
+    let options = context.read_options;
+    let data = &context.inputs[input_index].data;
+    let row_map = context.row_maps[input_index].as_slice();
+    let directory = run.get_section::<Directory>(SectionId::Attribute, options).await?;
+    let masked_fields = data.get_masked_fields(context.schema);
+    if let Some(masked_prefixes) = directory.get_masked_prefixes(masked_fields) {
+        output_directory.has_dotted_names |= directory.has_dotted_names;
+        let stream = BlockStream::new(run, directory.blocks.to_vec(), options);
+        let blocks = SourceBlocks::Stored { run, stream, row_map, masked_prefixes };
+        return Ok(vec![Source { blocks, cursor: BlockCursor::new(Bytes::new()) }]);
+    }
+    let vector_fields: Vec<VectorField> = context.schema.vectors.values().copied().collect();
+    let is_live = |ordinal: &u32| row_map[*ordinal as usize] != DEAD_ORDINAL;
+    let ordinals: Vec<_> = (0..row_map.len() as u32).filter(is_live).collect();
+    let mut sources = Vec::new();
+    for batch in ordinals.chunks(REINDEX_BATCH_ROWS) {
+        let rows = data.get_rows(context.schema, batch, &vector_fields, options).await?;
+        let rows = batch.iter().map(|&ordinal| row_map[ordinal as usize]).zip(&rows);
+        sources.push(Source::from_blocks(invert_rows(context, rows, output_directory)?));
+    }
+    Ok(sources)
+}
+
+async fn merge_sources(
+    context: &BuildContext<'_>,
+    mut sources: Vec<Source<'_>>,
+    output: &mut Output<'_>,
+) -> Result<(), RunError> {
+    let row_count = context.get_row_count() as usize;
+    let has_entries = try_join_all(sources.iter_mut().map(Source::advance)).await?;
+    // The unfinished sources, sorted so that the one with the smallest key is last.
+    let mut queue: Vec<_> = (0..sources.len()).filter(|&index| has_entries[index]).collect();
+    queue.sort_by(|&a, &b| sources[b].cursor.get_key().cmp(sources[a].cursor.get_key()));
+    let mut block_writer = BlockWriter::new(row_count);
+    let (mut key, mut ordinals) = (Vec::new(), Vec::new());
+    while let Some(index) = queue.pop() {
+        sources[index].cursor.get_key().clone_into(&mut key);
+        sources[index].append_ordinals(row_count, &mut ordinals)?;
+        let is_key_complete =
+            queue.last().is_none_or(|&next| sources[next].cursor.get_key() != key);
+        if sources[index].advance().await? {
+            let next_key = sources[index].cursor.get_key();
+            if next_key <= key.as_slice() {
+                return Err(sources[index].report_corruption(DecodeError("keys do not ascend")));
+            }
+            let rank = queue.partition_point(|&other| sources[other].cursor.get_key() > next_key);
+            queue.insert(rank, index);
+        }
+        if is_key_complete && !ordinals.is_empty() {
+            block_writer.push(&key, &mut ordinals);
+            ordinals.clear();
+            if let Some(block) = block_writer.take_full_block() {
+                output.write_blocks(vec![block]).await?;
+            }
+        }
+    }
+    output.write_blocks(block_writer.finish()).await
+}
+
+struct Output<'a> {
+    writer: &'a mut RunWriter,
+    directory: Directory,
+}
+
+impl Output<'_> {
+    async fn write_blocks(&mut self, blocks: Vec<Block>) -> Result<(), RunError> {
+        for block in blocks {
+            self.directory.blocks.0.push(self.writer.write_block(&block.bytes).await?);
+            self.directory.separators.push(block.separator);
+        }
+        Ok(())
+    }
+}
+
+/// One sorted input of the merge.
+struct Source<'a> {
+    blocks: SourceBlocks<'a>,
+    cursor: BlockCursor,
+}
+
+enum SourceBlocks<'a> {
+    /// Built for this run, with new ordinals.
+    Inverted(std::vec::IntoIter<Block>),
+    Stored {
+        run: &'a Run,
+        stream: BlockStream,
+        row_map: &'a [u32],
+        masked_prefixes: Vec<&'a str>,
+    },
+}
+
+impl Source<'_> {
+    fn from_blocks(blocks: Vec<Block>) -> Self {
+        let blocks = SourceBlocks::Inverted(blocks.into_iter());
+        Self { blocks, cursor: BlockCursor::new(Bytes::new()) }
+    }
+
+    /// Moves to the next key, and returns `false` after the last.
+    async fn advance(&mut self) -> Result<bool, RunError> {
+        while !self.cursor.advance().map_err(|cause| self.report_corruption(cause))? {
+            let block = match &mut self.blocks {
+                SourceBlocks::Inverted(blocks) => blocks.next().map(|block| block.bytes.into()),
+                SourceBlocks::Stored { stream, .. } => stream.read_next().await?,
+            };
+            let Some(block) = block else { return Ok(false) };
+            self.cursor = BlockCursor::new(block);
+        }
+        Ok(true)
+    }
+
+    /// Appends the new ordinals of the live rows that have the current key.
+    fn append_ordinals(&self, row_count: usize, ordinals: &mut Vec<u32>) -> Result<(), RunError> {
+        let postings = self.cursor.get_postings();
+        let result = match &self.blocks {
+            SourceBlocks::Inverted(_) => postings.for_each(row_count, |found| ordinals.push(found)),
+            SourceBlocks::Stored { masked_prefixes, .. }
+                if masked_prefixes
+                    .iter()
+                    .any(|name| is_under_field(self.cursor.get_key(), name)) =>
+            {
+                Ok(())
+            }
+            SourceBlocks::Stored { row_map, .. } => postings.for_each(row_map.len(), |found| {
+                if row_map[found as usize] != DEAD_ORDINAL {
+                    ordinals.push(row_map[found as usize]);
+                }
+            }),
+        };
+        result.map_err(|cause| self.report_corruption(cause))
+    }
+
+    fn report_corruption(&self, cause: DecodeError) -> RunError {
+        match &self.blocks {
+            SourceBlocks::Inverted(_) => RunError::from_memory_corruption(cause),
+            SourceBlocks::Stored { run, .. } => run.report_corruption(cause),
+        }
+    }
+}

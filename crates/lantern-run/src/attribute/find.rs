@@ -1,0 +1,129 @@
+//! Finds the rows of one part that satisfy conditions on a path.
+
+use fixedbitset::FixedBitSet;
+use futures::future::try_join;
+use lantern_api::Fields;
+use lantern_index::attribute::{
+    Condition, KeyRanges, MAX_PATH_BYTES, collect_path_values, encode_path, encode_vector_path,
+};
+
+use super::PathIndex;
+use super::path_index::visit_fields;
+use crate::{FieldId, MemoryPart, PartData, ReadOptions, RunError, TenantSchema};
+
+/// Returns the rows, dead ones included, for which each of `conditions` holds at `path`.
+pub async fn find_rows(
+    part: &PartData,
+    schema: &TenantSchema,
+    path: &str,
+    conditions: &[Condition],
+    options: ReadOptions,
+) -> Result<FixedBitSet, RunError> {
+    let candidates = match part {
+        PartData::Memory(part) if path.len() <= MAX_PATH_BYTES => {
+            Some(scan_memory_part(part, &encode_path(path), conditions)?)
+        }
+        PartData::Memory(_) => None,
+        PartData::Run(run) => match PathIndex::open_stored(run, part, schema, path, options).await?
+        {
+            Some(index) => Some(search_index(&index, conditions).await?),
+            None => None,
+        },
+    };
+    let Candidates { mut certain, mut possible } = candidates.unwrap_or_else(|| {
+        let mut candidates = Candidates::new(part.get_summary().row_count as usize);
+        candidates.possible.insert_range(..);
+        candidates
+    });
+    possible.difference_with(&certain);
+    if !possible.is_clear() {
+        let verify_row = |ordinal: u32, fields: &Fields| {
+            let values = collect_path_values(fields, path);
+            let holds = |condition: &Condition| values.iter().any(|v| condition.matches_value(v));
+            certain.set(ordinal as usize, conditions.iter().all(holds));
+        };
+        Box::pin(visit_fields(part, schema, &possible, options, verify_row)).await?;
+    }
+    Ok(certain)
+}
+
+/// Returns the rows, dead ones included, that have a vector in the field `field_id`.
+pub async fn find_rows_with_vector(
+    part: &PartData,
+    field_id: FieldId,
+    options: ReadOptions,
+) -> Result<FixedBitSet, RunError> {
+    let (path, condition) = (encode_vector_path(field_id.0), Condition::for_presence());
+    match part {
+        PartData::Memory(part) => Ok(scan_memory_part(part, &path, &[condition])?.certain),
+        PartData::Run(run) => {
+            let index = PathIndex::open_encoded(run, path, options).await?;
+            index.find_rows(condition.certain.as_slice()).await
+        }
+    }
+}
+
+/// What the keys say about each row.
+struct Candidates {
+    certain: FixedBitSet,
+    /// These rows have to be read, unless they are also in `certain`. It may be empty.
+    possible: FixedBitSet,
+}
+
+impl Candidates {
+    fn new(row_count: usize) -> Self {
+        let rows = FixedBitSet::with_capacity(row_count);
+        Self { certain: rows.clone(), possible: rows }
+    }
+}
+
+fn scan_memory_part(
+    part: &MemoryPart,
+    path: &[u8],
+    conditions: &[Condition],
+) -> Result<Candidates, RunError> {
+    let mut candidates = Candidates::new(part.get_rows().len());
+    for (ordinal, row) in part.get_rows().iter().enumerate() {
+        let keys = row.get_attribute_keys()?;
+        let has_value_in = |ranges: &KeyRanges| {
+            !ranges.as_slice().is_empty()
+                && keys.get_values(path).any(|value| ranges.contains(value))
+        };
+        if conditions.iter().all(|condition| has_value_in(&condition.certain)) {
+            candidates.certain.insert(ordinal);
+        } else if conditions.iter().any(|condition| has_value_in(&condition.uncertain)) {
+            candidates.possible.insert(ordinal);
+        }
+    }
+    Ok(candidates)
+}
+
+async fn search_index(
+    index: &PathIndex<'_>,
+    conditions: &[Condition],
+) -> Result<Candidates, RunError> {
+    // Where every row has one value, that value has to be in all the ranges.
+    if conditions.len() > 1
+        && let Some(range) = Condition::intersect_ranges(conditions)
+        && !index.has_repeated_values().await?
+    {
+        let certain = index.find_rows(range.as_slice()).await?;
+        return Ok(Candidates { certain, possible: FixedBitSet::new() });
+    }
+    let mut result: Option<Candidates> = None;
+    for condition in conditions {
+        let certain = index.find_rows(condition.certain.as_slice());
+        let (certain, possible) = match condition.uncertain.as_slice() {
+            [] => (certain.await?, FixedBitSet::new()),
+            ranges => Box::pin(try_join(certain, index.find_rows(ranges))).await?,
+        };
+        match &mut result {
+            None => result = Some(Candidates { certain, possible }),
+            Some(result) => {
+                result.certain.intersect_with(&certain);
+                result.possible.union_with(&possible);
+            }
+        }
+    }
+    result.ok_or(RunError::InvalidArgument("conditions is empty"))
+}

@@ -1,0 +1,78 @@
+//! The attribute section of a run: the dictionary of [`lantern_index::attribute`].
+//!
+//! ```text
+//! header = has_dotted_names:u8 block_list separator*
+//! ```
+
+mod build;
+mod find;
+mod path_index;
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use lantern_index::attribute::RowKeys;
+use lantern_index::codec::{DecodeError, Reader, write_bytes};
+
+pub(crate) use build::build_section;
+pub use find::{find_rows, find_rows_with_vector};
+pub use path_index::{PathIndex, ValueWalk};
+
+use crate::{BlockList, Row, RunError, Section};
+
+/// What this section derives from a row in memory, computed on first use.
+#[derive(Debug, Default)]
+pub struct RowCache(OnceLock<Result<RowKeys, DecodeError>>);
+
+impl Row {
+    /// Returns the row's index keys. Filters on the memtable and the first build share them.
+    pub fn get_attribute_keys(&self) -> Result<&RowKeys, RunError> {
+        let extract = || RowKeys::extract(&self.fields, self.vectors.iter().map(|(id, _)| id.0));
+        let keys = self.attribute_cache.0.get_or_init(extract).as_ref();
+        keys.map_err(|cause| RunError::from_memory_corruption(*cause))
+    }
+}
+
+/// Locates the blocks of a dictionary.
+#[derive(Default)]
+struct Directory {
+    /// Whether a top-level name of some row contains a dot.
+    has_dotted_names: bool,
+    blocks: BlockList,
+    separators: Vec<Vec<u8>>,
+}
+
+impl Directory {
+    fn encode(&self) -> Vec<u8> {
+        let mut header = vec![self.has_dotted_names.into()];
+        self.blocks.encode(&mut header);
+        self.separators.iter().for_each(|separator| write_bytes(&mut header, separator));
+        header
+    }
+
+    /// Returns the dropped fields whose keys have to be ignored, or `None` if keys cannot tell: the
+    /// path `a.b` may come from the field `a` or from a field named `a.b`. Then the rows are read.
+    fn get_masked_prefixes<'a>(&self, mut masked_fields: Vec<&'a str>) -> Option<Vec<&'a str>> {
+        if self.has_dotted_names && !masked_fields.is_empty() {
+            return None;
+        }
+        masked_fields.retain(|name| !name.contains('.'));
+        Some(masked_fields)
+    }
+}
+
+impl Section for Directory {
+    fn decode(header: Bytes) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(&header);
+        let has_dotted_names = reader.read_u8()? != 0;
+        let blocks = BlockList::decode(&mut reader)?;
+        let separators = blocks.iter().map(|_| reader.read_bytes().map(<[u8]>::to_vec));
+        let separators = separators.collect::<Result<_, _>>()?;
+        Ok(Self { has_dotted_names, blocks, separators })
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        let separator_bytes: usize = self.separators.iter().map(Vec::len).sum();
+        size_of_val(&*self.blocks) + size_of_val(&*self.separators) + separator_bytes
+    }
+}

@@ -1,0 +1,282 @@
+//! The sorted values of one path in one part.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use lantern_api::Fields;
+use lantern_index::attribute::{
+    BlockCursor, BlockEntries, DictionaryBuilder, KeyRange, MAX_PATH_BYTES, RowKeys, encode_path,
+    find_blocks, is_under_field,
+};
+use lantern_index::codec::DecodeError;
+
+use super::Directory;
+use crate::{PartData, ReadOptions, Row, Run, RunError, SectionId, TenantSchema};
+
+/// The blocks of one read: up to about 8 MiB.
+const MAX_WINDOW_BLOCKS: usize = 256;
+const ROW_BATCH_SIZE: usize = 256;
+/// Reading a row costs about as much as walking over this many dictionary entries.
+const ENTRIES_PER_ROW_READ: usize = 2000;
+
+/// A dictionary in which one path can be searched and walked: that of a run, or a temporary one
+/// built from rows where the part has none that can answer.
+pub struct PathIndex<'a> {
+    /// The prefix of the path's keys.
+    path: Vec<u8>,
+    row_count: usize,
+    directory: Arc<Directory>,
+    blocks: Blocks<'a>,
+}
+
+enum Blocks<'a> {
+    Stored(&'a Run, ReadOptions),
+    Temporary(Vec<Bytes>),
+}
+
+impl<'a> PathIndex<'a> {
+    /// Opens the index of `path` for a walk. It covers at least the ordinals in `rows`.
+    pub async fn open(
+        part: &'a PartData,
+        schema: &TenantSchema,
+        path: &str,
+        rows: &FixedBitSet,
+        options: ReadOptions,
+    ) -> Result<Self, RunError> {
+        let selected_count = rows.count_ones(..);
+        let has_few_rows =
+            selected_count <= ROW_BATCH_SIZE && selected_count * ENTRIES_PER_ROW_READ < rows.len();
+        if let Some(run) = part.get_run().filter(|_| !has_few_rows)
+            && let Some(index) = Self::open_stored(run, part, schema, path, options).await?
+        {
+            return Ok(index);
+        }
+        let mut builder = DictionaryBuilder::default();
+        let mut row_keys = Vec::new();
+        let encoded_path = encode_path(path);
+        if let PartData::Memory(part) = part
+            && path.len() <= MAX_PATH_BYTES
+        {
+            for (ordinal, row) in part.get_rows().iter().enumerate().filter(|(i, _)| rows[*i]) {
+                let values = row.get_attribute_keys()?.get_values(&encoded_path);
+                values.for_each(|value| builder.add_value(ordinal as u32, &[], value));
+            }
+        } else {
+            let extract = |ordinal, fields: &Fields| {
+                row_keys.push((ordinal, RowKeys::extract_path(fields, path)));
+            };
+            visit_fields(part, schema, rows, options, extract).await?;
+            row_keys.iter().for_each(|(ordinal, keys)| builder.add_row(*ordinal, keys));
+        }
+        let blocks = builder.finish(rows.len()).into_iter();
+        let (separators, blocks) =
+            blocks.map(|block| (block.separator, block.bytes.into())).unzip();
+        let directory = Arc::new(Directory { separators, ..Directory::default() });
+        Ok(Self {
+            path: Vec::new(),
+            row_count: rows.len(),
+            directory,
+            blocks: Blocks::Temporary(blocks),
+        })
+    }
+
+    /// Returns `None` if the dictionary of `run`, which is `part`, cannot answer for `path`.
+    pub(super) async fn open_stored(
+        run: &'a Run,
+        part: &PartData,
+        schema: &TenantSchema,
+        path: &str,
+        options: ReadOptions,
+    ) -> Result<Option<Self>, RunError> {
+        if path.len() > MAX_PATH_BYTES {
+            return Ok(None);
+        }
+        let mut index = Self::open_encoded(run, encode_path(path), options).await?;
+        let mut masked_fields = part.get_masked_fields(schema);
+        masked_fields.retain(|name| is_under_field(&index.path, name));
+        let Some(masked_prefixes) = index.directory.get_masked_prefixes(masked_fields) else {
+            return Ok(None);
+        };
+        if !masked_prefixes.is_empty() {
+            index.directory = Arc::default();
+        }
+        Ok(Some(index))
+    }
+
+    pub(super) async fn open_encoded(
+        run: &'a Run,
+        path: Vec<u8>,
+        options: ReadOptions,
+    ) -> Result<Self, RunError> {
+        let row_count = run.get_row_count() as usize;
+        let directory = match row_count {
+            0 => Arc::default(),
+            _ => run.get_section(SectionId::Attribute, options).await?,
+        };
+        Ok(Self { path, row_count, directory, blocks: Blocks::Stored(run, options) })
+    }
+
+    /// Returns the rows that have a value in one of the sorted, disjoint `value_ranges`.
+    pub async fn find_rows(&self, value_ranges: &[KeyRange]) -> Result<FixedBitSet, RunError> {
+        let ranges: Vec<_> =
+            value_ranges.iter().map(|range| range.prepend_path(&self.path)).collect();
+        // Each block to read, with the index of the first range that can touch it.
+        let mut reads: Vec<(usize, usize)> = Vec::new();
+        for (range_index, range) in ranges.iter().enumerate() {
+            let first_unread = reads.last().map_or(0, |(block_index, _)| block_index + 1);
+            let blocks = find_blocks(&self.directory.separators, range);
+            reads.extend((blocks.start.max(first_unread)..blocks.end).map(|i| (i, range_index)));
+        }
+        let mut rows = FixedBitSet::with_capacity(self.row_count);
+        for window in reads.chunks(MAX_WINDOW_BLOCKS) {
+            let block_indexes: Vec<_> = window.iter().map(|(index, _)| *index).collect();
+            let blocks = self.read_blocks(&block_indexes).await?;
+            for (block, &(block_index, range_index)) in blocks.into_iter().zip(window) {
+                tokio::task::consume_budget().await;
+                let separators = self.directory.separators.get(block_index..block_index + 2);
+                let ranges = &ranges[range_index..];
+                let is_covered = separators.is_some_and(|separators| {
+                    ranges[0].start <= separators[0] && separators[1] <= ranges[0].end
+                });
+                let cursor = BlockCursor::new(block);
+                let result = match is_covered {
+                    true => cursor.insert_all(&mut rows),
+                    false => cursor.insert_ranges(ranges, &mut rows),
+                };
+                result.map_err(|cause| self.report_corruption(cause))?;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Returns whether some row may have several scalars at the path.
+    pub async fn has_repeated_values(&self) -> Result<bool, RunError> {
+        self.walk_values(&KeyRange::cover_repeated_marker(), false).advance().await
+    }
+
+    /// Starts a walk before the first value of `value_range`.
+    pub fn walk_values(&self, value_range: &KeyRange, is_descending: bool) -> ValueWalk<'_> {
+        let range = value_range.prepend_path(&self.path);
+        ValueWalk {
+            index: self,
+            unread_blocks: find_blocks(&self.directory.separators, &range),
+            range,
+            is_descending,
+            window: VecDeque::new(),
+            window_length: 1,
+            entries: BlockEntries::default(),
+            unvisited_entries: 0..0,
+            entry_index: 0,
+        }
+    }
+
+    async fn read_blocks(&self, block_indexes: &[usize]) -> Result<Vec<Bytes>, RunError> {
+        match &self.blocks {
+            Blocks::Temporary(blocks) => {
+                Ok(block_indexes.iter().map(|&i| blocks[i].clone()).collect())
+            }
+            Blocks::Stored(run, options) => {
+                let addresses: Vec<_> =
+                    block_indexes.iter().map(|&i| self.directory.blocks[i]).collect();
+                run.read_blocks(&addresses, *options).await
+            }
+        }
+    }
+
+    fn report_corruption(&self, cause: DecodeError) -> RunError {
+        match &self.blocks {
+            Blocks::Temporary(_) => RunError::from_memory_corruption(cause),
+            Blocks::Stored(run, _) => run.report_corruption(cause),
+        }
+    }
+}
+
+/// Visits the distinct values of a path in order. It reads ahead in growing windows, so a short
+/// walk reads little and a long one takes few round trips.
+pub struct ValueWalk<'a> {
+    index: &'a PathIndex<'a>,
+    range: KeyRange,
+    is_descending: bool,
+    unread_blocks: Range<usize>,
+    window: VecDeque<Bytes>,
+    window_length: usize,
+    entries: BlockEntries,
+    unvisited_entries: Range<usize>,
+    entry_index: usize,
+}
+
+impl ValueWalk<'_> {
+    /// Moves to the next value, and returns `false` after the last.
+    pub async fn advance(&mut self) -> Result<bool, RunError> {
+        loop {
+            if let Some(entry_index) = take_next(&mut self.unvisited_entries, self.is_descending) {
+                self.entry_index = entry_index;
+                return Ok(true);
+            }
+            if self.window.is_empty() {
+                let take_block = |_| take_next(&mut self.unread_blocks, self.is_descending);
+                let block_indexes: Vec<_> = (0..self.window_length).map_while(take_block).collect();
+                self.window = self.index.read_blocks(&block_indexes).await?.into();
+                self.window_length = (self.window_length * 8).min(MAX_WINDOW_BLOCKS);
+            }
+            let Some(block) = self.window.pop_front() else { return Ok(false) };
+            tokio::task::consume_budget().await;
+            let entry_count = self.entries.decode(block, &self.range, self.index.path.len());
+            self.unvisited_entries =
+                0..entry_count.map_err(|cause| self.index.report_corruption(cause))?;
+        }
+    }
+
+    /// Returns the current encoded value. [`Self::advance`] must have returned `true`.
+    pub fn get_value(&self) -> &[u8] {
+        self.entries.get_value(self.entry_index)
+    }
+
+    /// Calls `visit` with each row that has the current value, in ascending order.
+    pub fn visit_ordinals(&self, visit: impl FnMut(u32)) -> Result<(), RunError> {
+        let postings = self.entries.get_postings(self.entry_index);
+        postings
+            .for_each(self.index.row_count, visit)
+            .map_err(|cause| self.index.report_corruption(cause))
+    }
+
+    /// Counts the members of `rows` that have the current value.
+    pub fn count_ordinals(&self, rows: &FixedBitSet) -> Result<u64, RunError> {
+        let postings = self.entries.get_postings(self.entry_index);
+        postings.count_in(rows).map_err(|cause| self.index.report_corruption(cause))
+    }
+}
+
+fn take_next(indexes: &mut Range<usize>, is_descending: bool) -> Option<usize> {
+    if is_descending { indexes.next_back() } else { indexes.next() }
+}
+
+/// Reads and parses the fields of `rows` in batches. This is the slow path, for what keys cannot
+/// answer.
+pub(super) async fn visit_fields(
+    part: &PartData,
+    schema: &TenantSchema,
+    rows: &FixedBitSet,
+    options: ReadOptions,
+    mut visit: impl FnMut(u32, &Fields),
+) -> Result<(), RunError> {
+    let ordinals: Vec<_> = rows.ones().map(|ordinal| ordinal as u32).collect();
+    for batch in ordinals.chunks(ROW_BATCH_SIZE) {
+        for (&ordinal, row) in batch.iter().zip(part.get_rows(schema, batch, &[], options).await?) {
+            tokio::task::consume_budget().await;
+            visit(ordinal, &parse_fields(part, &row)?);
+        }
+    }
+    Ok(())
+}
+
+fn parse_fields(part: &PartData, row: &Row) -> Result<Fields, RunError> {
+    serde_json::from_slice(&row.fields).map_err(|_| {
+        let cause = DecodeError("row fields are not a JSON object");
+        part.get_run()
+            .map_or(RunError::from_memory_corruption(cause), |run| run.report_corruption(cause))
+    })
+}
