@@ -34,6 +34,8 @@ enum Command {
     Dev(dev::DevArguments),
     /// Run one node
     Serve(serve::ServeArguments),
+    /// Run an S3 server that injects latency and faults
+    S3sim(lantern_s3sim::Arguments),
     /// Query a tenant and print a table or JSON
     Query(query::QueryArguments),
     /// Show the nodes, the busiest tenants and recent takeovers
@@ -60,6 +62,7 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Dev(arguments) => run_async(dev::run_cluster(arguments)),
         Command::Serve(arguments) => serve::run_node(arguments),
+        Command::S3sim(arguments) => run_async(lantern_s3sim::run(arguments)),
         Command::Query(arguments) => run_async(query::run_query(arguments)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
         Command::Token(command) => token::run_command(command),
