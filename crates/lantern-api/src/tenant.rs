@@ -50,7 +50,7 @@ pub struct TenantDescription {
     pub row_count: u64,
 }
 
-/// A page of tenant names, in byte order. It may lag behind creations and deletions.
+/// A page of tenant names, in the byte order of `name/`. It may lag behind creations.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TenantList {
     pub tenants: Vec<TenantName>,

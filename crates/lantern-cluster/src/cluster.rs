@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_bucket::{Bucket, BucketError};
+use lantern_bucket::{Bucket, BucketError, RequestCounts};
 use lantern_runtime::{AbortOnDrop, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -12,8 +12,10 @@ use crate::{
     view::Observation,
 };
 
-/// A wait for the bucket that is longer than this restarts [`PeerReport::bucket_uptime`].
-const BUCKET_STALL_THRESHOLD: Duration = Duration::from_secs(1);
+/// A slower read of the member list, or a higher percentage of failed attempts within one probe
+/// interval, is a sign of a brown-out and restarts [`PeerReport::bucket_uptime`].
+const MAX_HEALTHY_POLL_TIME: Duration = Duration::from_millis(500);
+const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
 
 /// The timing of failure detection.
 #[derive(Clone, Debug)]
@@ -47,7 +49,7 @@ pub enum ClusterError {
     Evicted,
 }
 
-/// This process's membership. Its tasks run until [`Cluster::stop`].
+/// This process's membership. Its tasks run for the life of the process.
 #[derive(Clone)]
 pub struct Cluster(pub(crate) Arc<Shared>);
 
@@ -73,7 +75,7 @@ pub(crate) struct State {
     /// The start of the read of the member list that has not been answered yet.
     pub pending_poll_start: Option<Duration>,
     pub has_left: bool,
-    last_bucket_stall: Duration,
+    last_bucket_trouble: Duration,
     successors: Vec<NodeId>,
     is_draining: bool,
     is_stopped: bool,
@@ -98,7 +100,7 @@ impl Cluster {
         bucket: Bucket,
         transport: Arc<dyn PeerTransport>,
     ) -> Result<Self, ClusterError> {
-        let state = State { last_bucket_stall: runtime.now(), ..State::default() };
+        let state = State { last_bucket_trouble: runtime.now(), ..State::default() };
         let cluster = Self(Arc::new(Shared {
             local,
             options,
@@ -122,7 +124,7 @@ impl Cluster {
     }
 
     /// Cancels all tasks without changing the member list.
-    pub fn stop(&self) {
+    fn stop(&self) {
         let mut state = self.0.state.lock();
         state.is_stopped = true;
         state.tasks.clear();
@@ -159,6 +161,11 @@ impl Cluster {
         self.0.state.lock().load = load;
     }
 
+    /// Returns how long this node has been waiting for any reply from the bucket.
+    pub fn get_bucket_stall(&self) -> Duration {
+        self.measure_bucket_stall(&self.0.state.lock())
+    }
+
     /// Tells all members to place no more tenants on this node.
     pub fn start_draining(&self) {
         let mut state = self.0.state.lock();
@@ -174,7 +181,7 @@ impl Cluster {
             suspects: suspects.map(|(id, _)| *id).collect(),
             successors: state.successors.clone(),
             bucket_stall: self.measure_bucket_stall(state),
-            bucket_uptime: now.saturating_sub(state.last_bucket_stall),
+            bucket_uptime: now.saturating_sub(state.last_bucket_trouble),
             is_draining: state.is_draining,
             load: state.load,
         }
@@ -256,11 +263,24 @@ impl Cluster {
     /// Brings loads and bucket health into the view; other changes are published as they happen.
     async fn run_view_updates(self) {
         const TICKS_PER_NOMINATION: u64 = 8;
+        let mut previous_counts = (0, 0);
         for tick in 0u64.. {
+            let metrics = self.0.bucket.get_metrics();
+            let RequestCounts { put, get, head, list, delete } = metrics.requests;
+            let counts =
+                (put + get + head + list + delete, metrics.throttled_count + metrics.failure_count);
+            let (attempt_count, failure_count) =
+                (counts.0 - previous_counts.0, counts.1 - previous_counts.1);
+            previous_counts = counts;
             {
-                let mut state = self.0.state.lock();
-                if self.measure_bucket_stall(&state) > BUCKET_STALL_THRESHOLD {
-                    state.last_bucket_stall = self.0.runtime.now();
+                let (mut state, now) = (self.0.state.lock(), self.0.runtime.now());
+                // The extra attempts keep one failure on an idle node from counting.
+                if failure_count * 100 > (attempt_count + 2) * MAX_HEALTHY_FAILURE_PERCENT
+                    || state
+                        .pending_poll_start
+                        .is_some_and(|start| now - start > MAX_HEALTHY_POLL_TIME)
+                {
+                    state.last_bucket_trouble = now;
                 }
                 self.publish_view(&state);
                 if tick % TICKS_PER_NOMINATION == 0 {

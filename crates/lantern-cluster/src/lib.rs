@@ -27,6 +27,6 @@ pub use cluster::{Cluster, ClusterError, ClusterOptions};
 pub use member_list::{NodeId, Peer};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use probe::{PROBE_TAG, PeerReport};
-pub use rebalance::{plan_drain, plan_rebalance};
+pub use rebalance::{get_max_target_load, plan_drain, plan_rebalance};
 pub use transport::{PeerTransport, TransportError};
-pub use view::{ClusterView, Health, MemberView, rank_peer};
+pub use view::{ClusterView, Health, MemberView};

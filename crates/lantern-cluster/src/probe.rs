@@ -28,7 +28,7 @@ pub struct PeerReport {
     pub successors: Vec<NodeId>,
     /// How long it has been waiting for any reply from the bucket.
     pub bucket_stall: Duration,
-    /// How long its bucket access has been working without a stall.
+    /// How long its bucket access has been working normally.
     pub bucket_uptime: Duration,
     pub is_draining: bool,
     /// The sum of its tenants' loads, in the unit given to [`Cluster::set_load`].

@@ -4,8 +4,8 @@ use crate::NodeId;
 
 /// A node sheds load only above this percentage of the mean, or to a node below
 /// [`UNDERLOAD_PERCENT`]. A move pauses its tenant and cools its cache, so small differences stay.
-const OVERLOAD_PERCENT: u64 = 130;
-const UNDERLOAD_PERCENT: u64 = 60;
+const OVERLOAD_PERCENT: u64 = 120;
+const UNDERLOAD_PERCENT: u64 = 80;
 
 /// Returns at most `max_move_count` moves, as indexes into `tenant_loads` with their targets, that
 /// bring a node with `local_load` towards the mean.
@@ -20,9 +20,9 @@ pub fn plan_rebalance(
     max_move_count: usize,
 ) -> Vec<(usize, NodeId)> {
     let mut peer_loads = peer_loads.to_vec();
-    let total_load = local_load + peer_loads.iter().map(|(_, load)| load).sum::<u64>();
-    let mean_load = total_load / (peer_loads.len() as u64 + 1);
-    let is_overloaded = local_load * 100 > mean_load * OVERLOAD_PERCENT;
+    let mean_load = get_mean_load(local_load, &peer_loads);
+    let max_load = get_max_target_load(local_load, &peer_loads);
+    let is_overloaded = local_load > max_load;
     let mut moves = Vec::new();
     for index in sort_by_descending_load(tenant_loads) {
         let Some((target, target_load)) = peer_loads.iter_mut().min_by_key(|peer| peer.1) else {
@@ -37,15 +37,24 @@ pub fn plan_rebalance(
         }
         let load = tenant_loads[index];
         let new_target_load = *target_load + load;
-        if new_target_load + load <= local_load
-            && new_target_load * 100 <= mean_load * OVERLOAD_PERCENT
-        {
+        if new_target_load + load <= local_load && new_target_load <= max_load {
             *target_load = new_target_load;
             local_load -= load;
             moves.push((index, *target));
         }
     }
     moves
+}
+
+/// Returns the load above which a node accepts no move. A target checks it again, because several
+/// sources can plan with the same report.
+pub fn get_max_target_load(local_load: u64, peer_loads: &[(NodeId, u64)]) -> u64 {
+    get_mean_load(local_load, peer_loads) * OVERLOAD_PERCENT / 100
+}
+
+fn get_mean_load(local_load: u64, peer_loads: &[(NodeId, u64)]) -> u64 {
+    let total_load = local_load + peer_loads.iter().map(|(_, load)| load).sum::<u64>();
+    total_load / (peer_loads.len() as u64 + 1)
 }
 
 /// Assigns every tenant to a peer: the largest first, each to the peer with the least load.
@@ -110,7 +119,7 @@ mod tests {
     #[test]
     fn empty_nodes_take_a_share() {
         let loads = converge_placement([vec![vec![10; 100]; 3], vec![Vec::new(); 3]].concat());
-        assert!(loads.iter().all(|load| (300..=650).contains(load)), "{loads:?}");
+        assert!(loads.iter().all(|load| (400..=600).contains(load)), "{loads:?}");
     }
 
     #[test]

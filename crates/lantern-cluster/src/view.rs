@@ -132,6 +132,14 @@ impl ClusterView {
         choose_highest_rank(key, self.iterate_available().map(|member| &member.peer))
     }
 
+    /// Returns a node that still reaches `unreachable` and can pass requests for `tenant` on to it.
+    pub fn choose_relay(&self, unreachable: NodeId, tenant: &str) -> Option<&Peer> {
+        let relays = self
+            .iterate_available()
+            .filter(|member| !member.report.suspects.contains(&unreachable));
+        choose_highest_rank(tenant, relays.map(|member| &member.peer))
+    }
+
     /// Returns the node that takes over `tenant` from `failed`.
     pub fn choose_successor(&self, failed: &Peer, tenant: &str) -> Option<&Peer> {
         choose_highest_rank(tenant, self.list_successors(failed).into_iter())
@@ -175,7 +183,7 @@ impl ClusterView {
 
 /// Returns the rendezvous hash of `key` and `peer`. It depends on the address and not the id, so a
 /// restarted node is responsible for the same keys.
-pub fn rank_peer(key: &str, peer: &Peer) -> u64 {
+fn rank_peer(key: &str, peer: &Peer) -> u64 {
     let parts = [key, &peer.address].map(|part| XxHash3_64::oneshot(part.as_bytes()).to_le_bytes());
     XxHash3_64::oneshot(parts.as_flattened())
 }

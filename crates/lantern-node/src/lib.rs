@@ -1,89 +1,45 @@
-//! Tenant table, routing, takeovers, tail bound, memory budget and admission.
-#![allow(unused)]
+//! One node of a cluster: tenant table, routing, takeovers, tail bound, memory budget, admission.
+//!
+//! A request passes through these modules:
+//!
+//! 1. `routing` picks the node that should serve it, and repeats that until one does. It is the only
+//!    loop between nodes, and it remembers whether any attempt has an unknown outcome.
+//! 2. `serving` runs on the picked node. It finds the tenant in the `table`, or has `acquisition`
+//!    read the manifest and open, take over or create the tenant, or names the real owner.
+//! 3. `execution` passes admission (`memory`, `throttle`), parses the body and calls the tenant.
+//!
+//! Background tasks bound the tail (`tail`), sample loads and release idle tenants (`maintenance`),
+//! move tenants (`handover`), and take over and collect what failed nodes leave (`collection`).
+//!
+//! No decision in this crate affects safety: a wrong one costs a redirect or a needless takeover,
+//! and the log decides who owns a tenant.
 
+mod acquisition;
+mod collection;
+mod execution;
+mod handover;
+mod listing;
+mod maintenance;
+mod memory;
+mod message;
 mod metrics;
+mod node;
 mod options;
 mod request;
+mod routing;
+mod serving;
+mod status;
+mod table;
+mod tail;
+mod throttle;
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use lantern_api::{ApiError, ClusterStatus, TenantList, TenantName};
-use lantern_bucket::Bucket;
 pub use lantern_cluster::{
     ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions, PeerTransport, TransportError,
 };
-use lantern_runtime::Runtime;
+pub use lantern_log::LogOptions;
+pub use lantern_tenant::TenantOptions;
+pub use memory::Reservation;
 pub use metrics::NodeMetrics;
+pub use node::Node;
 pub use options::{Layout, NodeOptions};
 pub use request::{NodeReply, NodeRequest};
-
-/// Memory that is returned to the budget when this value is dropped.
-pub struct Reservation;
-
-/// One node of a cluster.
-#[derive(Clone)]
-pub struct Node;
-
-impl Node {
-    /// Probes the bucket's conditional writes, joins the cluster and starts the background tasks.
-    /// Peers send messages as soon as the node has joined, so bind the listener first.
-    pub async fn start(
-        options: NodeOptions,
-        runtime: Runtime,
-        bucket: Bucket,
-        transport: Arc<dyn PeerTransport>,
-    ) -> Result<Self, ClusterError> {
-        unimplemented!()
-    }
-
-    /// Reserves memory for a request body before it is read, or refuses with `overloaded`. Keep the
-    /// result until the reply is ready.
-    pub fn reserve_request(
-        &self,
-        tenant: &TenantName,
-        body_bytes: usize,
-    ) -> Result<Reservation, ApiError> {
-        unimplemented!()
-    }
-
-    /// Executes a request here or on the tenant's owner. It always ends with a reply.
-    pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
-        unimplemented!()
-    }
-
-    /// Answers a message that another node has sent through its [`PeerTransport`].
-    pub async fn handle_peer_message(&self, message: Bytes) -> Bytes {
-        unimplemented!()
-    }
-
-    /// Returns up to `limit` tenant names that start with `prefix` and follow `cursor`.
-    pub async fn list_tenants(
-        &self,
-        prefix: &str,
-        cursor: Option<&str>,
-        limit: usize,
-    ) -> Result<TenantList, ApiError> {
-        unimplemented!()
-    }
-
-    /// Asks every member for its state.
-    pub async fn get_cluster_status(&self) -> ClusterStatus {
-        unimplemented!()
-    }
-
-    pub fn get_metrics(&self) -> NodeMetrics {
-        unimplemented!()
-    }
-
-    /// Returns whether the node is a healthy member, reaches the bucket and is not draining.
-    pub fn is_ready(&self) -> bool {
-        unimplemented!()
-    }
-
-    /// Hands every tenant over and leaves the cluster, within 25 s. The node goes on forwarding
-    /// requests during and after the drain, so keep serving until this returns.
-    pub async fn drain(&self) {
-        unimplemented!()
-    }
-}

@@ -1,8 +1,17 @@
 //! The counters and gauges of a node.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use lantern_bucket::BucketMetrics;
+use lantern_cache::CacheMetrics;
+use lantern_cluster::Health;
+use lantern_log::LogCounters;
+use lantern_tenant::TenantMetrics;
+
+use crate::Node;
 
 /// The state of a node at one moment. Fields that end in `_total` are counters since its start.
 #[derive(Clone, Debug, Default)]
@@ -38,4 +47,71 @@ pub struct NodeMetrics {
     /// How long the node has been waiting for any reply from the bucket.
     pub bucket_stall: Duration,
     pub bucket: BucketMetrics,
+    pub cache: CacheMetrics,
+    pub log: LogCounters,
+    pub tenant: TenantMetrics,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn increment(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+
+    pub fn get_value(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub commits: Counter,
+    pub queries: Counter,
+    pub forwards: Counter,
+    pub overloaded: Counter,
+    pub takeovers: Counter,
+    pub moves: Counter,
+    pub idle_releases: Counter,
+}
+
+impl Node {
+    /// Returns the present counters and gauges.
+    pub fn get_metrics(&self) -> NodeMetrics {
+        let (counters, view) = (&self.0.counters, self.0.cluster.get_view());
+        let healthy_members = view.members.iter().filter(|member| member.health == Health::Healthy);
+        let tails = self.list_streams().into_iter().map(|stream| stream.get_tail());
+        let (tail_bytes, tail_segment_count) =
+            tails.fold((0, 0), |sums, tail| (sums.0 + tail.bytes, sums.1 + tail.segment_count));
+        let cache = self.0.cache.get_metrics();
+        let request_memory_bytes = self.0.memory.get_reserved_bytes();
+        NodeMetrics {
+            commits_total: counters.commits.get_value(),
+            queries_total: counters.queries.get_value(),
+            forwards_total: counters.forwards.get_value(),
+            overloaded_total: counters.overloaded.get_value(),
+            takeovers_total: counters.takeovers.get_value(),
+            moves_total: counters.moves.get_value(),
+            idle_releases_total: counters.idle_releases.get_value(),
+            open_tenant_count: self.0.table.get_open_count() as u64,
+            unavailable_tenant_count: self.list_unavailable_tenants().len() as u64,
+            member_count: view.members.len() as u64,
+            healthy_member_count: healthy_members.count() as u64,
+            orphaned_stream_count: view.orphaned_streams.len() as u64,
+            tail_bytes,
+            tail_segment_count,
+            request_memory_bytes,
+            memory_bytes: request_memory_bytes
+                + cache.memory_bytes
+                + self.0.tenant_context.get_memory_bytes(),
+            memory_limit_bytes: self.0.options.memory_limit,
+            scheduling_delay: self.0.throttle.get_scheduling_delay(),
+            bucket_stall: self.0.cluster.get_bucket_stall(),
+            bucket: self.0.cache.get_bucket().get_metrics(),
+            cache,
+            log: self.0.log.get_counters(),
+            tenant: self.0.tenant_context.get_metrics(),
+        }
+    }
 }

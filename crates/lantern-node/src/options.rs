@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use lantern_api::TenantName;
 use lantern_cluster::ClusterOptions;
+use lantern_log::LogOptions;
+use lantern_tenant::TenantOptions;
 
 /// Which stream the batches of a tenant go to. Both layouts use the same protocol.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +47,9 @@ pub struct NodeOptions {
     /// Whether tenants move between healthy nodes to even out the load.
     pub is_rebalancing_enabled: bool,
     pub cluster: ClusterOptions,
+    pub log: LogOptions,
+    /// Its memory sizes are lowered as far as [`Self::memory_limit`] requires.
+    pub tenant: TenantOptions,
 }
 
 impl Default for NodeOptions {
@@ -64,6 +69,8 @@ impl Default for NodeOptions {
             commit_timeout: Duration::from_secs(20),
             is_rebalancing_enabled: true,
             cluster: ClusterOptions::default(),
+            log: LogOptions::default(),
+            tenant: TenantOptions::default(),
         }
     }
 }

@@ -1,0 +1,291 @@
+//! Reads a tenant's manifest, and opens, takes over or creates the tenant if this node should.
+
+use std::{sync::Arc, time::Duration};
+
+use lantern_api::{ApiError, ErrorCode, Schema, TakeoverStatus, TenantName};
+use lantern_cluster::{Health, NodeId, Peer};
+use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
+use lantern_runtime::Pool;
+use lantern_tenant::{Tenant, encode_initial_state};
+use parking_lot::Mutex;
+
+use crate::{
+    Layout, Node,
+    maintenance::Activity,
+    node::convert_identity,
+    table::{OpenTenant, Opening},
+};
+
+/// The takeovers that a node remembers for the cluster status.
+const MAX_RECORDED_TAKEOVER_COUNT: usize = 256;
+
+/// What a transition found or did.
+#[derive(Clone)]
+pub(crate) enum Acquisition {
+    Opened(Arc<OpenTenant>),
+    /// The tenant does not exist. It has a tombstone if it once did.
+    Absent(Option<Arc<StoredManifest>>),
+    OwnedBy(Peer),
+    /// The tenant needs an owner, but this node is draining or has failed.
+    Declined,
+    /// The manifest has changed, so look again.
+    Changed,
+    Failed(ApiError),
+}
+
+/// Why an acquisition is started.
+#[derive(Default)]
+pub(crate) struct Intent {
+    /// This node has been chosen as the successor of that one.
+    pub failed_owner: Option<NodeId>,
+    /// Create the tenant with this schema, in place of this tombstone.
+    pub creation: Option<(Schema, Option<Arc<StoredManifest>>)>,
+}
+
+/// The stream of the tenants with [`Layout::Shared`]. It is created on first use.
+#[derive(Default)]
+pub(crate) struct SharedStream {
+    current: Mutex<Option<Stream>>,
+    replacement_lock: tokio::sync::Mutex<()>,
+}
+
+impl SharedStream {
+    pub fn get_current(&self) -> Option<Stream> {
+        self.current.lock().clone()
+    }
+}
+
+impl Node {
+    /// Starts an acquisition, or joins the running transition. Returns the future result and
+    /// whether this call started it. The work is a detached task, so no caller can cancel it.
+    pub(crate) fn start_acquisition(
+        &self,
+        tenant: &TenantName,
+        intent: Intent,
+    ) -> (impl Future<Output = Acquisition> + Send + use<>, bool) {
+        let (waiter, is_initiator) = match self.0.table.begin_opening(tenant) {
+            Opening::Open(open) => (Err(open), false),
+            Opening::InProgress(waiter) => (Ok(waiter), false),
+            Opening::Started(transition) => {
+                let (node, waiter) = (self.clone(), transition.create_waiter());
+                self.0.runtime.spawn(async move {
+                    let result = node.acquire_tenant(&transition.name, intent).await;
+                    transition.finish(result.unwrap_or_else(Acquisition::Failed));
+                });
+                (Ok(waiter), true)
+            }
+        };
+        let result = async move {
+            match waiter {
+                Ok(waiter) => waiter.wait_result().await,
+                Err(open) => Acquisition::Opened(open),
+            }
+        };
+        (result, is_initiator)
+    }
+
+    async fn acquire_tenant(
+        &self,
+        tenant: &TenantName,
+        intent: Intent,
+    ) -> Result<Acquisition, ApiError> {
+        if self.has_failed() {
+            return Ok(Acquisition::Declined);
+        }
+        if let Some((schema, tombstone)) = intent.creation {
+            return match self.is_draining() {
+                true => Ok(Acquisition::Declined),
+                false => self.create_tenant(tenant, &schema, tombstone.as_deref()).await,
+            };
+        }
+        let start_time = self.0.runtime.now();
+        let manifest = match self.0.log.read_manifest(tenant).await.map_err(convert_log_error)? {
+            Some(manifest) if manifest.state != ManifestState::Deleted => manifest,
+            tombstone => {
+                tombstone.as_ref().inspect(|tombstone| self.collect_tombstone(tombstone));
+                return Ok(Acquisition::Absent(tombstone.map(Arc::new)));
+            }
+        };
+        let owner = manifest.owner.as_ref().map(convert_identity);
+        if let Some(owner) = owner.as_ref().filter(|owner| owner.id != self.get_local().id)
+            && !self.is_successor(owner, tenant, intent.failed_owner).await?
+        {
+            self.set_route(tenant, owner);
+            return Ok(Acquisition::OwnedBy(owner.clone()));
+        }
+        // A draining node still recovers its own tenants, since no other node takes them from it.
+        if self.has_failed() || (self.is_draining() && owner.as_ref() != Some(self.get_local())) {
+            return Ok(Acquisition::Declined);
+        }
+        self.0.unsettled.check_corruption(tenant, self.0.runtime.now())?;
+        let result = self.open_tenant(manifest, owner, start_time).await;
+        result.inspect_err(|error| {
+            tracing::warn!(%tenant, %error, "cannot open a tenant");
+            self.0.unsettled.insert_tenant(tenant, error.clone(), self.0.runtime.now());
+        })
+    }
+
+    /// Returns whether `owner` has failed and this node is the one to take `tenant` from it.
+    async fn is_successor(
+        &self,
+        owner: &Peer,
+        tenant: &TenantName,
+        failed_owner: Option<NodeId>,
+    ) -> Result<bool, ApiError> {
+        if self.0.cluster.get_view().find_member(owner.id).is_none() {
+            // A node joins before it claims, so a list read after the manifest is conclusive.
+            self.0.cluster.refresh_members().await.map_err(create_retryable_error)?;
+        }
+        let view = self.0.cluster.get_view();
+        Ok(view.get_health(owner.id) == Health::Failed
+            && (failed_owner == Some(owner.id)
+                || view.choose_successor(owner, tenant.as_str()) == Some(self.get_local())))
+    }
+
+    /// Claims, recovers and opens a tenant. For a released one, only the last step costs a request.
+    async fn open_tenant(
+        &self,
+        manifest: StoredManifest,
+        previous_owner: Option<Peer>,
+        start_time: Duration,
+    ) -> Result<Acquisition, ApiError> {
+        let (runtime, tenant) = (&self.0.runtime, manifest.tenant.clone());
+        let recovery = async {
+            let claim = self.0.log.claim(manifest).await?;
+            let claim_time = runtime.now();
+            Ok((claim.recover().await?, claim_time))
+        };
+        // Registering a first shared stream takes two round trips, which the recovery hides.
+        let (recovery, shared_stream) = tokio::join!(recovery, self.find_shared_stream(&tenant));
+        let (mut recovered, claim_time) = match recovery {
+            Ok(recovery) => recovery,
+            Err(error) => return handle_log_error(error),
+        };
+        let stream = shared_stream?.unwrap_or_else(|| self.0.log.create_dedicated_stream());
+        let (recovery_time, lease_wait) = (runtime.now(), recovered.get_lease_wait());
+        let (position, state) = (recovered.checkpoint_position, recovered.checkpoint_state.clone());
+        let records = std::mem::take(&mut recovered.records);
+        if previous_owner.is_some() {
+            // The prefetch starts after the tail is read, so that it does not compete with that
+            // for the bucket's read limit. It has the lease wait to itself.
+            let (context, state) = (self.0.tenant_context.clone(), state.clone());
+            runtime.spawn_on(Pool::Query, async move { context.prefetch_checkpoint(&state).await });
+        }
+        let log = match recovered.open(&stream).await {
+            Ok(log) => log,
+            Err(error) => return handle_log_error(error),
+        };
+        if let Some(previous_owner) = previous_owner {
+            let get_offset = |time: Duration| time.saturating_sub(start_time).as_millis() as u64;
+            let [claim_end, recovery_end, lease_end, open_end] =
+                [claim_time, recovery_time, recovery_time + lease_wait, runtime.now()]
+                    .map(get_offset);
+            self.record_takeover(TakeoverStatus {
+                tenant: tenant.clone(),
+                from: previous_owner.address.to_string(),
+                to: self.get_local().address.to_string(),
+                epoch: log.get_epoch(),
+                finished_at_ms: runtime.get_unix_time().as_millis() as u64,
+                record_count: records.len() as u64,
+                claim_ms: claim_end,
+                recover_ms: recovery_end - claim_end,
+                lease_wait_ms: lease_end - recovery_end,
+                open_ms: open_end.saturating_sub(lease_end),
+                total_ms: open_end,
+            });
+        }
+        let started = Tenant::start(&self.0.tenant_context, log.clone(), position, state, records);
+        Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?))
+    }
+
+    async fn create_tenant(
+        &self,
+        tenant: &TenantName,
+        schema: &Schema,
+        tombstone: Option<&StoredManifest>,
+    ) -> Result<Acquisition, ApiError> {
+        let shared_stream = self.find_shared_stream(tenant).await?;
+        let stream = shared_stream.unwrap_or_else(|| self.0.log.create_dedicated_stream());
+        let state = encode_initial_state(schema)?;
+        let log = match self.0.log.create_tenant(tenant, tombstone, state.clone(), &stream).await {
+            Ok(log) => log,
+            Err(error) => return handle_log_error(error),
+        };
+        let position = log.get_last_position();
+        let started = Tenant::start(&self.0.tenant_context, log, position, state, Vec::new())?;
+        Ok(self.finish_opening(tenant.clone(), started))
+    }
+
+    fn finish_opening(&self, name: TenantName, tenant: Tenant) -> Acquisition {
+        self.0.routes.remove_value(&name);
+        self.0.unsettled.remove_tenant(&name);
+        let inherited_load = self.0.incoming.take_load(&name);
+        let activity = Activity::new(&tenant, self.0.runtime.now(), inherited_load);
+        Acquisition::Opened(Arc::new(OpenTenant {
+            name,
+            tenant,
+            is_used: true.into(),
+            running_query_count: 0.into(),
+            activity: Mutex::new(activity),
+        }))
+    }
+
+    /// Returns the shared stream, or `None` if `tenant` should have a dedicated one.
+    async fn find_shared_stream(&self, tenant: &TenantName) -> Result<Option<Stream>, ApiError> {
+        // A tenant that cannot checkpoint would pin the tail of all its neighbours.
+        let is_shared = self.0.options.get_layout(tenant) == Layout::Shared
+            && !self.0.unsettled.is_corrupt(tenant);
+        Ok(if is_shared { Some(self.ensure_shared_stream().await?) } else { None })
+    }
+
+    /// Returns a running shared stream. It is in the member list before it holds any batch, so
+    /// that the other nodes collect it if this one fails.
+    pub(crate) async fn ensure_shared_stream(&self) -> Result<Stream, ApiError> {
+        let shared = &self.0.shared_stream;
+        let _guard = shared.replacement_lock.lock().await;
+        if let Some(stream) = shared.get_current().filter(|stream| !stream.is_stopped()) {
+            return Ok(stream);
+        }
+        let stream = self.0.log.create_stream();
+        let registration = self.0.cluster.register_stream(&stream.get_id().to_string()).await;
+        registration.inspect_err(|_| stream.abandon()).map_err(create_retryable_error)?;
+        *shared.current.lock() = Some(stream.clone());
+        Ok(stream)
+    }
+
+    /// Deletes what the owner of a deleted tenant may have left, once for each tombstone.
+    pub(crate) fn collect_tombstone(&self, tombstone: &StoredManifest) {
+        let (tenant, epoch) = (&tombstone.tenant, tombstone.epoch);
+        if self.0.collected_tombstones.find_value(tenant) != Some(epoch) {
+            self.0.collected_tombstones.insert_value(tenant, epoch);
+            self.0.tenant_context.collect_deleted_tenant(tenant, epoch);
+        }
+    }
+
+    fn record_takeover(&self, takeover: TakeoverStatus) {
+        let TakeoverStatus { tenant, from, epoch, total_ms, .. } = &takeover;
+        tracing::info!(%tenant, from, %epoch, total_ms, "took over a tenant");
+        self.0.counters.takeovers.increment();
+        let mut takeovers = self.0.takeovers.lock();
+        takeovers.truncate(MAX_RECORDED_TAKEOVER_COUNT - 1);
+        takeovers.push_front(takeover);
+    }
+}
+
+fn handle_log_error(error: LogError) -> Result<Acquisition, ApiError> {
+    match error {
+        LogError::Superseded { .. } => Ok(Acquisition::Changed),
+        error => Err(convert_log_error(error)),
+    }
+}
+
+pub(crate) fn convert_log_error(error: LogError) -> ApiError {
+    match error {
+        LogError::Corruption { .. } => ApiError::new(ErrorCode::Corruption, error.to_string()),
+        error => create_retryable_error(error),
+    }
+}
+
+pub(crate) fn create_retryable_error(error: impl std::error::Error) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, error.to_string())
+}

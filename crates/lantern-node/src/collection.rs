@@ -1,0 +1,275 @@
+//! Takes over and collects what failed nodes leave behind, without waiting for requests.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream};
+use lantern_api::{ApiError, ErrorCode, TenantName, TenantOperation};
+use lantern_bucket::Priority;
+use lantern_cluster::{Health, NodeId, Peer};
+use lantern_log::{Collection, ManifestState, StreamId};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{Node, NodeRequest, acquisition::Intent};
+
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The first attempt on an orphaned stream or an unsettled tenant leaves the bucket to the
+/// takeovers for this long. The delay doubles after each failed attempt, up to the maximum.
+const FIRST_ATTEMPT_DELAY: Duration = Duration::from_secs(3);
+const MAX_ATTEMPT_DELAY: Duration = Duration::from_secs(60);
+
+/// A tenant that failed to open with `corruption` is not claimed again for this long.
+const CORRUPTION_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+const SETTLE_CONCURRENCY: usize = 32;
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A sweep starts this long after an eviction, so that the listing shows that node's tenants.
+const SWEEP_DELAY: Duration = Duration::from_secs(40);
+const SWEEP_PAGE_SIZE: usize = 1000;
+
+/// When to try again, with exponential backoff.
+#[derive(Clone, Copy)]
+struct Backoff {
+    due_time: Duration,
+    delay: Duration,
+}
+
+impl Backoff {
+    fn new(now: Duration) -> Self {
+        Self { due_time: now + FIRST_ATTEMPT_DELAY, delay: FIRST_ATTEMPT_DELAY }
+    }
+
+    /// Returns whether an attempt is due, and if so schedules the next one.
+    fn start_attempt(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.due_time;
+        if is_due {
+            self.due_time = now + self.delay;
+            self.delay = (self.delay * 2).min(MAX_ATTEMPT_DELAY);
+        }
+        is_due
+    }
+}
+
+struct UnsettledTenant {
+    error: ApiError,
+    error_time: Duration,
+    backoff: Backoff,
+}
+
+/// The tenants that this node failed to open or stopped serving, and that may have no owner.
+#[derive(Default)]
+pub(crate) struct UnsettledTenants(Mutex<BTreeMap<TenantName, UnsettledTenant>>);
+
+impl UnsettledTenants {
+    /// Records the latest error. Only another `corruption` replaces a `corruption`.
+    pub fn insert_tenant(&self, tenant: &TenantName, error: ApiError, now: Duration) {
+        let mut tenants = self.0.lock();
+        let previous = tenants.get(tenant);
+        let was_corrupt = previous.is_some_and(|entry| entry.error.code == ErrorCode::Corruption);
+        if !was_corrupt || error.code == ErrorCode::Corruption {
+            let backoff = previous.map_or(Backoff::new(now), |entry| entry.backoff);
+            tenants.insert(tenant.clone(), UnsettledTenant { error, error_time: now, backoff });
+        }
+    }
+
+    pub fn remove_tenant(&self, tenant: &TenantName) {
+        self.0.lock().remove(tenant);
+    }
+
+    pub fn is_corrupt(&self, tenant: &TenantName) -> bool {
+        self.0.lock().get(tenant).is_some_and(|entry| entry.error.code == ErrorCode::Corruption)
+    }
+
+    /// Repeats a recent `corruption`, so that requests do not cause a claim each.
+    pub fn check_corruption(&self, tenant: &TenantName, now: Duration) -> Result<(), ApiError> {
+        match self.0.lock().get(tenant) {
+            Some(UnsettledTenant { error, error_time, .. })
+                if error.code == ErrorCode::Corruption
+                    && now.saturating_sub(*error_time) < CORRUPTION_RETRY_DELAY =>
+            {
+                Err(error.clone())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn list_tenants(&self) -> Vec<(TenantName, ApiError)> {
+        self.0.lock().iter().map(|(name, entry)| (name.clone(), entry.error.clone())).collect()
+    }
+
+    fn start_due_attempts(&self, now: Duration) -> Vec<TenantName> {
+        (self.0.lock().iter_mut())
+            .filter_map(|(name, entry)| entry.backoff.start_attempt(now).then(|| name.clone()))
+            .collect()
+    }
+}
+
+impl Node {
+    /// Reacts at once when a member fails, this node included.
+    pub(crate) async fn run_failure_watcher(self) {
+        let mut views = self.0.cluster.subscribe_view();
+        let mut previous = views.borrow_and_update().clone();
+        while views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            for member in &previous.members {
+                let peer = &member.peer;
+                if member.health == Health::Failed || view.get_health(peer.id) != Health::Failed {
+                    continue;
+                }
+                let current = view.find_member(peer.id);
+                if current.is_none() && !view.evicted_nodes.contains(&peer.id) {
+                    continue; // It has left after a complete drain.
+                }
+                tracing::warn!(node = &*peer.address, node_id = %peer.id, "a member has failed");
+                let stream = current.unwrap_or(member).stream.as_ref();
+                if peer == self.get_local() {
+                    self.abandon_all_tenants();
+                } else if view.list_successors(peer).contains(&self.get_local())
+                    && let Some(stream) = stream.and_then(|stream| stream.parse().ok())
+                {
+                    self.0.runtime.spawn(self.clone().take_over_tail(peer.clone(), stream));
+                }
+            }
+            previous = view;
+        }
+    }
+
+    /// Seals the shared stream of `failed` before any manifest is read, and takes this node's part
+    /// of the tenants in its tail while that is in memory.
+    async fn take_over_tail(self, failed: Peer, stream: StreamId) {
+        let mut tenants = match self.0.log.seal_stream(stream).await {
+            Ok(tenants) => tenants,
+            Err(error) => return tracing::warn!(%stream, %error, "cannot seal a stream"),
+        };
+        tenants.sort_by_key(|(_, byte_count)| Reverse(*byte_count));
+        let view = self.0.cluster.get_view();
+        for (tenant, _) in tenants {
+            if view.choose_successor(&failed, tenant.as_str()) == Some(self.get_local()) {
+                let intent = Intent { failed_owner: Some(failed.id), ..Intent::default() };
+                drop(self.start_acquisition(&tenant, intent));
+            }
+        }
+    }
+
+    /// Settles this node's unsettled tenants, and collects the orphaned streams whose home it is.
+    pub(crate) async fn run_collection(self) {
+        let mut backoffs = BTreeMap::<String, Backoff>::new();
+        loop {
+            sleep(COLLECTION_INTERVAL).await;
+            if !self.is_ready() {
+                continue;
+            }
+            if self.0.shared_stream.get_current().is_some_and(|stream| stream.is_stopped())
+                && let Err(error) = self.ensure_shared_stream().await
+            {
+                tracing::warn!(%error, "cannot replace the shared stream");
+            }
+            let (now, view) = (self.0.runtime.now(), self.0.cluster.get_view());
+            backoffs.retain(|stream, _| view.orphaned_streams.contains(stream));
+            let due_streams = view.orphaned_streams.iter().filter(|stream| {
+                view.choose_home(stream) == Some(self.get_local())
+                    && (backoffs.entry(stream.to_string()).or_insert(Backoff::new(now)))
+                        .start_attempt(now)
+            });
+            let collections = join_all(due_streams.map(|stream| self.collect_stream(stream)));
+            tokio::join!(
+                collections,
+                self.settle_tenants(self.0.unsettled.start_due_attempts(now))
+            );
+        }
+    }
+
+    async fn collect_stream(&self, stream: &str) {
+        let collection = match stream.parse() {
+            Ok(id) => self.0.log.collect_stream(id).await,
+            Err(_) => Ok(Collection::Finished),
+        };
+        match collection {
+            Ok(Collection::Pinned(tenants)) => drop(self.settle_tenants(tenants).await),
+            Ok(Collection::Finished) => {
+                if let Err(error) = self.0.cluster.forget_stream(stream).await {
+                    tracing::warn!(stream, %error, "cannot remove a collected stream");
+                }
+            }
+            Err(error) => tracing::warn!(stream, %error, "cannot collect a stream"),
+        }
+    }
+
+    /// Routes a checkpoint request for each tenant, which gives it an owner and covers its batches.
+    /// Returns whether all succeeded.
+    async fn settle_tenants(&self, tenants: Vec<TenantName>) -> bool {
+        let settle_tenant = |tenant: TenantName| async move {
+            let request = NodeRequest {
+                tenant: tenant.clone(),
+                operation: TenantOperation::Checkpoint,
+                body: Bytes::new(),
+                trace_id: self.0.runtime.random_u128(),
+            };
+            let reply = timeout(SETTLE_TIMEOUT, self.handle_request(request)).await;
+            let is_settled = reply.is_ok_and(|reply| matches!(reply.status, 200 | 404));
+            if is_settled {
+                self.0.unsettled.remove_tenant(&tenant);
+            }
+            is_settled
+        };
+        let results = stream::iter(tenants).map(settle_tenant).buffer_unordered(SETTLE_CONCURRENCY);
+        !results.collect::<Vec<bool>>().await.contains(&false)
+    }
+
+    /// After an eviction, one node reads every manifest. That finds what no shared stream names:
+    /// dedicated streams, unfinished claims, and deletions whose objects may remain.
+    pub(crate) async fn run_manifest_sweeps(self) {
+        loop {
+            sleep(5 * COLLECTION_INTERVAL).await;
+            let view = self.0.cluster.get_view();
+            if view.evicted_nodes.is_empty() || view.choose_home("sweep") != Some(self.get_local())
+            {
+                continue;
+            }
+            sleep(SWEEP_DELAY).await;
+            let result = match self.sweep_manifests(&view.evicted_nodes).await {
+                Ok(false) => continue,
+                Ok(true) => self.0.cluster.forget_nodes(&view.evicted_nodes).await,
+                Err(error) => Err(error.into()),
+            };
+            result.unwrap_or_else(|error| tracing::warn!(%error, "cannot sweep the manifests"));
+        }
+    }
+
+    /// Returns whether no tenant of `evicted_nodes` is left.
+    async fn sweep_manifests(
+        &self,
+        evicted_nodes: &[NodeId],
+    ) -> Result<bool, lantern_bucket::BucketError> {
+        let (mut cursor, mut is_complete) = (None, true);
+        loop {
+            let page = self
+                .list_names("", cursor.as_deref(), SWEEP_PAGE_SIZE, Priority::Background)
+                .await?;
+            let mut tenants = Vec::new();
+            for result in self.read_manifests(&page.tenants, 8).await {
+                match result {
+                    Ok(Some(manifest)) if manifest.state == ManifestState::Deleted => {
+                        self.collect_tombstone(&manifest);
+                    }
+                    Ok(Some(manifest)) => {
+                        let owner = manifest.owner.as_ref().map(|owner| NodeId(owner.instance_id));
+                        if owner.is_some_and(|owner| evicted_nodes.contains(&owner)) {
+                            tenants.push(manifest.tenant.clone());
+                        }
+                    }
+                    Ok(None) => {}
+                    Err(error) => is_complete &= !error.retryable,
+                }
+            }
+            is_complete &= self.settle_tenants(tenants).await;
+            cursor = page.next_cursor;
+            if cursor.is_none() {
+                return Ok(is_complete);
+            }
+        }
+    }
+}

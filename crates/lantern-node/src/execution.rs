@@ -1,0 +1,212 @@
+//! Executes a request on a tenant that is open here.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use lantern_api::{
+    ApiError, CommitRequest, ErrorCode, Outcome, PinRequest, Position, PositionResponse,
+    QueryRequest, ResolveRequest, Schema, TenantOperation, Validate, check_request_id,
+    estimate_parsed_bytes, parse_request,
+};
+use lantern_runtime::Pool;
+use lantern_tenant::TenantError;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
+
+use crate::{Node, NodeReply, NodeRequest, Reservation, message::Step, table::OpenTenant};
+
+/// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
+const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
+
+/// A larger body is bulk work, which must not delay queries either.
+const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;
+
+/// Returns whether the operation ends with `timeout` after `commit_timeout`. A query has its own
+/// timeout, and maintenance takes as long as the tenant's size requires.
+pub(crate) fn has_commit_timeout(operation: &TenantOperation) -> bool {
+    use TenantOperation::*;
+    !matches!(operation, Query | Checkpoint | Compact | Warm | PinSnapshot)
+}
+
+impl Node {
+    /// Returns `None` if the tenant is no longer served here and the request had no effect.
+    pub(crate) async fn execute_request(
+        &self,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+    ) -> Option<Step> {
+        open.is_used.store(true, Relaxed);
+        let execution = self.dispatch_request(open, request);
+        let result = if has_commit_timeout(&request.operation) {
+            let max_wait = self.0.options.commit_timeout;
+            timeout(max_wait, execution).await.unwrap_or_else(|_elapsed| {
+                let message = format!("the request was not confirmed within {max_wait:?}");
+                Err(ApiError::new(ErrorCode::Timeout, message).into())
+            })
+        } else {
+            execution.await
+        };
+        let reply = match result {
+            Ok(body) => NodeReply { status: 200, body, owner: None },
+            Err(TenantError::NotOwner) => {
+                self.remove_deposed_tenant(open);
+                return None;
+            }
+            Err(TenantError::Api(error))
+                if error.retryable && open.tenant.get_log().is_deposed() =>
+            {
+                self.remove_deposed_tenant(open);
+                let is_unknown = error.outcome == Outcome::Unknown;
+                return is_unknown.then_some(Step::Interrupted { reason: error.message });
+            }
+            Err(TenantError::Api(error)) => {
+                self.record_error(request, &error);
+                error.into()
+            }
+        };
+        Some(Step::Reply(NodeReply { owner: Some(self.get_local().address.clone()), ..reply }))
+    }
+
+    /// Passes admission, and runs the request on the thread pool that suits it.
+    async fn dispatch_request(
+        &self,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+    ) -> Result<Bytes, TenantError> {
+        let mut _query_permit = None;
+        match request.operation {
+            TenantOperation::Commit => {
+                self.admit_commit(request)?;
+                if request.body.len() <= MAX_INLINE_BODY_BYTES {
+                    return self.execute_commit(open, request).await;
+                }
+            }
+            TenantOperation::Query => _query_permit = Some(self.admit_query(open)?),
+            _ => {}
+        }
+        let is_bulk = request.body.len() > MAX_INTERACTIVE_BODY_BYTES;
+        let pool = if is_bulk { Pool::Background } else { Pool::Query };
+        let (node, open, request) = (self.clone(), open.clone(), request.clone());
+        let execution = Box::pin(async move { node.execute_operation(&open, &request).await });
+        self.0.runtime.spawn_on(pool, execution).abort_on_drop().await
+    }
+
+    async fn execute_commit(
+        &self,
+        open: &OpenTenant,
+        request: &NodeRequest,
+    ) -> Result<Bytes, TenantError> {
+        let (commit, _reservation) = self.parse_body::<CommitRequest>(request)?;
+        let response = open.tenant.commit(commit).await?;
+        self.0.counters.commits.increment();
+        encode_response(&response)
+    }
+
+    async fn execute_operation(
+        &self,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+    ) -> Result<Bytes, TenantError> {
+        let (tenant, address) = (&open.tenant, &self.get_local().address);
+        match &request.operation {
+            TenantOperation::Commit => self.execute_commit(open, request).await,
+            TenantOperation::Query => {
+                let (query, _reservation) = self.parse_body::<QueryRequest>(request)?;
+                let response = tenant.query(query).await?;
+                self.0.counters.queries.increment();
+                encode_response(&response)
+            }
+            TenantOperation::Resolve => {
+                let (resolve, _reservation) = self.parse_body::<ResolveRequest>(request)?;
+                encode_response(&tenant.resolve(&resolve.request_id).await?)
+            }
+            TenantOperation::GetRequest { request_id } => {
+                check_request_id(request_id)?;
+                encode_response(&tenant.get_request(request_id).await?)
+            }
+            TenantOperation::PutSchema => {
+                let (schema, _reservation) = self.parse_body::<Schema>(request)?;
+                tenant.update_schema(schema).await?;
+                let description = tenant.describe(address).await;
+                encode_response(&description.map_err(mark_outcome_unknown)?)
+            }
+            TenantOperation::Describe => encode_response(&tenant.describe(address).await?),
+            TenantOperation::Delete => encode_position(self.delete_tenant(open).await?),
+            TenantOperation::DropField { name } => encode_position(tenant.drop_field(name).await?),
+            TenantOperation::Checkpoint => encode_position(tenant.checkpoint().await?),
+            TenantOperation::Compact => encode_position(tenant.compact().await?),
+            TenantOperation::Warm => encode_position(tenant.warm().await?),
+            TenantOperation::PinSnapshot => {
+                let (pin, _reservation) = self.parse_body::<PinRequest>(request)?;
+                encode_response(&tenant.pin_snapshot(pin).await?)
+            }
+            TenantOperation::ListSnapshots => encode_response(&tenant.list_snapshots().await?),
+            TenantOperation::UnpinSnapshot { position } => {
+                encode_position(tenant.unpin_snapshot(*position).await?)
+            }
+        }
+    }
+
+    /// Reserves the memory that parsing the body takes, and parses it.
+    pub(crate) fn parse_body<T: DeserializeOwned + Validate>(
+        &self,
+        request: &NodeRequest,
+    ) -> Result<(T, Reservation), ApiError> {
+        // These two have a default for every key, so their body may be omitted.
+        let is_optional =
+            matches!(request.operation, TenantOperation::PutSchema | TenantOperation::PinSnapshot);
+        let body = if is_optional && request.body.is_empty() { b"{}" } else { &request.body[..] };
+        let reservation = self.reserve_memory(&request.tenant, estimate_parsed_bytes(body))?;
+        Ok((parse_request(body)?, reservation))
+    }
+
+    async fn delete_tenant(&self, open: &Arc<OpenTenant>) -> Result<Position, TenantError> {
+        let transition = self.0.table.begin_closing(open).ok_or(TenantError::NotOwner)?;
+        let (node, open) = (self.clone(), open.clone());
+        // A detached task finishes the deletion even if the client disconnects.
+        let deletion = self.0.runtime.spawn(async move {
+            let result = open.tenant.delete().await;
+            match &result {
+                Ok(_) => {
+                    let epoch = open.tenant.get_log().get_epoch();
+                    node.0.collected_tombstones.insert_value(&open.name, epoch);
+                }
+                Err(error) => node.abandon_tenant(&open, &format!("its deletion failed: {error}")),
+            }
+            drop(transition);
+            // The tombstone may have been written before another node replaced it.
+            result.map_err(|error| mark_outcome_unknown(error).into())
+        });
+        deletion.await
+    }
+
+    fn record_error(&self, request: &NodeRequest, error: &ApiError) {
+        match error.code {
+            ErrorCode::Overloaded => self.0.counters.overloaded.increment(),
+            ErrorCode::Corruption | ErrorCode::Internal => {
+                let trace_id = format_args!("{:032x}", request.trace_id);
+                tracing::error!(tenant = %request.tenant, %trace_id, %error, "a request failed");
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Converts the failure of an operation that may already have taken effect.
+fn mark_outcome_unknown(error: TenantError) -> ApiError {
+    let error = match error {
+        TenantError::Api(error) => error,
+        error => ApiError::new(ErrorCode::Unavailable, error.to_string()),
+    };
+    error.with_outcome(Outcome::Unknown)
+}
+
+fn encode_response(response: &impl Serialize) -> Result<Bytes, TenantError> {
+    serde_json::to_vec(response).map(Bytes::from).map_err(|error| {
+        ApiError::new(ErrorCode::Internal, format!("cannot encode the response: {error}")).into()
+    })
+}
+
+fn encode_position(position: Position) -> Result<Bytes, TenantError> {
+    encode_response(&PositionResponse { position })
+}

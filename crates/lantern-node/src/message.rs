@@ -1,0 +1,169 @@
+//! The messages between nodes, apart from probes: a tag, a header and an unparsed body.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_api::{Epoch, TenantName, TenantOperation};
+use lantern_cluster::{NodeId, Peer, TransportError};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Node, NodeReply};
+
+/// The first byte of these messages. An incompatible change takes a new value.
+const MESSAGE_TAG: u8 = 1;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Serve the request whose body follows. The reply is a [`Step`] and its body.
+    Serve { tenant: TenantName, operation: TenantOperation, trace_id: u128, directive: Directive },
+    /// Warm the cache for a tenant that is about to move. The reply says whether the move is
+    /// accepted, which it is if the receiver's load stays at or below `max_load`.
+    PrepareMove { tenant: TenantName, load: u64, max_load: u64 },
+    /// Open a tenant that the sender has just released. The reply says whether it is open.
+    FinishMove { tenant: TenantName },
+    /// The reply is a [`NodeReport`](crate::status::NodeReport).
+    GetStatus,
+}
+
+/// What the routing node knows that the serving node needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Directive {
+    /// The owner that the routing node cannot use. If it is still the owner and is healthy from the
+    /// serving node, that node relays the request.
+    pub unusable_owner: Option<NodeId>,
+    /// Whether the serving node was chosen to take over from `unusable_owner`, once that has failed.
+    pub is_successor: bool,
+    pub fence: Fence,
+}
+
+/// Ties a forwarded request without a request id to one epoch. A copy that arrives late, after a
+/// takeover or after the tenant was deleted and recreated, then has no effect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fence {
+    #[default]
+    AnyEpoch,
+    /// The epoch is not known yet: reply with [`Step::Fenced`].
+    UnknownEpoch,
+    Epoch(Epoch),
+}
+
+impl Fence {
+    pub fn admits_epoch(self, epoch: Epoch) -> bool {
+        self == Self::AnyEpoch || self == Self::Epoch(epoch)
+    }
+}
+
+/// The result of one attempt to have a request served. Only [`Step::Reply`] and
+/// [`Step::Interrupted`] can have had an effect.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Reply(#[serde(with = "ReplyHeader")] NodeReply),
+    /// This node owns the tenant.
+    Redirect(Peer),
+    /// The tenant needs a new owner, and the serving node cannot become that.
+    Declined,
+    /// The tenant is in this epoch, which the fence does not name.
+    Fenced(Epoch),
+    /// Try again shortly.
+    Retry {
+        reason: String,
+    },
+    /// The outcome of this attempt is unknown.
+    Interrupted {
+        reason: String,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "NodeReply")]
+struct ReplyHeader {
+    status: u16,
+    #[serde(skip)]
+    body: Bytes,
+    owner: Option<Arc<str>>,
+}
+
+impl Step {
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::Reply(reply) => encode_message(self, &reply.body),
+            _ => encode_message(self, &[]),
+        }
+    }
+
+    pub fn attach_body(self, body: Bytes) -> Self {
+        match self {
+            Self::Reply(reply) => Self::Reply(NodeReply { body, ..reply }),
+            step => step,
+        }
+    }
+}
+
+pub(crate) fn encode_message(header: &impl Serialize, body: &[u8]) -> Bytes {
+    let mut bytes = Vec::with_capacity(256 + body.len());
+    bytes.push(MESSAGE_TAG);
+    let mut bytes = postcard::to_extend(header, bytes).expect("a Vec accepts every write");
+    bytes.extend_from_slice(body);
+    bytes.into()
+}
+
+pub(crate) fn decode_message<T: DeserializeOwned>(message: &Bytes) -> Option<(T, Bytes)> {
+    let (header, body) = postcard::take_from_bytes(message.strip_prefix(&[MESSAGE_TAG])?).ok()?;
+    Some((header, message.slice_ref(body)))
+}
+
+impl Node {
+    /// Sends a message and waits for the reply, until `peer` stops being healthy.
+    pub(crate) async fn call_peer<T: DeserializeOwned>(
+        &self,
+        peer: &Peer,
+        header: &Message,
+        body: &[u8],
+    ) -> Result<(T, Bytes), TransportError> {
+        let create_error = |text: &str| TransportError::Unknown(format!("{} {text}", peer.address));
+        let reply = tokio::select! {
+            biased;
+            reply = self.0.transport.send(&peer.address, encode_message(header, body)) => reply,
+            () = self.0.cluster.wait_unhealthy(peer.id) => Err(create_error("stopped responding")),
+        };
+        let reply = reply.inspect_err(|_| self.0.cluster.request_probe(peer.id))?;
+        decode_message(&reply).ok_or_else(|| create_error("sent a malformed reply"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn messages_round_trip_and_survive_mutation(
+            request_id in ".{0,40}",
+            body: Vec<u8>,
+            trace_id: u128,
+            index: prop::sample::Index,
+            byte: u8,
+        ) {
+            let header = Message::Serve {
+                tenant: TenantName::new("tenant").unwrap(),
+                operation: TenantOperation::GetRequest { request_id },
+                trace_id,
+                directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::UnknownEpoch },
+            };
+            let message = encode_message(&header, &body);
+            prop_assert_eq!(decode_message(&message), Some((header, Bytes::from(body.clone()))));
+
+            let step = Step::Reply(NodeReply { status: 200, body: body.into(), owner: None });
+            let (decoded, reply_body) = decode_message::<Step>(&step.encode()).unwrap();
+            prop_assert_eq!(decoded.attach_body(reply_body), step);
+
+            let mut mutated = message.to_vec();
+            mutated[index.index(message.len())] = byte;
+            if let Some((_, body)) = decode_message::<Message>(&mutated.into()) {
+                prop_assert!(body.len() < message.len());
+            }
+        }
+    }
+}

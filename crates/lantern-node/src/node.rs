@@ -1,0 +1,148 @@
+//! The node handle and the state that its modules share.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use lantern_api::TakeoverStatus;
+use lantern_bucket::Bucket;
+use lantern_cache::{Cache, CacheOptions};
+use lantern_cluster::{Cluster, ClusterError, Health, NodeId, Peer, PeerTransport};
+use lantern_log::{Log, NodeIdentity};
+use lantern_runtime::{Pool, Runtime};
+use lantern_tenant::TenantContext;
+use parking_lot::Mutex;
+
+use crate::{
+    NodeOptions,
+    acquisition::SharedStream,
+    collection::UnsettledTenants,
+    handover::IncomingTenants,
+    memory::MemoryBudget,
+    metrics::Counters,
+    table::{BoundedMap, Route, TenantTable},
+    throttle::Throttle,
+};
+
+/// A node that has had no reply from the bucket for this long is not ready.
+const MAX_READY_BUCKET_STALL: Duration = Duration::from_secs(5);
+
+/// One node of a cluster. Its background tasks run for the life of the process.
+#[derive(Clone)]
+pub struct Node(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub options: NodeOptions,
+    pub runtime: Runtime,
+    pub transport: Arc<dyn PeerTransport>,
+    pub cluster: Cluster,
+    pub log: Log,
+    pub cache: Cache,
+    pub tenant_context: TenantContext,
+    pub table: TenantTable,
+    /// The last known owners of other nodes' tenants. A wrong entry costs one redirect.
+    pub routes: BoundedMap<Route>,
+    /// The epochs of the tombstones for which this process has started a collection.
+    pub collected_tombstones: BoundedMap<lantern_api::Epoch>,
+    pub shared_stream: SharedStream,
+    pub unsettled: UnsettledTenants,
+    pub incoming: IncomingTenants,
+    pub memory: MemoryBudget,
+    pub throttle: Throttle,
+    pub counters: Counters,
+    pub takeovers: Mutex<VecDeque<TakeoverStatus>>,
+    pub is_draining: AtomicBool,
+    pub start_time: Duration,
+}
+
+impl Node {
+    /// Probes the bucket's conditional writes, joins the cluster and starts the background tasks.
+    /// Peers send messages as soon as the node has joined, so bind the listener first.
+    pub async fn start(
+        options: NodeOptions,
+        runtime: Runtime,
+        bucket: Bucket,
+        transport: Arc<dyn PeerTransport>,
+    ) -> Result<Self, ClusterError> {
+        bucket.probe_conditional_writes().await?;
+        let memory = MemoryBudget::new(options.memory_limit);
+        let cache_options = CacheOptions {
+            memory_limit: memory.get_cache_limit(),
+            directory: options.cache_directory.clone(),
+            disk_limit: options.cache_limit,
+        };
+        let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
+        let tenant_options = memory.limit_tenant_options(options.tenant.clone());
+        let identity = NodeIdentity {
+            address: options.advertise_url.clone(),
+            instance_id: runtime.random_u64(),
+        };
+        let cluster = Cluster::join(
+            convert_identity(&identity),
+            options.cluster.clone(),
+            runtime.clone(),
+            bucket.clone(),
+            transport.clone(),
+        );
+        let node = Self(Arc::new(Shared {
+            cluster: cluster.await?,
+            log: Log::new(bucket, runtime.clone(), identity, options.log.clone()),
+            tenant_context: TenantContext::new(runtime.clone(), cache.clone(), tenant_options),
+            cache,
+            table: TenantTable::default(),
+            routes: BoundedMap::default(),
+            collected_tombstones: BoundedMap::default(),
+            shared_stream: SharedStream::default(),
+            unsettled: UnsettledTenants::default(),
+            incoming: IncomingTenants::default(),
+            memory,
+            throttle: Throttle::new(),
+            counters: Counters::default(),
+            takeovers: Mutex::default(),
+            is_draining: AtomicBool::new(false),
+            start_time: runtime.now(),
+            runtime: runtime.clone(),
+            transport,
+            options,
+        }));
+        runtime.spawn(node.clone().run_maintenance());
+        runtime.spawn(node.clone().run_failure_watcher());
+        runtime.spawn(node.clone().run_collection());
+        runtime.spawn(node.clone().run_manifest_sweeps());
+        if node.0.options.is_rebalancing_enabled {
+            runtime.spawn(node.clone().run_rebalancing());
+        }
+        runtime.spawn(node.clone().run_commit_throttle());
+        runtime.spawn_on(Pool::Query, node.clone().run_query_throttle());
+        Ok(node)
+    }
+
+    /// Returns whether the node is a healthy member, reaches the bucket and is not draining.
+    pub fn is_ready(&self) -> bool {
+        !self.is_draining()
+            && !self.has_failed()
+            && self.0.cluster.get_bucket_stall() < MAX_READY_BUCKET_STALL
+    }
+
+    pub(crate) fn get_local(&self) -> &Peer {
+        self.0.cluster.get_local()
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.0.is_draining.load(Relaxed)
+    }
+
+    /// Returns whether the other members consider this node failed, or have evicted it.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.0.cluster.get_view().get_health(self.get_local().id) == Health::Failed
+    }
+}
+
+pub(crate) fn convert_identity(identity: &NodeIdentity) -> Peer {
+    Peer { id: NodeId(identity.instance_id), address: identity.address.as_str().into() }
+}

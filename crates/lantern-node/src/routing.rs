@@ -1,0 +1,198 @@
+//! Finds the node that serves a request, and keeps refused and unknown outcomes apart.
+
+use std::time::Duration;
+
+use lantern_api::{ApiError, ErrorCode, ErrorResponse, Outcome, TenantName, TenantOperation};
+use lantern_cluster::{ClusterView, Health, Peer, TransportError};
+use tokio::time::timeout;
+
+use crate::{
+    Node, NodeReply, NodeRequest,
+    execution::has_commit_timeout,
+    message::{Directive, Fence, Message, Step},
+    table::Route,
+};
+
+/// This many attempts follow each other at once: home node, owner, fence and successor.
+const IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
+
+/// Later attempts wait this long, or until the health of a member changes.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A forwarder waits this much longer than the owner, which may first have to open the tenant.
+const FORWARD_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
+
+impl Node {
+    /// Executes a request here or on the tenant's owner. It always ends with a reply.
+    pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
+        let mut first_step = None;
+        if let Some(open) = self.0.table.find_open(&request.tenant) {
+            match self.execute_request(&open, &request).await {
+                Some(Step::Reply(reply)) => return reply,
+                step => first_step = step,
+            }
+        }
+        // Boxing the rest keeps the future of the owner's path small.
+        Box::pin(self.route_request(request, first_step)).await
+    }
+
+    async fn route_request(&self, request: NodeRequest, mut step: Option<Step>) -> NodeReply {
+        let mut views = self.0.cluster.subscribe_view();
+        let mut owner = self.0.routes.find_value(&request.tenant).map(|route| route.owner);
+        let mut fence = get_initial_fence(&request.operation);
+        let mut is_outcome_unknown = false;
+        let mut hold_start = None;
+        let mut attempt_count = 0;
+        let reply = loop {
+            let reason = match step.take() {
+                None => None,
+                Some(Step::Reply(reply)) => break reply,
+                Some(Step::Redirect(peer)) => {
+                    let reason = format!("its owner {} cannot be reached", peer.address);
+                    self.set_route(&request.tenant, &peer);
+                    owner = Some(peer);
+                    Some(reason)
+                }
+                Some(Step::Declined) => {
+                    owner = None;
+                    Some("no node can take it".to_owned())
+                }
+                Some(Step::Fenced(epoch)) => {
+                    fence = Fence::Epoch(epoch);
+                    Some("its epoch keeps changing".to_owned())
+                }
+                Some(Step::Retry { reason }) => Some(reason),
+                Some(Step::Interrupted { reason }) => {
+                    is_outcome_unknown |= has_effect(&request.operation);
+                    if !is_repeatable(&request.operation) {
+                        break create_unavailable_error(&request.tenant, &reason).into();
+                    }
+                    Some(reason)
+                }
+            };
+            if let Some(reason) = reason {
+                let now = self.0.runtime.now();
+                if now - *hold_start.get_or_insert(now) >= self.0.options.hold_timeout {
+                    let trace_id = format_args!("{:032x}", request.trace_id);
+                    tracing::debug!(tenant = %request.tenant, %trace_id, reason, "no owner found");
+                    break create_unavailable_error(&request.tenant, &reason).into();
+                }
+            }
+            attempt_count += 1;
+            if attempt_count > IMMEDIATE_ATTEMPT_COUNT {
+                let _ = timeout(RETRY_INTERVAL, views.changed()).await;
+            }
+            let view = views.borrow_and_update().clone();
+            let Some((target, directive)) = self.choose_target(&view, &request.tenant, &owner)
+            else {
+                break create_unavailable_error(&request.tenant, "no node can take it").into();
+            };
+            let result = if target.id == self.get_local().id {
+                Box::pin(self.serve_request(&request, directive)).await
+            } else if let Err(error) = self.admit_forward(&request) {
+                break error.into();
+            } else {
+                self.forward_request(target, &request, Directive { fence, ..directive }).await
+            };
+            if let Step::Reply(reply) = &result
+                && reply.owner.as_ref() == Some(&target.address)
+                && owner.as_ref() != Some(target)
+            {
+                self.set_route(&request.tenant, target);
+            }
+            step = Some(result);
+        };
+        if is_outcome_unknown { mark_outcome_unknown(reply) } else { reply }
+    }
+
+    /// Returns the node for the next attempt, and its role.
+    fn choose_target<'a>(
+        &'a self,
+        view: &'a ClusterView,
+        tenant: &TenantName,
+        owner: &'a Option<Peer>,
+    ) -> Option<(&'a Peer, Directive)> {
+        let direct = Directive::default();
+        if self.0.table.contains_tenant(tenant) && !self.has_failed() {
+            return Some((self.get_local(), direct));
+        }
+        let Some(owner) = owner else { return Some((view.choose_home(tenant.as_str())?, direct)) };
+        let relay = match view.get_health(owner.id) {
+            Health::Healthy => return Some((owner, direct)),
+            Health::Unreachable => view.choose_relay(owner.id, tenant.as_str()),
+            Health::Failed => None,
+        };
+        let target = relay.or_else(|| view.choose_successor(owner, tenant.as_str()))?;
+        let (unusable_owner, is_successor) = (Some(owner.id), relay.is_none());
+        Some((target, Directive { unusable_owner, is_successor, ..direct }))
+    }
+
+    pub(crate) async fn forward_request(
+        &self,
+        target: &Peer,
+        request: &NodeRequest,
+        directive: Directive,
+    ) -> Step {
+        self.0.counters.forwards.increment();
+        let message = Message::Serve {
+            tenant: request.tenant.clone(),
+            operation: request.operation.clone(),
+            trace_id: request.trace_id,
+            directive,
+        };
+        let max_wait = match has_commit_timeout(&request.operation) {
+            true => self.0.options.commit_timeout + FORWARD_TIMEOUT_MARGIN,
+            false => Duration::MAX,
+        };
+        match timeout(max_wait, self.call_peer::<Step>(target, &message, &request.body)).await {
+            Ok(Ok((step, body))) => step.attach_body(body),
+            // An attempt that only asks for the epoch has no effect, whatever happened to it.
+            Ok(Err(TransportError::Unknown(reason))) if directive.fence != Fence::UnknownEpoch => {
+                Step::Interrupted { reason }
+            }
+            Ok(Err(error)) => Step::Retry { reason: error.to_string() },
+            Err(_elapsed) => {
+                let message = format!("{} did not answer within {max_wait:?}", target.address);
+                Step::Reply(ApiError::new(ErrorCode::Timeout, message).into())
+            }
+        }
+    }
+
+    pub(crate) fn set_route(&self, tenant: &TenantName, owner: &Peer) {
+        let route = Route { owner: owner.clone(), update_time: self.0.runtime.now() };
+        self.0.routes.insert_value(tenant, route);
+    }
+}
+
+pub(crate) fn create_unavailable_error(tenant: &TenantName, reason: &str) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, format!("tenant {tenant} is unavailable: {reason}"))
+}
+
+/// A refusal of the last attempt says nothing about an earlier one that got no answer.
+fn mark_outcome_unknown(reply: NodeReply) -> NodeReply {
+    match serde_json::from_slice::<ErrorResponse>(&reply.body) {
+        Ok(ErrorResponse { error }) if reply.status >= 400 && error.outcome == Outcome::Refused => {
+            NodeReply { owner: reply.owner, ..error.with_outcome(Outcome::Unknown).into() }
+        }
+        _ => reply,
+    }
+}
+
+/// Returns whether the operation changes what a client can read.
+fn has_effect(operation: &TenantOperation) -> bool {
+    use TenantOperation::*;
+    matches!(operation, Commit | Resolve | PutSchema) || !is_repeatable(operation)
+}
+
+/// Returns whether a second execution is harmless when the first may have taken effect.
+fn is_repeatable(operation: &TenantOperation) -> bool {
+    use TenantOperation::*;
+    !matches!(operation, Delete | DropField { .. } | PinSnapshot | UnpinSnapshot { .. })
+}
+
+fn get_initial_fence(operation: &TenantOperation) -> Fence {
+    match *operation == TenantOperation::PutSchema || !is_repeatable(operation) {
+        true => Fence::UnknownEpoch,
+        false => Fence::AnyEpoch,
+    }
+}

@@ -1,0 +1,139 @@
+//! Assembles the cluster status from the reports of all members.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use lantern_api::{
+    ClusterStatus, NodeDetails, NodeState, NodeStatus, TakeoverStatus, TenantStatus,
+    UnavailableTenant,
+};
+use lantern_cluster::{Health, MemberView};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Node, message::Message, table::OpenTenant};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_BUSIEST_TENANT_COUNT: usize = 20;
+const MAX_UNAVAILABLE_TENANT_COUNT: usize = 1000;
+
+/// Enough for all tenants of one failed node at the usual size.
+const MAX_TAKEOVER_COUNT: usize = 256;
+
+/// One node's part of the cluster status.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    details: NodeDetails,
+    busiest_tenants: Vec<TenantStatus>,
+    unavailable_tenants: Vec<UnavailableTenant>,
+    recent_takeovers: Vec<TakeoverStatus>,
+}
+
+impl Node {
+    /// Asks every healthy member for its state, and waits at most 1 s for the answers.
+    pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let view = self.0.cluster.get_view();
+        let reports = join_all(view.members.iter().map(|member| self.fetch_report(member))).await;
+        let mut status = ClusterStatus {
+            reporter: self.get_local().address.to_string(),
+            orphaned_stream_count: view.orphaned_streams.len() as u64,
+            ..ClusterStatus::default()
+        };
+        for (member, report) in view.members.iter().zip(reports) {
+            let details = report.map(|report| {
+                status.busiest_tenants.extend(report.busiest_tenants);
+                status.unavailable_tenants.extend(report.unavailable_tenants);
+                status.recent_takeovers.extend(report.recent_takeovers);
+                report.details
+            });
+            let state = match member.health {
+                Health::Healthy if member.report.is_draining => NodeState::Draining,
+                Health::Healthy => NodeState::Healthy,
+                Health::Unreachable => NodeState::Unreachable,
+                Health::Failed => NodeState::Failed,
+            };
+            let (url, id) = (member.peer.address.to_string(), member.peer.id.to_string());
+            status.nodes.push(NodeStatus { url, id, state, details });
+        }
+        status.nodes.sort_by(|left, right| left.url.cmp(&right.url));
+        keep_busiest_tenants(&mut status.busiest_tenants);
+        status.unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
+        status.recent_takeovers.sort_by_key(|takeover| Reverse(takeover.finished_at_ms));
+        status.recent_takeovers.truncate(MAX_TAKEOVER_COUNT);
+        status
+    }
+
+    async fn fetch_report(&self, member: &MemberView) -> Option<NodeReport> {
+        if member.peer == *self.get_local() {
+            return Some(self.create_report());
+        }
+        let call = self.call_peer(&member.peer, &Message::GetStatus, &[]);
+        Some(timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?.0)
+    }
+
+    pub(crate) fn create_report(&self) -> NodeReport {
+        let describe_tenant = |open: Arc<OpenTenant>| {
+            let activity = *open.activity.lock();
+            TenantStatus {
+                name: open.name.clone(),
+                owner: self.get_local().address.to_string(),
+                epoch: open.tenant.get_log().get_epoch(),
+                load: activity.load,
+                commits_per_second: activity.commit_rate,
+                queries_per_second: activity.query_rate,
+                memtable_bytes: open.tenant.get_statistics().memtable_bytes,
+            }
+        };
+        let mut tenants: Vec<_> =
+            self.0.table.list_open().into_iter().map(describe_tenant).collect();
+        let sum_rates = |get_rate: fn(&TenantStatus) -> f64| {
+            tenants.iter().fold(0.0, |sum, tenant| sum + get_rate(tenant))
+        };
+        let metrics = self.get_metrics();
+        let requests = metrics.bucket.requests;
+        let details = NodeDetails {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_seconds: (self.0.runtime.now() - self.0.start_time).as_secs(),
+            tenant_count: metrics.open_tenant_count,
+            load: sum_rates(|tenant| tenant.load),
+            commits_per_second: sum_rates(|tenant| tenant.commits_per_second),
+            queries_per_second: sum_rates(|tenant| tenant.queries_per_second),
+            commit_count: metrics.commits_total,
+            query_count: metrics.queries_total,
+            tail_bytes: metrics.tail_bytes,
+            tail_segment_count: metrics.tail_segment_count,
+            memory_bytes: metrics.memory_bytes,
+            memory_limit_bytes: metrics.memory_limit_bytes,
+            bucket_write_count: requests.put + requests.list,
+            bucket_read_count: requests.get + requests.head,
+        };
+        keep_busiest_tenants(&mut tenants);
+        let mut unavailable_tenants = self.list_unavailable_tenants();
+        unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
+        NodeReport {
+            details,
+            busiest_tenants: tenants,
+            unavailable_tenants,
+            recent_takeovers: self.0.takeovers.lock().iter().cloned().collect(),
+        }
+    }
+
+    /// Returns the unsettled tenants, and the open ones that corruption has stopped.
+    pub(crate) fn list_unavailable_tenants(&self) -> Vec<UnavailableTenant> {
+        let corrupt_tenants = (self.0.table.list_open().into_iter())
+            .filter_map(|open| Some((open.name.clone(), open.tenant.get_statistics().failure?)));
+        let node = self.get_local().address.to_string();
+        (corrupt_tenants.chain(self.0.unsettled.list_tenants()))
+            .map(|(name, error)| UnavailableTenant {
+                name,
+                node: node.clone(),
+                reason: error.message,
+            })
+            .collect()
+    }
+}
+
+fn keep_busiest_tenants(tenants: &mut Vec<TenantStatus>) {
+    tenants.sort_by(|left, right| right.load.total_cmp(&left.load));
+    tenants.truncate(MAX_BUSIEST_TENANT_COUNT);
+}

@@ -1,0 +1,186 @@
+//! The tenants that this node serves or is changing, and what it remembers about the others.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32},
+    },
+    time::Duration,
+};
+
+use lantern_api::TenantName;
+use lantern_cluster::Peer;
+use lantern_tenant::Tenant;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::{acquisition::Acquisition, maintenance::Activity};
+
+/// The entries of one generation of a [`BoundedMap`]: about 4 MB.
+const GENERATION_SIZE: usize = 32_768;
+
+/// A tenant that this node serves.
+pub(crate) struct OpenTenant {
+    pub name: TenantName,
+    pub tenant: Tenant,
+    /// Set by every request and cleared by the sampler, which keeps clock reads off the hot path.
+    pub is_used: AtomicBool,
+    pub running_query_count: AtomicU32,
+    pub activity: Mutex<Activity>,
+}
+
+enum Entry {
+    Open(Arc<OpenTenant>),
+    /// One task is opening, moving, releasing or deleting the tenant, and requests wait for it.
+    Changing(Waiter),
+}
+
+/// Receives the result of a [`Transition`].
+#[derive(Clone)]
+pub(crate) struct Waiter(watch::Receiver<Option<Acquisition>>);
+
+impl Waiter {
+    pub async fn wait_result(mut self) -> Acquisition {
+        let result = self.0.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
+        result.unwrap_or(Acquisition::Changed)
+    }
+}
+
+/// The result of [`TenantTable::begin_opening`].
+pub(crate) enum Opening {
+    Open(Arc<OpenTenant>),
+    InProgress(Waiter),
+    Started(Transition),
+}
+
+/// Holds an entry only for a tenant that is open or changing, so an idle one costs no memory.
+#[derive(Clone, Default)]
+pub(crate) struct TenantTable(Arc<RwLock<BTreeMap<TenantName, Entry>>>);
+
+impl TenantTable {
+    pub fn find_open(&self, name: &TenantName) -> Option<Arc<OpenTenant>> {
+        match self.0.read().get(name)? {
+            Entry::Open(open) => Some(open.clone()),
+            Entry::Changing(_) => None,
+        }
+    }
+
+    pub fn contains_tenant(&self, name: &TenantName) -> bool {
+        self.0.read().contains_key(name)
+    }
+
+    pub fn list_open(&self) -> Vec<Arc<OpenTenant>> {
+        let get_open = |entry: &Entry| match entry {
+            Entry::Open(open) => Some(open.clone()),
+            Entry::Changing(_) => None,
+        };
+        self.0.read().values().filter_map(get_open).collect()
+    }
+
+    pub fn get_open_count(&self) -> usize {
+        self.0.read().values().filter(|entry| matches!(entry, Entry::Open(_))).count()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.read().is_empty()
+    }
+
+    /// Starts a transition for a tenant that has no entry.
+    pub fn begin_opening(&self, name: &TenantName) -> Opening {
+        let mut entries = self.0.write();
+        match entries.get(name) {
+            Some(Entry::Open(open)) => Opening::Open(open.clone()),
+            Some(Entry::Changing(waiter)) => Opening::InProgress(waiter.clone()),
+            None => Opening::Started(self.insert_transition(&mut entries, name)),
+        }
+    }
+
+    /// Takes `open` out of service, unless another task has already done so.
+    pub fn begin_closing(&self, open: &Arc<OpenTenant>) -> Option<Transition> {
+        let mut entries = self.0.write();
+        matches!(entries.get(&open.name), Some(Entry::Open(entry)) if Arc::ptr_eq(entry, open))
+            .then(|| self.insert_transition(&mut entries, &open.name))
+    }
+
+    fn insert_transition(
+        &self,
+        entries: &mut BTreeMap<TenantName, Entry>,
+        name: &TenantName,
+    ) -> Transition {
+        let (sender, receiver) = watch::channel(None);
+        entries.insert(name.clone(), Entry::Changing(Waiter(receiver)));
+        Transition { table: self.clone(), name: name.clone(), sender, open: None }
+    }
+}
+
+/// The exclusive right to change one tenant's entry. Dropping it, also by a panic, ends the
+/// transition and wakes the waiting requests.
+pub(crate) struct Transition {
+    table: TenantTable,
+    pub name: TenantName,
+    sender: watch::Sender<Option<Acquisition>>,
+    open: Option<Arc<OpenTenant>>,
+}
+
+impl Transition {
+    pub fn create_waiter(&self) -> Waiter {
+        Waiter(self.sender.subscribe())
+    }
+
+    /// Updates the table first, so that a woken request finds the new state.
+    pub fn finish(mut self, result: Acquisition) {
+        if let Acquisition::Opened(open) = &result {
+            self.open = Some(open.clone());
+        }
+        let sender = self.sender.clone();
+        drop(self);
+        sender.send_replace(Some(result));
+    }
+}
+
+impl Drop for Transition {
+    fn drop(&mut self) {
+        let mut entries = self.table.0.write();
+        match self.open.take() {
+            Some(open) => entries.insert(self.name.clone(), Entry::Open(open)),
+            None => entries.remove(&self.name),
+        };
+    }
+}
+
+/// The node that owned a tenant at `update_time`.
+#[derive(Clone)]
+pub(crate) struct Route {
+    pub owner: Peer,
+    pub update_time: Duration,
+}
+
+/// A map of hints that forgets the older half of its entries when it is full.
+pub(crate) struct BoundedMap<T>(RwLock<[BTreeMap<TenantName, T>; 2]>);
+
+impl<T> Default for BoundedMap<T> {
+    fn default() -> Self {
+        Self(RwLock::default())
+    }
+}
+
+impl<T: Clone> BoundedMap<T> {
+    pub fn find_value(&self, name: &TenantName) -> Option<T> {
+        self.0.read().iter().find_map(|generation| generation.get(name)).cloned()
+    }
+
+    pub fn insert_value(&self, name: &TenantName, value: T) {
+        let [newer, older] = &mut *self.0.write();
+        if newer.len() >= GENERATION_SIZE {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(name.clone(), value);
+    }
+
+    pub fn remove_value(&self, name: &TenantName) {
+        for generation in self.0.write().iter_mut() {
+            generation.remove(name);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Bounds the tail of the log, and with it the time of a takeover, by requesting checkpoints.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use lantern_log::{Stream, TenantTail};
+
+use crate::{Node, table::OpenTenant};
+
+/// The third bound of a tail, so that the log of a quiet node does not keep deleted data for long.
+const MAX_TAIL_AGE: Duration = Duration::from_secs(300);
+
+/// A tenant is due at this fraction of the bound, which leaves the rest for its checkpoint.
+const DUE_FILL: f64 = 0.9;
+
+/// A group of equally old tenants is checkpointed over this fraction of the bound.
+const SPREAD_FILL: f64 = 0.7;
+
+/// Commits are throttled between these multiples of `max_tail_bytes`.
+const THROTTLE_START_FILL: f64 = 2.0;
+const THROTTLE_END_FILL: f64 = 4.0;
+
+/// Dedicated streams share the node's bound, but each gets at least this fraction of it.
+const MIN_DEDICATED_SHARE: f64 = 1.0 / 32.0;
+
+/// Returns how many tenants must be checkpointing now. `fills` says how far back the oldest batch
+/// of each is, as a fraction of the bound, oldest first.
+///
+/// After a start or a takeover all tenants are equally old and would be due together, in every
+/// round. So this schedules backwards from the deadlines at a fixed rate: the oldest tenants start
+/// early only as far as the later ones could not all start in time otherwise.
+fn count_due_tenants(fills: &[f64]) -> usize {
+    let starts_per_fill = fills.len() as f64 / SPREAD_FILL;
+    let count_late_starts = |(index, fill): (usize, &f64)| {
+        let remaining_start_count = ((DUE_FILL - fill) * starts_per_fill).ceil() as usize;
+        (index + 1).saturating_sub(remaining_start_count)
+    };
+    fills.iter().enumerate().map(count_late_starts).max().unwrap_or(0)
+}
+
+impl Node {
+    /// Returns the shared stream and the dedicated ones of the open tenants.
+    pub(crate) fn list_streams(&self) -> Vec<Stream> {
+        let tenants = self.0.table.list_open();
+        let streams = tenants.iter().map(|open| open.tenant.get_log().get_stream());
+        let dedicated = streams.filter(|stream| stream.get_id().is_dedicated()).cloned();
+        dedicated.chain(self.0.shared_stream.get_current()).collect()
+    }
+
+    /// Requests the checkpoints that the tail bound and the memory limit need, and throttles
+    /// commits if those lag.
+    pub(crate) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
+        self.bound_dedicated_tails(tenants);
+        let stream = self.0.shared_stream.get_current().filter(|stream| !stream.is_stopped());
+        let tail_pressure = stream.map_or(0.0, |stream| self.bound_shared_tail(&stream));
+        let memtable_bytes = self.0.tenant_context.get_metrics().memtable_bytes;
+        self.bound_memtables(tenants, memtable_bytes);
+        let memtable_pressure = self.0.memory.get_memtable_pressure(memtable_bytes);
+        self.0.throttle.set_backlog_pressure(tail_pressure.max(memtable_pressure));
+    }
+
+    /// Returns `tail` as a fraction of the bound that it is closest to, for a stream that has
+    /// `share` of the node's bounds on size.
+    fn get_fill(&self, tail: &TenantTail, share: f64) -> f64 {
+        let options = &self.0.options;
+        let segment_fill = tail.segment_count as f64 / options.max_tail_segment_count as f64;
+        let size_fill = segment_fill.max(tail.bytes as f64 / options.max_tail_bytes as f64);
+        (size_fill / share).max(tail.age.div_duration_f64(MAX_TAIL_AGE))
+    }
+
+    /// Returns the pressure on commits.
+    fn bound_shared_tail(&self, stream: &Stream) -> f64 {
+        let tail = stream.get_tail();
+        let fills: Vec<f64> = tail.tenants.iter().map(|tail| self.get_fill(tail, 1.0)).collect();
+        for (pin, fill) in tail.tenants.iter().zip(&fills).take(count_due_tenants(&fills)) {
+            let Some(open) = self.0.table.find_open(&pin.tenant) else { continue };
+            open.tenant.request_checkpoint();
+            if *fill > THROTTLE_START_FILL
+                && let Some(failure) = open.tenant.get_statistics().failure
+            {
+                // It will never checkpoint. Its neighbours reopen on a new stream without it.
+                tracing::error!(tenant = %open.name, %failure, "a corrupt tenant pins the stream");
+                self.0.unsettled.insert_tenant(&open.name, failure, self.0.runtime.now());
+                stream.abandon();
+            }
+        }
+        let byte_fill = tail.bytes as f64 / self.0.options.max_tail_bytes as f64;
+        (byte_fill - THROTTLE_START_FILL) / (THROTTLE_END_FILL - THROTTLE_START_FILL)
+    }
+
+    fn bound_dedicated_tails(&self, tenants: &[Arc<OpenTenant>]) {
+        let find_tail = |open: &OpenTenant| {
+            let stream = open.tenant.get_log().get_stream();
+            stream.get_id().is_dedicated().then(|| stream.get_tail().tenants.pop())?
+        };
+        let tails: Vec<_> =
+            tenants.iter().filter_map(|open| Some((open, find_tail(open)?))).collect();
+        let share = (1.0 / tails.len() as f64).max(MIN_DEDICATED_SHARE);
+        for (open, _) in tails.iter().filter(|(_, tail)| self.get_fill(tail, share) > DUE_FILL) {
+            open.tenant.request_checkpoint();
+        }
+    }
+
+    fn bound_memtables(&self, tenants: &[Arc<OpenTenant>], memtable_bytes: u64) {
+        let mut excess_bytes = memtable_bytes.saturating_sub(self.0.memory.get_memtable_target());
+        if excess_bytes == 0 {
+            return;
+        }
+        let mut sizes: Vec<_> = tenants
+            .iter()
+            .map(|open| (open.tenant.get_statistics().memtable_bytes, open))
+            .collect();
+        sizes.sort_by_key(|(size, _)| Reverse(*size));
+        for (size, open) in sizes {
+            if excess_bytes > 0 {
+                open.tenant.request_checkpoint();
+                excess_bytes = excess_bytes.saturating_sub(size);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Ages 200 tenants that start together by 1/240 of the bound a tick, for 10 rounds.
+    #[test]
+    fn equally_old_tenants_are_spread_out_and_stay_within_the_bound() {
+        let mut fills = vec![0.0; 200];
+        let mut due_counts = Vec::new();
+        for _ in 0..2400 {
+            fills.iter_mut().for_each(|fill| *fill += 1.0 / 240.0);
+            assert!(fills[0] < 0.95);
+            let due_count = count_due_tenants(&fills);
+            fills[..due_count].fill(0.0);
+            fills.rotate_left(due_count);
+            due_counts.push(due_count);
+        }
+        assert!(due_counts.iter().all(|count| *count <= 2), "{due_counts:?}");
+        // Checkpointing each tenant exactly when it is due would take 2,222.
+        assert!(due_counts.iter().sum::<usize>() < 2400);
+    }
+}

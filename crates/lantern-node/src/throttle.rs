@@ -1,0 +1,240 @@
+//! Refuses work past the node's capacity, before it is parsed and from the busiest tenants first.
+//!
+//! There is one limit for all tenants: a commit rate, and a number of running queries. It is
+//! infinite until a resource is saturated, and then falls until the resource recovers. A tenant
+//! below the limit is never refused, which is max-min fairness.
+
+use std::{
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use lantern_api::{ApiError, ErrorCode, TenantOperation};
+use lantern_runtime::Runtime;
+
+use crate::{
+    Node, NodeRequest,
+    memory::{TENANT_SLOT_COUNT, get_tenant_slot},
+    table::OpenTenant,
+};
+
+/// The body of a commit of one chunk, which is the unit of cost.
+pub(crate) const COMMIT_UNIT_BYTES: f64 = 6000.0;
+
+/// A limit above this many commits a second for one tenant is no limit.
+const MAX_COMMIT_RATE: f64 = 65_536.0;
+const MIN_COMMIT_RATE: f64 = 1.0;
+
+/// A throttled tenant may be this far ahead of its rate, which absorbs Poisson bursts.
+const BURST_DURATION: Duration = Duration::from_millis(250);
+
+const MAX_QUERY_LIMIT: u32 = 1024;
+const MIN_QUERY_LIMIT: u32 = 2;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A pool is saturated when this many timers in a row ran late. One late timer is a burst or a
+/// pause; several are a standing queue.
+const SATURATED_SAMPLE_COUNT: u32 = 3;
+const MAX_IO_DELAY: Duration = Duration::from_millis(15);
+const MAX_QUERY_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) struct Throttle {
+    /// For each tenant slot, the time in nanoseconds up to which its rate is used up.
+    next_commit_times: Box<[AtomicU64]>,
+    /// The `f64` bits of the commit rate that the CPU allows each tenant.
+    cpu_commit_rate: AtomicU64,
+    /// The `f64` bits of the commit rate that the backlog of checkpoints allows each tenant.
+    backlog_commit_rate: AtomicU64,
+    has_refused_commit: AtomicBool,
+    query_limit: AtomicU32,
+    scheduling_delay_micros: AtomicU64,
+}
+
+impl Throttle {
+    pub fn new() -> Self {
+        Self {
+            next_commit_times: (0..TENANT_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            cpu_commit_rate: MAX_COMMIT_RATE.to_bits().into(),
+            backlog_commit_rate: MAX_COMMIT_RATE.to_bits().into(),
+            has_refused_commit: false.into(),
+            query_limit: MAX_QUERY_LIMIT.into(),
+            scheduling_delay_micros: 0.into(),
+        }
+    }
+
+    pub fn get_scheduling_delay(&self) -> Duration {
+        Duration::from_micros(self.scheduling_delay_micros.load(Relaxed))
+    }
+
+    /// Sets how far checkpoints lag: no limit at 0 or less, and no commits at 1 or more. The rate
+    /// is a function of the backlog and not an integral of it, so it cannot wind up and oscillate.
+    pub fn set_backlog_pressure(&self, pressure: f64) {
+        let rate = if pressure < 1.0 { MAX_COMMIT_RATE.powf(1.0 - pressure.max(0.0)) } else { 0.0 };
+        self.backlog_commit_rate.store(rate.to_bits(), Relaxed);
+    }
+
+    fn get_cpu_commit_rate(&self) -> f64 {
+        f64::from_bits(self.cpu_commit_rate.load(Relaxed))
+    }
+
+    /// Halves the rate until it affects some tenant, and from there adjusts it in small steps.
+    fn adjust_cpu_commit_rate(&self, is_saturated: bool) {
+        let factor = match (is_saturated, self.has_refused_commit.swap(false, Relaxed)) {
+            (true, false) => 0.5,
+            (true, true) => 0.9,
+            (false, true) => 1.03,
+            (false, false) => 1.1,
+        };
+        let rate = (self.get_cpu_commit_rate() * factor).clamp(MIN_COMMIT_RATE, MAX_COMMIT_RATE);
+        self.cpu_commit_rate.store(rate.to_bits(), Relaxed);
+    }
+
+    /// Charges `cost` to a tenant slot by the generic cell rate algorithm.
+    fn charge_commit(&self, slot: usize, cost: f64, rate: f64, now: Duration) -> bool {
+        let now = now.as_nanos() as u64;
+        // The cap keeps a large commit at a low rate from blocking its tenant after the overload.
+        let duration = ((cost / rate).min(2.0) * 1e9) as u64;
+        let is_admitted = rate > 0.0
+            && (self.next_commit_times[slot].fetch_update(Relaxed, Relaxed, |time| {
+                (time <= now + BURST_DURATION.as_nanos() as u64).then(|| time.max(now) + duration)
+            }))
+            .is_ok();
+        if !is_admitted {
+            self.has_refused_commit.store(true, Relaxed);
+        }
+        is_admitted
+    }
+}
+
+/// Counts a running query of a tenant.
+pub(crate) struct QueryPermit<'a>(&'a AtomicU32);
+
+impl Drop for QueryPermit<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Measures how long a runnable task waits for a thread of the pool on which it runs.
+#[derive(Default)]
+struct DelaySampler {
+    delay: Duration,
+    late_sample_count: u32,
+}
+
+impl DelaySampler {
+    /// Waits for one interval, and returns whether the pool is saturated.
+    async fn sample_saturation(&mut self, runtime: &Runtime, max_delay: Duration) -> bool {
+        let due_time = runtime.now() + SAMPLE_INTERVAL;
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        self.delay = runtime.now().saturating_sub(due_time);
+        self.late_sample_count =
+            if self.delay > max_delay { self.late_sample_count + 1 } else { 0 };
+        self.late_sample_count >= SATURATED_SAMPLE_COUNT
+    }
+}
+
+impl Node {
+    pub(crate) fn admit_commit(&self, request: &NodeRequest) -> Result<(), ApiError> {
+        let throttle = &self.0.throttle;
+        let cpu_rate = throttle.get_cpu_commit_rate();
+        let backlog_rate = f64::from_bits(throttle.backlog_commit_rate.load(Relaxed));
+        match backlog_rate < cpu_rate {
+            true => self.limit_commit_rate(request, backlog_rate, "checkpoints lag behind commits"),
+            false => self.limit_commit_rate(request, cpu_rate, "the CPU is saturated"),
+        }
+    }
+
+    /// Forwarding takes CPU but leaves no backlog here.
+    pub(crate) fn admit_forward(&self, request: &NodeRequest) -> Result<(), ApiError> {
+        if request.operation != TenantOperation::Commit {
+            return Ok(());
+        }
+        let rate = self.0.throttle.get_cpu_commit_rate();
+        self.limit_commit_rate(request, rate, "the CPU is saturated")
+            .inspect_err(|_| self.0.counters.overloaded.increment())
+    }
+
+    fn limit_commit_rate(
+        &self,
+        request: &NodeRequest,
+        rate: f64,
+        cause: &str,
+    ) -> Result<(), ApiError> {
+        if rate >= MAX_COMMIT_RATE {
+            return Ok(());
+        }
+        let cost = (request.body.len() as f64 / COMMIT_UNIT_BYTES).max(1.0);
+        let slot = get_tenant_slot(&request.tenant);
+        if self.0.throttle.charge_commit(slot, cost, rate, self.0.runtime.now()) {
+            return Ok(());
+        }
+        let message = format!("{cause}; each tenant is limited to {} commits/s", rate as u64);
+        Err(ApiError::new(ErrorCode::Overloaded, message))
+    }
+
+    /// Limits running queries and not their rate, so a slow query counts for as long as it runs.
+    pub(crate) fn admit_query<'a>(
+        &self,
+        open: &'a OpenTenant,
+    ) -> Result<QueryPermit<'a>, ApiError> {
+        let limit = self.0.throttle.query_limit.load(Relaxed);
+        let running_count = open.running_query_count.fetch_add(1, Relaxed);
+        let permit = QueryPermit(&open.running_query_count);
+        if running_count >= limit {
+            let message = format!("tenant {} already has {limit} running queries", open.name);
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        Ok(permit)
+    }
+
+    pub(crate) async fn run_commit_throttle(self) {
+        let (mut sampler, throttle) = (DelaySampler::default(), &self.0.throttle);
+        loop {
+            let is_saturated = sampler.sample_saturation(&self.0.runtime, MAX_IO_DELAY).await;
+            throttle.scheduling_delay_micros.store(sampler.delay.as_micros() as u64, Relaxed);
+            throttle.adjust_cpu_commit_rate(is_saturated);
+        }
+    }
+
+    pub(crate) async fn run_query_throttle(self) {
+        let (mut sampler, query_limit) = (DelaySampler::default(), &self.0.throttle.query_limit);
+        loop {
+            let limit = query_limit.load(Relaxed);
+            let limit = if sampler.sample_saturation(&self.0.runtime, MAX_QUERY_DELAY).await {
+                let tenants = self.0.table.list_open();
+                let counts = tenants.iter().map(|open| open.running_query_count.load(Relaxed));
+                counts.max().unwrap_or(limit).min(limit) * 3 / 4
+            } else {
+                limit + limit / 16 + 1
+            };
+            query_limit.store(limit.clamp(MIN_QUERY_LIMIT, MAX_QUERY_LIMIT), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers one busy and one quiet tenant to a CPU that saturates above 5,000 commits/s.
+    #[test]
+    fn busy_tenant_is_held_near_capacity_and_its_quiet_neighbour_is_never_refused() {
+        let throttle = Throttle::new();
+        let mut admitted_counts = Vec::new();
+        for sample in 0..400 {
+            let mut admitted_count = 0;
+            for index in 0..1000 {
+                let now = SAMPLE_INTERVAL * sample + SAMPLE_INTERVAL * index / 1000;
+                let rate = throttle.get_cpu_commit_rate();
+                admitted_count += u32::from(throttle.charge_commit(0, 1.0, rate, now));
+                assert!(index % 200 != 0 || throttle.charge_commit(1, 1.0, rate, now));
+            }
+            throttle.adjust_cpu_commit_rate(admitted_count > 250);
+            admitted_counts.push(admitted_count);
+        }
+        let mean_rate = admitted_counts[200..].iter().sum::<u32>() / 10;
+        assert!((4250..=5250).contains(&mean_rate), "{mean_rate}");
+    }
+}

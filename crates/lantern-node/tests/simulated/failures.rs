@@ -1,0 +1,238 @@
+//! Crashes, pauses, partitions and bucket outages under load. Times are virtual.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use lantern_bucket::{Connectivity, FaultProfile};
+use lantern_node::{Layout, NetworkConditions};
+use tokio::time::sleep;
+
+use crate::{
+    harness::{LAYOUTS, TestCluster, create_options, get_address, sleep_seconds},
+    traffic::{Summary, Traffic},
+};
+
+/// Starts traffic that enters the cluster only through the nodes from `first_ingress_node` on.
+async fn start_loaded_cluster(
+    node_count: usize,
+    first_ingress_node: usize,
+    layout: Layout,
+) -> (TestCluster, Traffic) {
+    let cluster = TestCluster::start(node_count, create_options(layout)).await;
+    let traffic = Traffic::start(&cluster, 6 * node_count).await;
+    traffic.set_ingress_nodes(first_ingress_node..node_count);
+    sleep_seconds(1).await;
+    (cluster, traffic)
+}
+
+async fn finish_traffic(cluster: &TestCluster, traffic: Traffic) -> Summary {
+    sleep_seconds(15).await;
+    let summary = traffic.finish().await;
+    sleep_seconds(30).await;
+    cluster.assert_settled().await;
+    summary
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_moves_200_tenants_to_three_successors_within_3_seconds() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    let traffic = Traffic::start(&cluster, 200).await;
+    cluster.start_nodes(1..6).await;
+    traffic.set_ingress_nodes(1..6);
+    sleep_seconds(30).await;
+    assert!(cluster.get_metrics(0).tail_segment_count > 600);
+    cluster.kill_node(0);
+    sleep_seconds(4).await;
+    let takeovers = cluster.get_node(1).node.get_cluster_status().await.recent_takeovers;
+    assert_eq!(takeovers.len(), 200);
+    println!("the last takeover: {:?}", takeovers[0]);
+    let summary = finish_traffic(&cluster, traffic).await;
+    summary.assert_taken_over(&[0], 3.0);
+    summary.assert_no_errors(3.0);
+    assert_eq!(summary.0.iter().map(|record| record.owners[1]).collect::<BTreeSet<_>>().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_node_is_replaced_and_takes_nothing_back() {
+    for layout in LAYOUTS {
+        let (cluster, traffic) = start_loaded_cluster(3, 1, layout).await;
+        cluster.get_node(0).process.pause();
+        sleep_seconds(30).await;
+        cluster.get_node(0).process.resume();
+        traffic.set_ingress_nodes(0..3);
+        let summary = finish_traffic(&cluster, traffic).await;
+        summary.assert_taken_over(&[0], 5.0);
+        summary.assert_no_errors(5.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_pauses_and_a_pause_of_all_nodes_cause_no_takeover() {
+    let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
+    for (indexes, milliseconds) in [(0..1, 1200), (1..2, 1200), (0..3, 10_000)] {
+        indexes.clone().for_each(|index| cluster.get_node(index).process.pause());
+        sleep(Duration::from_millis(milliseconds)).await;
+        indexes.for_each(|index| cluster.get_node(index).process.resume());
+        sleep_seconds(2).await;
+    }
+    finish_traffic(&cluster, traffic).await.assert_no_moves();
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_loses_its_peers_in_one_or_both_directions_is_replaced() {
+    for (blocks_outgoing, blocks_incoming) in [(true, true), (true, false), (false, true)] {
+        let (cluster, traffic) = start_loaded_cluster(3, 1, Layout::Shared).await;
+        for peer in [1, 2].map(get_address) {
+            if blocks_outgoing {
+                cluster.network.block_link(&get_address(0), &peer);
+            }
+            if blocks_incoming {
+                cluster.network.block_link(&peer, &get_address(0));
+            }
+        }
+        sleep_seconds(40).await;
+        assert!(!cluster.get_node(0).node.is_ready());
+        cluster.network.heal_partitions();
+        finish_traffic(&cluster, traffic).await.assert_taken_over(&[0], 5.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_node_with_its_own_clients_moves_no_tenant_back() {
+    for layout in LAYOUTS {
+        let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
+        cluster.network.isolate_address(&get_address(0));
+        sleep_seconds(40).await;
+        cluster.network.heal_partitions();
+        for record in finish_traffic(&cluster, traffic).await.0 {
+            assert_eq!(
+                record.owners.len(),
+                if record.owners[0] == 0 { 2 } else { 1 },
+                "{record:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_broken_link_is_bridged_by_a_third_node() {
+    let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
+    cluster.network.block_link(&get_address(0), &get_address(1));
+    sleep_seconds(20).await;
+    cluster.network.heal_partitions();
+    let summary = finish_traffic(&cluster, traffic).await;
+    summary.assert_no_moves();
+    summary.assert_no_errors(3.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn even_split_moves_nothing() {
+    let (cluster, traffic) = start_loaded_cluster(2, 0, Layout::Shared).await;
+    cluster.network.isolate_address(&get_address(0));
+    sleep_seconds(30).await;
+    cluster.network.heal_partitions();
+    finish_traffic(&cluster, traffic).await.assert_no_moves();
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_loses_only_the_bucket_gives_up_its_tenants_and_still_forwards() {
+    for layout in LAYOUTS {
+        let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
+        cluster.get_node(0).store.set_connectivity(Connectivity::Unreachable);
+        sleep_seconds(30).await;
+        assert!(!cluster.get_node(0).node.is_ready());
+        cluster.get_node(0).store.set_connectivity(Connectivity::Connected);
+        let summary = finish_traffic(&cluster, traffic).await;
+        summary.assert_taken_over(&[0], 5.0);
+        summary.assert_no_errors(5.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bucket_brown_out_starts_no_takeover() {
+    for throttle_probability in [0.7, 0.95, 1.0] {
+        let (cluster, traffic) = start_loaded_cluster(5, 0, Layout::Shared).await;
+        cluster.store.set_profile(FaultProfile { throttle_probability, ..FaultProfile::STANDARD });
+        sleep_seconds(40).await;
+        cluster.store.set_profile(FaultProfile::STANDARD);
+        finish_traffic(&cluster, traffic).await.assert_no_moves();
+        assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_dies_at_each_phase_of_a_takeover() {
+    for delay_milliseconds in [80, 200, 500, 1500, 1800] {
+        let (cluster, traffic) = start_loaded_cluster(4, 2, Layout::Shared).await;
+        cluster.kill_node(0);
+        sleep(Duration::from_millis(delay_milliseconds)).await;
+        cluster.kill_node(1);
+        for record in finish_traffic(&cluster, traffic).await.0 {
+            assert!(record.max_latency.as_secs() < 10 && record.owners.len() <= 3, "{record:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_nodes_lose_power_with_and_without_a_surviving_majority() {
+    for (node_count, max_seconds) in [(7, 5.0), (4, 10.0)] {
+        let (cluster, traffic) = start_loaded_cluster(node_count, 3, Layout::Shared).await;
+        for index in 0..3 {
+            cluster.network.isolate_address(&get_address(index));
+            cluster.kill_node(index);
+        }
+        finish_traffic(&cluster, traffic).await.assert_taken_over(&[0, 1, 2], max_seconds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_nodes_restart_with_empty_disks_at_old_or_new_addresses() {
+    for (layout, indexes) in
+        [(Layout::Dedicated, 0..3), (Layout::Shared, 0..3), (Layout::Shared, 3..6)]
+    {
+        let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
+        (0..3).for_each(|index| cluster.kill_node(index));
+        cluster.start_nodes(indexes.clone()).await;
+        traffic.set_ingress_nodes(indexes);
+        for record in finish_traffic(&cluster, traffic).await.0 {
+            assert!(record.max_latency.as_secs() < 10 && record.owners.len() <= 2, "{record:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tails_of_a_dead_node_are_collected_without_any_request() {
+    for layout in LAYOUTS {
+        let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
+        traffic.finish().await;
+        cluster.kill_node(0);
+        sleep_seconds(400).await;
+        cluster.assert_settled().await;
+        assert_eq!(cluster.sum_metric(|metrics| metrics.open_tenant_count), 0);
+        // Only its trim and its final seal may remain of a stream.
+        let keys = cluster.store.inspect_keys("streams/");
+        let streams: Vec<_> = keys.iter().map(|key| key.rsplit_once('/').unwrap().0).collect();
+        assert!(streams.chunk_by(PartialEq::eq).all(|keys| keys.len() <= 2), "{keys:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hostile_bucket_and_connection_resets_lose_and_repeat_nothing() {
+    for layout in LAYOUTS {
+        let (cluster, traffic) = start_loaded_cluster(4, 1, layout).await;
+        cluster.store.set_profile(FaultProfile::HOSTILE);
+        let conditions = NetworkConditions { reset_probability: 0.05, ..Default::default() };
+        cluster.network.set_conditions(conditions);
+        sleep_seconds(10).await;
+        cluster.kill_node(0);
+        sleep_seconds(20).await;
+        cluster.network.set_conditions(NetworkConditions::default());
+        for record in finish_traffic(&cluster, traffic).await.0 {
+            assert_eq!(
+                record.owners.len(),
+                if record.owners[0] == 0 { 2 } else { 1 },
+                "{record:?}"
+            );
+        }
+    }
+}

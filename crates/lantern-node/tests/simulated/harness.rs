@@ -1,0 +1,196 @@
+//! A simulated cluster whose nodes a test can start, kill, pause and partition.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use lantern_api::{TenantName, TenantOperation};
+use lantern_bucket::{FaultProfile, MemoryBucket};
+use lantern_cluster::MemoryNetwork;
+use lantern_node::{Layout, Node, NodeMetrics, NodeOptions, NodeRequest};
+use lantern_runtime::{Runtime, SimulatedProcess};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::{sync::oneshot, time::sleep};
+
+pub const LAYOUTS: [Layout; 2] = [Layout::Dedicated, Layout::Shared];
+
+#[derive(Clone)]
+pub struct TestNode {
+    pub node: Node,
+    pub process: SimulatedProcess,
+    pub store: MemoryBucket,
+}
+
+#[derive(Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub body: Value,
+    /// The index of the owner.
+    pub owner: Option<usize>,
+}
+
+#[derive(Clone)]
+pub struct TestCluster {
+    pub store: MemoryBucket,
+    pub network: MemoryNetwork,
+    /// The runtime of the clients.
+    pub runtime: Runtime,
+    options: NodeOptions,
+    nodes: Arc<Mutex<BTreeMap<usize, TestNode>>>,
+}
+
+pub fn get_address(index: usize) -> String {
+    format!("node{index}")
+}
+
+pub fn create_options(layout: Layout) -> NodeOptions {
+    NodeOptions { layout, is_rebalancing_enabled: false, ..NodeOptions::default() }
+}
+
+pub fn create_commit(request_id: &str) -> Value {
+    let upsert = json!({"op": "upsert", "id": request_id, "fields": {"body": "sealed log"}});
+    json!({"request_id": request_id, "operations": [upsert]})
+}
+
+pub async fn sleep_seconds(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+impl TestCluster {
+    pub async fn start(node_count: usize, options: NodeOptions) -> Self {
+        let cluster = Self {
+            store: MemoryBucket::new(FaultProfile::STANDARD, 1),
+            network: MemoryNetwork::new(2),
+            runtime: Runtime::new_simulated(3),
+            options,
+            nodes: Arc::default(),
+        };
+        cluster.start_nodes(0..node_count).await;
+        cluster
+    }
+
+    /// Starts or restarts nodes at the same time, and lets them exchange their first reports.
+    pub async fn start_nodes(&self, indexes: impl IntoIterator<Item = usize>) {
+        futures::future::join_all(indexes.into_iter().map(|index| self.start_node(index))).await;
+        sleep_seconds(1).await;
+    }
+
+    async fn start_node(&self, index: usize) {
+        let (address, seed) = (get_address(index), self.runtime.random_u64());
+        let process = SimulatedProcess::new(seed);
+        let (runtime, store) = (process.get_runtime(), self.store.create_client(&seed.to_string()));
+        // As with a bound socket, messages wait until the node has started.
+        let (sender, receiver) = tokio::sync::watch::channel(None::<Node>);
+        self.network.add_listener(&address, runtime.clone(), move |message| {
+            let mut receiver = receiver.clone();
+            async move {
+                let node = receiver.wait_for(Option::is_some).await.unwrap().clone().unwrap();
+                node.handle_peer_message(message).await
+            }
+        });
+        let transport = self.network.get_transport(&address);
+        let options = NodeOptions { advertise_url: address, ..self.options.clone() };
+        let start = Node::start(options, runtime.clone(), store.open_bucket(&runtime), transport);
+        let node = runtime.spawn(start).await.unwrap();
+        sender.send_replace(Some(node.clone()));
+        self.nodes.lock().insert(index, TestNode { node, process, store });
+    }
+
+    pub fn get_node(&self, index: usize) -> TestNode {
+        self.nodes.lock()[&index].clone()
+    }
+
+    pub fn list_running_nodes(&self) -> Vec<usize> {
+        let nodes = self.nodes.lock();
+        nodes
+            .iter()
+            .filter(|(_, node)| !node.process.is_killed())
+            .map(|(index, _)| *index)
+            .collect()
+    }
+
+    pub fn kill_node(&self, index: usize) {
+        let process = self.get_node(index).process;
+        assert_eq!(process.get_panic_messages(), Vec::<String>::new());
+        process.kill();
+        self.network.remove_listener(&get_address(index));
+    }
+
+    pub async fn drain_and_stop_node(&self, index: usize) {
+        let TestNode { node, process, .. } = self.get_node(index);
+        process.get_runtime().spawn(async move { node.drain().await }).await;
+        // The server finishes its requests in progress before the process exits.
+        self.network.remove_listener(&get_address(index));
+        sleep_seconds(1).await;
+        self.kill_node(index);
+    }
+
+    pub fn get_metrics(&self, index: usize) -> NodeMetrics {
+        self.get_node(index).node.get_metrics()
+    }
+
+    /// Sums a metric over the running nodes.
+    pub fn sum_metric(&self, get_value: impl Fn(NodeMetrics) -> u64) -> u64 {
+        self.list_running_nodes().into_iter().map(|index| get_value(self.get_metrics(index))).sum()
+    }
+
+    /// Returns `None` if the node is or gets killed.
+    pub async fn send_request(
+        &self,
+        index: usize,
+        tenant: &str,
+        operation: TenantOperation,
+        body: &Value,
+    ) -> Option<Reply> {
+        let TestNode { node, process, .. } = self.get_node(index);
+        let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
+        let request = NodeRequest { tenant, operation, body, trace_id: 0 };
+        let (sender, receiver) = oneshot::channel();
+        let _task = process.get_runtime().spawn(async move {
+            sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
+                Ok(_reservation) => node.handle_request(request).await,
+                Err(error) => error.into(),
+            })
+        });
+        let reply = receiver.await.ok()?;
+        Some(Reply {
+            status: reply.status,
+            body: serde_json::from_slice(&reply.body).unwrap(),
+            owner: reply.owner.map(|address| address["node".len()..].parse().unwrap()),
+        })
+    }
+
+    pub async fn call_operation(
+        &self,
+        index: usize,
+        tenant: &str,
+        operation: TenantOperation,
+    ) -> Reply {
+        self.send_request(index, tenant, operation, &json!({})).await.unwrap()
+    }
+
+    pub async fn commit_row(&self, index: usize, tenant: &str, id: &str) -> Reply {
+        self.send_request(index, tenant, TenantOperation::Commit, &create_commit(id)).await.unwrap()
+    }
+
+    /// Creates a tenant and returns the index of its owner.
+    pub async fn create_tenant(&self, index: usize, tenant: &str) -> usize {
+        let schema = json!({"text": {"body": {"language": "english"}}});
+        let reply = self.send_request(index, tenant, TenantOperation::PutSchema, &schema).await;
+        let reply = reply.unwrap();
+        assert_eq!(reply.status, 201, "{reply:?}");
+        reply.owner.unwrap()
+    }
+
+    /// Checks that nothing is left to take over or collect, and that no task has panicked.
+    pub async fn assert_settled(&self) {
+        let indexes = self.list_running_nodes();
+        for index in &indexes {
+            let TestNode { node, process, .. } = self.get_node(*index);
+            assert_eq!(process.get_panic_messages(), Vec::<String>::new());
+            assert!(node.is_ready(), "node{index}");
+            let status = node.get_cluster_status().await;
+            assert_eq!(status.nodes.len(), indexes.len(), "{status:?}");
+            assert_eq!((status.orphaned_stream_count, status.unavailable_tenants), (0, Vec::new()));
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Several nodes on an in-memory bucket and network, in virtual time.
+
+mod admission;
+mod failures;
+mod harness;
+mod placement;
+mod tenants;
+mod traffic;

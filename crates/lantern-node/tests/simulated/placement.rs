@@ -1,0 +1,97 @@
+//! Planned moves, drains and the tail bound under load.
+
+use lantern_node::{Layout, NodeOptions};
+
+use crate::{
+    harness::{LAYOUTS, TestCluster, create_options, sleep_seconds},
+    traffic::Traffic,
+};
+
+#[tokio::test(start_paused = true)]
+async fn rolling_restart_fails_no_commit_and_needs_no_takeover() {
+    for layout in LAYOUTS {
+        let cluster = TestCluster::start(3, create_options(layout)).await;
+        let traffic = Traffic::start(&cluster, 30).await;
+        for index in 0..3 {
+            let start_time = cluster.runtime.now();
+            assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+            cluster.drain_and_stop_node(index).await;
+            assert!((cluster.runtime.now() - start_time).as_secs() < 5);
+            cluster.start_nodes([index]).await;
+        }
+        traffic.finish().await.assert_no_errors(1.5);
+        assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+        sleep_seconds(20).await;
+        cluster.assert_settled().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_nodes_take_their_share_and_give_it_back() {
+    let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(3, options).await;
+    let traffic = Traffic::start(&cluster, 120).await;
+    cluster.start_nodes(3..6).await;
+    traffic.set_ingress_nodes(0..6);
+    sleep_seconds(35).await;
+    for index in 0..6 {
+        let tenant_count = cluster.get_metrics(index).open_tenant_count;
+        assert!((15..=25).contains(&tenant_count), "node{index} has {tenant_count} tenants");
+    }
+    let move_count = cluster.sum_metric(|metrics| metrics.moves_total);
+    assert!(move_count <= 70, "{move_count}");
+    futures::future::join_all((3..6).map(|index| cluster.drain_and_stop_node(index))).await;
+    sleep_seconds(3).await;
+    traffic.set_ingress_nodes(0..3);
+    traffic.finish().await.assert_no_errors(1.5);
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drained_cluster_restarts_without_a_takeover() {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    Traffic::start(&cluster, 12).await.finish().await;
+    futures::future::join_all((0..3).map(|index| cluster.drain_and_stop_node(index))).await;
+    cluster.start_nodes(3..5).await;
+    for index in 0..12 {
+        assert_eq!(
+            cluster.commit_row(3, &format!("tenant{index}"), "0").await.body["replayed"],
+            true
+        );
+    }
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_tail_stays_bounded_by_evenly_spread_checkpoints() {
+    let options = NodeOptions { max_tail_segment_count: 400, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(1, options).await;
+    let traffic = Traffic::start(&cluster, 60).await;
+    let mut checkpoint_counts = Vec::new();
+    for _ in 0..40 {
+        sleep_seconds(1).await;
+        let metrics = cluster.get_metrics(0);
+        assert!(metrics.tail_segment_count <= 400, "{}", metrics.tail_segment_count);
+        checkpoint_counts.push(metrics.tenant.checkpoint_count);
+    }
+    assert!(checkpoint_counts[39] >= 120, "{checkpoint_counts:?}");
+    assert!(
+        checkpoint_counts.windows(2).all(|pair| pair[1] - pair[0] <= 15),
+        "{checkpoint_counts:?}"
+    );
+    traffic.finish().await.assert_no_errors(1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn layout_override_gives_one_tenant_its_own_stream() {
+    let layout_overrides = [("hot".parse().unwrap(), Layout::Dedicated)].into();
+    let options = NodeOptions { layout_overrides, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(1, options).await;
+    for name in ["hot", "first", "second"] {
+        cluster.create_tenant(0, name).await;
+        cluster.commit_row(0, name, "row").await;
+    }
+    let keys = cluster.store.inspect_keys("streams/");
+    let streams: Vec<_> = keys.iter().map(|key| key.rsplit_once('/').unwrap().0).collect();
+    assert_eq!(streams.chunk_by(PartialEq::eq).count(), 2);
+}
