@@ -22,5 +22,6 @@ pub use cluster::{
     PartitionDirection,
 };
 pub use demo::{DemoArguments, run_demo};
+pub use http::{Endpoint, Request, TransportError, create_delivery};
 pub use report::Report;
 pub use run::{measure_workload, run_bench};

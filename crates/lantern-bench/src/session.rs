@@ -8,7 +8,7 @@ use http::{HeaderValue, Method};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::Value;
 
-use crate::arguments::{BenchArguments, Settings};
+use crate::arguments::{BenchArguments, Settings, get_core_count};
 use crate::cluster::{ClusterOptions, LocalCluster};
 use crate::http::{Credentials, Endpoint, Router, Workers, create_tls_connector};
 use crate::load::Driver;
@@ -82,6 +82,14 @@ impl Session {
         let mut cluster = None;
         if remote.url.is_empty() {
             let executable = local.executable.clone().map_or_else(std::env::current_exe, Ok)?;
+            let mut node_arguments = local.get_node_arguments();
+            if !local.node_flags.contains("--cores") {
+                // Each node would otherwise size its thread pools for the whole machine. Twice
+                // the even share leaves room for the busiest node.
+                let core_count =
+                    (2 * get_core_count() / driver.settings.node_count).clamp(1, get_core_count());
+                node_arguments.extend(["--cores".to_owned(), core_count.to_string()]);
+            }
             let options = ClusterOptions {
                 node_count: driver.settings.node_count,
                 profile: local.profile.clone(),
@@ -91,7 +99,7 @@ impl Session {
                     .split_whitespace()
                     .map(str::to_owned)
                     .collect(),
-                node_arguments: local.get_node_arguments(),
+                node_arguments,
                 uses_proxies: arguments.faults.fault.iter().any(|fault| fault.needs_proxies()),
                 ..ClusterOptions::new(executable, data_directory)
             };

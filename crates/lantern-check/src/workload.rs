@@ -44,6 +44,16 @@ pub struct Call {
     subject: Subject,
 }
 
+impl Call {
+    /// The transaction that the call commits, resolves or looks up.
+    pub fn get_transaction_id(&self) -> Option<TransactionId> {
+        match self.subject {
+            Subject::Transaction(id) => Some(id),
+            Subject::Read { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Subject {
     Transaction(TransactionId),
@@ -250,6 +260,11 @@ impl Workload {
             (TenantOperation::Commit, Subject::Transaction(id)) => self.create_retry(*id, now),
             _ => Call { sent_at: now, ..call.clone() },
         }
+    }
+
+    /// A `resolve` of the transaction that `commit` sends, or `None` if it sends none.
+    pub fn generate_resolve_call(&self, commit: &Call, now: Duration) -> Option<Call> {
+        Some(self.create_resolve(commit.get_transaction_id()?, now))
     }
 
     /// A retry or a resolve for each transaction whose outcome is still unknown.

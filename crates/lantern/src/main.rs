@@ -30,6 +30,8 @@ struct Arguments {
 #[derive(Subcommand)]
 #[allow(clippy::large_enum_variant)]
 enum Command {
+    /// Start a cluster, kill a writer under load, and print the takeover time and an audit
+    Demo(lantern_bench::DemoArguments),
     /// Run the S3 simulator and several nodes on this machine
     Dev(dev::DevArguments),
     /// Run one node
@@ -40,6 +42,8 @@ enum Command {
     Query(query::QueryArguments),
     /// Show the nodes, the busiest tenants and recent takeovers
     Status(status::StatusArguments),
+    /// Run a workload, check every answer, and report latency, cost and CPU
+    Bench(lantern_bench::BenchArguments),
     /// Create signing keys and access tokens
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -60,11 +64,13 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
+        Command::Demo(arguments) => run_async(lantern_bench::run_demo(arguments)),
         Command::Dev(arguments) => run_async(dev::run_cluster(arguments)),
         Command::Serve(arguments) => serve::run_node(arguments),
         Command::S3sim(arguments) => run_async(lantern_s3sim::run(arguments)),
         Command::Query(arguments) => run_async(query::run_query(arguments)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
+        Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),
         Command::Token(command) => token::run_command(command),
     }
 }

@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use h2::client::SendRequest;
 use http::{Response, Uri};
+use lantern_check::Delivery;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -34,6 +35,17 @@ impl From<TransportError> for anyhow::Error {
         (TransportError::NotSent(cause) | TransportError::Unanswered(cause)): TransportError,
     ) -> Self {
         cause
+    }
+}
+
+/// Describes the result of an attempt for the history.
+pub fn create_delivery(result: &Result<Response<Vec<u8>>, TransportError>) -> Delivery<'_> {
+    match result {
+        Ok(response) => {
+            Delivery::Response { status: response.status().as_u16(), body: response.body() }
+        }
+        Err(TransportError::NotSent(_)) => Delivery::NotSent,
+        Err(TransportError::Unanswered(_)) => Delivery::Unanswered,
     }
 }
 

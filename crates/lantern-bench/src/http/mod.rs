@@ -5,7 +5,7 @@ mod endpoint;
 mod router;
 mod workers;
 
-pub use connection::create_tls_connector;
+pub use connection::{TransportError, create_delivery, create_tls_connector};
 pub use endpoint::{Credentials, Endpoint, Request};
 pub use router::{AttemptObserver, RetryPolicy, Route, Router};
 pub use workers::Workers;

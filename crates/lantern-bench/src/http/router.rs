@@ -12,7 +12,7 @@ use lantern_check::Delivery;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::connection::TransportError;
+use super::connection::create_delivery;
 use super::endpoint::{Credentials, Endpoint, Request};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
@@ -159,22 +159,16 @@ impl Router {
         let sent_at = Instant::now();
         let result = endpoint.send_request(&request).await;
         let mut pause = None;
-        let delivery = match &result {
-            Ok(response) => {
-                let owner =
-                    response.headers().get("lantern-owner").and_then(|url| url.to_str().ok());
-                if let Some(owner) = owner.filter(|_| response.status().is_success()) {
-                    self.update_route(&route, owner);
-                }
-                if response.status() == StatusCode::TOO_MANY_REQUESTS {
-                    pause = Some(OVERLOAD_BACKOFF);
-                }
-                Delivery::Response { status: response.status().as_u16(), body: response.body() }
+        if let Ok(response) = &result {
+            let owner = response.headers().get("lantern-owner").and_then(|url| url.to_str().ok());
+            if let Some(owner) = owner.filter(|_| response.status().is_success()) {
+                self.update_route(&route, owner);
             }
-            Err(TransportError::NotSent(_)) => Delivery::NotSent,
-            Err(TransportError::Unanswered(_)) => Delivery::Unanswered,
-        };
-        observer.observe_delivery(sent_at, delivery).ok_or(pause)
+            if response.status() == StatusCode::TOO_MANY_REQUESTS {
+                pause = Some(OVERLOAD_BACKOFF);
+            }
+        }
+        observer.observe_delivery(sent_at, create_delivery(&result)).ok_or(pause)
     }
 
     /// Returns `None` if no attempt gave an output within the policy's limits.

@@ -64,11 +64,8 @@ impl ReferenceTenant {
     }
 
     fn append_state(&mut self, state: State) {
-        let is_changed = *self.get_state(self.position).1 != state;
         self.position = self.position.next();
-        if is_changed {
-            self.states.insert(self.position, state);
-        }
+        self.states.insert(self.position, state);
     }
 
     /// Runs a transaction. A failure takes a position too, and is replayed like a success.
@@ -85,7 +82,12 @@ impl ReferenceTenant {
         let mut state = state.clone();
         let outcome = match state.execute_transaction(request, changed_at, position) {
             Ok(affected) => {
-                self.append_state(state);
+                // Only `_where` operations that matched nothing leave the data unchanged.
+                let unmatched_count = affected.iter().filter(|count| **count == 0).count();
+                if unmatched_count < request.operations.len() {
+                    self.append_state(state);
+                }
+                self.position = position;
                 Ok(CommitResponse { position, epoch: EPOCH, replayed: false, affected })
             }
             Err(error) => {
