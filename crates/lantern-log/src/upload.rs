@@ -29,14 +29,14 @@ pub(crate) enum UploadOutcome {
     Damaged(LogError),
 }
 
+/// Numbers the first PUT and each hedge. A retry belongs to the copy whose attempt it replaces.
+type CopyIndex = u64;
+
 enum Event {
-    PutReturned(Result<CreateOutcome, BucketError>),
-    /// `Ok(None)` is a 404.
-    ProbeReturned {
-        header: Result<Option<Bytes>, BucketError>,
-        follows_conflict: bool,
-    },
-    RetryDue,
+    PutReturned(CopyIndex, Result<CreateOutcome, BucketError>),
+    /// `Ok(None)` is a 404. The index is present if a 412 for that copy caused the probe.
+    ProbeReturned(Option<CopyIndex>, Result<Option<Bytes>, BucketError>),
+    RetryDue(CopyIndex),
 }
 
 struct Upload<'a> {
@@ -47,7 +47,6 @@ struct Upload<'a> {
     transfer_time: Duration,
     plan: UploadPlan,
     events: FuturesUnordered<BoxFuture<'a, Event>>,
-    active_attempt_count: u32,
     failure_count: u32,
     cost: UploadCost,
 }
@@ -68,7 +67,6 @@ pub(crate) async fn upload_segment(
         payload,
         plan,
         events: FuturesUnordered::new(),
-        active_attempt_count: 0,
         failure_count: 0,
         cost: UploadCost::default(),
     };
@@ -94,7 +92,7 @@ impl Upload<'_> {
         let mut resend_interval = self.plan.resend_interval;
         let mut hedge_time = sent_time + hedge_delays.next().unwrap_or(resend_interval);
         let mut probe_time = probe_delays.next().map(|delay| sent_time + delay);
-        self.send_put();
+        self.send_put(0);
         loop {
             let due_time = probe_time.map_or(hedge_time, |probe_time| probe_time.min(hedge_time));
             let delay = due_time.saturating_sub(runtime.now());
@@ -108,11 +106,11 @@ impl Upload<'_> {
                     return outcome;
                 }
             } else if due_time < hedge_time {
-                self.send_probe(false);
+                self.send_probe(None);
                 probe_time = probe_delays.next().map(|delay| sent_time + delay);
             } else {
                 self.cost.hedge_count += 1;
-                self.send_put();
+                self.send_put(self.cost.hedge_count);
                 let planned_time = hedge_delays.next().map(|delay| sent_time + delay);
                 hedge_time = planned_time.unwrap_or_else(|| {
                     let interval = resend_interval;
@@ -125,28 +123,27 @@ impl Upload<'_> {
 
     fn handle_event(&mut self, event: Event) -> Option<UploadOutcome> {
         match event {
-            Event::PutReturned(Ok(CreateOutcome::Created(_))) => {
+            Event::PutReturned(_, Ok(CreateOutcome::Created(_))) => {
                 return Some(UploadOutcome::Stored);
             }
             // The object may be a seal or our own other attempt.
-            Event::PutReturned(Ok(CreateOutcome::Exists)) => self.send_probe(true),
-            Event::PutReturned(Err(error)) => {
+            Event::PutReturned(copy, Ok(CreateOutcome::Exists)) => self.send_probe(Some(copy)),
+            Event::PutReturned(copy, Err(error)) => {
                 tracing::debug!(%error, "a segment PUT failed");
                 if error.get_kind() == ErrorKind::Conflict {
                     // A race with our own other attempt is no sign of overload.
                     self.failure_count = self.failure_count.min(MAX_IMMEDIATE_RETRY_COUNT);
                 }
-                self.schedule_retry();
+                self.schedule_retry(copy);
             }
-            Event::ProbeReturned { header: Ok(Some(header)), .. } => {
+            Event::ProbeReturned(_, Ok(Some(header))) => {
                 return Some(self.classify_header(&header));
             }
-            Event::ProbeReturned { follows_conflict: true, .. } => self.schedule_retry(),
-            Event::ProbeReturned { follows_conflict: false, .. } => {}
-            Event::RetryDue => {
-                self.active_attempt_count -= 1;
+            Event::ProbeReturned(Some(copy), _) => self.schedule_retry(copy),
+            Event::ProbeReturned(None, _) => {}
+            Event::RetryDue(copy) => {
                 self.cost.retry_count += 1;
-                self.send_put();
+                self.send_put(copy);
             }
         }
         None
@@ -167,10 +164,9 @@ impl Upload<'_> {
         }
     }
 
-    /// Replaces a failed attempt. At most two such chains exist, however many hedges have failed.
-    fn schedule_retry(&mut self) {
-        self.active_attempt_count -= 1;
-        if self.active_attempt_count >= 2 {
+    /// Replaces a failed attempt of one of the two newest copies, so that retries never multiply.
+    fn schedule_retry(&mut self, copy: CopyIndex) {
+        if copy + 2 <= self.cost.hedge_count {
             return;
         }
         let (bucket, failure_count) = (&self.writer.log.0.store.bucket, self.failure_count);
@@ -179,20 +175,18 @@ impl Upload<'_> {
             false => Some(failure_count + 2),
         };
         self.failure_count += 1;
-        self.active_attempt_count += 1;
         let retry = async move {
             if let Some(backoff_count) = backoff_count {
                 bucket.back_off(Priority::Log, backoff_count).await;
             }
-            Event::RetryDue
+            Event::RetryDue(copy)
         };
         self.events.push(retry.boxed());
     }
 
-    fn send_put(&mut self) {
+    fn send_put(&mut self, copy: CopyIndex) {
         let (writer, key, payload) = (self.writer, self.key, self.payload.clone());
         let transfer_time = self.transfer_time;
-        self.active_attempt_count += 1;
         let put = async move {
             let (bucket, runtime) = (&writer.log.0.store.bucket, &writer.log.0.runtime);
             let sent_time = runtime.now() + transfer_time;
@@ -200,18 +194,18 @@ impl Upload<'_> {
             let latency = runtime.now().saturating_sub(sent_time);
             let response = result.as_ref().map(|_| latency).map_err(BucketError::get_kind);
             writer.state.lock().pacer.record_response(response);
-            Event::PutReturned(result)
+            Event::PutReturned(copy, result)
         };
         self.events.push(put.boxed());
     }
 
-    fn send_probe(&mut self, follows_conflict: bool) {
+    fn send_probe(&mut self, rejected_copy: Option<CopyIndex>) {
         let (bucket, key) = (&self.writer.log.0.store.bucket, self.key);
         self.cost.probe_count += 1;
         let probe = async move {
             let result = bucket.try_get_range(key, 0..HEADER_BYTES as u64, Priority::Log).await;
             let header = result.map(|object| object.map(|object| object.bytes));
-            Event::ProbeReturned { header, follows_conflict }
+            Event::ProbeReturned(rejected_copy, header)
         };
         self.events.push(probe.boxed());
     }

@@ -79,6 +79,44 @@ async fn f3_ambiguous_and_retried_uploads_commit_each_record_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn conflicts_are_retried_while_earlier_copies_hang() {
+    let profile = FaultProfile {
+        held_write_probability: 0.1,
+        conflict_probability: 0.7,
+        ..FaultProfile::STANDARD
+    };
+    let bucket = MemoryBucket::default();
+    let [node] = start_nodes(&bucket);
+    let log = node.create_tenant("t").await;
+    bucket.set_profile(profile);
+    for _ in 0..1000 {
+        assert!(!is_blocked(commit_text(&log, "a")).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_rate_follows_the_budget_and_falls_under_throttling() {
+    let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+    let [node] = start_nodes(&bucket);
+    let log = node.create_tenant("t").await;
+    let count_puts_in_ten_seconds = async || {
+        let start_count = node.bucket.get_metrics().requests.put;
+        for _ in 0..10_000 {
+            append_text(&log, "a");
+            append_text(&log, "b");
+            sleep(Duration::from_millis(1)).await;
+        }
+        node.bucket.get_metrics().requests.put - start_count
+    };
+    let normal_count = count_puts_in_ten_seconds().await;
+    assert!((450..580).contains(&normal_count), "{normal_count}");
+    bucket.set_profile(FaultProfile { throttle_probability: 0.6, ..FaultProfile::STANDARD });
+    let throttled_count = count_puts_in_ten_seconds().await;
+    assert!(throttled_count < normal_count * 3 / 4, "{throttled_count}");
+    log.wait_confirmed(log.get_last_position()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn writer_resumes_soon_after_a_long_partition() {
     let [node] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
     let log = node.create_tenant("t").await;

@@ -1,0 +1,220 @@
+//! An exhaustive model of the log protocol.
+//!
+//! One set of rules (`steps`, `takeover`) is explored under several small bounds, each chosen for
+//! one family of interleavings. Every scenario checks every property, and must also reach the
+//! state that it exists for. Every mutation must violate a property in the scenario named for it.
+
+mod properties;
+mod state;
+mod steps;
+mod takeover;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::{
+    properties::{find_replaced_owners, list_safety_properties},
+    state::*,
+    steps::{Step, Successors},
+};
+
+const GOAL: &str = "the scenario's goal is reachable";
+
+/// The first 14 are the mutations of the real code, under the same names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mutation {
+    DeleteSeal,
+    SkipVerify,
+    AcknowledgeOutOfOrder,
+    DeleteBeforeTrim,
+    TrimUncoveredBatch,
+    TrimOnceDeletedTenant,
+    DeleteAfterUnverifiedSeal,
+    OpenWithoutCas,
+    MatchClaimEpoch,
+    BindBeyondUnconfirmed,
+    CheckpointUnconfirmed,
+    ResumeAfterUnknownRelease,
+    BarrierFromMissingSlot,
+    LeaseOutsidePrefix,
+    SkipLeaseWait,
+    DeleteRunAfterUnknownCas,
+    DeleteBlobsOfLowerEpochs,
+}
+
+#[derive(Clone, Copy)]
+struct Protocol {
+    /// These tenants start open on node 0; the others start released.
+    open_tenant_count: usize,
+    budget: Budget,
+    has_collection: bool,
+    has_reads: bool,
+    goal: fn(&State) -> bool,
+    mutation: Option<Mutation>,
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State { budget: self.budget, ..State::default() };
+        let binding = Some(Binding { epoch: 1, stream: 0, first_slot: 0 });
+        let manifest =
+            Manifest { epoch: 1, lifecycle: Lifecycle::Open, binding, ..Manifest::default() };
+        for tenant in &mut state.tenants[..self.open_tenant_count] {
+            (tenant.manifest, tenant.newest_served_epoch) = (manifest, 1);
+            tenant.sessions[0] = Session { phase: Phase::Serving, manifest, ..Session::default() };
+        }
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, output: &mut Vec<Step>) {
+        Successors { protocol: self, state, output }.add_all_steps();
+    }
+
+    fn next_state(&self, _: &State, step: Step) -> Option<State> {
+        Some(step.result)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = list_safety_properties();
+        properties.push(Property::sometimes(GOAL, |protocol: &Self, state| (protocol.goal)(state)));
+        properties
+    }
+}
+
+impl Protocol {
+    fn check(self, name: &str) -> impl Checker<Self> + use<> {
+        let checker = self.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        println!("{name}: {} states", checker.unique_state_count());
+        checker
+    }
+
+    fn assert_safe(self, name: &str) {
+        self.check(name).assert_properties();
+    }
+
+    fn assert_detects(self, mutations: &[Mutation]) {
+        for &mutation in mutations {
+            let checker = Self { mutation: Some(mutation), ..self }.check(&format!("{mutation:?}"));
+            let violation = checker.discoveries().into_iter().find(|(name, _)| *name != GOAL);
+            let (name, path) = violation.unwrap_or_else(|| panic!("{mutation:?} is not detected"));
+            println!("  violates \"{name}\" by {:?}", path.into_actions());
+        }
+    }
+}
+
+const NO_BUDGET: Budget =
+    Budget { segments: [0; 3], takeovers: [[0; 2]; 3], checkpoints: 0, releases: 0, deletes: 0 };
+
+const BASE: Protocol = Protocol {
+    open_tenant_count: 1,
+    budget: NO_BUDGET,
+    has_collection: true,
+    has_reads: false,
+    goal: |_| false,
+    mutation: None,
+};
+
+/// One tenant is taken over while its neighbour checkpoints and the stream is collected.
+#[test]
+fn takeover_races_with_collection_of_a_shared_stream() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        open_tenant_count: 2,
+        budget: Budget { segments: [2, 1, 0], takeovers, checkpoints: 2, ..NO_BUDGET },
+        goal: |state| {
+            let is_at_collected_slot =
+                matches!(state.sealers[1][0], Sealer::Verifying { end: 0, .. });
+            is_at_collected_slot && state.streams[0].trim > 0
+        },
+        ..BASE
+    };
+    protocol.assert_safe("shared stream");
+    protocol.assert_detects(&[
+        Mutation::DeleteSeal,
+        Mutation::SkipVerify,
+        Mutation::AcknowledgeOutOfOrder,
+        Mutation::DeleteBeforeTrim,
+        Mutation::TrimUncoveredBatch,
+        Mutation::DeleteAfterUnverifiedSeal,
+        Mutation::CheckpointUnconfirmed,
+        Mutation::DeleteRunAfterUnknownCas,
+        Mutation::DeleteBlobsOfLowerEpochs,
+    ]);
+}
+
+/// A writer with three segments in flight is sealed through the hints in their headers.
+#[test]
+fn sealer_races_with_a_deep_pipeline() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let budget = Budget { segments: [3, 0, 0], takeovers, checkpoints: 2, ..NO_BUDGET };
+    let goal =
+        |state: &State| state.streams[0].trim == 3 && state.tenants[0].newest_served_epoch == 2;
+    Protocol { budget, goal, ..BASE }.assert_safe("deep pipeline");
+}
+
+/// A tenant joins a stream with segments in flight, and two nodes each take one of its tenants.
+#[test]
+fn two_successors_agree_on_the_end_of_a_stream() {
+    let takeovers = [[0, 1], [1, 0], [0, 1]];
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 0, 0], takeovers, ..NO_BUDGET },
+        has_collection: false,
+        goal: |state| {
+            state.tenants.iter().all(|t| t.newest_served_epoch == 2 && t.observed.length > 0)
+        },
+        ..BASE
+    };
+    protocol.assert_safe("two successors");
+    protocol.assert_detects(&[Mutation::BindBeyondUnconfirmed]);
+}
+
+/// Two claimants compete for one tenant, which moves over up to three streams.
+#[test]
+fn competing_claimants_form_one_chain_of_streams() {
+    let takeovers = [[0, 0], [1, 0], [1, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 1, 0], takeovers, checkpoints: 1, ..NO_BUDGET },
+        goal: |state| state.tenants[0].manifest.closed_extents[1].is_some(),
+        ..BASE
+    };
+    protocol.assert_safe("chain of streams");
+    protocol.assert_detects(&[Mutation::OpenWithoutCas, Mutation::MatchClaimEpoch]);
+}
+
+/// A tenant is released or deleted, and comes back on the same stream or on another.
+#[test]
+fn release_delete_and_recreation_race_with_a_takeover() {
+    let takeovers = [[1, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 1, 0], takeovers, releases: 1, deletes: 1, ..NO_BUDGET },
+        goal: |state| {
+            state.tenants[0].manifest.was_deleted && state.tenants[0].observed.length == 3
+        },
+        ..BASE
+    };
+    protocol.assert_safe("release and delete");
+    protocol.assert_detects(&[Mutation::TrimOnceDeletedTenant]);
+}
+
+/// The old owner tries both barriers and the lease, during a takeover or after a release.
+#[test]
+fn replaced_owner_answers_no_read() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 0, 0], takeovers, releases: 1, checkpoints: 1, ..NO_BUDGET },
+        has_reads: true,
+        goal: |state| {
+            find_replaced_owners(state).any(|(node, t)| t.sessions[node].stale_read_slot.is_some())
+        },
+        ..BASE
+    };
+    protocol.assert_safe("reads");
+    protocol.assert_detects(&[
+        Mutation::ResumeAfterUnknownRelease,
+        Mutation::BarrierFromMissingSlot,
+        Mutation::LeaseOutsidePrefix,
+        Mutation::SkipLeaseWait,
+    ]);
+}

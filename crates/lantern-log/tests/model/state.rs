@@ -1,0 +1,219 @@
+//! The state of the model: the bucket, each node's memory, and what clients have observed.
+//!
+//! Node `n` writes stream `n`. A crash or a pause needs no state, since no node ever has to take
+//! its next step. A request in flight needs none either: once a PUT or a DELETE has been sent, it
+//! may take effect at any later time, any number of times.
+
+pub const NODE_COUNT: usize = 3;
+pub const TENANT_COUNT: usize = 2;
+/// A writer leaves at least the last slot for a seal.
+pub const SLOT_COUNT: usize = 4;
+
+/// A tenant's records in position order, each named by the epoch that wrote it, as a digit string.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct History {
+    pub length: u8,
+    epochs: u32,
+}
+
+impl History {
+    pub fn append(self, epoch: u8) -> Self {
+        Self { length: self.length + 1, epochs: self.epochs << 4 | u32::from(epoch) }
+    }
+
+    pub fn truncate(self, length: u8) -> Self {
+        Self { length, epochs: self.epochs >> (4 * (self.length - length)) }
+    }
+
+    pub fn extends(self, prefix: Self) -> bool {
+        self.length >= prefix.length && self.truncate(prefix.length) == prefix
+    }
+
+    pub fn get_record(self, position: u8) -> Record {
+        Record { epoch: (self.truncate(position).epochs & 15) as u8, position }
+    }
+}
+
+/// Names a record, and also the blob that holds it or the run of a checkpoint at its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Record {
+    pub epoch: u8,
+    pub position: u8,
+}
+
+/// The runs or the blobs of one tenant that exist in the bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ObjectSet(u64);
+
+impl ObjectSet {
+    pub fn insert(&mut self, name: Record) {
+        self.0 |= 1 << (name.epoch * 8 + name.position);
+    }
+
+    pub fn contains(self, name: Record) -> bool {
+        self.0 >> (name.epoch * 8 + name.position) & 1 == 1
+    }
+
+    pub fn delete_where(&mut self, is_garbage: impl Fn(Record) -> bool) {
+        let mut remaining = self.0;
+        while remaining != 0 {
+            let bit = remaining.trailing_zeros() as u8;
+            remaining &= remaining - 1;
+            if is_garbage(Record { epoch: bit / 8, position: bit % 8 }) {
+                self.0 &= !(1 << bit);
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Lifecycle {
+    Open,
+    Recovering,
+    #[default]
+    Released,
+    Deleted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Binding {
+    pub epoch: u8,
+    pub stream: u8,
+    pub first_slot: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Extent {
+    pub binding: Binding,
+    pub end_slot: u8,
+    pub last_position: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Manifest {
+    pub counter: u8,
+    pub epoch: u8,
+    pub lifecycle: Lifecycle,
+    pub was_deleted: bool,
+    pub binding: Option<Binding>,
+    pub closed_extents: [Option<Extent>; 2],
+    pub checkpoint: History,
+    pub run: Option<Record>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum SlotContent {
+    #[default]
+    Empty,
+    Segment,
+    Seal,
+}
+
+/// The bytes that a writer sends to one slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Segment {
+    pub batches: [Option<Record>; TENANT_COUNT],
+    pub first_unconfirmed_slot: u8,
+    /// The writer can learn this at any later time, from a response or a probe.
+    pub has_landed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stream {
+    pub slots: [SlotContent; SLOT_COUNT],
+    pub trim: u8,
+    /// Seals have been sent to every slot from this one on.
+    pub first_sealed_slot: Option<u8>,
+    pub segments: [Segment; SLOT_COUNT - 1],
+    pub next_slot: u8,
+    pub first_unconfirmed_slot: u8,
+    /// Earlier segments were issued more than one lease ago.
+    pub first_recent_slot: u8,
+}
+
+/// One node's search for the end of one stream, which all its recoveries share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Sealer {
+    #[default]
+    Idle,
+    Searching {
+        slot: u8,
+    },
+    /// The lease wait is over once the segments before `lease_slot` are no longer recent.
+    Verifying {
+        end: u8,
+        lease_slot: u8,
+    },
+    Done {
+        end: u8,
+        lease_slot: u8,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Phase {
+    #[default]
+    Idle,
+    /// `source` indexes the closed extents; the first missing one stands for the binding.
+    Replaying {
+        source: u8,
+        slot: u8,
+        extent: Option<Extent>,
+    },
+    Opening,
+    Serving,
+    /// A release or a delete has been issued.
+    Closing,
+}
+
+/// A manifest write whose outcome its sender does not know yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PendingWrite {
+    pub manifest: Manifest,
+    pub has_landed: bool,
+}
+
+/// One node's memory of one tenant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Session {
+    pub phase: Phase,
+    /// The last version that this node is sure it wrote.
+    pub manifest: Manifest,
+    pub write: Option<PendingWrite>,
+    pub history: History,
+    pub confirmed_position: u8,
+    /// A read arrived after a successor had opened, and waits for this slot as its barrier.
+    pub stale_read_slot: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tenant {
+    pub manifest: Manifest,
+    pub runs: ObjectSet,
+    pub blobs: ObjectSet,
+    pub sessions: [Session; NODE_COUNT],
+    /// The longest history that any client has been shown or had acknowledged.
+    pub observed: History,
+    pub newest_served_epoch: u8,
+}
+
+/// How many more times each optional step may happen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub segments: [u8; NODE_COUNT],
+    pub takeovers: [[u8; TENANT_COUNT]; NODE_COUNT],
+    pub checkpoints: u8,
+    pub releases: u8,
+    pub deletes: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    pub streams: [Stream; NODE_COUNT],
+    /// Indexed by node, then by stream.
+    pub sealers: [[Sealer; NODE_COUNT]; NODE_COUNT],
+    pub tenants: [Tenant; TENANT_COUNT],
+    pub budget: Budget,
+    pub has_divergent_history: bool,
+    pub has_false_corruption: bool,
+}
