@@ -72,3 +72,31 @@ pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<
     }
     errors
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn state_round_trips_and_mutations_are_decoded_or_reported(
+            snapshot: Vec<u8>,
+            position: u64,
+            index: usize,
+            byte: u8,
+        ) {
+            let (snapshot, position) = (Bytes::from(snapshot), Position(position));
+            let pins = vec![(PinnedSnapshot { position, expires_at: 5 }, snapshot.clone())];
+            let state = CheckpointState { snapshot, last_write_position: position, pins, ..Default::default() };
+            let mut bytes = state.encode().to_vec();
+            prop_assert_eq!(CheckpointState::decode(&bytes), Ok(state));
+            let length = bytes.len();
+            bytes[index % length] = byte;
+            if let Err(error) = CheckpointState::decode(&bytes) {
+                prop_assert_eq!(error.code, ErrorCode::Corruption);
+            }
+        }
+    }
+}

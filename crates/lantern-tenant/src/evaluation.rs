@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use crate::pending_query::find_matching_rows;
 use foldhash::HashMap;
 use lantern_api::{
     ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Position,
     Precondition, check_limit,
     limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES},
 };
+use lantern_query::find_matching_rows;
 use lantern_run::{DecodeError, Row, RunError, TenantSchema, VectorField};
 use lantern_snapshot::{Change, Effect, Snapshot};
 use serde::Serialize;

@@ -214,3 +214,66 @@ impl<F: Fn(&str) -> bool> CanonicalWriter<F> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn hash_body(body: &str) -> Fingerprint {
+        let request = format!(r#"{{"request_id":"id",{body}}}"#);
+        let request = lantern_api::parse_request(request.as_bytes()).unwrap();
+        compute_fingerprint(&request, |name| name == "v")
+    }
+
+    fn hash_operation(operation: &str) -> Fingerprint {
+        hash_body(&format!(r#""operations":[{{{operation}}}]"#))
+    }
+
+    #[test]
+    fn equivalent_spellings_have_one_fingerprint() {
+        let pairs = [
+            (r#""op":"delete","id":"a""#, r#""edges":"all", "id":"\u0061", "op":"delete""#),
+            (
+                r#""op":"patch","id":"a","set":{"v":[1],"n":{"x":100,"y":0.5}},"unset":["p","q"]"#,
+                r#""op":"patch","id":"a","set":{"n":{"y":5e-1,"x":1e2},"v":"AACAPw=="},"unset":["q","p"]"#,
+            ),
+            (
+                r#""op":"delete_where","filter":{"a":1,"b":2}"#,
+                r#""op":"delete_where","filter":{"b":2.0,"a":{"$eq":1}},"max_rows":1000"#,
+            ),
+        ];
+        for (left, right) in pairs {
+            assert_eq!(hash_operation(left), hash_operation(right), "{left}");
+        }
+    }
+
+    #[test]
+    fn different_requests_have_different_fingerprints() {
+        let operations = [
+            r#""op":"upsert","id":"a""#,
+            r#""op":"patch","id":"a""#,
+            r#""op":"patch","id":"a","create":true"#,
+            r#""op":"delete","id":"a""#,
+            r#""op":"delete","id":"a","edges":"out""#,
+            r#""op":"delete_edges","source":"a""#,
+            r#""op":"delete_edges","target":"a""#,
+            r#""op":"delete_edges","source":"a","label":"""#,
+            r#""op":"upsert","id":"a","fields":{"n":9007199254740992}"#,
+            r#""op":"upsert","id":"a","fields":{"n":9007199254740993}"#,
+            r#""op":"upsert","id":"a","fields":{"n":[1]}"#,
+            r#""op":"upsert","id":"a","fields":{"n":"AACAPw=="}"#,
+        ];
+        let preconditions =
+            [r#""id":"a","version":null"#, r#""id":"a","version":0"#, r#""position":0"#];
+        let bodies =
+            preconditions.map(|keys| format!(r#""preconditions":[{{{keys}}}],"operations":[]"#));
+        let fingerprints: BTreeSet<_> = operations
+            .map(hash_operation)
+            .into_iter()
+            .chain(bodies.map(|body| hash_body(&body)))
+            .collect();
+        assert_eq!(fingerprints.len(), operations.len() + preconditions.len());
+    }
+}

@@ -28,7 +28,6 @@ mod evaluation;
 mod fingerprint;
 mod objects;
 mod options;
-mod pending_query;
 mod pins;
 mod policy;
 mod read;

@@ -5,11 +5,9 @@
 
 use std::sync::Arc;
 
-use crate::pending_query::{
-    DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position,
-};
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position, QueryRequest, QueryResponse};
+use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
 use tokio::sync::MutexGuard;
 
 use crate::{

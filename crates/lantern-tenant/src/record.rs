@@ -284,3 +284,59 @@ fn decode_effects(
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use serde_json::json;
+
+    use super::*;
+
+    fn encode_example(id: &str, vector: &[u8], outcome: &RequestOutcome) -> Bytes {
+        let mut writer = RecordWriter::new("request", &[7; 16]);
+        writer.start_row(id);
+        let append = |output: &mut Vec<u8>| std::io::Write::write_all(output, vector);
+        writer.write_vector(FieldId(0), append).unwrap();
+        writer.finish_row(&json!({"n": 1}));
+        writer.write_row_deletion(id);
+        writer.write_edge([id, "", "target"], &json!({}));
+        writer.write_edge_deletion([None, Some(""), Some(id)]);
+        writer.finish(outcome)
+    }
+
+    proptest! {
+        #[test]
+        fn record_round_trips(id: String, vector: Vec<u8>, affected: Vec<u64>) {
+            let outcome = RequestOutcome::Committed { epoch: Epoch(3), affected };
+            let change = decode_record(Position(9), &encode_example(&id, &vector, &outcome))?;
+            let request = change.request.unwrap();
+            prop_assert_eq!((request.id.as_str(), request.fingerprint), ("request", [7; 16]));
+            prop_assert_eq!(RequestOutcome::decode(&request.outcome), Ok(outcome));
+            let [
+                Effect::PutRow(row),
+                Effect::DeleteRow(deleted_id),
+                Effect::PutEdge(edge),
+                Effect::DeleteEdges { source: None, label: Some(label), target: Some(target) },
+            ] = &change.effects[..] else {
+                panic!("unexpected effects {:?}", change.effects);
+            };
+            let vectors = [(FieldId(0), vector.into())].into();
+            prop_assert_eq!(&**row, &Row::new(&id, Position(9), r#"{"n":1}"#.into(), vectors));
+            prop_assert_eq!([deleted_id, &edge.source, target, label], [&id, &id, &id, ""]);
+        }
+
+        #[test]
+        fn mutated_record_is_decoded_or_reported(index in 0..200usize, byte: u8, length in 0..200usize) {
+            let outcome = RequestOutcome::Committed { epoch: Epoch(3), affected: vec![1] };
+            let schema_record = encode_schema_record(&TenantSchema::default().drop_field("name"));
+            for record in [encode_example("id", &[1; 8], &outcome), schema_record] {
+                let mut bytes = record.to_vec();
+                bytes[index % record.len()] = byte;
+                bytes.truncate(length);
+                if let Err(error) = verify_record(Position(1), &bytes.into()) {
+                    prop_assert_eq!(error.code, ErrorCode::Corruption);
+                }
+            }
+        }
+    }
+}

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::pending_query::count_matching_rows;
 use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position, Schema};
+use lantern_query::count_matching_rows;
 use lantern_run::TenantSchema;
 
 use crate::{

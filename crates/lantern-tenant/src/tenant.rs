@@ -43,6 +43,8 @@ pub struct TenantStatistics {
     pub request_bytes: u64,
     /// An estimate of the share of `run_bytes` that a full compaction would reclaim.
     pub dead_bytes: u64,
+    /// Whether a release would end a cursor.
+    pub has_cursors: bool,
     /// Whether a release would end a cursor or interrupt a merge or a collection.
     pub is_busy: bool,
     /// The corruption that keeps checkpoints from finishing. Commits are refused with it.
@@ -230,6 +232,7 @@ impl Tenant {
             row_count: state.view.snapshot.get_row_count(),
             is_busy: !state.cursors.is_empty()
                 || state.is_job_running[Job::OrphanCollection as usize],
+            has_cursors: !state.cursors.is_empty(),
             failure: state.failure.clone(),
             ..Default::default()
         };
