@@ -63,8 +63,18 @@ impl<'a> Reader<'a> {
         Ok(self.read_array::<1>()?[0])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
+        match self.remaining {
+            [byte @ ..0x80, remaining @ ..] => {
+                self.remaining = remaining;
+                Ok(u64::from(*byte))
+            }
+            _ => self.read_long_varint(),
+        }
+    }
+
+    fn read_long_varint(&mut self) -> Result<u64, DecodeError> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.read_u8()?;

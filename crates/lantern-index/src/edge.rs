@@ -9,10 +9,10 @@ use crate::codec::{DecodeError, decode_utf8};
 
 /// Appends the encoding of `components` to `key`.
 #[inline]
-pub fn append_components(key: &mut Vec<u8>, components: &[&str]) {
+pub fn append_components(key: &mut impl Extend<u8>, components: &[&str]) {
     for component in components {
         key.extend(component.bytes().map(|byte| byte + 1));
-        key.push(0);
+        key.extend([0]);
     }
 }
 

@@ -66,8 +66,25 @@ impl BlockBuilder {
 }
 
 /// Returns the number of leading bytes that `left` and `right` share.
+#[inline]
 pub fn measure_common_prefix(left: &[u8], right: &[u8]) -> usize {
-    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+    let mut length = 0;
+    for (left, right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
+        let difference = u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right);
+        if difference != 0 {
+            return length + difference.trailing_zeros() as usize / 8;
+        }
+        length += 8;
+    }
+    let rest = left[length..].iter().zip(&right[length..]);
+    length + rest.take_while(|(left, right)| left == right).count()
+}
+
+/// Compares like `left.cmp(right)`. For keys of a few words this is faster than calling `memcmp`.
+#[inline]
+pub fn compare_keys(left: &[u8], right: &[u8]) -> std::cmp::Ordering {
+    let length = measure_common_prefix(left, right);
+    left.get(length).cmp(&right.get(length))
 }
 
 /// A position in a block: on an entry, or at the end.
@@ -152,10 +169,14 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
             let middle = low.midpoint(high);
             let mut reader = self.create_reader(self.get_restart_offset(middle))?;
             reader.read_varint()?;
-            if reader.read_bytes()? <= key { low = middle } else { high = middle }
+            if compare_keys(reader.read_bytes()?, key).is_le() {
+                low = middle
+            } else {
+                high = middle
+            }
         }
         self.seek_restart(low)?;
-        while !self.is_at_end() && self.get_key() < key {
+        while !self.is_at_end() && compare_keys(self.get_key(), key).is_lt() {
             self.advance()?;
         }
         Ok(())
@@ -203,8 +224,12 @@ mod tests {
     use proptest::prelude::*;
     use std::collections::BTreeMap;
 
+    fn generate_key() -> impl Strategy<Value = Vec<u8>> {
+        vec(prop_oneof![9 => Just(1), 1 => 0..3u8], 0..20)
+    }
+
     fn generate_entries() -> impl Strategy<Value = BTreeMap<Vec<u8>, Vec<u8>>> {
-        btree_map(vec(0..4u8, 0..6), vec(any::<u8>(), 0..4), 0..100)
+        btree_map(generate_key(), vec(any::<u8>(), 0..4), 0..100)
     }
 
     fn encode_block(entries: &BTreeMap<Vec<u8>, Vec<u8>>) -> Vec<u8> {
@@ -217,7 +242,7 @@ mod tests {
         #[test]
         fn seeks_match_an_ordered_map(
             entries in generate_entries(),
-            probes in vec((vec(0..4u8, 0..6), 0..100usize), 1..20),
+            probes in vec((generate_key(), 0..100usize), 1..20),
         ) {
             let mut cursor = BlockCursor::new(encode_block(&entries)).unwrap();
             for (key, index) in probes {
@@ -235,7 +260,7 @@ mod tests {
         fn mutated_blocks_yield_entries_within_the_block(
             entries in generate_entries(),
             mutations in vec(any::<(usize, u8)>(), 1..4),
-            key in vec(0..4u8, 0..6),
+            key in generate_key(),
         ) {
             let mut block = encode_block(&entries);
             let length = block.len();

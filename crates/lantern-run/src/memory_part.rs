@@ -27,7 +27,7 @@ pub struct MemoryPart {
 
 impl MemoryPart {
     /// Creates a part from distinct `rows`, `edges` and `records`, each in any order.
-    pub fn new(mut rows: Vec<Arc<Row>>, edges: Vec<&Edge>, records: &[&RequestRecord]) -> Self {
+    pub fn new(mut rows: Vec<Arc<Row>>, edges: &[&Edge], records: &[&RequestRecord]) -> Self {
         rows.sort_unstable_by(|left, right| left.id.cmp(&right.id));
         let mut block = BlockBuilder::default();
         rows.iter().for_each(|row| block.add_entry(row.id.as_bytes(), &[]));

@@ -8,6 +8,7 @@ use lantern_run::{
 };
 
 use crate::change::NetChanges;
+use crate::edge_marks::DeletionBatch;
 use crate::snapshot::SnapshotState;
 use crate::{Change, Part, PartKind, Snapshot};
 
@@ -52,14 +53,14 @@ impl SnapshotState {
         }
         let matches = try_join_all(lookups).await?;
 
-        let edge_deletions = Arc::new(net.edge_deletions);
+        let edge_deletions = Arc::new(DeletionBatch::new(net.edge_deletions));
         for (part, matches) in self.parts.iter_mut().zip(matches) {
             part.mark_rows_dead(matches.into_iter().map(|(_, ordinal)| ordinal));
-            if !edge_deletions.is_empty() && part.data.get_summary().edge_count > 0 {
+            if !edge_deletions.deletions.is_empty() && part.data.get_summary().edge_count > 0 {
                 part.edge_marks = part.edge_marks.add_batch(edge_deletions.clone());
             }
         }
-        self.add_memory_part(MemoryPart::new(net.rows, net.edges, &net.requests));
+        self.add_memory_part(MemoryPart::new(net.rows, &net.edges, &net.requests));
         Ok(())
     }
 

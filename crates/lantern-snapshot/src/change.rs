@@ -6,8 +6,6 @@ use foldhash::{HashMap, HashSet, HashSetExt};
 use lantern_api::Position;
 use lantern_run::{CompactString, Edge, EdgePattern, RequestRecord, Row, TenantSchema};
 
-use crate::edge_marks::DeletionBatch;
-
 /// A write that does not depend on the state it is applied to.
 #[derive(Clone, Debug)]
 pub enum Effect {
@@ -58,7 +56,7 @@ pub(crate) struct NetChanges<'a> {
     pub rows: Vec<Arc<Row>>,
     pub edges: Vec<&'a Edge>,
     /// What to remove from older parts, including the older copies of `edges`.
-    pub edge_deletions: DeletionBatch,
+    pub edge_deletions: Vec<(Position, EdgePattern)>,
     pub requests: Vec<&'a RequestRecord>,
 }
 
@@ -67,6 +65,7 @@ impl<'a> NetChanges<'a> {
         let mut net = Self::default();
         let mut written_ids = HashSet::with_capacity(changes.len());
         let mut later_edge_writes = EdgeSelectors::default();
+        later_edge_writes.edges.reserve(changes.iter().map(|change| change.effects.len()).sum());
         let mut edge_positions = Vec::new();
         // In reverse, an effect survives exactly if nothing seen so far covers it.
         for change in changes.iter().rev() {

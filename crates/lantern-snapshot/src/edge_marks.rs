@@ -1,17 +1,36 @@
 //! The dead edges of a part, resolved lazily.
 //!
-//! Finding the edges that a deletion covers reads the part's edge tables. Most queries never look
-//! at edges, so `apply` only links the deletions to the previous marks. Whoever needs the marks
-//! resolves the whole chain in one batch and stores the result for every later snapshot.
+//! Finding the edges that a deletion covers reads the part's edge tables, so `apply` only links
+//! the deletions to the previous marks. A scan checks the edges that it finds against a short
+//! chain. A checkpoint, a merge, or a scan that finds a long chain resolves the chain in one batch
+//! and stores the result for every later snapshot.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use lantern_api::Position;
-use lantern_run::{DeadEdges, EdgePattern};
+use lantern_run::{DeadEdges, EdgePattern, EdgePatternSet};
 use parking_lot::Mutex;
 
-/// The edge deletions of one `apply`, each with the position of its change.
-pub(crate) type DeletionBatch = Vec<(Position, EdgePattern)>;
+/// The edge deletions of one `apply`.
+pub(crate) struct DeletionBatch {
+    /// Each with the position of its change.
+    pub deletions: Vec<(Position, EdgePattern)>,
+    pattern_set: OnceLock<EdgePatternSet>,
+}
+
+impl DeletionBatch {
+    pub fn new(deletions: Vec<(Position, EdgePattern)>) -> Self {
+        Self { deletions, pattern_set: OnceLock::new() }
+    }
+
+    pub fn list_patterns(&self) -> impl Iterator<Item = &EdgePattern> {
+        self.deletions.iter().map(|(_, pattern)| pattern)
+    }
+
+    pub fn get_pattern_set(&self) -> &EdgePatternSet {
+        self.pattern_set.get_or_init(|| self.list_patterns().cloned().collect())
+    }
+}
 
 pub(crate) struct EdgeMarks(Mutex<Option<State>>);
 
@@ -25,6 +44,18 @@ enum State {
 pub(crate) struct MarkChain {
     pub resolved: Arc<DeadEdges>,
     pub batches: Vec<Arc<DeletionBatch>>,
+}
+
+impl MarkChain {
+    /// Returns whether scans should check edges against the batches instead of resolving them.
+    ///
+    /// A check costs each scan a lookup for each batch; resolving costs up to a block read for each
+    /// deletion, once. The replay after a takeover is one large batch, so it is left to the
+    /// checkpoint, and no query waits for the edge tables to be downloaded.
+    pub fn is_cheaper_to_check(&self) -> bool {
+        let deletion_count: usize = self.batches.iter().map(|batch| batch.deletions.len()).sum();
+        self.batches.len() <= 4 + deletion_count / 512
+    }
 }
 
 impl EdgeMarks {

@@ -160,12 +160,11 @@ fn transfer_edge_marks(merge: &MergeOutput, inputs: &[&Part]) -> Arc<EdgeMarks> 
     let is_after_merge = |(position, _): &(Position, _)| *position > merge.position;
     let mut marks = EdgeMarks::new(dead_edges);
     for batch in pending_batches.into_iter().rev() {
-        if batch.iter().all(is_after_merge) {
+        if batch.deletions.iter().all(is_after_merge) {
             marks = marks.add_batch(batch);
-        } else if batch.iter().any(is_after_merge) {
-            let later: DeletionBatch =
-                batch.iter().filter(|item| is_after_merge(item)).cloned().collect();
-            marks = marks.add_batch(Arc::new(later));
+        } else if batch.deletions.iter().any(is_after_merge) {
+            let later = batch.deletions.iter().filter(|deletion| is_after_merge(deletion));
+            marks = marks.add_batch(Arc::new(DeletionBatch::new(later.cloned().collect())));
         }
     }
     marks

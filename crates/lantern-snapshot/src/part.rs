@@ -148,13 +148,8 @@ impl Part {
             _ => None,
         };
         let chain = self.edge_marks.get_chain();
-        let patterns: Vec<&EdgePattern> = chain
-            .batches
-            .iter()
-            .flat_map(|batch| batch.iter().map(|(_, pattern)| pattern))
-            .collect();
-        // Someone may be waiting for the lock, and the next deletions will need the same filters.
-        let options = ReadOptions { retain_in_memory: true, ..options };
+        let patterns: Vec<&EdgePattern> =
+            chain.batches.iter().flat_map(|batch| batch.list_patterns()).collect();
         let found = self.data.find_edges(&patterns, options).await?;
         let mut dead_edges = chain.resolved;
         if !found.outgoing.is_subset(&dead_edges.outgoing) {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_run::{
-    DeadEdges, Edge, EdgeScan, FilterUse, IdBatch, QUERY_READ_OPTIONS, RequestKey, RequestRecord,
-    Row, RunError, VectorField,
+    DeadEdges, Edge, EdgePatternSet, EdgeScan, FilterUse, IdBatch, QUERY_READ_OPTIONS, RequestKey,
+    RequestRecord, Row, RunError, VectorField,
 };
 
+use crate::edge_marks::MarkChain;
 use crate::{Part, Snapshot};
 
 /// How many scans of [`Snapshot::scan_edges_batch`] wait for the bucket at once.
@@ -104,7 +105,7 @@ impl Snapshot {
     /// Returns the first `scan.limit` live edges that match `scan`. The cost depends on the limit,
     /// not on the degree of the node.
     pub async fn scan_edges(&self, scan: &EdgeScan<'_>) -> Result<Vec<Edge>, RunError> {
-        scan_parts(&self.resolve_edge_parts().await?, scan).await
+        Ok(self.scan_edges_batch(std::slice::from_ref(scan)).await?.swap_remove(0))
     }
 
     /// Returns one page for each of `scans`, with overlapped reads.
@@ -112,35 +113,51 @@ impl Snapshot {
         &self,
         scans: &[EdgeScan<'_>],
     ) -> Result<Vec<Vec<Edge>>, RunError> {
-        let parts = self.resolve_edge_parts().await?;
+        let mut preparations = Vec::new();
+        for part in self.load_parts().await? {
+            if part.data.get_summary().edge_count > 0 {
+                preparations.push(prepare_scans(part));
+            }
+        }
+        let chains = try_join_all(preparations).await?;
+        let parts: Vec<ScannedPart> = (chains.iter())
+            .map(|(part, chain)| ScannedPart {
+                part,
+                dead_edges: &chain.resolved,
+                pending_deletions: chain
+                    .batches
+                    .iter()
+                    .map(|batch| batch.get_pattern_set())
+                    .collect(),
+            })
+            .collect();
         let mut pages = Vec::with_capacity(scans.len());
         for scan in scans {
             pages.push(scan_parts(&parts, scan));
         }
         stream::iter(pages).buffered(CONCURRENT_EDGE_SCANS).try_collect().await
     }
-
-    /// Returns the parts that have edges, with their dead edges.
-    async fn resolve_edge_parts(&self) -> Result<Vec<(&Part, Arc<DeadEdges>)>, RunError> {
-        let mut resolutions = Vec::new();
-        for part in self.load_parts().await? {
-            if part.data.get_summary().edge_count > 0 {
-                resolutions.push(async move {
-                    Ok((part, part.resolve_dead_edges(QUERY_READ_OPTIONS).await?))
-                });
-            }
-        }
-        try_join_all(resolutions).await
-    }
 }
 
-async fn scan_parts(
-    parts: &[(&Part, Arc<DeadEdges>)],
-    scan: &EdgeScan<'_>,
-) -> Result<Vec<Edge>, RunError> {
+struct ScannedPart<'a> {
+    part: &'a Part,
+    dead_edges: &'a DeadEdges,
+    pending_deletions: Vec<&'a EdgePatternSet>,
+}
+
+async fn prepare_scans(part: &Part) -> Result<(&Part, MarkChain), RunError> {
+    let chain = part.edge_marks.get_chain();
+    if chain.is_cheaper_to_check() {
+        return Ok((part, chain));
+    }
+    let resolved = part.resolve_dead_edges(QUERY_READ_OPTIONS).await?;
+    Ok((part, MarkChain { resolved, batches: Vec::new() }))
+}
+
+async fn scan_parts(parts: &[ScannedPart<'_>], scan: &EdgeScan<'_>) -> Result<Vec<Edge>, RunError> {
     let mut pages = Vec::with_capacity(parts.len());
-    for (part, dead_edges) in parts {
-        pages.push(part.data.scan_edges(scan, dead_edges, QUERY_READ_OPTIONS));
+    for ScannedPart { part, dead_edges, pending_deletions } in parts {
+        pages.push(part.data.scan_edges(scan, dead_edges, pending_deletions, QUERY_READ_OPTIONS));
     }
     let mut edges: Vec<Edge> = try_join_all(pages).await?.into_iter().flatten().collect();
     // The stable sort merges the sorted pages instead of sorting from scratch.

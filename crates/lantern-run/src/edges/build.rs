@@ -3,30 +3,37 @@
 use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::edge::append_components;
-use lantern_index::table::BlockBuilder;
+use lantern_index::table::{BlockBuilder, compare_keys};
 
 use super::{Direction, EMPTY_FIELDS, Edge, decode_value, encode_incoming_value};
 use crate::table::{TableMerger, TableWriter};
 use crate::{BuildInput, DEAD_ORDINAL, OrdinalMaps, RunError};
 
 /// Returns the outgoing and incoming tables of a memory part with these distinct `edges`.
-pub(crate) fn encode_tables(mut edges: Vec<&Edge>) -> [Bytes; 2] {
-    edges.sort_unstable_by_key(|edge| edge.get_sort_key(Direction::Outgoing));
-    let mut numbered: Vec<(u32, &Edge)> = (0..).zip(edges).collect();
-    let (mut key, mut value) = (Vec::new(), Vec::new());
+pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
+    let mut numbers = vec![0; edges.len()];
+    let (mut keys, mut key_ends, mut value) = (Vec::new(), vec![0; edges.len() + 1], Vec::new());
     let mut block = BlockBuilder::default();
     [Direction::Outgoing, Direction::Incoming].map(|direction| {
-        numbered.sort_unstable_by_key(|(_, edge)| edge.get_sort_key(direction));
+        // Sorting encoded keys that lie side by side is faster than comparing the edges.
+        keys.clear();
+        for (edge, key_end) in edges.iter().zip(&mut key_ends[1..]) {
+            append_components(&mut keys, &edge.get_sort_key(direction));
+            *key_end = keys.len();
+        }
+        let mut entries: Vec<(&[u8], usize)> =
+            key_ends.array_windows().map(|&[start, end]| &keys[start..end]).zip(0..).collect();
+        entries.sort_unstable_by(|left, right| compare_keys(left.0, right.0));
         block.clear();
-        for (number, edge) in &numbered {
-            key.clear();
-            append_components(&mut key, &edge.get_sort_key(direction));
-            let fields = if edge.fields == EMPTY_FIELDS { &[][..] } else { &edge.fields };
+        for (ordinal, (key, index)) in (0..).zip(entries) {
+            let fields =
+                if edges[index].fields == EMPTY_FIELDS { &[][..] } else { &edges[index].fields };
             if direction == Direction::Outgoing {
-                block.add_entry(&key, fields);
+                numbers[index] = ordinal;
+                block.add_entry(key, fields);
             } else {
-                encode_incoming_value(&mut value, *number, fields);
-                block.add_entry(&key, &value);
+                encode_incoming_value(&mut value, numbers[index], fields);
+                block.add_entry(key, &value);
             }
         }
         Bytes::copy_from_slice(block.finish_block())

@@ -2,11 +2,9 @@
 
 use futures::future::try_join;
 use lantern_cache::ReadOptions;
-use lantern_index::bloom::hash_key;
-use lantern_index::edge::{encode_components, get_prefix};
 use roaring::RoaringBitmap;
 
-use super::{Direction, Edge, decode_value};
+use super::{Direction, EdgePattern, decode_value};
 use crate::table::Probe;
 use crate::{FilterUse, PartData, RunError};
 
@@ -18,51 +16,6 @@ pub struct DeadEdges {
     /// The incoming ordinals of those that were deleted by target, so that a scan can skip a
     /// deleted hub without reading its entries.
     pub incoming: RoaringBitmap,
-}
-
-/// A set of edges that is one key range in one of the tables.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EdgePattern {
-    direction: Direction,
-    prefix: Box<[u8]>,
-    /// The encoded target, if source and target are given without a label.
-    required_target: Option<Box<[u8]>>,
-    node_hash: u64,
-}
-
-impl EdgePattern {
-    /// Returns `None` if both `source` and `target` are `None`.
-    pub fn new(source: Option<&str>, label: Option<&str>, target: Option<&str>) -> Option<Self> {
-        let (direction, node) = match source {
-            Some(source) => (Direction::Outgoing, source),
-            None => (Direction::Incoming, target?),
-        };
-        let neighbor = source.and(target);
-        Some(match (label, neighbor) {
-            (Some(label), Some(neighbor)) => Self::from_prefix(direction, &[node, label, neighbor]),
-            (Some(label), None) => Self::from_prefix(direction, &[node, label]),
-            (None, neighbor) => Self {
-                required_target: neighbor.map(|target| encode_components(&[target]).into()),
-                ..Self::from_prefix(direction, &[node])
-            },
-        })
-    }
-
-    /// Returns the pattern that matches only the triple of `edge`.
-    pub fn from_edge(edge: &Edge) -> Self {
-        Self::from_prefix(Direction::Outgoing, &edge.get_sort_key(Direction::Outgoing))
-    }
-
-    fn from_prefix(direction: Direction, components: &[&str]) -> Self {
-        let prefix = encode_components(components).into_boxed_slice();
-        let node_hash = hash_key(&prefix[..=components[0].len()]);
-        Self { direction, prefix, required_target: None, node_hash }
-    }
-
-    fn matches_target(&self, key: &[u8]) -> bool {
-        let target = self.required_target.as_deref();
-        target.is_none_or(|target| &key[get_prefix(key, 2).len()..] == target)
-    }
 }
 
 impl PartData {
@@ -97,7 +50,7 @@ impl PartData {
             })
             .collect();
         // Without this, a hub that is deleted many times would be read once for each deletion.
-        patterns.sort_unstable_by_key(|pattern| (&pattern.prefix, &pattern.required_target));
+        patterns.sort_unstable_by_key(|pattern| (pattern.node_hash, *pattern));
         patterns.dedup();
         let probes: Vec<Probe> = (patterns.iter())
             .map(|pattern| Probe { key: &pattern.prefix, is_prefix: true, hash: pattern.node_hash })
@@ -105,7 +58,7 @@ impl PartData {
         let (mut numbers, mut incoming_ordinals) = (Vec::new(), Vec::new());
         table
             .visit_matches(&probes, FilterUse::All, |index, entry| {
-                if patterns[index].matches_target(entry.key) {
+                if patterns[index].matches_key(entry.key) {
                     numbers.push(decode_value(direction, &entry, table.get_entry_count())?.0);
                     if direction == Direction::Incoming {
                         incoming_ordinals.push(entry.ordinal);

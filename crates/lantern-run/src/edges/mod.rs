@@ -12,6 +12,7 @@
 
 mod build;
 mod delete;
+mod pattern;
 mod scan;
 
 use bytes::Bytes;
@@ -19,7 +20,8 @@ use compact_str::CompactString;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
 
 pub(crate) use build::{encode_tables, merge_edges};
-pub use delete::{DeadEdges, EdgePattern};
+pub use delete::DeadEdges;
+pub use pattern::{EdgePattern, EdgePatternSet};
 pub use scan::EdgeScan;
 
 use crate::SectionId;
@@ -38,6 +40,7 @@ pub struct Edge {
 
 impl Edge {
     /// Returns (node, label, neighbor): the order of edges in a scan in `direction`.
+    #[inline]
     pub fn get_sort_key(&self, direction: Direction) -> [&str; 3] {
         match direction {
             Direction::Outgoing => [&self.source, &self.label, &self.target],
@@ -46,7 +49,7 @@ impl Edge {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Direction {
     Outgoing,
     Incoming,

@@ -6,7 +6,8 @@ use lantern_index::bloom::hash_key;
 use lantern_index::codec::DecodeError;
 use lantern_index::edge::{decode_key, encode_components};
 
-use super::{DeadEdges, Direction, EMPTY_FIELDS, Edge, decode_value};
+use super::pattern::{is_edge_deleted, is_scan_deleted};
+use super::{DeadEdges, Direction, EMPTY_FIELDS, Edge, EdgePatternSet, decode_value};
 use crate::table::TableScan;
 use crate::{PartData, RunError};
 
@@ -23,11 +24,13 @@ pub struct EdgeScan<'a> {
 }
 
 impl PartData {
-    /// Returns the first `scan.limit` matching edges that are not in `dead_edges`.
+    /// Returns the first `scan.limit` matching edges that are neither in `dead_edges` nor matched
+    /// by `pending_deletions`.
     pub async fn scan_edges(
         &self,
         scan: &EdgeScan<'_>,
         dead_edges: &DeadEdges,
+        pending_deletions: &[&EdgePatternSet],
         options: ReadOptions,
     ) -> Result<Vec<Edge>, RunError> {
         let table = self.open_table(scan.direction.get_section_id(), options).await?;
@@ -36,7 +39,9 @@ impl PartData {
             (Some(node), None) => encode_components(&[node]),
             (None, _) => Vec::new(),
         };
-        if scan.node.is_some_and(|node| !table.may_contain(hash_key(&prefix[..=node.len()]))) {
+        if scan.node.is_some_and(|node| !table.may_contain(hash_key(&prefix[..=node.len()])))
+            || is_scan_deleted(pending_deletions, scan)
+        {
             return Ok(Vec::new());
         }
         // No key lies between a key and that key followed by a zero.
@@ -72,7 +77,10 @@ impl PartData {
                         [] => Bytes::from_static(EMPTY_FIELDS),
                         _ => entry.block.slice_ref(fields),
                     };
-                    edges.push(create_edge(scan.direction, sort_key, fields));
+                    let edge = create_edge(scan.direction, sort_key, fields);
+                    if !is_edge_deleted(pending_deletions, &edge) {
+                        edges.push(edge);
+                    }
                 }
                 Ok(())
             };

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
+use lantern_index::table::compare_keys;
 
 use crate::{BlockList, Section};
 
@@ -64,7 +65,11 @@ impl TableDirectory {
         let (mut low, mut high) = (0, self.blocks.len());
         while high - low > 1 {
             let middle = low.midpoint(high);
-            if self.get_separator(middle) <= key { low = middle } else { high = middle }
+            if compare_keys(self.get_separator(middle), key).is_le() {
+                low = middle
+            } else {
+                high = middle
+            }
         }
         low
     }

@@ -3,6 +3,7 @@
 use futures::future::try_join_all;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::DecodeError;
+use lantern_index::table::compare_keys;
 
 use super::{Entry, TableScan};
 use crate::{BuildInput, RunError, SectionId};
@@ -50,11 +51,16 @@ impl<'a> TableMerger<'a> {
     }
 
     fn insert_scan(&mut self, input_index: usize) {
-        let key = self.scans[input_index].get_key();
-        if key.is_some() {
-            // Searching from the end takes one comparison while one input dominates the merge.
-            let larger = self.order.iter().rposition(|&other| self.scans[other].get_key() >= key);
-            self.order.insert(larger.map_or(0, |index| index + 1), input_index);
+        let Some(key) = self.scans[input_index].get_key() else { return };
+        let is_larger = |&other: &usize| {
+            self.scans[other].get_key().is_some_and(|other| compare_keys(other, key).is_ge())
+        };
+        // Successive keys often come from the same input, which takes one comparison.
+        if self.order.last().is_none_or(is_larger) {
+            self.order.push(input_index);
+        } else {
+            let index = self.order[..self.order.len() - 1].partition_point(is_larger);
+            self.order.insert(index, input_index);
         }
     }
 }

@@ -12,8 +12,8 @@ use lantern_index::table::BlockCursor;
 use super::directory::TableDirectory;
 use crate::{BlockAddress, BlockList, Run, RunError, SectionId};
 
-/// A batch holds at most this many blocks at once: 16 MiB of keys or 32 MiB of edges.
-const MAX_BLOCKS_PER_READ: usize = 4096;
+/// A batch holds at most this many blocks at once: 32 MiB of keys or 64 MiB of edges.
+const MAX_BLOCKS_PER_READ: usize = 8192;
 
 /// Which Bloom filters a lookup consults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -227,7 +227,9 @@ impl<'a> TableReader<'a> {
         indexes.sort_unstable();
         indexes.dedup();
         let addresses = select_blocks(&directory.filter_blocks, &indexes);
-        let filters = run.read_blocks(&addresses, *options).await?;
+        // Unlike a table block, a filter is needed again by the next batch.
+        let options = ReadOptions { retain_in_memory: true, ..*options };
+        let filters = run.read_blocks(&addresses, options).await?;
         candidates.retain(|(index, blocks)| {
             let filter_index = directory.find_filter(blocks);
             let slot = filter_index.and_then(|index| indexes.binary_search(&index).ok());

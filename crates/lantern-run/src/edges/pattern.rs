@@ -1,0 +1,91 @@
+//! The sets of edges that deletions name.
+
+use foldhash::HashSet;
+use lantern_index::bloom::hash_key;
+use lantern_index::edge::{append_components, encode_components, get_prefix};
+use smallvec::SmallVec;
+
+use super::{Direction, Edge, EdgeScan};
+
+/// A set of edges that lies in one key range of one of the tables.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EdgePattern {
+    pub(super) direction: Direction,
+    pub(super) prefix: SmallVec<[u8; 48]>,
+    /// The encoded target, if source and target are given without a label.
+    required_target: Option<Box<[u8]>>,
+    pub(super) node_hash: u64,
+}
+
+impl EdgePattern {
+    /// Returns `None` if both `source` and `target` are `None`.
+    pub fn new(source: Option<&str>, label: Option<&str>, target: Option<&str>) -> Option<Self> {
+        let (direction, node) = match source {
+            Some(source) => (Direction::Outgoing, source),
+            None => (Direction::Incoming, target?),
+        };
+        Some(match (label, source.and(target)) {
+            (Some(label), Some(neighbor)) => Self::from_prefix(direction, &[node, label, neighbor]),
+            (Some(label), None) => Self::from_prefix(direction, &[node, label]),
+            (None, neighbor) => Self {
+                required_target: neighbor.map(|target| encode_components(&[target]).into()),
+                ..Self::from_prefix(direction, &[node])
+            },
+        })
+    }
+
+    /// Returns the pattern that matches only the triple of `edge`.
+    pub fn from_edge(edge: &Edge) -> Self {
+        Self::from_prefix(Direction::Outgoing, &edge.get_sort_key(Direction::Outgoing))
+    }
+
+    fn from_prefix(direction: Direction, components: &[&str]) -> Self {
+        let mut prefix = SmallVec::new();
+        append_components(&mut prefix, components);
+        let node_hash = hash_key(&prefix[..=components[0].len()]);
+        Self { direction, prefix, required_target: None, node_hash }
+    }
+
+    /// Returns whether the pattern matches the edge with this `key`, which starts with its prefix.
+    pub(super) fn matches_key(&self, key: &[u8]) -> bool {
+        let target = self.required_target.as_deref();
+        target.is_none_or(|target| &key[get_prefix(key, 2).len()..] == target)
+    }
+}
+
+/// Deletions that have not been turned into dead marks, indexed so that a scan can check the edges
+/// that it finds against them.
+#[derive(Debug)]
+pub struct EdgePatternSet(HashSet<EdgePattern>);
+
+impl FromIterator<EdgePattern> for EdgePatternSet {
+    fn from_iter<T: IntoIterator<Item = EdgePattern>>(patterns: T) -> Self {
+        Self(patterns.into_iter().collect())
+    }
+}
+
+/// Returns whether any pattern in `sets` matches `edge`.
+pub(super) fn is_edge_deleted(sets: &[&EdgePatternSet], edge: &Edge) -> bool {
+    let [source, label, target] = edge.get_sort_key(Direction::Outgoing).map(Some);
+    let ends = [(source, None), (None, target), (source, target)];
+    let selectors = ends.into_iter().flat_map(|ends| [(ends, None), (ends, label)]);
+    let patterns =
+        selectors.filter_map(|((source, target), label)| EdgePattern::new(source, label, target));
+    contains_any(sets, patterns)
+}
+
+/// Returns whether a single pattern in `sets` matches every edge that `scan` can find.
+pub(super) fn is_scan_deleted(sets: &[&EdgePatternSet], scan: &EdgeScan) -> bool {
+    let (source, target) = match scan.direction {
+        Direction::Outgoing => (scan.node, None),
+        Direction::Incoming => (None, scan.node),
+    };
+    contains_any(
+        sets,
+        [None, scan.label].into_iter().filter_map(|label| EdgePattern::new(source, label, target)),
+    )
+}
+
+fn contains_any(sets: &[&EdgePatternSet], mut patterns: impl Iterator<Item = EdgePattern>) -> bool {
+    !sets.is_empty() && patterns.any(|pattern| sets.iter().any(|set| set.0.contains(&pattern)))
+}

@@ -1,0 +1,105 @@
+//! What operations read from runs that are too large to be downloaded whole.
+
+use lantern_run::{Direction, EdgeScan};
+use lantern_snapshot::{Effect, Snapshot};
+
+use crate::fixture::{
+    Fixture, commit, count_downloads, create_scan, delete_edges, list_part_ids, put_edge, put_row,
+};
+
+/// Returns distinct ids without long common prefixes.
+fn format_id(number: u32) -> String {
+    format!("{:016x}", u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+async fn count_edges(snapshot: &Snapshot, direction: Direction, node: &str) -> usize {
+    snapshot.scan_edges(&create_scan(direction, Some(node), usize::MAX)).await.unwrap().len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn hub_costs_only_what_is_taken_of_it() {
+    const DEGREE: u32 = 1_000_000;
+    let fixture = Fixture::new();
+    let mut effects: Vec<_> =
+        (0..DEGREE).map(|number| put_edge(&format_id(number), "x", "hub")).collect();
+    effects.push(put_edge("leaf", "x", "other"));
+    let stored = fixture.compact(&commit(&fixture.create_snapshot(), effects).await, 0).await;
+    assert!(stored.get_object_keys().len() > 1);
+
+    let snapshot = fixture.reopen(&stored).await;
+    let scan = EdgeScan {
+        after: Some(["hub", "x", "8"]),
+        ..create_scan(Direction::Incoming, Some("hub"), 10)
+    };
+    let page = snapshot.scan_edges(&scan).await.unwrap();
+    assert!(page.len() == 10 && page.iter().all(|edge| edge.source.starts_with("8000")));
+    assert!(count_downloads(&snapshot).1 < 500_000, "{:?}", count_downloads(&snapshot));
+
+    let snapshot = fixture.reopen(&stored).await;
+    let deleted = commit(&snapshot, vec![delete_edges(None, Some("hub"))]).await;
+    assert_eq!(count_downloads(&deleted), (0, 0));
+    assert_eq!(count_edges(&snapshot, Direction::Outgoing, &format_id(5)).await, 1);
+    assert_eq!(count_edges(&deleted, Direction::Outgoing, &format_id(5)).await, 0);
+    assert_eq!(count_edges(&deleted, Direction::Incoming, "hub").await, 0);
+    assert!(count_downloads(&deleted).1 < 500_000, "{:?}", count_downloads(&deleted));
+
+    let snapshot = fixture.reopen(&deleted).await;
+    assert_eq!(snapshot.get_part_statistics()[0].dead_edge_count, DEGREE);
+    assert_eq!(count_edges(&snapshot, Direction::Incoming, "hub").await, 0);
+    assert_eq!(count_edges(&snapshot, Direction::Incoming, "other").await, 1);
+    assert!(count_downloads(&snapshot).1 < 500_000, "{:?}", count_downloads(&snapshot));
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_marks_are_stored_apart_and_read_on_first_use() {
+    const ROW_COUNT: u32 = 300_000;
+    let fixture = Fixture::new();
+    let ids: Vec<String> = (0..ROW_COUNT).map(format_id).collect();
+    let effects = ids.iter().flat_map(|id| [put_row(id, "{}"), put_edge(id, "x", "")]).collect();
+    let snapshot = fixture.compact(&commit(&fixture.create_snapshot(), effects).await, 0).await;
+    let delete_row = |id: &String| [Effect::DeleteRow(id.into()), delete_edges(Some(id), None)];
+    let snapshot = commit(&snapshot, ids.iter().step_by(3).flat_map(delete_row).collect()).await;
+
+    let state = fixture.checkpoint(&snapshot).await;
+    assert!(state.len() < 200);
+    let snapshot = Snapshot::open(fixture.create_store(), snapshot.get_position(), &state).unwrap();
+    assert_eq!(snapshot.get_row_count(), 200_000);
+    assert_eq!(count_downloads(&snapshot), (0, 0));
+
+    let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
+    for snapshot in [snapshot.clone(), fixture.compact(&snapshot, 0).await] {
+        let locations = snapshot.locate_rows(&ids).await.unwrap();
+        assert!(locations.iter().enumerate().all(|(index, row)| row.is_some() == (index % 3 != 0)));
+        assert_eq!(count_edges(&snapshot, Direction::Incoming, "").await, 200_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn written_run_is_read_from_the_cache() {
+    let fixture = Fixture::new();
+    let snapshot = commit(&fixture.create_snapshot(), vec![put_row("a", "{}")]).await;
+    let snapshot = fixture.compact(&snapshot, 0).await;
+    assert!(snapshot.get_memory_usage().header_bytes > 0);
+    snapshot.release_headers();
+    assert_eq!(snapshot.get_memory_usage().get_total_bytes(), 0);
+    assert!(snapshot.get_rows(&["a"], &[]).await.unwrap()[0].is_some());
+    assert_eq!(count_downloads(&snapshot), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_small_applies_keep_few_parts_and_free_their_pending_deletions() {
+    let fixture = Fixture::new();
+    let snapshot = commit(&fixture.create_snapshot(), vec![put_edge("a", "x", "b")]).await;
+    let mut snapshot = fixture.compact(&snapshot, 0).await;
+    let stored_ids = list_part_ids(&snapshot);
+    let reservation = snapshot.reserve_parts(&stored_ids).unwrap();
+    assert!(snapshot.reserve_parts(&stored_ids).is_none());
+    drop(reservation);
+    assert!(snapshot.reserve_parts(&stored_ids).is_some());
+    // Freeing a chain of this length recursively would overflow the stack.
+    for id in (0..50_000).map(format_id) {
+        snapshot = commit(&snapshot, vec![put_row(&id, "{}"), delete_edges(Some(&id), None)]).await;
+        assert!(list_part_ids(&snapshot).len() <= 24);
+    }
+    assert_eq!(snapshot.get_row_count(), 50_000);
+}

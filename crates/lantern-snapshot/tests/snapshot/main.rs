@@ -1,0 +1,8 @@
+//! Tests of snapshots and of the runs below them, on an in-memory bucket.
+
+mod damage;
+mod fixture;
+mod large_runs;
+mod model;
+mod mutation;
+mod requests;
