@@ -126,10 +126,13 @@ impl<'a> View<'a> {
         let row = &self.state.rows[id];
         let mut fields = row.fields.clone();
         if let Some(names) = select {
+            let selects_all = names.iter().any(|name| name == "*");
             for (name, vector) in &row.vectors {
                 fields.insert(name.clone(), encode_vector(vector, self.vector_encoding));
             }
-            fields.retain(|field, _| names.iter().any(|name| name == field || name == "*"));
+            if !selects_all {
+                fields = select_members(fields, "", names);
+            }
         }
         ResultRow { id: id.to_owned(), version: row.version, fields, ..ResultRow::default() }
     }
@@ -252,6 +255,27 @@ impl<'a> View<'a> {
         }
         extended
     }
+}
+
+/// Keeps the values whose dotted path is in `names`, and the objects and arrays around them.
+fn select_members(members: Fields, path_prefix: &str, names: &[String]) -> Fields {
+    let select = |(name, value)| {
+        let selected = select_value(value, &format!("{path_prefix}{name}"), names)?;
+        Some((name, selected))
+    };
+    members.into_iter().filter_map(select).collect()
+}
+
+fn select_value(value: Value, path: &str, names: &[String]) -> Option<Value> {
+    let selected: Value = match value {
+        _ if names.iter().any(|name| name == path) => return Some(value),
+        Value::Object(members) => select_members(members, &format!("{path}."), names).into(),
+        Value::Array(items) => {
+            items.into_iter().filter_map(|item| select_value(item, path, names)).collect()
+        }
+        _ => return None,
+    };
+    (selected != serde_json::json!({}) && selected != serde_json::json!([])).then_some(selected)
 }
 
 /// Paths by their last id.
