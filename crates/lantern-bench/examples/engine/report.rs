@@ -1,0 +1,149 @@
+//! Samples the counters and prints their differences.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use lantern_bucket::MemoryBucket;
+use lantern_node::{Node, NodeMetrics};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::generator::Generator;
+
+fn read_clock(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+pub fn get_thread_cpu_time() -> Duration {
+    read_clock(ClockId::ThreadCPUTime)
+}
+
+struct Replies {
+    success_count: u64,
+    failure_count: u64,
+    latencies_us: Histogram<u64>,
+}
+
+impl Default for Replies {
+    fn default() -> Self {
+        let latencies_us = Histogram::new(3).expect("3 significant digits are supported");
+        Self { success_count: 0, failure_count: 0, latencies_us }
+    }
+}
+
+#[derive(Default)]
+pub struct Recorder {
+    commits: Mutex<Replies>,
+    queries: Mutex<Replies>,
+}
+
+impl Recorder {
+    /// `latency` is `None` during the warm-up.
+    pub fn record_reply(&self, is_commit: bool, status: u16, latency: Option<Duration>) {
+        let mut replies = if is_commit { self.commits.lock() } else { self.queries.lock() };
+        if status != 200 {
+            replies.failure_count += 1;
+            return;
+        }
+        replies.success_count += 1;
+        if let Some(latency) = latency {
+            replies.latencies_us.record(latency.as_micros() as u64).expect("the histogram grows");
+        }
+    }
+
+    pub fn has_failures(&self) -> bool {
+        self.commits.lock().failure_count > 0
+    }
+}
+
+#[derive(Clone)]
+pub struct Sample {
+    time: Duration,
+    /// Of the process, without the generation of requests.
+    cpu_time: Duration,
+    commit_count: u64,
+    chunk_bytes: u64,
+    live_bytes: u64,
+    stored_bytes: u64,
+    run_object_count: usize,
+    metrics: NodeMetrics,
+}
+
+pub fn print_header() {
+    println!(
+        "  time  commits/s  CPU us/commit  PUT/s  manifests/s  GET/s  run bytes/committed  \
+         stored/live  run objects  tail MiB  memory MiB"
+    );
+}
+
+impl Sample {
+    pub fn take(
+        node: &Node,
+        store: &MemoryBucket,
+        recorder: &Recorder,
+        generator: &Generator,
+        time: Duration,
+        generator_time: Duration,
+    ) -> Self {
+        Self {
+            time,
+            cpu_time: read_clock(ClockId::ProcessCPUTime) - generator_time,
+            commit_count: recorder.commits.lock().success_count,
+            chunk_bytes: generator.chunk_bytes,
+            live_bytes: generator.get_live_bytes(),
+            stored_bytes: store.get_statistics().stored_bytes,
+            run_object_count: store.inspect_keys("runs/").len(),
+            metrics: node.get_metrics(),
+        }
+    }
+
+    pub fn print_interval(&self, start: &Self) {
+        let subtract = |get_value: fn(&Self) -> u64| (get_value(self) - get_value(start)) as f64;
+        let seconds = (self.time - start.time).as_secs_f64();
+        let commit_count = subtract(|sample| sample.commit_count);
+        println!(
+            "{:6} {:10.0} {:14.1} {:6.1} {:12.1} {:6.1} {:20.2} {:12.2} {:12} {:9} {:11}",
+            self.time.as_secs(),
+            commit_count / seconds,
+            (self.cpu_time - start.cpu_time).as_micros() as f64 / commit_count,
+            subtract(|sample| sample.metrics.bucket.requests.put) / seconds,
+            subtract(|sample| sample.metrics.tenant.checkpoint_count) / seconds,
+            subtract(|sample| sample.metrics.bucket.requests.get) / seconds,
+            subtract(|sample| sample.metrics.tenant.written_run_bytes)
+                / subtract(|sample| sample.chunk_bytes),
+            self.stored_bytes as f64 / self.live_bytes as f64,
+            self.run_object_count,
+            self.metrics.tail_bytes >> 20,
+            self.metrics.memory_bytes >> 20,
+        );
+    }
+}
+
+pub fn print_summary(
+    node: &Node,
+    store: &MemoryBucket,
+    recorder: &Recorder,
+    generator: &Generator,
+) {
+    for (name, replies) in
+        [("commits", recorder.commits.lock()), ("queries", recorder.queries.lock())]
+    {
+        let [p50, p99, p999] = [0.5, 0.99, 0.999]
+            .map(|quantile| replies.latencies_us.value_at_quantile(quantile) as f64 / 1000.0);
+        let Replies { success_count, failure_count, .. } = *replies;
+        println!(
+            "{name}: {success_count} answered, {failure_count} failed; \
+             p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1} ms"
+        );
+    }
+    let metrics = node.get_metrics().tenant;
+    let live_bytes = generator.get_live_bytes() as f64;
+    println!(
+        "after a checkpoint: stored/live {:.2}; {} background merges, {} freezes, {} failures",
+        store.get_statistics().stored_bytes as f64 / live_bytes,
+        metrics.merge_count,
+        metrics.freeze_count,
+        metrics.failed_maintenance_count,
+    );
+}

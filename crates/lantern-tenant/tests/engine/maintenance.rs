@@ -1,0 +1,168 @@
+//! Checkpoints, merges, collection, release and deletion.
+
+use futures::future::join_all;
+use lantern_api::*;
+use lantern_bucket::FaultProfile;
+use lantern_tenant::{TenantError, TenantOptions};
+use serde_json::json;
+
+use crate::support::*;
+
+/// Sizes at which a few hundred rows exercise every kind of build.
+fn create_small_options() -> TenantOptions {
+    TenantOptions {
+        checkpoint_bytes: 30_000,
+        max_memtable_bytes: 150_000,
+        checkpoint_run_bytes: 30_000,
+        max_inline_merge_bytes: 40_000,
+        apply_record_count: 8,
+        freeze_row_count: 10,
+        ..Default::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn churn_keeps_runs_and_space_bounded_and_answers_exact() {
+    let owner = &Owner::create_with(create_small_options()).await;
+    owner.client.set_profile(FaultProfile::STANDARD);
+    let mut revisions = [0; 400];
+    let runtime = owner.get_runtime();
+    for round in 1..=200 {
+        let indexes = [(); 16].map(|()| runtime.random_u64() as usize % revisions.len());
+        let write_row = |index| {
+            revisions[index] = round;
+            let padding: String =
+                (0..40).map(|_| format!("{:016x}", runtime.random_u64())).collect();
+            owner.commit(json!([upsert(
+                &format!("{index:04}"),
+                json!({"revision": round, "padding": padding})
+            )]))
+        };
+        join_all(indexes.map(write_row)).await;
+        let expected_count = revisions.iter().filter(|revision| **revision > round / 2).count();
+        assert_eq!(
+            owner.count_rows(json!({"revision": {"$gt": round / 2}})).await,
+            expected_count as u64
+        );
+        assert!(owner.tenant.get_statistics().run_count <= 16);
+    }
+    owner.tenant.checkpoint().await.unwrap();
+    sleep_seconds(30).await;
+    let (statistics, metrics) = (owner.tenant.get_statistics(), owner.context.get_metrics());
+    assert!(metrics.freeze_count > 0 && metrics.merge_count > 0, "{metrics:?}");
+    assert_eq!((metrics.memtable_bytes, metrics.failed_maintenance_count), (0, 0));
+    assert!(4 * statistics.dead_bytes < statistics.run_bytes, "{statistics:?}");
+    assert_eq!(owner.list_run_keys().len(), statistics.run_count);
+    assert_eq!(owner.read_rows().await, owner.take_over().await.read_rows().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_checkpoint_costs_two_puts_even_when_it_merges() {
+    let owner = Owner::create().await;
+    // Without latency there are no hedged requests.
+    owner.client.set_profile(FaultProfile::NONE);
+    for revision in 0..12 {
+        owner.write_rows(10, revision).await;
+        sleep_seconds(60).await;
+        let put_count = owner.client.get_statistics().requests.put;
+        owner.tenant.checkpoint().await.unwrap();
+        assert_eq!(owner.client.get_statistics().requests.put - put_count, 2);
+    }
+    assert_eq!(owner.tenant.get_statistics().run_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_are_refused_while_checkpoints_lag() {
+    let owner = Owner::create_with(create_small_options()).await;
+    let refused = json!({"request_id": "refused", "operations": []});
+    let (_, result) = tokio::join!(owner.write_rows(200, 1), owner.send(refused.clone()));
+    let error = get_api_error(result);
+    assert_eq!((error.code, error.outcome), (ErrorCode::Overloaded, Outcome::Refused));
+    sleep_seconds(5).await;
+    assert!(!owner.send(refused).await.unwrap().replayed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_removes_deleted_data_from_the_bucket() {
+    let owner = Owner::create().await;
+    owner.write_rows(20, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let old_keys = owner.list_run_keys();
+    owner.commit(json!([{"op": "delete", "id": "0003"}])).await;
+    assert_eq!(owner.tenant.compact().await.unwrap(), Position(2));
+    sleep_seconds(10).await;
+    let statistics = owner.tenant.get_statistics();
+    assert_eq!((statistics.run_count, statistics.dead_bytes, statistics.row_count), (1, 0, 19));
+    assert!(matches!(&owner.list_run_keys()[..], [key] if *key != old_keys[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_deletes_the_orphans_of_a_deposed_owner() {
+    let owner = Owner::create().await;
+    owner.write_rows(5, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner.write_rows(5, 2).await;
+    let successor = owner.take_over().await;
+    // This checkpoint merges the linked run away, and must not delete it when its CAS loses.
+    let linked_keys = owner.list_run_keys();
+    assert!(matches!(owner.tenant.checkpoint().await, Err(TenantError::NotOwner)));
+    successor.process.pause();
+    let client = owner.client.clone();
+    drop(owner);
+    sleep_seconds(60).await;
+    assert!(client.inspect_keys("runs/").contains(&linked_keys[0]));
+    successor.process.resume();
+
+    let foreign_keys = ["runs/lab/3-later-epoch", "runs/lab2/1-other-tenant"];
+    for key in foreign_keys.iter().chain(&["runs/lab/1-orphan"]) {
+        client.overwrite_object(key, Some("content".into()));
+    }
+    sleep_seconds(200).await;
+    let keys = successor.list_run_keys();
+    assert!(keys[0].starts_with("runs/lab/2-") && keys[1..] == foreign_keys, "{keys:?}");
+    assert_eq!(successor.take_over().await.count_rows(json!({"revision": 2})).await, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_tenant_makes_no_requests() {
+    let owner = Owner::create().await;
+    owner.write_rows(5, 1).await;
+    owner.tenant.pin_snapshot(PinRequest { ttl_seconds: 100_000 }).await.unwrap();
+    owner.write_rows(5, 2).await;
+    sleep_seconds(300).await;
+    let requests = owner.client.get_statistics().requests;
+    sleep_seconds(3600).await;
+    assert_eq!(owner.client.get_statistics().requests, requests);
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_saves_commits_in_flight_and_admits_no_more() {
+    let owner = Owner::create().await;
+    let late_commit = async {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        owner.send(json!({"operations": []})).await
+    };
+    let (_, released, late) =
+        tokio::join!(owner.write_rows(3, 1), owner.tenant.release(), late_commit);
+    released.unwrap();
+    assert!(matches!(late, Err(TenantError::NotOwner)), "{late:?}");
+    let successor = owner.take_over().await;
+    let statistics = successor.tenant.get_statistics();
+    assert_eq!((statistics.row_count, statistics.memtable_bytes), (3, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_removes_every_run_but_none_of_a_recreated_tenant() {
+    let owner = Owner::create().await;
+    owner.client.set_profile(FaultProfile::STANDARD);
+    owner.send(json!({"request_id": "id", "operations": [upsert("a", json!({}))]})).await.unwrap();
+    owner.tenant.pin_snapshot(PinRequest::default()).await.unwrap();
+    assert_eq!(owner.tenant.delete().await.unwrap(), Position(1));
+
+    let recreated = owner.take_over().await;
+    assert_eq!(recreated.tenant.get_request("id").await.unwrap(), RequestStatus::NotSeen);
+    assert_eq!(recreated.write_rows(1, 1).await, Position(2));
+    recreated.tenant.checkpoint().await.unwrap();
+    sleep_seconds(900).await;
+    assert!(matches!(&owner.list_run_keys()[..], [key] if key.starts_with("runs/lab/2-")));
+}

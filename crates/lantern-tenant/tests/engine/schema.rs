@@ -1,0 +1,58 @@
+//! Declaring and dropping fields.
+
+use lantern_api::*;
+use serde_json::json;
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn declaration_is_idempotent_and_conflicts_with_rows_and_other_settings() {
+    let owner = Owner::create().await;
+    let declare = |schema| owner.tenant.update_schema(parse(schema));
+    for _ in 0..2 {
+        assert_eq!(declare(json!({"text": {"title": {}}})).await.unwrap(), Position(1));
+    }
+    let result = declare(json!({"vectors": {"embedding": {"dimensions": 3}}})).await;
+    assert_eq!(get_api_error(result).code, ErrorCode::SchemaConflict);
+    // The row is still unconfirmed when the declaration looks for it.
+    let commit = owner.commit(json!([upsert("a", json!({"summary": null}))]));
+    let (_, result) = tokio::join!(commit, declare(json!({"text": {"summary": {}}})));
+    assert_eq!(get_api_error(result).code, ErrorCode::SchemaConflict);
+
+    let schema = owner.take_over().await.tenant.describe("node").await.unwrap().schema;
+    assert_eq!(schema.text.keys().collect::<Vec<_>>(), ["body", "title"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn patch_does_not_restore_a_field_whose_drop_is_unconfirmed() {
+    let owner = Owner::create().await;
+    let fields = json!({"secret": 1, "kept": 2, "embedding": [1, 0]});
+    owner.commit(json!([upsert("stored", fields.clone())])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let create_patch = |id| json!({"op": "patch", "id": id, "set": {"patched": true}});
+    let (_, first_drop, second_drop, _) = tokio::join!(
+        owner.commit(json!([upsert("recent", fields)])),
+        owner.tenant.drop_field("secret"),
+        owner.tenant.drop_field("embedding"),
+        owner.commit(json!([create_patch("stored"), create_patch("recent")])),
+    );
+    assert_eq!((first_drop.unwrap(), second_drop.unwrap()), (Position(3), Position(4)));
+    let row = json!({"kept": 2, "patched": true});
+    assert_eq!(owner.read_rows().await, json!({"stored": row, "recent": row}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_field_can_be_declared_anew() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("old", json!({"embedding": [1, 0]}))])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner.tenant.drop_field("embedding").await.unwrap();
+    let schema = json!({"vectors": {"embedding": {"dimensions": 3}}});
+    owner.tenant.update_schema(parse(schema)).await.unwrap();
+    owner.commit(json!([upsert("new", json!({"embedding": [1, 0, 2]}))])).await;
+    let expected = json!({"old": {}, "new": {"embedding": [1.0, 0.0, 2.0]}});
+    let owner = owner.take_over().await;
+    assert_eq!(owner.read_rows().await, expected);
+    owner.tenant.compact().await.unwrap();
+    assert_eq!(owner.read_rows().await, expected);
+}

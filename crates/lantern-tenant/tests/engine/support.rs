@@ -1,0 +1,170 @@
+//! A tenant, its bucket, and ways to move it to another process.
+
+use std::time::Duration;
+
+use lantern_api::*;
+use lantern_bucket::{Connectivity, FaultProfile, MemoryBucket};
+use lantern_cache::{Cache, CacheOptions};
+use lantern_log::{Log, LogOptions, NodeIdentity};
+use lantern_runtime::{Runtime, SimulatedProcess};
+use lantern_tenant::{Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state};
+use serde_json::{Value, json};
+
+/// `standard` latencies without its errors and its stale listings.
+pub const DELAYED: FaultProfile =
+    FaultProfile { throttle_probability: 0.0, listing_lag_ms: 0.0, ..FaultProfile::STANDARD };
+
+/// One process that owns, or has owned, the tenant.
+pub struct Owner {
+    pub tenant: Tenant,
+    pub context: TenantContext,
+    pub process: SimulatedProcess,
+    pub client: MemoryBucket,
+    options: TenantOptions,
+    index: u64,
+}
+
+fn get_name() -> TenantName {
+    TenantName::new("lab").unwrap()
+}
+
+pub fn parse<T: serde::de::DeserializeOwned + Validate>(request: Value) -> T {
+    parse_request(request.to_string().as_bytes()).unwrap()
+}
+
+pub fn upsert(id: &str, fields: Value) -> Value {
+    json!({"op": "upsert", "id": id, "fields": fields})
+}
+
+pub fn get_api_error<T: std::fmt::Debug>(result: Result<T, TenantError>) -> ApiError {
+    match result {
+        Err(TenantError::Api(error)) => error,
+        other => panic!("expected an API error, got {other:?}"),
+    }
+}
+
+pub async fn sleep_seconds(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}
+
+impl Owner {
+    pub async fn create() -> Self {
+        Self::create_with(TenantOptions::default()).await
+    }
+
+    pub async fn create_with(options: TenantOptions) -> Self {
+        Self::open(&MemoryBucket::new(DELAYED, 1), options, 1).await
+    }
+
+    /// Opens the tenant in a new process with an empty cache. This one goes on running.
+    pub async fn take_over(&self) -> Self {
+        Self::open(&self.client, self.options.clone(), self.index + 1).await
+    }
+
+    /// Creates the tenant if it does not exist.
+    async fn open(store: &MemoryBucket, options: TenantOptions, index: u64) -> Self {
+        let process = SimulatedProcess::new(index);
+        let runtime = process.get_runtime();
+        let address = format!("node{index}");
+        let client = store.create_client(&address);
+        let bucket = client.open_bucket(&runtime);
+        let cache = Cache::new(bucket.clone(), runtime.clone(), CacheOptions::default());
+        let context = TenantContext::new(runtime.clone(), cache, options.clone());
+        let identity = NodeIdentity { address, instance_id: index };
+        let log = Log::new(bucket, runtime, identity, LogOptions::default());
+        let stream = log.create_stream();
+        let tenant = match log.read_manifest(&get_name()).await.unwrap() {
+            Some(manifest) if manifest.state != lantern_log::ManifestState::Deleted => {
+                let mut recovered = log.claim(manifest).await.unwrap().recover().await.unwrap();
+                let (position, state) =
+                    (recovered.checkpoint_position, recovered.checkpoint_state.clone());
+                let records = std::mem::take(&mut recovered.records);
+                Tenant::start(
+                    &context,
+                    recovered.open(&stream).await.unwrap(),
+                    position,
+                    state,
+                    records,
+                )
+            }
+            tombstone => {
+                let schema = json!({
+                    "vectors": {"embedding": {"dimensions": 2, "metric": "cosine"}},
+                    "text": {"body": {"language": "english"}},
+                });
+                let state = encode_initial_state(&parse(schema)).unwrap();
+                let name = get_name();
+                let created = log.create_tenant(&name, tombstone.as_ref(), state.clone(), &stream);
+                let log = created.await.unwrap();
+                let position = log.get_last_position();
+                Tenant::start(&context, log, position, state, Vec::new())
+            }
+        };
+        Self { tenant: tenant.unwrap(), context, process, client, options, index }
+    }
+
+    pub fn get_runtime(&self) -> Runtime {
+        self.process.get_runtime()
+    }
+
+    pub fn disconnect(&self) {
+        self.client.set_connectivity(Connectivity::Unreachable);
+    }
+
+    /// Returns a UUIDv7 of the present time.
+    pub fn create_request_id(&self) -> String {
+        let runtime = self.get_runtime();
+        let milliseconds = runtime.get_unix_time().as_millis() as u64;
+        let random_bytes = runtime.random_u128().to_le_bytes();
+        let builder = uuid::Builder::from_unix_timestamp_millis(
+            milliseconds,
+            random_bytes.first_chunk().unwrap(),
+        );
+        builder.into_uuid().to_string()
+    }
+
+    /// Sends a commit request, with a new request id if it has none.
+    pub async fn send(&self, mut request: Value) -> Result<CommitResponse, TenantError> {
+        if request.get("request_id").is_none() {
+            request["request_id"] = self.create_request_id().into();
+        }
+        self.tenant.commit(parse(request)).await
+    }
+
+    pub async fn commit(&self, operations: Value) -> CommitResponse {
+        self.send(json!({"operations": operations})).await.unwrap()
+    }
+
+    /// Writes the rows `0000..row_count`, of about 1 kB each, in one commit.
+    pub async fn write_rows(&self, row_count: usize, revision: u64) -> Position {
+        let create_row = |index| {
+            let padding: String =
+                (0..60).map(|_| format!("{:016x}", self.get_runtime().random_u64())).collect();
+            let fields = json!({"revision": revision, "padding": padding, "embedding": [1, index]});
+            upsert(&format!("{index:04}"), fields)
+        };
+        self.commit((0..row_count).map(create_row).collect()).await.position
+    }
+
+    pub async fn query(&self, request: Value) -> Result<QueryResponse, TenantError> {
+        self.tenant.query(parse(request)).await
+    }
+
+    pub async fn query_one(&self, query: Value) -> QueryResult {
+        self.query(json!({"queries": [query]})).await.unwrap().results.remove(0)
+    }
+
+    /// Returns an object from each row id to its fields, vectors included.
+    pub async fn read_rows(&self) -> Value {
+        let rows = self.query_one(json!({"type": "scan", "select": ["*"]})).await.rows.unwrap();
+        rows.into_iter().map(|row| (row.id, Value::from(row.fields))).collect()
+    }
+
+    pub async fn count_rows(&self, filter: Value) -> u64 {
+        self.query_one(json!({"type": "count", "filter": filter})).await.count.unwrap()
+    }
+
+    pub fn list_run_keys(&self) -> Vec<String> {
+        self.client.inspect_keys("runs/")
+    }
+}
