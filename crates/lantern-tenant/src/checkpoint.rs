@@ -95,6 +95,8 @@ impl Engine {
     /// Starts a checkpoint that is retried until it succeeds, unless one is running.
     pub fn start_checkpoint(self: &Arc<Self>, state: &mut State) {
         self.start_job(state, Job::Checkpoint, |engine| async move {
+            // A large record that filled the memtable must be part of this checkpoint.
+            engine.log.wait_confirmed(engine.log.get_last_position()).await?;
             let mut retry_delay = Duration::from_millis(500);
             loop {
                 let result = engine.verify_corruption(engine.write_checkpoint().await).await;

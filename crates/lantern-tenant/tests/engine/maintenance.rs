@@ -75,7 +75,8 @@ async fn small_checkpoint_costs_two_puts_even_when_it_merges() {
 async fn commits_are_refused_while_checkpoints_lag() {
     let owner = Owner::create_with(create_small_options()).await;
     let refused = json!({"request_id": "refused", "operations": []});
-    let (_, result) = tokio::join!(owner.write_rows(200, 1), owner.send(refused.clone()));
+    owner.write_rows(200, 1).await;
+    let result = owner.send(refused.clone()).await;
     let error = get_api_error(result);
     assert_eq!((error.code, error.outcome), (ErrorCode::Overloaded, Outcome::Refused));
     sleep_seconds(5).await;
