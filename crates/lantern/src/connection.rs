@@ -4,7 +4,8 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use lantern_client::{Client, ClientOptions};
+use lantern_api::TenantName;
+use lantern_client::{Client, ClientOptions, TenantClient};
 
 #[derive(Args)]
 pub struct ConnectionArguments {
@@ -42,5 +43,23 @@ impl ConnectionArguments {
             follow_owner: self.follow_owner,
             ..ClientOptions::new(self.url)
         })?)
+    }
+}
+
+/// The flags of a command that works on one tenant.
+#[derive(Args)]
+pub struct TenantCommand<T: Args> {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The name of the tenant
+    #[arg(long, env = "LANTERN_TENANT", value_name = "NAME")]
+    tenant: TenantName,
+    #[command(flatten)]
+    arguments: T,
+}
+
+impl<T: Args> TenantCommand<T> {
+    pub async fn run(self, command: impl AsyncFnOnce(TenantClient, T) -> Result<()>) -> Result<()> {
+        command(self.connection.create_client()?.get_tenant(self.tenant), self.arguments).await
     }
 }

@@ -16,6 +16,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
+use crate::connection::TenantCommand;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -38,8 +40,12 @@ enum Command {
     Serve(serve::ServeArguments),
     /// Run an S3 server that injects latency and faults
     S3sim(lantern_s3sim::Arguments),
+    /// Load rows and edges from a JSONL, CSV or Parquet file
+    Import(TenantCommand<lantern_transfer::ImportArguments>),
+    /// Write a tenant's schema, rows, vectors and edges at one position
+    Export(TenantCommand<lantern_transfer::ExportArguments>),
     /// Query a tenant and print a table or JSON
-    Query(query::QueryArguments),
+    Query(TenantCommand<query::QueryArguments>),
     /// Show the nodes, the busiest tenants and recent takeovers
     Status(status::StatusArguments),
     /// Run a workload, check every answer, and report latency, cost and CPU
@@ -68,7 +74,9 @@ fn run_command(command: Command) -> Result<()> {
         Command::Dev(arguments) => run_async(dev::run_cluster(arguments)),
         Command::Serve(arguments) => serve::run_node(arguments),
         Command::S3sim(arguments) => run_async(lantern_s3sim::run(arguments)),
-        Command::Query(arguments) => run_async(query::run_query(arguments)),
+        Command::Import(command) => run_async(command.run(lantern_transfer::import_file)),
+        Command::Export(command) => run_async(command.run(lantern_transfer::export_tenant)),
+        Command::Query(command) => run_async(command.run(query::run_query)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),
         Command::Token(command) => token::run_command(command),

@@ -9,23 +9,15 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use lantern_api::{
     CountQuery, Filter, GetQuery, Query, QueryRequest, QueryResult, ResultRow, ScanQuery, Schema,
-    SearchQuery, TenantName, TextQuery, VectorQuery, parse_request,
+    SearchQuery, TextQuery, VectorQuery, parse_request,
 };
 use lantern_client::TenantClient;
 use serde_json::Value;
 
-use crate::{
-    connection::ConnectionArguments,
-    output::{print_json, print_table},
-};
+use crate::output::{print_json, print_table};
 
 #[derive(Args)]
 pub struct QueryArguments {
-    #[command(flatten)]
-    connection: ConnectionArguments,
-    /// The tenant to query
-    #[arg(long, env = "LANTERN_TENANT")]
-    tenant: TenantName,
     /// A whole query request: JSON, a file name, or - for standard input
     #[arg(conflicts_with = "QueryFlags")]
     request: Option<String>,
@@ -65,8 +57,7 @@ struct QueryFlags {
     select: Option<Vec<String>>,
 }
 
-pub async fn run_query(arguments: QueryArguments) -> Result<()> {
-    let tenant = arguments.connection.create_client()?.get_tenant(arguments.tenant);
+pub async fn run_query(tenant: TenantClient, arguments: QueryArguments) -> Result<()> {
     let request = match arguments.request {
         Some(source) => parse_request(&read_request(source)?)?,
         None => build_request(&tenant, arguments.flags).await?,

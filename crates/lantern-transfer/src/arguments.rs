@@ -1,0 +1,115 @@
+//! The flags of `lantern import`.
+
+use std::{num::NonZeroUsize, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use encoding_rs::Encoding;
+use lantern_api::{Schema, TextField, Validate, VectorField, parse_request};
+use serde::de::DeserializeOwned;
+
+use crate::source::ColumnType;
+
+/// What to import, and how to read it.
+#[derive(Args, Clone, Debug)]
+pub struct ImportArguments {
+    /// The file, or - for standard input. A record with `id` is a row; one with `source`, `label`
+    /// and `target` is an edge. The other keys are its fields
+    pub(crate) file: PathBuf,
+    /// The format [default: from the file's extension, or jsonl]
+    #[arg(long)]
+    pub(crate) format: Option<Format>,
+    /// A JSON schema file, as for PUT /v1/tenants/{tenant}
+    #[arg(long, value_name = "FILE")]
+    schema: Option<PathBuf>,
+    /// Declare a text field; can be repeated
+    #[arg(long, value_name = "NAME[:LANGUAGE]", value_parser = parse_text_field)]
+    text: Vec<(String, TextField)>,
+    /// Declare a vector field; can be repeated
+    #[arg(long, value_name = "NAME:DIMENSIONS[:METRIC]", value_parser = parse_vector_field)]
+    vector: Vec<(String, VectorField)>,
+    /// The key that names a row
+    #[arg(long, value_name = "KEY", default_value = "id")]
+    pub(crate) id_key: String,
+    /// The label of edges that have none
+    #[arg(long)]
+    pub(crate) label: Option<String>,
+    /// The type of a CSV column, instead of the inferred one; can be repeated. TYPE is string,
+    /// number, decimal-comma, boolean, json, date-dmy or date-mdy
+    #[arg(long, value_name = "NAME=TYPE", value_parser = parse_column_type)]
+    pub(crate) column_type: Vec<(String, ColumnType)>,
+    /// The encoding of a file without a byte-order mark, such as windows-1252 [default: UTF-8]
+    #[arg(long, value_parser = parse_encoding)]
+    pub(crate) encoding: Option<&'static Encoding>,
+    /// Report each invalid record and go on, instead of stopping at the first
+    #[arg(long)]
+    pub(crate) skip_invalid: bool,
+    /// Start from the first record even if an interrupted import of this file can be resumed
+    #[arg(long)]
+    pub(crate) restart: bool,
+    /// The most commits in flight, each of about 1 MiB
+    #[arg(long, value_name = "COUNT", default_value = "48")]
+    pub(crate) concurrency: NonZeroUsize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(crate) enum Format {
+    /// One object on each line, a JSON array of objects, or the output of `lantern export`
+    Jsonl,
+    /// Separated by commas, semicolons, tabs or vertical bars
+    Csv,
+    Parquet,
+}
+
+impl ImportArguments {
+    pub(crate) fn get_format(&self) -> Format {
+        let extension = self.file.extension().unwrap_or_default().to_ascii_lowercase();
+        self.format.unwrap_or(match extension.to_str() {
+            Some("csv" | "tsv" | "txt") => Format::Csv,
+            Some("parquet" | "pq") => Format::Parquet,
+            _ => Format::Jsonl,
+        })
+    }
+
+    /// Returns the fields that `--schema`, `--text` and `--vector` declare.
+    pub(crate) fn read_schema(&self) -> Result<Schema> {
+        let read_file =
+            |path: &PathBuf| -> Result<Schema> { Ok(parse_request(&std::fs::read(path)?)?) };
+        let mut schema = match &self.schema {
+            Some(path) => {
+                read_file(path).with_context(|| format!("--schema {}", path.display()))?
+            }
+            None => Schema::default(),
+        };
+        schema.text.extend(self.text.iter().cloned());
+        schema.vectors.extend(self.vector.iter().cloned());
+        schema.validate()?;
+        Ok(schema)
+    }
+}
+
+fn parse_variant<T: DeserializeOwned + Default>(name: Option<&str>) -> Result<T> {
+    Ok(name.map(|name| serde_json::from_value(name.into())).transpose()?.unwrap_or_default())
+}
+
+fn parse_text_field(text: &str) -> Result<(String, TextField)> {
+    let mut parts = text.splitn(2, ':');
+    let name = parts.next().unwrap_or_default().to_owned();
+    Ok((name, TextField { language: parse_variant(parts.next())? }))
+}
+
+fn parse_vector_field(text: &str) -> Result<(String, VectorField)> {
+    let mut parts = text.splitn(3, ':');
+    let name = parts.next().unwrap_or_default().to_owned();
+    let dimensions = parts.next().context("expected NAME:DIMENSIONS")?.parse()?;
+    Ok((name, VectorField { dimensions, metric: parse_variant(parts.next())? }))
+}
+
+fn parse_column_type(text: &str) -> Result<(String, ColumnType)> {
+    let (name, type_name) = text.rsplit_once('=').context("expected NAME=TYPE")?;
+    Ok((name.to_owned(), ColumnType::from_str(type_name, true).map_err(anyhow::Error::msg)?))
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding> {
+    Encoding::for_label(label.as_bytes()).context("unknown encoding")
+}

@@ -1,0 +1,158 @@
+//! Conversion of a chunk of records to the body of one commit.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use lantern_api::{
+    CommitRequest, Fields, Operation, Schema, Upsert, UpsertEdge, VectorEncoding, abbreviate_text,
+    check_limit, encode_vector_bytes,
+    limits::{MAX_ID_BYTES, MAX_ROW_BYTES},
+};
+use serde_json::Value;
+
+use crate::{
+    ImportArguments,
+    source::{Chunk, Location, Record},
+};
+
+pub(crate) const EDGE_KEYS: [&str; 3] = ["source", "label", "target"];
+
+/// One commit of an import.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub(crate) request_id: String,
+    pub(crate) body: Bytes,
+    /// The location of each operation.
+    pub(crate) locations: Vec<Location>,
+    /// The hash of each row id and edge, by which two batches that write one of them are ordered.
+    pub(crate) key_hashes: Vec<u64>,
+    pub(crate) edge_count: usize,
+    /// Without `--skip-invalid`, the batch ends before the first of these.
+    pub(crate) errors: Vec<anyhow::Error>,
+    pub(crate) progress: f64,
+    /// Marks the end of the file; such a batch is empty.
+    pub(crate) is_last: bool,
+}
+
+pub(crate) fn build_batch(
+    chunk: Chunk,
+    request_id: String,
+    arguments: &ImportArguments,
+    schema: &Schema,
+) -> Batch {
+    let mut batch = Batch { request_id, progress: chunk.progress, ..Batch::default() };
+    let mut operations = Vec::new();
+    for (location, record) in (chunk.parse_records)() {
+        match record.and_then(|record| convert_record(record, arguments, schema)) {
+            Ok((operation, key_hash)) => {
+                batch.locations.push(location);
+                batch.key_hashes.push(key_hash);
+                batch.edge_count += usize::from(matches!(operation, Operation::UpsertEdge(_)));
+                operations.push(operation);
+            }
+            Err(error) => batch.errors.push(error.context(location)),
+        }
+        if !batch.errors.is_empty() && !arguments.skip_invalid {
+            break;
+        }
+    }
+    let request = CommitRequest {
+        request_id: batch.request_id.clone(),
+        operations,
+        preconditions: Vec::new(),
+    };
+    batch.body = serde_json::to_vec(&request).expect("a request has only string keys").into();
+    batch
+}
+
+/// Makes the checks that a node would make, so that one record cannot abort a whole commit.
+fn convert_record(
+    record: Record,
+    arguments: &ImportArguments,
+    schema: &Schema,
+) -> Result<(Operation, u64)> {
+    let mut operation = match record {
+        Record::Operation(operation) => operation,
+        Record::Flat(fields) => convert_flat_record(fields, arguments, schema)?,
+    };
+    let (key, row_bytes) = match &mut operation {
+        Operation::Upsert(Upsert { id, fields }) => (vec![&*id], prepare_fields(fields, schema)?),
+        Operation::UpsertEdge(UpsertEdge { source, label, target, fields }) => {
+            (vec![&*source, label, target], prepare_fields(fields, &Schema::default())?)
+        }
+        _ => bail!("an export holds only `upsert` and `upsert_edge` operations"),
+    };
+    key.iter()
+        .try_for_each(|id| check_limit("the length of an id in bytes", id.len(), MAX_ID_BYTES))?;
+    check_limit("the size of the record in bytes", row_bytes, MAX_ROW_BYTES)?;
+    let key_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
+    Ok((operation, key_hash))
+}
+
+fn convert_flat_record(
+    mut fields: Fields,
+    arguments: &ImportArguments,
+    schema: &Schema,
+) -> Result<Operation> {
+    if let Some(id) = take_id(&mut fields, &arguments.id_key)? {
+        // Data frames write null for a missing vector or text.
+        let is_declared =
+            |name: &String| schema.vectors.contains_key(name) || schema.text.contains_key(name);
+        fields.retain(|name, value| !(value.is_null() && is_declared(name)));
+        return Ok(Upsert { id, fields }.into());
+    }
+    let key_names = abbreviate_text(&format!("{:?}", fields.keys().collect::<Vec<_>>()));
+    let [source, label, target] = EDGE_KEYS.map(|key| take_id(&mut fields, key));
+    let (Some(source), Some(target)) = (source?, target?) else {
+        bail!(
+            "the record has no value for {:?}, nor for both \"source\" and \"target\"; its keys are \
+             {key_names}",
+            arguments.id_key
+        );
+    };
+    let label = label?.or(arguments.label.clone());
+    let label = label.context("the edge has no \"label\"; pass a default one with --label")?;
+    Ok(UpsertEdge { source, label, target, fields }.into())
+}
+
+/// Removes the id in `key`, whatever its letter case. An integer becomes its decimal digits.
+fn take_id(fields: &mut Fields, key: &str) -> Result<Option<String>> {
+    let value = fields.remove(key).or_else(|| {
+        let name = fields.keys().find(|name| name.eq_ignore_ascii_case(key))?.clone();
+        fields.remove(&name)
+    });
+    match value {
+        None | Some(Value::Null) => Ok(None),
+        Some(Value::String(id)) => Ok(Some(id)),
+        Some(Value::Number(number)) if !number.is_f64() => Ok(Some(number.to_string())),
+        Some(other) => bail!(
+            "{key:?} is {}; it must be a string or an integer",
+            abbreviate_text(&other.to_string())
+        ),
+    }
+}
+
+/// Checks the declared fields, encodes vectors as base64, and returns a lower bound of the stored
+/// size, so that no row is rejected here that a node would accept.
+fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
+    let mut row_bytes = 0;
+    for (name, value) in fields {
+        if let Some(field) = schema.vectors.get(name) {
+            let mut vector_bytes = Vec::new();
+            field.append_vector(name, value, &mut vector_bytes)?;
+            row_bytes += vector_bytes.len();
+            if !value.is_string() {
+                *value = encode_vector_bytes(&vector_bytes, VectorEncoding::Base64);
+            }
+            continue;
+        }
+        ensure!(
+            !schema.text.contains_key(name) || value.is_string() || value.is_null(),
+            "text field {name:?} is {}; it must be a string",
+            abbreviate_text(&value.to_string())
+        );
+        row_bytes += name.len() + value.as_str().map_or_else(|| value.to_string().len(), str::len);
+    }
+    Ok(row_bytes)
+}

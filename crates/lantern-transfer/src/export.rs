@@ -1,0 +1,144 @@
+//! Export of a tenant at one position.
+//!
+//! The output is JSON Lines: a header with the schema, one `upsert` or `upsert_edge` operation on
+//! each line, and a trailer with their count, by which an import detects a truncated file.
+
+use std::{
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use indicatif::ProgressBar;
+use lantern_api::{
+    EdgesQuery, Operation, Position, Query, QueryRequest, QueryResult, ScanQuery, Schema,
+    TenantName, Upsert, UpsertEdge, VectorEncoding,
+    limits::{MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
+};
+use lantern_client::TenantClient;
+use serde::{Deserialize, Serialize};
+
+pub(crate) const EXPORT_FORMAT_VERSION: u32 = 1;
+/// How long the snapshot of an export that crashed keeps its data in the bucket.
+const SNAPSHOT_TTL_SECONDS: u64 = 24 * 3600;
+const ROW_PAGE_SIZE: usize = 2000;
+
+/// Where to write an export.
+#[derive(Args, Clone, Debug)]
+pub struct ExportArguments {
+    /// The output file, which is replaced only by a complete export [default: standard output]
+    file: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExportHeader {
+    #[serde(rename = "lantern_export")]
+    pub(crate) format_version: u32,
+    tenant: TenantName,
+    position: Position,
+    pub(crate) schema: Schema,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExportTrailer {
+    #[serde(rename = "lantern_export_end")]
+    pub(crate) record_count: u64,
+}
+
+/// Writes the schema, rows, vectors and edges of `tenant`, read from a pinned snapshot.
+pub async fn export_tenant(tenant: TenantClient, arguments: ExportArguments) -> Result<()> {
+    let Some(path) = arguments.file.filter(|path| path != "-") else {
+        return export_snapshot(&tenant, io::stdout()).await;
+    };
+    let describe_failure = || format!("cannot write {}", path.display());
+    if path.exists() && !path.is_file() {
+        let device = std::fs::File::create(&path).with_context(describe_failure)?;
+        return export_snapshot(&tenant, device).await;
+    }
+    let absolute_path = std::path::absolute(&path)?;
+    let mut file = tempfile::NamedTempFile::new_in(absolute_path.parent().unwrap_or(&path))
+        .with_context(describe_failure)?;
+    export_snapshot(&tenant, &mut file).await?;
+    file.as_file().sync_all().with_context(describe_failure)?;
+    file.persist(&path).map(drop).with_context(describe_failure)
+}
+
+async fn export_snapshot(tenant: &TenantClient, output: impl Write) -> Result<()> {
+    let schema = tenant.describe().await?.schema;
+    let earlier_snapshots = tenant.list_snapshots().await?;
+    let position = tenant.pin_snapshot(SNAPSHOT_TTL_SECONDS).await?.position;
+    let header = ExportHeader {
+        format_version: EXPORT_FORMAT_VERSION,
+        tenant: tenant.get_name().clone(),
+        position,
+        schema,
+    };
+    let result = write_export(tenant, header, BufWriter::with_capacity(1 << 20, output)).await;
+    if earlier_snapshots.iter().all(|snapshot| snapshot.position != position)
+        && let Err(error) = tenant.unpin_snapshot(position).await
+    {
+        eprintln!("warning: snapshot {position} stays pinned until it expires: {error}");
+    }
+    result
+}
+
+async fn write_export(
+    tenant: &TenantClient,
+    header: ExportHeader,
+    mut output: impl Write,
+) -> Result<()> {
+    ensure!(
+        tenant.describe().await?.schema == header.schema,
+        "the schema changed while the snapshot was being pinned; run the export again"
+    );
+    write_line(&mut output, &header)?;
+    let progress_bar = ProgressBar::new_spinner();
+    let mut record_count = 0;
+    let select = Some(vec!["*".to_owned()]);
+    let rows = ScanQuery { select, limit: Some(ROW_PAGE_SIZE), ..Default::default() };
+    let edges = EdgesQuery { limit: Some(MAX_RESULT_COUNT), ..Default::default() };
+    for query in [Query::from(rows), edges.into()] {
+        let mut pages = tenant.query_pages(QueryRequest {
+            at_position: Some(header.position),
+            vector_encoding: VectorEncoding::Base64,
+            timeout_ms: Some(MAX_TIMEOUT_MS / 10),
+            queries: vec![query],
+            ..Default::default()
+        });
+        while let Some(page) = pages.read_next_page().await? {
+            for operation in convert_page(page) {
+                write_line(&mut output, &operation)?;
+                record_count += 1;
+            }
+            progress_bar.set_message(format!("{record_count} records"));
+        }
+    }
+    write_line(&mut output, &ExportTrailer { record_count })?;
+    output.flush()?;
+    progress_bar.finish_and_clear();
+    eprintln!(
+        "exported {record_count} records of {} at position {}",
+        header.tenant, header.position
+    );
+    Ok(())
+}
+
+fn convert_page(page: QueryResult) -> impl Iterator<Item = Operation> {
+    let rows =
+        page.rows.into_iter().flatten().map(|row| Upsert { id: row.id, fields: row.fields }.into());
+    rows.chain(page.edges.into_iter().flatten().map(|edge| {
+        UpsertEdge {
+            source: edge.source,
+            label: edge.label,
+            target: edge.target,
+            fields: edge.fields,
+        }
+        .into()
+    }))
+}
+
+fn write_line(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+    serde_json::to_writer(&mut *output, value)?;
+    output.write_all(b"\n")
+}

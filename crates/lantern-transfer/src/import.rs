@@ -1,0 +1,247 @@
+//! The import pipeline: one reader, parsers on all cores, and parallel commits.
+
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{Stream, StreamExt};
+use indicatif::{ProgressBar, ProgressStyle};
+use lantern_api::{ErrorCode, RequestStatus, Schema, TenantDescription};
+use lantern_client::TenantClient;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use crate::{
+    ImportArguments,
+    arguments::Format,
+    batch::{Batch, build_batch},
+    resumption::ImportIdentity,
+    source,
+};
+
+const PROGRESS_STEP_COUNT: f64 = 10_000.0;
+
+/// Loads a file into `tenant`, which is created if it is missing. Of two records with one id, the
+/// later wins. Each commit is atomic; the import as a whole is not.
+pub async fn import_file(tenant: TenantClient, arguments: ImportArguments) -> Result<()> {
+    let file_name = arguments.file.display().to_string();
+    let spool =
+        spool_stream(&arguments.file).with_context(|| format!("cannot read {file_name}"))?;
+    let path = spool.as_deref().unwrap_or(&arguments.file).to_owned();
+    let mut schema = arguments.read_schema()?;
+    if arguments.get_format() == Format::Jsonl
+        && let Some(header) =
+            source::read_export_header(&path, &arguments).context(file_name.clone())?
+    {
+        schema.vectors.extend(header.schema.vectors);
+        schema.text.extend(header.schema.text);
+    }
+    let description = prepare_tenant(&tenant, &schema).await?;
+    let identity = ImportIdentity::load_or_create(&arguments, &description);
+    if identity.is_resumed {
+        eprintln!("resuming an interrupted import; --restart would start from the first record");
+    }
+
+    let start_time = Instant::now();
+    let mut committer = Committer::new(tenant, &arguments, identity.is_resumed);
+    let batches = read_batches(path, arguments, description.schema, identity.import_id.clone());
+    let input_result = committer.submit_batches(batches).await;
+    let commit_result = committer.wait_for_all().await;
+    committer.progress_bar.finish_and_clear();
+    let Committer { row_count, edge_count, invalid_count, .. } = committer;
+    let seconds = start_time.elapsed().as_secs_f64();
+    println!("imported {row_count} rows and {edge_count} edges into {}", description.name);
+    eprintln!("{seconds:.1} s, {:.0} records/s", (row_count + edge_count) as f64 / seconds);
+
+    let result = commit_result.and(input_result);
+    // Only a failure of the cluster leaves something to resume; a corrected file is a new import.
+    if result.as_ref().is_err_and(|error| error.downcast_ref::<lantern_client::Error>().is_some()) {
+        return result.context("the import stopped; run the same command again to resume it");
+    }
+    identity.finish_import()?;
+    result.context(file_name)?;
+    ensure!(invalid_count == 0, "skipped {invalid_count} invalid records");
+    Ok(())
+}
+
+/// Copies standard input or a pipe to a temporary file, since the readers make several passes.
+fn spool_stream(path: &Path) -> Result<Option<tempfile::TempPath>> {
+    let path = if path == "-" { Path::new("/dev/stdin") } else { path };
+    let mut input = std::fs::File::open(path)?;
+    if input.metadata()?.is_file() && !path.starts_with("/dev") {
+        return Ok(None);
+    }
+    let mut file = tempfile::NamedTempFile::new()?;
+    std::io::copy(&mut input, &mut file)?;
+    Ok(Some(file.into_temp_path()))
+}
+
+/// Changes the schema only if it lacks a field, so that a token without the admin scope can import.
+async fn prepare_tenant(tenant: &TenantClient, schema: &Schema) -> Result<TenantDescription> {
+    let has_fields = |existing: &Schema| {
+        schema.text.iter().all(|(name, field)| existing.text.get(name) == Some(field))
+            && schema.vectors.iter().all(|(name, field)| existing.vectors.get(name) == Some(field))
+    };
+    match tenant.describe().await {
+        Ok(description) if has_fields(&description.schema) => Ok(description),
+        Err(error) if error.get_code() != Some(ErrorCode::TenantNotFound) => Err(error.into()),
+        _ => Ok(tenant.put_schema(schema).await?),
+    }
+}
+
+/// Returns the batches in file order. An error of the reader is the last item.
+fn read_batches(
+    path: PathBuf,
+    arguments: ImportArguments,
+    schema: Schema,
+    import_id: String,
+) -> impl Stream<Item = Result<Batch>> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(core_count);
+    let settings = Arc::new((arguments, schema));
+    spawn_blocking(move || {
+        let mut batch_index = 0;
+        let result = source::read_chunks(&path, &settings.0, &settings.1, &mut |chunk| {
+            let (request_id, settings) =
+                (format!("import-{import_id}-{batch_index}"), settings.clone());
+            batch_index += 1;
+            let task = spawn_blocking(move || {
+                Ok(build_batch(chunk, request_id, &settings.0, &settings.1))
+            });
+            sender.blocking_send(task).map_err(|_| anyhow!("the import has stopped"))
+        });
+        // An empty batch marks the end, so that a reader that panics is not taken for one.
+        let last_batch = result.map(|()| Batch { is_last: true, ..Batch::default() });
+        let _ = sender.blocking_send(spawn_blocking(move || last_batch));
+    });
+    futures::stream::poll_fn(move |context| receiver.poll_recv(context))
+        .then(async |task| task.await?)
+}
+
+/// Keeps commits in flight, but never two that write the same row or edge.
+struct Committer {
+    tenant: TenantClient,
+    max_commit_count: usize,
+    skips_invalid_records: bool,
+    /// While resuming: how many more batches may be absent before all later ones surely are.
+    remaining_lookup_count: usize,
+    commits: JoinSet<Result<(Batch, bool)>>,
+    key_hashes_in_flight: HashSet<u64>,
+    progress_bar: ProgressBar,
+    row_count: usize,
+    edge_count: usize,
+    invalid_count: usize,
+}
+
+impl Committer {
+    fn new(tenant: TenantClient, arguments: &ImportArguments, is_resumed: bool) -> Self {
+        let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {eta} left");
+        Self {
+            tenant,
+            max_commit_count: arguments.concurrency.get(),
+            skips_invalid_records: arguments.skip_invalid,
+            remaining_lookup_count: if is_resumed { arguments.concurrency.get() } else { 0 },
+            commits: JoinSet::new(),
+            key_hashes_in_flight: HashSet::new(),
+            progress_bar: ProgressBar::new(PROGRESS_STEP_COUNT as u64)
+                .with_style(style.expect("the template is valid")),
+            row_count: 0,
+            edge_count: 0,
+            invalid_count: 0,
+        }
+    }
+
+    async fn submit_batches(&mut self, batches: impl Stream<Item = Result<Batch>>) -> Result<()> {
+        let mut batches = std::pin::pin!(batches);
+        loop {
+            let mut batch = batches.next().await.context("the reader failed")??;
+            if batch.is_last {
+                return Ok(());
+            }
+            let errors = std::mem::take(&mut batch.errors);
+            if !batch.locations.is_empty() {
+                self.submit_batch(batch).await?;
+            }
+            for error in errors {
+                if !self.skips_invalid_records {
+                    return Err(error);
+                }
+                self.invalid_count += 1;
+                self.progress_bar.suspend(|| eprintln!("skipped {error:#}"));
+            }
+        }
+    }
+
+    async fn submit_batch(&mut self, batch: Batch) -> Result<()> {
+        while self.commits.len() >= self.max_commit_count
+            || batch.key_hashes.iter().any(|hash| self.key_hashes_in_flight.contains(hash))
+        {
+            self.wait_for_commit().await?;
+        }
+        self.key_hashes_in_flight.extend(&batch.key_hashes);
+        self.commits.spawn(commit_batch(
+            self.tenant.clone(),
+            batch,
+            self.remaining_lookup_count > 0,
+        ));
+        Ok(())
+    }
+
+    async fn wait_for_commit(&mut self) -> Result<()> {
+        let (batch, was_sent) =
+            self.commits.join_next().await.context("no commit is in flight")???;
+        for key_hash in &batch.key_hashes {
+            self.key_hashes_in_flight.remove(key_hash);
+        }
+        self.remaining_lookup_count = self.remaining_lookup_count.saturating_sub(was_sent.into());
+        self.row_count += batch.locations.len() - batch.edge_count;
+        self.edge_count += batch.edge_count;
+        let step = (batch.progress * PROGRESS_STEP_COUNT) as u64;
+        self.progress_bar.set_position(step.max(self.progress_bar.position()));
+        self.progress_bar
+            .set_message(format!("{} rows, {} edges", self.row_count, self.edge_count));
+        Ok(())
+    }
+
+    async fn wait_for_all(&mut self) -> Result<()> {
+        let mut result = Ok(());
+        while !self.commits.is_empty() {
+            result = result.and(self.wait_for_commit().await);
+        }
+        result
+    }
+}
+
+/// Returns the batch and whether it was sent. The lookup only saves the upload: a committed batch
+/// that is sent again is replayed.
+async fn commit_batch(
+    tenant: TenantClient,
+    batch: Batch,
+    looks_up_first: bool,
+) -> Result<(Batch, bool)> {
+    if looks_up_first
+        && let Ok(RequestStatus::Committed { .. }) =
+            tenant.get_request_status(&batch.request_id).await
+    {
+        return Ok((batch, false));
+    }
+    match tenant.commit_json(batch.body.clone()).await {
+        Ok(_) => Ok((batch, true)),
+        Err(lantern_client::Error::Api(error)) => match locate_operation(&batch, &error.message) {
+            Some(message) => Err(anyhow!(message)),
+            None => Err(lantern_client::Error::Api(error).into()),
+        },
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Replaces `operations[index]` in a node's message with the location of that record.
+fn locate_operation(batch: &Batch, message: &str) -> Option<String> {
+    let (index, cause) = message.strip_prefix("operations[")?.split_once(']')?;
+    let location = batch.locations.get(index.parse::<usize>().ok()?)?;
+    let (first, last) = (batch.locations.first()?, batch.locations.last()?);
+    Some(format!("{location}{cause}; no record from {first} to {last} was imported"))
+}

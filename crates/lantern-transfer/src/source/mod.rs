@@ -1,0 +1,135 @@
+//! Readers that cut a file into chunks of records.
+//!
+//! A reader runs on one thread and does little more than split the input. The expensive parsing is
+//! a closure in each [`Chunk`], so that it runs on all cores. The same file and flags always give
+//! the same chunks, which resumption relies on.
+
+mod column_type;
+mod csv;
+mod jsonl;
+mod parquet;
+
+use std::{fmt, fs::File, io::Read, path::Path};
+
+use anyhow::Result;
+pub(crate) use column_type::ColumnType;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+pub(crate) use jsonl::read_export_header;
+use lantern_api::{Fields, Operation, Schema};
+
+use crate::{ImportArguments, arguments::Format};
+
+/// About the size at which the log closes a segment, so that other tenants' commits do not wait.
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+const MAX_CHUNK_RECORD_COUNT: usize = 4000;
+
+/// Where a record is in its file, counted from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Location {
+    Line(u64),
+    Row(u64),
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Line(line) => write!(formatter, "line {line}"),
+            Self::Row(row) => write!(formatter, "row {row}"),
+        }
+    }
+}
+
+pub(crate) enum Record {
+    /// A row or an edge, told apart by its keys.
+    Flat(Fields),
+    /// A line of an export.
+    Operation(Operation),
+}
+
+pub(crate) type ParsedRecords = Vec<(Location, Result<Record>)>;
+
+/// The records of one commit.
+pub(crate) struct Chunk {
+    /// The fraction of the file that has been read with this chunk.
+    pub(crate) progress: f64,
+    pub(crate) parse_records: Box<dyn FnOnce() -> ParsedRecords + Send>,
+}
+
+/// Receives the chunks in order; an error stops the reader.
+pub(crate) type ChunkSink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
+
+pub(crate) fn read_chunks(
+    path: &Path,
+    arguments: &ImportArguments,
+    schema: &Schema,
+    sink: ChunkSink,
+) -> Result<()> {
+    match arguments.get_format() {
+        Format::Jsonl => jsonl::read_chunks(path, arguments, sink),
+        Format::Csv => csv::read_chunks(path, arguments, schema, sink),
+        Format::Parquet => parquet::read_chunks(path, schema, sink),
+    }
+}
+
+/// Opens a text file as UTF-8 without a byte-order mark.
+fn open_text(path: &Path, arguments: &ImportArguments) -> Result<impl Read + use<>> {
+    let mut builder = DecodeReaderBytesBuilder::new();
+    builder.encoding(arguments.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
+    Ok(builder.build(File::open(path)?))
+}
+
+fn decode_utf8(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).map_err(|_| {
+        anyhow::anyhow!("the text is not UTF-8; pass its encoding, such as --encoding windows-1252")
+    })
+}
+
+/// Groups the unparsed records of a text file into chunks.
+struct ChunkBuilder<'a, T, P> {
+    sink: ChunkSink<'a>,
+    parse_record: P,
+    records: Vec<(Location, T)>,
+    chunk_bytes: usize,
+    read_bytes: u64,
+    file_bytes: u64,
+}
+
+impl<'a, T, P> ChunkBuilder<'a, T, P>
+where
+    T: Send + 'static,
+    P: Fn(T) -> Result<Record> + Clone + Send + 'static,
+{
+    fn new(path: &Path, sink: ChunkSink<'a>, parse_record: P) -> Result<Self> {
+        let file_bytes = path.metadata()?.len();
+        Ok(Self {
+            sink,
+            parse_record,
+            records: Vec::new(),
+            chunk_bytes: 0,
+            read_bytes: 0,
+            file_bytes,
+        })
+    }
+
+    fn push_record(&mut self, line: u64, record: T, byte_count: usize) -> Result<()> {
+        self.records.push((Location::Line(line), record));
+        self.chunk_bytes += byte_count;
+        if self.chunk_bytes >= MAX_CHUNK_BYTES || self.records.len() >= MAX_CHUNK_RECORD_COUNT {
+            self.flush_chunk()?;
+        }
+        Ok(())
+    }
+
+    fn flush_chunk(&mut self) -> Result<()> {
+        self.read_bytes += std::mem::take(&mut self.chunk_bytes) as u64;
+        let (records, parse_record) =
+            (std::mem::take(&mut self.records), self.parse_record.clone());
+        let parse_records = Box::new(move || {
+            records.into_iter().map(|(location, record)| (location, parse_record(record))).collect()
+        });
+        (self.sink)(Chunk {
+            progress: self.read_bytes as f64 / self.file_bytes as f64,
+            parse_records,
+        })
+    }
+}
