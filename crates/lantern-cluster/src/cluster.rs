@@ -76,6 +76,9 @@ pub(crate) struct State {
     pub pending_poll_start: Option<Duration>,
     pub has_left: bool,
     last_bucket_trouble: Duration,
+    /// The bucket stall as of the last tick. It grows by one interval a tick, so that it does not
+    /// include a pause of this process.
+    counted_bucket_stall: Duration,
     successors: Vec<NodeId>,
     is_draining: bool,
     is_stopped: bool,
@@ -180,7 +183,7 @@ impl Cluster {
             sequence_number: state.report_count,
             suspects: suspects.map(|(id, _)| *id).collect(),
             successors: state.successors.clone(),
-            bucket_stall: self.measure_bucket_stall(state),
+            bucket_stall: self.measure_bucket_stall(state).min(state.counted_bucket_stall),
             bucket_uptime: now.saturating_sub(state.last_bucket_trouble),
             is_draining: state.is_draining,
             load: state.load,
@@ -282,6 +285,8 @@ impl Cluster {
                 {
                     state.last_bucket_trouble = now;
                 }
+                state.counted_bucket_stall = (self.measure_bucket_stall(&state))
+                    .min(state.counted_bucket_stall + self.0.options.probe_interval);
                 self.publish_view(&state);
                 if tick % TICKS_PER_NOMINATION == 0 {
                     state.successors = self.get_view().nominate_successors(&self.0.local);

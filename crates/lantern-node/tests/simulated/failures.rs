@@ -68,11 +68,13 @@ async fn paused_node_is_replaced_and_takes_nothing_back() {
 #[tokio::test(start_paused = true)]
 async fn short_pauses_and_a_pause_of_all_nodes_cause_no_takeover() {
     let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
-    for (indexes, milliseconds) in [(0..1, 1200), (1..2, 1200), (0..3, 10_000)] {
+    // Some of these start while a node waits for the bucket, which must not count as its loss.
+    let all_pauses = (0..20).map(|index| (0..3, 3000 + index * 50));
+    for (indexes, milliseconds) in [(0..1, 1200), (1..2, 1200)].into_iter().chain(all_pauses) {
         indexes.clone().for_each(|index| cluster.get_node(index).process.pause());
         sleep(Duration::from_millis(milliseconds)).await;
         indexes.for_each(|index| cluster.get_node(index).process.resume());
-        sleep_seconds(2).await;
+        sleep(Duration::from_millis(3330)).await;
     }
     finish_traffic(&cluster, traffic).await.assert_no_moves();
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);

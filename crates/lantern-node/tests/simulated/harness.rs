@@ -56,11 +56,13 @@ pub async fn sleep_seconds(seconds: u64) {
 }
 
 impl TestCluster {
+    /// The environment variable `LANTERN_TEST_SEED` selects other latencies and faults.
     pub async fn start(node_count: usize, options: NodeOptions) -> Self {
+        let seed = std::env::var("LANTERN_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
         let cluster = Self {
-            store: MemoryBucket::new(FaultProfile::STANDARD, 1),
-            network: MemoryNetwork::new(2),
-            runtime: Runtime::new_simulated(3),
+            store: MemoryBucket::new(FaultProfile::STANDARD, seed),
+            network: MemoryNetwork::new(seed + 1),
+            runtime: Runtime::new_simulated(seed + 2),
             options,
             nodes: Arc::default(),
         };
