@@ -14,6 +14,9 @@ use crate::{
 /// The new ordinal of a row or an edge that was left out.
 pub const DEAD_ORDINAL: u32 = u32::MAX;
 
+/// Fewer bytes of request ids than this are not worth the PUT for a run of their own.
+const MIN_REQUEST_RUN_BYTES: u64 = 256 << 10;
+
 /// A part and the marks of what to leave out of it.
 #[derive(Clone)]
 pub struct BuildInput {
@@ -73,12 +76,14 @@ pub struct OrdinalMaps {
 pub struct BuildOutput {
     /// `None` if nothing in the inputs was live; no object is written then.
     pub run: Option<Run>,
+    /// The request ids, if they got a run of their own.
+    pub request_run: Option<Run>,
     pub maps: OrdinalMaps,
     /// The newest timestamp among the request ids that were dropped.
     pub request_horizon_ms: Option<u64>,
 }
 
-/// Merges the live contents of `inputs` into one run.
+/// Merges the live contents of `inputs` into one run, or into two if request ids are a large share.
 ///
 /// Full objects are uploaded while the rest is being built, so memory is bounded by the ordinal
 /// maps and a few objects. After an error or a cancellation, objects that start with the
@@ -89,8 +94,49 @@ pub async fn build_run(
     inputs: &[BuildInput],
     options: &BuildOptions,
 ) -> Result<BuildOutput, RunError> {
+    let (request_bytes, data_bytes) = measure_inputs(inputs);
+    let has_many_requests = request_bytes >= MIN_REQUEST_RUN_BYTES.max(data_bytes / 4);
+    let (Destination::Bucket { key, priority }, true) = (&options.destination, has_many_requests)
+    else {
+        return build_sections(store, schema, inputs, inputs, options).await;
+    };
+    // Request ids outlive the rows that they wrote. Left together, each rewrite that reclaims dead
+    // rows would copy a day's ids again; journal/merge-traffic.md has the figures.
+    let destination = Destination::Bucket { key: format!("{key}.requests"), priority: *priority };
+    let request_options = BuildOptions { destination, ..*options };
+    let (data, requests) = futures::try_join!(
+        Box::pin(build_sections(store, schema, inputs, &[], options)),
+        Box::pin(build_sections(store, schema, &[], inputs, &request_options)),
+    )?;
+    Ok(BuildOutput {
+        request_run: requests.run,
+        request_horizon_ms: requests.request_horizon_ms,
+        ..data
+    })
+}
+
+/// Returns the size of the request ids in `inputs`, and of everything else.
+fn measure_inputs(inputs: &[BuildInput]) -> (u64, u64) {
+    let summaries = inputs.iter().map(|input| input.data.get_summary());
+    summaries.fold((0, 0), |(request_bytes, data_bytes), summary| {
+        let other_bytes = summary.byte_count.saturating_sub(summary.request_bytes);
+        (
+            summary.request_bytes.saturating_add(request_bytes),
+            other_bytes.saturating_add(data_bytes),
+        )
+    })
+}
+
+/// Builds a run of the rows and edges of `inputs` and the request ids of `request_inputs`.
+async fn build_sections(
+    store: &RunStore,
+    schema: &TenantSchema,
+    inputs: &[BuildInput],
+    request_inputs: &[BuildInput],
+    options: &BuildOptions,
+) -> Result<BuildOutput, RunError> {
     let read_options = options.destination.get_read_options();
-    let size_hint = inputs.iter().map(|input| input.data.get_summary().byte_count).sum();
+    let size_hint = measure_inputs(request_inputs).0.saturating_add(measure_inputs(inputs).1);
     let writer = &mut RunWriter::new(store.clone(), options.destination.clone(), size_hint);
     let mut summary = PartSummary::default();
     let mut maps = OrdinalMaps::default();
@@ -126,7 +172,8 @@ pub async fn build_run(
     let mut table = TableWriter::new(SectionId::Requests, Some(writer));
     let cutoff_ms = options.drop_requests_before_ms;
     let request_horizon_ms =
-        requests::merge_requests(inputs, cutoff_ms, &mut summary, &mut table, read_options).await?;
+        requests::merge_requests(request_inputs, cutoff_ms, &mut summary, &mut table, read_options)
+            .await?;
     table.finish_section().await?;
     summary.request_bytes = writer.get_offset() - requests_offset;
 
@@ -134,5 +181,5 @@ pub async fn build_run(
         true => None,
         false => Some(writer.finish_run(summary, schema.get_drop_generation()).await?),
     };
-    Ok(BuildOutput { run, maps, request_horizon_ms })
+    Ok(BuildOutput { run, request_run: None, maps, request_horizon_ms })
 }

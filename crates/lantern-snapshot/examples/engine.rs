@@ -189,9 +189,8 @@ impl Benchmark {
             tenant.snapshot = tenant.snapshot.replace_parts(&merge)?;
             tenant.object_keys.extend(
                 merge
-                    .get_run()
+                    .list_runs()
                     .filter(|run| !run.is_in_memory())
-                    .into_iter()
                     .flat_map(|run| run.get_reference().get_object_keys()),
             );
             Ok(())

@@ -37,21 +37,15 @@ pub struct MergeOutput {
     inputs: Vec<BuildInput>,
     maps: OrdinalMaps,
     part: Option<Part>,
+    request_part: Option<Part>,
     request_horizon_ms: Option<u64>,
 }
 
 impl MergeOutput {
-    /// Returns the new run, or `None` if nothing in the inputs was live.
-    pub fn get_run(&self) -> Option<&Run> {
-        self.part.as_ref().and_then(|part| part.data.get_run())
-    }
-
-    pub fn get_part_id(&self) -> Option<PartId> {
-        self.part.as_ref().map(Part::get_id)
-    }
-
-    pub fn get_input_ids(&self) -> &[PartId] {
-        &self.input_ids
+    /// Returns the new runs: usually one, none if nothing in the inputs was live, and a second if
+    /// the request ids were many.
+    pub fn list_runs(&self) -> impl Iterator<Item = &Run> {
+        self.part.iter().chain(&self.request_part).filter_map(|part| part.data.get_run())
     }
 }
 
@@ -85,12 +79,14 @@ impl Snapshot {
         let inputs = try_join_all(resolutions).await?;
         let output =
             Box::pin(build_run(self.get_store(), &self.0.schema, &inputs, options)).await?;
+        let create_part = |run| self.0.lineage.create_part(PartData::Run(run));
         Ok(MergeOutput {
             position: self.0.position,
             input_ids: part_ids.to_vec(),
             inputs,
             maps: output.maps,
-            part: output.run.map(|run| self.0.lineage.create_part(PartData::Run(run))),
+            part: output.run.map(create_part),
+            request_part: output.request_run.map(create_part),
             request_horizon_ms: output.request_horizon_ms,
         })
     }
@@ -117,6 +113,7 @@ impl Snapshot {
             part.edge_marks = transfer_edge_marks(merge, &inputs);
             state.parts.push(part);
         }
+        state.parts.extend(merge.request_part.clone());
         Ok(Self(Arc::new(state)))
     }
 }

@@ -162,7 +162,7 @@ impl Snapshot {
         self.get_runs().for_each(Run::release_header);
     }
 
-    /// Loads the dead marks and all run headers in one round trip.
+    /// Loads the dead marks and the headers of all runs with rows or edges in one round trip.
     pub async fn prefetch_headers(&self) -> Result<(), RunError> {
         futures::try_join!(self.load_parts(), self.prefetch_run_headers()).map(drop)
     }
@@ -170,7 +170,10 @@ impl Snapshot {
     pub(crate) async fn prefetch_run_headers(&self) -> Result<(), RunError> {
         let mut reads = Vec::new();
         for run in self.get_runs() {
-            reads.push(run.prefetch_header(QUERY_READ_OPTIONS));
+            let summary = &run.get_reference().summary;
+            if summary.row_count > 0 || summary.edge_count > 0 {
+                reads.push(run.prefetch_header(QUERY_READ_OPTIONS));
+            }
         }
         try_join_all(reads).await.map(drop)
     }

@@ -44,9 +44,10 @@ impl Engine {
         let view = view.clone();
         let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
         let result = self.spawn_task(Pool::Background, build).abort_on_drop().await;
-        match result.as_ref().map(MergeOutput::get_run) {
-            Ok(Some(run)) if is_stored => {
-                let byte_count = run.get_reference().summary.byte_count;
+        match &result {
+            Ok(merge) if is_stored => {
+                let byte_count =
+                    merge.list_runs().map(|run| run.get_reference().summary.byte_count).sum();
                 self.context.counters.written_run_bytes.fetch_add(byte_count, Relaxed);
             }
             Err(_) if is_stored => self.start_orphan_collection(),

@@ -4,7 +4,7 @@ use lantern_api::Position;
 use lantern_run::RequestKey;
 use lantern_snapshot::{Change, Snapshot};
 
-use crate::fixture::{Fixture, count_downloads, create_request, format_uuid};
+use crate::fixture::{Fixture, commit, count_downloads, create_request, format_uuid, put_row};
 
 async fn log_requests(snapshot: &Snapshot, ids: impl Iterator<Item = String>) -> Snapshot {
     let create_change = |(position, id): (u64, String)| {
@@ -69,5 +69,22 @@ async fn large_request_table_finds_every_id_and_filters_the_others() {
     for number in (0..200_000).step_by(2) {
         let record = snapshot.find_request(&format_id(number)).await.unwrap().unwrap();
         assert_eq!(record.position.0, u64::from(number / 2 + 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_request_ids_get_a_run_of_their_own() {
+    let fixture = Fixture::new();
+    let snapshot = log_requests(&fixture.create_snapshot(), (0..20_000).map(format_uuid)).await;
+    let mut snapshot = commit(&snapshot, vec![put_row("a", "{}")]).await;
+    for cutoff_ms in [10, 20] {
+        snapshot = fixture.reopen(&fixture.compact(&snapshot, cutoff_ms).await).await;
+        let parts = snapshot.get_part_statistics().into_iter();
+        let counts: Vec<_> =
+            parts.map(|part| (part.summary.row_count, part.summary.request_count)).collect();
+        assert_eq!(counts, [(1, 0), (0, 20_000 - cutoff_ms as u32)]);
+        assert_eq!(snapshot.get_request_horizon_ms(), Some(cutoff_ms - 1));
+        assert!(snapshot.find_request(&format_uuid(cutoff_ms)).await.unwrap().is_some());
+        assert!(snapshot.get_rows(&["a"], &[]).await.unwrap()[0].is_some());
     }
 }
