@@ -13,6 +13,7 @@ pub enum Language {
     Armenian,
     Basque,
     Catalan,
+    Czech,
     Danish,
     Dutch,
     #[default]
@@ -31,6 +32,8 @@ pub enum Language {
     Lithuanian,
     Nepali,
     Norwegian,
+    Persian,
+    Polish,
     Portuguese,
     Romanian,
     Russian,

@@ -6,7 +6,7 @@ use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::{
     ApiError, DEFAULT_CANDIDATE_COUNT, Fields, ID_FIELD, LimitPer, QueryResult, SearchQuery,
-    limits::MAX_RESULT_COUNT,
+    VectorQuery, limits::MAX_RESULT_COUNT,
 };
 use lantern_index::attribute::{collect_path_values, encode_exact_value};
 use lantern_run::Row;
@@ -21,7 +21,7 @@ use crate::projection::{Projection, parse_stored_json};
 use crate::ranking::{keep_first_by_id, keep_first_with_ties};
 use crate::row_set::RowSet;
 use crate::text_search::search_text;
-use crate::vector_search::search_vector;
+use crate::vector_search::{HitUse, compute_distances, search_vector};
 
 /// The constant of reciprocal rank fusion.
 const FUSION_RANK_OFFSET: f64 = 60.0;
@@ -35,12 +35,37 @@ pub(crate) struct Hit {
     pub part_index: usize,
     pub ordinal: u32,
     pub score: f64,
+    /// Whether `score` comes from a vector's code, so that it serves only for ranking.
+    pub is_estimate: bool,
+}
+
+impl Hit {
+    pub fn new(part_index: usize, ordinal: u32, score: f64) -> Self {
+        // Adding 0.0 turns -0.0 into 0.0, so that the two tie.
+        Self { part_index, ordinal, score: score + 0.0, is_estimate: false }
+    }
+}
+
+/// Keeps the best `limit` hits and those that tie with the last, but at most `limit` ties of one
+/// part, since ordinals are in id order. Returns the score of the last if there are `limit` hits.
+pub(crate) fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) -> Option<f64> {
+    let index = limit.checked_sub(1).filter(|&index| index < hits.len())?;
+    let min_score = hits.select_nth_unstable_by(index, |a, b| b.score.total_cmp(&a.score)).1.score;
+    let mut ties: Vec<Hit> = hits.iter().filter(|hit| hit.score == min_score).copied().collect();
+    hits.retain(|hit| hit.score > min_score);
+    let missing_count = limit - hits.len();
+    ties.sort_unstable_by_key(|hit| (hit.part_index, hit.ordinal));
+    for part_ties in ties.chunk_by(|left, right| left.part_index == right.part_index) {
+        hits.extend(part_ties.iter().take(missing_count));
+    }
+    Some(min_score)
 }
 
 #[derive(Clone, Copy, Default)]
 struct Relevance {
     score: f64,
     distance: Option<f64>,
+    is_distance_estimated: bool,
 }
 
 type RankedRows = Vec<(Relevance, RowLocation)>;
@@ -67,6 +92,11 @@ pub(crate) async fn run_search(
         _ => find_candidates(execution, query, &allowed.parts, page.limit).await?,
     };
     keep_first_with_ties(&mut ranked, page.limit, |a, b| compare_relevance(&a.0, &b.0));
+    if let Some(vector) = &query.vector
+        && ranked.iter().any(|(relevance, _)| relevance.is_distance_estimated)
+    {
+        Box::pin(replace_estimates(execution, vector, &mut ranked)).await?;
+    }
 
     let annotate = |relevance: Relevance,
                     row: &Row,
@@ -108,6 +138,23 @@ pub(crate) async fn run_search(
     Ok(QueryResult { rows: Some(result_rows), truncated, ..QueryResult::default() })
 }
 
+/// Replaces estimated distances with exact ones, in the same round trip as the rows are fetched.
+async fn replace_estimates(
+    execution: &Execution<'_>,
+    query: &VectorQuery,
+    ranked: &mut RankedRows,
+) -> Result<(), ApiError> {
+    let all_locations: Vec<_> = ranked.iter().map(|row| row.1).collect();
+    let estimated: Vec<_> = ranked.iter_mut().filter(|row| row.0.is_distance_estimated).collect();
+    let locations: Vec<_> = estimated.iter().map(|row| row.1).collect();
+    let distances =
+        compute_distances(execution.snapshot, query, &locations, &all_locations).await?;
+    for ((relevance, _), distance) in estimated.into_iter().zip(distances) {
+        (relevance.distance, relevance.is_distance_estimated) = (Some(distance), false);
+    }
+    Ok(())
+}
+
 /// Returns at least the best `limit` rows and their ties, in any order.
 async fn find_candidates(
     execution: &Execution<'_>,
@@ -122,10 +169,12 @@ async fn find_candidates(
     };
     // Fusion needs each side's exact ranks, so ties are ordered first.
     let rank_side = |hits: Vec<Hit>, count, weight: Option<f64>, is_vector_side: bool| async move {
-        // Adding 0.0 turns -0.0 into 0.0, so that the two tie.
-        let convert = |Hit { part_index, ordinal, score }| {
+        let convert = |Hit { part_index, ordinal, score, is_estimate }| {
             let distance = is_vector_side.then_some(0.0 - score);
-            (Relevance { score: score + 0.0, distance }, RowLocation { part_index, ordinal })
+            (
+                Relevance { score, distance, is_distance_estimated: is_estimate },
+                RowLocation { part_index, ordinal },
+            )
         };
         let mut rows: RankedRows = hits.into_iter().map(convert).collect();
         if is_hybrid {
@@ -139,7 +188,8 @@ async fn find_candidates(
     let vector_side = async {
         let Some(vector) = &query.vector else { return Ok(Vec::new()) };
         let count = get_count(vector.candidates);
-        let hits = search_vector(execution.snapshot, vector, allowed, count).await?;
+        let hit_use = if is_hybrid { HitUse::Ranks } else { HitUse::Results };
+        let hits = search_vector(execution.snapshot, vector, allowed, count, hit_use).await?;
         rank_side(hits, count, vector.weight, true).await
     };
     let text_side = async {

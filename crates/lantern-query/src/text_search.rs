@@ -1,16 +1,233 @@
 //! The text side of a search.
+//!
+//! A first pass over all parts finds the postings and sums the statistics of the live rows. A
+//! second one scores the allowed rows, and carries the score to beat from part to part.
 
 use fixedbitset::FixedBitSet;
-use lantern_api::{ApiError, TextQuery};
-use lantern_snapshot::Snapshot;
+use futures::future::try_join_all;
+use lantern_api::{ApiError, TextQuery, limits};
+use lantern_index::text::{
+    AnalyzedText, Analyzer, Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, RunSearch,
+    ScoredRow,
+};
+use lantern_run::text::TextBlocks;
+use lantern_run::{
+    DecodeError, FieldId, MemoryPart, PartData, QUERY_READ_OPTIONS, Run, RunError, TenantSchema,
+    TextField,
+};
+use lantern_snapshot::{Part, Snapshot};
+use tokio::task::consume_budget;
 
-use crate::search::Hit;
+use crate::search::{Hit, keep_best_hits};
 
+pub(crate) fn get_text_field<'a>(
+    schema: &'a TenantSchema,
+    name: &str,
+) -> Result<&'a TextField, ApiError> {
+    (schema.text.get(name))
+        .ok_or_else(|| ApiError::invalid_request(format!("{name:?} is not a declared text field")))
+}
+
+/// Returns the best `limit` rows in `allowed` and their ties, at most `limit` from each part.
 pub(crate) async fn search_text(
-    _snapshot: &Snapshot,
-    _query: &TextQuery,
-    _allowed: &[FixedBitSet],
-    _limit: usize,
+    snapshot: &Snapshot,
+    query: &TextQuery,
+    allowed: &[FixedBitSet],
+    limit: usize,
 ) -> Result<Vec<Hit>, ApiError> {
-    unimplemented!()
+    let search = TextSearch::new(snapshot.get_schema(), query)?;
+    if search.query.get_clauses().is_empty() {
+        return Ok(Vec::new());
+    }
+    let parts = snapshot.load_parts().await?;
+    let blocks = try_join_all(parts.iter().map(|part| search.read_blocks(part))).await?;
+    let mut statistics = Statistics {
+        fields: vec![FieldStatistics::default(); search.field_ids.len()],
+        document_frequencies: vec![0; search.query.get_clauses().len()],
+    };
+    let mut part_matches = Vec::with_capacity(parts.len());
+    for (part, blocks) in parts.iter().zip(&blocks) {
+        part_matches.push(match part.get_data() {
+            PartData::Memory(rows) => search.scan_rows(part, rows, &mut statistics).await?,
+            PartData::Run(run) => {
+                let postings = search.find_postings(part, blocks, &mut statistics).await;
+                PartMatches::Run(run, postings.map_err(|cause| run.report_corruption(cause))?)
+            }
+        });
+    }
+
+    let scorer =
+        Bm25Scorer::new(&search.query, &statistics.fields, &statistics.document_frequencies);
+    // The largest part most likely has the best rows, which lets the others prune the most.
+    let mut order: Vec<usize> = (0..parts.len()).collect();
+    order.sort_by_key(|&index| std::cmp::Reverse(parts[index].get_row_count()));
+    let (mut hits, mut min_score) = (Vec::new(), 0.0);
+    for part_index in order {
+        let rows = part_matches[part_index]
+            .score_rows(&scorer, &allowed[part_index], limit, min_score)
+            .await?;
+        if !rows.is_empty() {
+            hits.extend(rows.iter().map(|row| Hit::new(part_index, row.ordinal, row.score)));
+            min_score = keep_best_hits(&mut hits, limit).unwrap_or(min_score);
+        }
+    }
+    Ok(hits)
+}
+
+struct TextSearch<'a> {
+    schema: &'a TenantSchema,
+    field_ids: Vec<FieldId>,
+    query: ParsedQuery,
+}
+
+/// Sums over the live rows of a snapshot, whatever the filters.
+struct Statistics {
+    fields: Vec<FieldStatistics>,
+    /// For each clause.
+    document_frequencies: Vec<u64>,
+}
+
+/// What the first pass found in one part.
+enum PartMatches<'a> {
+    /// The postings of each clause.
+    Run(&'a Run, Vec<Option<ClausePostings<'a>>>),
+    /// The live rows that have a term of the query, and for each its text of every field.
+    Memory { ordinals: Vec<u32>, texts: Vec<Option<&'a AnalyzedText>> },
+}
+
+impl<'a> TextSearch<'a> {
+    fn new(schema: &'a TenantSchema, query: &TextQuery) -> Result<Self, ApiError> {
+        let (mut field_ids, mut analyzers) = (Vec::new(), Vec::new());
+        for (name, weight) in query.get_weighted_fields() {
+            let field = get_text_field(schema, name)?;
+            field_ids.push(field.id);
+            analyzers.push((Analyzer::new(field.language), weight));
+        }
+        let byte_count = query.query.len() * field_ids.len();
+        let description = "the byte count of text.query times its field count";
+        lantern_api::check_limit(description, byte_count, limits::MAX_TEXT_QUERY_BYTES)?;
+        Ok(Self {
+            schema,
+            field_ids,
+            query: ParsedQuery::new(&query.query, &analyzers, query.match_mode),
+        })
+    }
+
+    /// Returns the blocks of each field, or nothing for a part in memory.
+    async fn read_blocks(&self, part: &Part) -> Result<Vec<Option<TextBlocks>>, RunError> {
+        let Some(run) = part.get_data().get_run().filter(|_| part.get_live_row_count() > 0) else {
+            return Ok(Vec::new());
+        };
+        let mut reads = Vec::new();
+        for (field_index, &field_id) in self.field_ids.iter().enumerate() {
+            let clauses = self.query.get_clauses().iter().filter(|c| c.field_index == field_index);
+            let terms = clauses.map(|clause| clause.term).collect();
+            reads.push(TextBlocks::read(
+                run,
+                field_id,
+                terms,
+                self.query.needs_positions(),
+                QUERY_READ_OPTIONS,
+            ));
+        }
+        try_join_all(reads).await
+    }
+
+    async fn find_postings<'b>(
+        &self,
+        part: &Part,
+        blocks: &'b [Option<TextBlocks>],
+        statistics: &mut Statistics,
+    ) -> Result<Vec<Option<ClausePostings<'b>>>, DecodeError> {
+        let dead = part.get_dead_rows();
+        for (total, blocks) in statistics.fields.iter_mut().zip(blocks) {
+            *total +=
+                blocks.as_ref().map(|blocks| blocks.get_live_statistics(dead)).unwrap_or_default();
+        }
+        let mut found = Vec::with_capacity(self.query.get_clauses().len());
+        for (clause, total) in
+            self.query.get_clauses().iter().zip(&mut statistics.document_frequencies)
+        {
+            let blocks = blocks.get(clause.field_index).and_then(Option::as_ref);
+            let postings =
+                blocks.map(|blocks| blocks.find_postings(clause.term)).transpose()?.flatten();
+            *total += u64::from(match postings {
+                None => 0,
+                Some(postings) if part.get_live_row_count() == part.get_row_count() => {
+                    postings.list.get_posting_count()
+                }
+                Some(postings) => postings.list.count_live(dead)?,
+            });
+            found.push(postings);
+            consume_budget().await;
+        }
+        Ok(found)
+    }
+
+    async fn scan_rows<'b>(
+        &self,
+        part: &Part,
+        rows: &'b MemoryPart,
+        statistics: &mut Statistics,
+    ) -> Result<PartMatches<'b>, RunError> {
+        let clauses = self.query.get_clauses();
+        let (mut ordinals, mut texts) = (Vec::new(), Vec::new());
+        for (index, ordinal) in part.get_dead_rows().zeroes().enumerate() {
+            let start = texts.len();
+            for (&field_id, total) in self.field_ids.iter().zip(&mut statistics.fields) {
+                let text = rows.get_rows()[ordinal].get_analyzed_text(self.schema, field_id)?;
+                total.add_row(text.map(AnalyzedText::get_length));
+                texts.push(text);
+            }
+            let mut has_term = false;
+            for (clause, total) in clauses.iter().zip(&mut statistics.document_frequencies) {
+                let is_match = texts[start + clause.field_index]
+                    .is_some_and(|text| text.contains_term(clause.term));
+                *total += u64::from(is_match);
+                has_term |= is_match;
+            }
+            if has_term {
+                ordinals.push(ordinal as u32);
+            } else {
+                texts.truncate(start);
+            }
+            if index % 32 == 31 {
+                consume_budget().await;
+            }
+        }
+        Ok(PartMatches::Memory { ordinals, texts })
+    }
+}
+
+impl PartMatches<'_> {
+    /// Returns at least the best `limit` rows in `allowed` that reach `min_score`.
+    async fn score_rows(
+        &self,
+        scorer: &Bm25Scorer<'_>,
+        allowed: &FixedBitSet,
+        limit: usize,
+        min_score: f64,
+    ) -> Result<Vec<ScoredRow>, RunError> {
+        match self {
+            Self::Run(run, postings) => {
+                let report = |cause| run.report_corruption(cause);
+                let mut search =
+                    RunSearch::new(scorer, postings, allowed, limit, min_score).map_err(report)?;
+                while search.search_window().map_err(report)? {
+                    consume_budget().await;
+                }
+                Ok(search.finish())
+            }
+            Self::Memory { ordinals, texts } => {
+                let field_count = texts.len().checked_div(ordinals.len()).unwrap_or(1);
+                let rows = ordinals.iter().zip(texts.chunks(field_count));
+                let rows = rows.filter(|(ordinal, _)| allowed.contains(**ordinal as usize));
+                let score_row = |(&ordinal, texts)| {
+                    let score = scorer.score_row(texts).filter(|&score| score >= min_score)?;
+                    Some(ScoredRow { ordinal, score })
+                };
+                Ok(rows.filter_map(score_row).collect())
+            }
+        }
+    }
 }

@@ -9,7 +9,7 @@ use lantern_index::codec::DecodeError;
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
-use crate::{FieldId, attribute, text, vector};
+use crate::{FieldId, attribute, text};
 
 /// The vectors of a row as little-endian `f32` values, in any order and at any alignment.
 pub type RowVectors = SmallVec<[(FieldId, Bytes); 1]>;
@@ -28,7 +28,6 @@ pub struct Row {
     pub vectors: RowVectors,
     pub attribute_cache: attribute::RowCache,
     pub text_cache: text::RowCache,
-    pub vector_cache: vector::RowCache,
 }
 
 impl Row {
@@ -45,7 +44,6 @@ impl Row {
             vectors,
             attribute_cache: Default::default(),
             text_cache: Default::default(),
-            vector_cache: Default::default(),
         }
     }
 
@@ -68,15 +66,22 @@ impl PartialEq for Row {
     }
 }
 
+const INVALID_JSON: DecodeError = DecodeError("row fields are not a JSON object");
+
+/// Splits the JSON object `fields` into its top-level names and unparsed values.
+pub(crate) fn split_fields(
+    fields: &[u8],
+) -> Result<BTreeMap<CompactString, &RawValue>, DecodeError> {
+    serde_json::from_slice(fields).map_err(|_| INVALID_JSON)
+}
+
 /// Returns the JSON object `fields` without the top-level keys in `names`, or `None` if it has
 /// none of them. The other values keep their exact bytes.
 pub(crate) fn remove_fields(fields: &[u8], names: &[&str]) -> Result<Option<Bytes>, DecodeError> {
-    const INVALID_JSON: DecodeError = DecodeError("row fields are not a JSON object");
     if names.is_empty() {
         return Ok(None);
     }
-    let mut object: BTreeMap<CompactString, &RawValue> =
-        serde_json::from_slice(fields).map_err(|_| INVALID_JSON)?;
+    let mut object = split_fields(fields)?;
     let key_count = object.len();
     object.retain(|name, _| !names.contains(&name.as_str()));
     if object.len() == key_count {

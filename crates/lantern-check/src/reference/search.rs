@@ -180,8 +180,7 @@ impl<'a> View<'a> {
 
     fn get_analyzer(&self, field: &str) -> Result<Analyzer, ApiError> {
         (self.state.schema.text.get(field))
-            .and_then(|declaration| serde_json::to_value(declaration.language).ok())
-            .and_then(|language| Analyzer::for_language(language.as_str()?))
+            .map(|declaration| Analyzer::new(declaration.language))
             .ok_or_else(|| ApiError::invalid_request(format!("{field:?} is not a text field")))
     }
 

@@ -31,10 +31,20 @@ impl AnalyzedText {
         size_of_val(&*self.terms) + size_of_val(&*self.positions)
     }
 
+    #[inline]
+    fn find_first_index(&self, term: Term) -> usize {
+        find_first_term(self.terms.len(), |index| self.terms[index], term, 0..=Term::MAX)
+    }
+
+    #[inline]
+    pub fn contains_term(&self, term: Term) -> bool {
+        self.terms.get(self.find_first_index(term)) == Some(&term)
+    }
+
     /// The ascending positions of `term`; empty if it does not occur.
+    #[inline]
     pub fn get_positions(&self, term: Term) -> &[u32] {
-        let start =
-            find_first_term(self.terms.len(), |index| self.terms[index], term, 0..=Term::MAX);
+        let start = self.find_first_index(term);
         let count = self.terms[start..].iter().take_while(|&&other| other == term).count();
         &self.positions[start..start + count]
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use frostem::{Algorithm, Stemmer};
+use lantern_api::Language;
 use twox_hash::XxHash3_64;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
@@ -56,12 +57,44 @@ pub struct Analyzer {
 }
 
 impl Analyzer {
-    /// Returns the analyzer for the name of a Snowball language, or for `none` (no stemming).
-    pub fn for_language(name: &str) -> Option<Self> {
-        if name == "none" {
-            return Some(Self { algorithm: None });
-        }
-        Algorithm::from_name(name).ok().map(|algorithm| Self { algorithm: Some(algorithm) })
+    pub fn new(language: Language) -> Self {
+        let algorithm = match language {
+            Language::None => return Self { algorithm: None },
+            Language::Arabic => Algorithm::Arabic,
+            Language::Armenian => Algorithm::Armenian,
+            Language::Basque => Algorithm::Basque,
+            Language::Catalan => Algorithm::Catalan,
+            Language::Czech => Algorithm::Czech,
+            Language::Danish => Algorithm::Danish,
+            Language::Dutch => Algorithm::Dutch,
+            Language::English => Algorithm::English,
+            Language::Esperanto => Algorithm::Esperanto,
+            Language::Estonian => Algorithm::Estonian,
+            Language::Finnish => Algorithm::Finnish,
+            Language::French => Algorithm::French,
+            Language::German => Algorithm::German,
+            Language::Greek => Algorithm::Greek,
+            Language::Hindi => Algorithm::Hindi,
+            Language::Hungarian => Algorithm::Hungarian,
+            Language::Indonesian => Algorithm::Indonesian,
+            Language::Irish => Algorithm::Irish,
+            Language::Italian => Algorithm::Italian,
+            Language::Lithuanian => Algorithm::Lithuanian,
+            Language::Nepali => Algorithm::Nepali,
+            Language::Norwegian => Algorithm::Norwegian,
+            Language::Persian => Algorithm::Persian,
+            Language::Polish => Algorithm::Polish,
+            Language::Portuguese => Algorithm::Portuguese,
+            Language::Romanian => Algorithm::Romanian,
+            Language::Russian => Algorithm::Russian,
+            Language::Serbian => Algorithm::Serbian,
+            Language::Spanish => Algorithm::Spanish,
+            Language::Swedish => Algorithm::Swedish,
+            Language::Tamil => Algorithm::Tamil,
+            Language::Turkish => Algorithm::Turkish,
+            Language::Yiddish => Algorithm::Yiddish,
+        };
+        Self { algorithm: Some(algorithm) }
     }
 
     /// Analyzes the value of a text field.
@@ -246,21 +279,21 @@ mod tests {
 
     use super::*;
 
-    fn get_query_terms(language: &str, text: &str) -> Vec<(Term, u32)> {
-        let tokens = Analyzer::for_language(language).unwrap().analyze_query(text);
+    fn get_query_terms(language: Language, text: &str) -> Vec<(Term, u32)> {
+        let tokens = Analyzer::new(language).analyze_query(text);
         tokens.iter().map(|token| (token.term, token.position)).collect()
     }
 
     #[test]
     fn english_stems_and_leaves_gaps_for_stop_words() {
         let expected = [(hash_term(b"seal"), 0), (hash_term(b"log"), 3)];
-        assert_eq!(get_query_terms("english", "Sealing of the LOGS."), expected);
+        assert_eq!(get_query_terms(Language::English, "Sealing of the LOGS."), expected);
     }
 
     #[test]
     fn cached_stems_are_separate_for_each_language() {
-        assert_eq!(get_query_terms("german", "Automaten"), [(hash_term(b"automat"), 0)]);
-        assert_eq!(get_query_terms("english", "Automaten"), [(hash_term(b"automaten"), 0)]);
+        assert_eq!(get_query_terms(Language::German, "Automaten"), [(hash_term(b"automat"), 0)]);
+        assert_eq!(get_query_terms(Language::English, "Automaten"), [(hash_term(b"automaten"), 0)]);
     }
 
     #[test]
@@ -272,16 +305,20 @@ mod tests {
             ("ｶﾞｽ", "ガス"),
             ("\u{1112}\u{1161}\u{11ab}\u{1100}\u{1173}\u{11af}", "한글"),
         ] {
-            assert_eq!(get_query_terms("none", left), get_query_terms("none", right), "{left}");
+            assert_eq!(
+                get_query_terms(Language::None, left),
+                get_query_terms(Language::None, right),
+                "{left}"
+            );
         }
     }
 
     #[test]
     fn cjk_text_matches_words_of_any_length() {
-        let text = Analyzer::for_language("english").unwrap().analyze("GPU加速向量检索");
+        let text = Analyzer::new(Language::English).analyze("GPU加速向量检索");
         assert_eq!(text.get_length(), 7);
         for (query, position) in [("gpu", 0), ("向量", 3), ("检索", 5), ("速", 2)] {
-            let terms = get_query_terms("english", query);
+            let terms = get_query_terms(Language::English, query);
             assert_eq!(terms.len(), 1);
             assert_eq!(text.get_positions(terms[0].0), [position], "{query}");
         }
@@ -293,7 +330,7 @@ mod tests {
             let words = text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
             let expected: Vec<_> =
                 words.map(|word| hash_term(word.to_lowercase().as_bytes())).zip(0..).collect();
-            prop_assert_eq!(get_query_terms("none", &text), expected);
+            prop_assert_eq!(get_query_terms(Language::None, &text), expected);
         }
 
         #[test]

@@ -1,7 +1,7 @@
 //! BM25 scores that depend only on the live rows, never on how they are divided into parts.
 
 use super::postings::BlockBound;
-use super::{AnalyzedText, FieldStatistics, ParsedQuery};
+use super::{AnalyzedText, Clause, FieldStatistics, ParsedQuery};
 
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
@@ -71,27 +71,30 @@ impl<'a> Bm25Scorer<'a> {
         Self { query, clauses }
     }
 
-    /// Scores a row that is not in a run, given the text of each field and the frequency of each
-    /// clause in it. Returns `None` if the row does not match.
-    pub fn score_row<'b>(
-        &self,
-        frequencies: &[u32],
-        get_text: impl Fn(usize) -> Option<&'b AnalyzedText>,
-    ) -> Option<f64> {
-        let clauses = &self.query.clauses;
-        let mut required_groups = self.query.groups.iter().filter(|group| group.is_required);
-        let has_term = |frequencies: &[u32]| frequencies.iter().any(|&frequency| frequency > 0);
+    /// Scores a row that is not in a run, given its text of each field. Returns `None` if the row
+    /// does not match.
+    pub fn score_row(&self, texts: &[Option<&AnalyzedText>]) -> Option<f64> {
         let get_positions = |index: usize| {
-            let text = get_text(clauses[index].field_index);
-            text.map_or(&[][..], |text| text.get_positions(clauses[index].term))
+            let Clause { field_index, term, .. } = self.query.clauses[index];
+            texts[field_index].map_or(&[][..], |text| text.get_positions(term))
         };
-        let is_match = has_term(frequencies)
-            && required_groups.all(|group| has_term(&frequencies[group.clauses.clone()]))
-            && self.query.matches_phrase(get_positions);
-        let score_clause = |index: usize| {
-            let length = get_text(clauses[index].field_index).map_or(0, AnalyzedText::get_length);
-            self.clauses[index].compute_score(frequencies[index], length)
-        };
-        is_match.then(|| (0..clauses.len()).filter(|&i| frequencies[i] > 0).map(score_clause).sum())
+        let mut total = None;
+        for group in &self.query.groups {
+            let mut is_match = !group.is_required;
+            for index in group.clauses.clone() {
+                let frequency = get_positions(index).len() as u32;
+                if let Some(text) =
+                    texts[self.query.clauses[index].field_index].filter(|_| frequency > 0)
+                {
+                    *total.get_or_insert(0.0) +=
+                        self.clauses[index].compute_score(frequency, text.get_length());
+                    is_match = true;
+                }
+            }
+            if !is_match {
+                return None;
+            }
+        }
+        total.filter(|_| self.query.matches_phrase(get_positions))
     }
 }

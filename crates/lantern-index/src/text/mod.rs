@@ -13,6 +13,7 @@ mod merge;
 mod postings;
 mod query;
 mod search;
+mod spans;
 mod stem_cache;
 mod term_block;
 #[cfg(test)]
@@ -24,6 +25,7 @@ pub use bm25::Bm25Scorer;
 pub use lengths::{FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
 pub use postings::PostingList;
-pub use query::{Clause, MatchMode, ParsedQuery, find_matching_spans};
+pub use query::{Clause, ParsedQuery};
 pub use search::{ClausePostings, RunSearch, ScoredRow};
+pub use spans::SpanFinder;
 pub use term_block::{EncodedTermBlock, TermBlock};

@@ -3,18 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{Analyzer, Term};
+use lantern_api::MatchMode;
 
-/// Which rows match. It does not affect the score.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MatchMode {
-    /// At least one token occurs.
-    Any,
-    /// Every token occurs in at least one of the fields.
-    All,
-    /// One field has all tokens at the same relative positions as the query.
-    Phrase,
-}
+use super::{Analyzer, Term};
 
 /// One term in one field.
 #[derive(Clone, Copy, Debug)]
@@ -100,30 +91,4 @@ impl ParsedQuery {
         };
         self.phrases.is_empty() || self.phrases.iter().any(contains_phrase)
     }
-}
-
-/// Returns the ranges of `text`, in code points, that match a token of `query`. They are sorted,
-/// and ranges that overlap are joined.
-pub fn find_matching_spans(analyzer: Analyzer, query: &str, text: &str) -> Vec<Range<usize>> {
-    let mut terms: Vec<Term> =
-        analyzer.analyze_query(query).iter().map(|token| token.term).collect();
-    terms.sort_unstable();
-    let mut spans: Vec<Range<usize>> = Vec::new();
-    analyzer.visit_tokens(text, |token| {
-        if terms.binary_search(&token.term).is_ok() {
-            match spans.last_mut() {
-                Some(last) if token.span.start < last.end => {
-                    last.end = last.end.max(token.span.end)
-                }
-                _ => spans.push(token.span),
-            }
-        }
-    });
-    let (mut byte_offset, mut code_point_offset) = (0, 0);
-    let mut convert_offset = |offset: usize| {
-        code_point_offset += text[byte_offset..offset].chars().count();
-        byte_offset = offset;
-        code_point_offset
-    };
-    spans.into_iter().map(|span| convert_offset(span.start)..convert_offset(span.end)).collect()
 }

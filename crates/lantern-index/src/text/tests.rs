@@ -1,6 +1,7 @@
 //! Compares the index with scoring every row, and feeds it corrupt blocks.
 
 use fixedbitset::FixedBitSet;
+use lantern_api::{Language, MatchMode};
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -9,7 +10,7 @@ use super::*;
 use crate::codec::DecodeError;
 
 fn get_analyzer() -> Analyzer {
-    Analyzer::for_language("english").unwrap()
+    Analyzer::new(Language::English)
 }
 
 /// Words with a skewed distribution, so that lists range from one posting to many blocks.
@@ -111,7 +112,7 @@ fn pruned_search_equals_scoring_every_row() {
     let mut random = StdRng::seed_from_u64(1);
     let rows = generate_rows(&mut random, 20_000);
     let (blocks, lengths) = (index_rows(&rows), get_lengths(&rows));
-    let fields = [(get_analyzer(), 1.0), (Analyzer::for_language("none").unwrap(), 0.3)];
+    let fields = [(get_analyzer(), 1.0), (Analyzer::new(Language::None), 0.3)];
     for index in 0..300 {
         let mode = [MatchMode::Any, MatchMode::All, MatchMode::Phrase][index % 3];
         let text = generate_text(&mut random, 1 + index % 5);
@@ -121,10 +122,7 @@ fn pruned_search_equals_scoring_every_row() {
         let mut allowed = FixedBitSet::with_capacity(rows.len());
         allowed.extend((0..rows.len()).filter(|_| random.random_bool(selectivity)));
         let score_row = |ordinal: usize| {
-            let get_frequency =
-                |clause: &Clause| rows[ordinal].get_positions(clause.term).len() as u32;
-            let frequencies: Vec<u32> = query.clauses.iter().map(get_frequency).collect();
-            let score = scorer.score_row(&frequencies, |_| Some(&rows[ordinal]))?;
+            let score = scorer.score_row(&[Some(&rows[ordinal]); 2])?;
             Some(ScoredRow { ordinal: ordinal as u32, score })
         };
         let limit = [1, 10, 300][random.random_range(0..3)];
@@ -139,7 +137,7 @@ fn pruned_search_equals_scoring_every_row() {
 fn score_follows_the_bm25_formula() {
     let rows = ["fox fox owl", "owl", "elm oak"].map(|text| get_analyzer().analyze(text));
     let query = ParsedQuery::new("Foxes", &[(get_analyzer(), 3.0)], MatchMode::Any);
-    let score = create_scorer(&query, &rows).score_row(&[2], |_| Some(&rows[0])).unwrap();
+    let score = create_scorer(&query, &rows).score_row(&[Some(&rows[0])]).unwrap();
     let expected = 3.0 * (1.0f64 + 2.5 / 1.5).ln() * 2.0 * 2.2 / (2.0 + 1.2 * (0.25 + 0.75 * 1.5));
     assert!((score - expected).abs() < 1e-12, "{score} != {expected}");
 }
@@ -150,14 +148,15 @@ fn phrase_requires_the_same_gaps() {
         .map(|text| get_analyzer().analyze(text));
     let query = ParsedQuery::new("sealing a log", &[(get_analyzer(), 1.0)], MatchMode::Phrase);
     let scorer = create_scorer(&query, &rows);
-    let matches = rows.each_ref().map(|row| scorer.score_row(&[1, 1], |_| Some(row)).is_some());
+    let matches = rows.each_ref().map(|row| scorer.score_row(&[Some(row)]).is_some());
     assert_eq!(matches, [true, false, false, true]);
 }
 
 #[test]
 fn spans_are_in_code_points_and_join_overlapping_bigrams() {
-    let spans = find_matching_spans(get_analyzer(), "the log 向量检索", "😀 The logs加速向量检索");
-    assert_eq!(spans, [6..10, 12..16]);
+    let spans =
+        SpanFinder::new(get_analyzer(), "the log 向量检索").find_spans("😀 The logs加速向量检索");
+    assert_eq!(spans, [[6, 10], [12, 16]]);
 }
 
 #[test]

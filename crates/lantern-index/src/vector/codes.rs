@@ -165,12 +165,11 @@ impl<'a> ListEncoder<'a> {
         self.buffered_bytes
     }
 
-    /// Removes the buffered codes, yielding the chunks of each list in turn.
-    pub fn take_chunks(&mut self) -> impl Iterator<Item = Vec<EncodedChunk>> {
+    /// Removes and returns the buffered codes of one list.
+    pub fn take_chunks(&mut self, list_index: usize) -> Vec<EncodedChunk> {
+        let list = &mut self.lists[list_index];
+        list.finish_chunk();
         self.buffered_bytes = 0;
-        self.lists.iter_mut().map(|list| {
-            list.finish_chunk();
-            std::mem::take(&mut list.full_chunks)
-        })
+        std::mem::take(list).full_chunks
     }
 }

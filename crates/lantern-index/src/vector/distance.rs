@@ -70,6 +70,11 @@ impl QueryVector {
         )
     }
 
+    /// Returns the sort key of each of `vectors` that is present.
+    pub fn compute_keys(&self, vectors: &[Option<impl AsRef<[u8]>>]) -> Vec<Option<f64>> {
+        vectors.iter().map(|vector| Some(self.compute_key(vector.as_ref()?.as_ref()))).collect()
+    }
+
     /// Converts a sort key to 1 - cosine, the negated dot product or the Euclidean distance.
     pub fn convert_to_distance(&self, key: f64) -> f64 {
         if self.metric == Metric::Euclidean { key.max(0.0).sqrt() } else { key }

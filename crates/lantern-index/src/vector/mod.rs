@@ -20,7 +20,7 @@ mod transform;
 
 pub use codes::{EncodedChunk, ListEncoder};
 pub use distance::QueryVector;
-pub use probe::{MIN_OBSERVED_ROW_COUNT, ProbePlan};
+pub use probe::{MIN_OBSERVED_ROW_COUNT, ProbePlan, count_common_rows};
 pub use quantizer::Quantizer;
 pub use scan::{CoarseChunk, CoarseMatch, ListQuery, RunQuery};
 pub use shortlist::{Candidate, Shortlist, sort_candidates};

@@ -6,7 +6,10 @@
 
 use std::ops::Range;
 
+use fixedbitset::FixedBitSet;
+
 use super::Candidate;
+use super::simd::dispatch;
 
 /// The stopping rule looks at this many nearest rows or more, since fewer are too noisy.
 pub const MIN_OBSERVED_ROW_COUNT: usize = 40;
@@ -17,7 +20,20 @@ const MAX_LATE_SHARE: f64 = 0.06;
 const MIN_LIST_COUNT: usize = 8;
 const FIRST_ROUND_DIVISOR: usize = 64;
 /// The scan sees at least this many allowed rows for each of the nearest rows.
-const MIN_OVERSAMPLING: usize = 8;
+const MIN_OVERSAMPLING: f64 = 8.0;
+
+fn get_min_seen_count(row_count: usize, run_share: f64) -> f64 {
+    row_count as f64 * (MIN_OVERSAMPLING * run_share).max(1.0)
+}
+
+/// Counts the rows in both sets, with the population count instruction that the baseline lacks.
+pub fn count_common_rows(left: &FixedBitSet, right: &FixedBitSet) -> usize {
+    let words = left.as_slice().iter().zip(right.as_slice());
+    dispatch(
+        #[inline(always)]
+        || words.map(|(left, right)| (left & right).count_ones() as usize).sum(),
+    )
+}
 
 /// The progress of the scan of one run.
 pub struct ProbePlan {
@@ -42,17 +58,19 @@ impl ProbePlan {
         self.cumulative_counts.last().copied().unwrap_or(0)
     }
 
-    /// Returns the ranks of the lists to scan first, to find `row_count` rows.
-    pub fn plan_first_round(&self, row_count: usize) -> Range<usize> {
-        let for_filter = MIN_OVERSAMPLING * row_count * self.list_count / self.allowed_count.max(1);
-        let count = MIN_LIST_COUNT.max(self.list_count / FIRST_ROUND_DIVISOR).max(for_filter + 1);
+    /// Returns the ranks of the lists to scan first, to find `row_count` rows. `run_share` is this
+    /// run's share of the allowed rows of all runs.
+    pub fn plan_first_round(&self, row_count: usize, run_share: f64) -> Range<usize> {
+        let row_share = get_min_seen_count(row_count, run_share) / self.allowed_count.max(1) as f64;
+        // Twice the lists that would hold enough rows if a filter spread them evenly.
+        let for_rows = (2.0 * row_share * self.list_count as f64) as usize;
+        let count = MIN_LIST_COUNT.max(self.list_count / FIRST_ROUND_DIVISOR).max(for_rows);
         0..count.min(self.list_count)
     }
 
     /// Returns the ranks of the lists to scan next, which is empty if the scan is complete.
     ///
-    /// `nearest` are this run's rows among the `row_count` nearest so far, and `run_share` is its
-    /// share of the allowed rows of all runs.
+    /// `nearest` are this run's rows among the `row_count` nearest so far.
     pub fn plan_next_round<'a>(
         &self,
         nearest: impl Iterator<Item = &'a Candidate>,
@@ -64,7 +82,7 @@ impl ProbePlan {
         let median_rank = self.cumulative_counts.partition_point(|&count| count * 2 < seen_count);
         let first_late_rank = (scanned_count / 2).min(median_rank + 1) as u32;
         let late_count = nearest.filter(|candidate| candidate.list_rank >= first_late_rank).count();
-        let has_converged = seen_count >= MIN_OVERSAMPLING * row_count
+        let has_converged = seen_count as f64 >= get_min_seen_count(row_count, run_share)
             && late_count as f64 <= MAX_LATE_SHARE * row_count as f64 * run_share;
         let is_complete = has_converged || seen_count >= self.allowed_count;
         scanned_count..if is_complete {

@@ -52,6 +52,11 @@ impl Shortlist {
         self.capacity
     }
 
+    /// Returns the candidates in no particular order, including some that are too far by now.
+    pub fn get_candidates(&self) -> &[Candidate] {
+        &self.candidates
+    }
+
     /// Returns a key that `capacity` rows are known to reach, or infinity.
     #[inline]
     pub fn get_threshold(&self) -> f64 {

@@ -35,7 +35,7 @@ fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> (Quantizer, Vec<Vec<Encod
     let mut encoder = ListEncoder::new(&quantizer);
     let ordinals: Vec<u32> = (0..vectors.len() as u32).collect();
     encoder.add_vectors(&ordinals, &vectors.iter().map(Vec::as_slice).collect::<Vec<_>>());
-    let lists = encoder.take_chunks().collect();
+    let lists = (0..quantizer.get_list_count()).map(|index| encoder.take_chunks(index)).collect();
     (quantizer, lists)
 }
 

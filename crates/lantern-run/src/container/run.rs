@@ -149,6 +149,15 @@ impl Run {
         self.0.header.read().as_ref().map_or(0, |header| header.get_memory_bytes())
     }
 
+    /// Returns whether a block can probably be read without the bucket.
+    pub fn is_block_cached(&self, address: BlockAddress) -> bool {
+        match &self.0.objects {
+            Objects::Memory(_) => true,
+            Objects::Bucket { cache, handles } => (self.locate_block(address))
+                .is_ok_and(|(index, range)| cache.is_block_cached(&handles[index], range)),
+        }
+    }
+
     /// Returns the verified payload of a block.
     pub async fn read_block(
         &self,

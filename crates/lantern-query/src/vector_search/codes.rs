@@ -1,0 +1,167 @@
+//! Scans the codes of runs in rounds. Each round reads from all runs at once.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use futures::future::try_join_all;
+use lantern_index::vector::{Candidate, CoarseChunk, ProbePlan, QueryVector, RunQuery, Shortlist};
+use lantern_run::vector::VectorIndex;
+use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
+
+/// The codes that one step downloads from one run, which it holds until they are scanned.
+const MAX_DOWNLOAD_BYTES: usize = 48 << 20;
+
+/// The scan of one run.
+pub(super) struct RunScan<'a> {
+    part_index: u32,
+    run: &'a Run,
+    index: &'a VectorIndex,
+    allowed: &'a FixedBitSet,
+    allowed_count: usize,
+    query: RunQuery<'a>,
+    /// List indexes by rank.
+    lists: Vec<u32>,
+    plan: ProbePlan,
+    /// The ranks that the current round has yet to scan.
+    pending_ranks: Range<usize>,
+}
+
+/// The blocks that had to be downloaded for the lists up to `end_rank`.
+struct Downloads {
+    end_rank: usize,
+    blocks: BTreeMap<BlockAddress, Bytes>,
+}
+
+/// Offers the allowed rows of `scans` that may be among the nearest to `shortlist`.
+pub(super) async fn scan_codes(
+    mut scans: Vec<RunScan<'_>>,
+    shortlist: &mut Shortlist,
+) -> Result<(), RunError> {
+    let row_count = shortlist.get_capacity();
+    // The nearest lists of the largest run give the tightest threshold for all the rest.
+    scans.sort_by_key(|scan| std::cmp::Reverse(scan.allowed_count));
+    let total_count: usize = scans.iter().map(|scan| scan.allowed_count).sum();
+    for scan in &mut scans {
+        scan.pending_ranks =
+            scan.plan.plan_first_round(row_count, scan.allowed_count as f64 / total_count as f64);
+    }
+    while scans.iter().any(|scan| !scan.pending_ranks.is_empty()) {
+        let downloads = try_join_all(scans.iter().map(RunScan::download_lists)).await?;
+        for (scan, downloads) in scans.iter_mut().zip(downloads) {
+            scan.scan_lists(&downloads, shortlist).await?;
+        }
+        if scans.iter().any(RunScan::has_several_lists)
+            && scans.iter().all(|scan| scan.pending_ranks.is_empty())
+        {
+            let candidates = shortlist.sort_candidates();
+            for scan in &mut scans {
+                let nearest =
+                    candidates.iter().take(row_count).filter(|c| c.part_index == scan.part_index);
+                let run_share = scan.allowed_count as f64 / total_count as f64;
+                scan.pending_ranks = scan.plan.plan_next_round(nearest, row_count, run_share);
+            }
+        }
+    }
+    Ok(())
+}
+
+impl<'a> RunScan<'a> {
+    pub fn new(
+        part_index: usize,
+        run: &'a Run,
+        index: &'a VectorIndex,
+        query: &QueryVector,
+        allowed: &'a FixedBitSet,
+        allowed_count: usize,
+    ) -> Self {
+        let query = RunQuery::new(index.get_quantizer(), query);
+        let lists = query.rank_lists();
+        let plan = ProbePlan::new(lists.len(), allowed_count);
+        let part_index = part_index as u32;
+        Self {
+            part_index,
+            run,
+            index,
+            allowed,
+            allowed_count,
+            query,
+            lists,
+            plan,
+            pending_ranks: 0..0,
+        }
+    }
+
+    pub fn has_several_lists(&self) -> bool {
+        self.lists.len() > 1
+    }
+
+    /// Downloads the pending lists that are not cached. Fine codes come in the same GET as coarse
+    /// ones, since reading only those that turn out to be needed would take another round trip.
+    async fn download_lists(&self) -> Result<Downloads, RunError> {
+        let (mut addresses, mut byte_count) = (Vec::new(), 0);
+        let mut end_rank = self.pending_ranks.start;
+        while end_rank < self.pending_ranks.end && byte_count < MAX_DOWNLOAD_BYTES {
+            for chunk in self.index.get_chunks(self.lists[end_rank]) {
+                if !self.run.is_block_cached(chunk.fine) {
+                    addresses.extend([chunk.coarse, chunk.fine]);
+                    byte_count += chunk.coarse.length as usize + chunk.fine.length as usize;
+                }
+            }
+            end_rank += 1;
+        }
+        let payloads = self.run.read_blocks(&addresses, QUERY_READ_OPTIONS).await?;
+        Ok(Downloads { end_rank, blocks: addresses.into_iter().zip(payloads).collect() })
+    }
+
+    async fn read_block(
+        &self,
+        address: BlockAddress,
+        downloads: &Downloads,
+    ) -> Result<Bytes, RunError> {
+        match downloads.blocks.get(&address) {
+            Some(payload) => Ok(payload.clone()),
+            None => self.run.read_block(address, QUERY_READ_OPTIONS).await,
+        }
+    }
+
+    async fn scan_lists(
+        &mut self,
+        downloads: &Downloads,
+        shortlist: &mut Shortlist,
+    ) -> Result<(), RunError> {
+        let report = |cause| self.run.report_corruption(cause);
+        let mut matches = Vec::new();
+        for rank in self.pending_ranks.start..downloads.end_rank {
+            let template = Candidate {
+                part_index: self.part_index,
+                list_rank: rank as u32,
+                ..Candidate::default()
+            };
+            let (mut list_query, mut allowed_count) = (None, 0);
+            for address in self.index.get_chunks(self.lists[rank]) {
+                tokio::task::consume_budget().await;
+                let coarse = self.read_block(address.coarse, downloads).await?;
+                let chunk = CoarseChunk::decode(&coarse, self.index.get_quantizer(), self.allowed)
+                    .map_err(report)?;
+                if chunk.count_allowed() == 0 {
+                    continue;
+                }
+                allowed_count += chunk.count_allowed();
+                let list_query =
+                    list_query.get_or_insert_with(|| self.query.prepare_list(self.lists[rank]));
+                list_query.scan_chunk(&chunk, shortlist, &mut matches);
+                if !matches.is_empty() {
+                    let fine = self.read_block(address.fine, downloads).await?;
+                    list_query
+                        .refine_matches(&matches, &fine, template, shortlist)
+                        .map_err(report)?;
+                }
+            }
+            self.plan.record_list(allowed_count);
+        }
+        self.pending_ranks.start = downloads.end_rank;
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! Compares the query with stored vectors.
+
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+use futures::future::try_join_all;
+use lantern_api::{ApiError, VectorQuery};
+use lantern_index::vector::{Candidate, QueryVector, Shortlist};
+use lantern_run::vector::VectorIndex;
+use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, VectorField};
+use lantern_snapshot::{Part, RowLocation, Snapshot};
+
+/// The vectors that are read at once, and compared before the task yields.
+const BATCH_BYTES: usize = 4 << 20;
+
+/// One query vector and one field of a snapshot.
+pub(super) struct VectorSearch<'a> {
+    pub snapshot: &'a Snapshot,
+    pub query: QueryVector,
+    parts: &'a [Part],
+    field: &'a VectorField,
+    /// For each part, its index if it is a run that has the field.
+    indexes: Vec<Option<Arc<VectorIndex>>>,
+}
+
+impl<'a> VectorSearch<'a> {
+    pub async fn open(snapshot: &'a Snapshot, query: &VectorQuery) -> Result<Self, ApiError> {
+        let name = &query.field;
+        let field = (snapshot.get_schema().vectors.get(name)).ok_or_else(|| {
+            ApiError::invalid_request(format!("{name:?} is not a declared vector field"))
+        })?;
+        let mut bytes = Vec::new();
+        field.get_declaration().append_vector(name, &query.value, &mut bytes)?;
+        let parts = snapshot.load_parts().await?;
+        let mut indexes = Vec::with_capacity(parts.len());
+        for part in parts {
+            // The request has already fetched the headers of all runs, so this does not wait.
+            indexes.push(match part.get_data().get_run() {
+                Some(run) => VectorIndex::load(run, field, QUERY_READ_OPTIONS).await?,
+                None => None,
+            });
+        }
+        Ok(Self { snapshot, query: QueryVector::new(field.metric, bytes), parts, field, indexes })
+    }
+
+    pub fn get_vector_bytes(&self) -> usize {
+        4 * self.field.dimensions
+    }
+
+    fn get_batch_size(&self) -> usize {
+        BATCH_BYTES / self.get_vector_bytes().max(256)
+    }
+
+    pub fn get_index(&self, part_index: usize) -> Option<(&Run, &VectorIndex)> {
+        self.parts[part_index].get_data().get_run().zip(self.indexes[part_index].as_deref())
+    }
+
+    /// Counts the `allowed` rows of a part that have a vector. For a part in memory, counts all.
+    pub fn count_rows(&self, part_index: usize, allowed: &FixedBitSet) -> usize {
+        match (self.parts[part_index].get_data(), &self.indexes[part_index]) {
+            (PartData::Memory(_), _) => allowed.count_ones(..),
+            (PartData::Run(_), index) => {
+                index.as_ref().map_or(0, |index| index.count_rows(allowed))
+            }
+        }
+    }
+
+    pub fn is_cached(&self, location: RowLocation) -> bool {
+        self.get_index(location.part_index)
+            .is_none_or(|(run, index)| index.is_vector_cached(run, location.ordinal))
+    }
+
+    /// Returns the `allowed` rows of the parts `part_indexes` that may be among the nearest `limit`.
+    pub async fn scan_exactly(
+        &self,
+        part_indexes: &[usize],
+        allowed: &[FixedBitSet],
+        limit: usize,
+    ) -> Result<Vec<Candidate>, RunError> {
+        let mut shortlist = Shortlist::new(limit);
+        let mut remaining = part_indexes;
+        let mut next_ordinal = 0;
+        let mut batch = Vec::new();
+        // A scan of more than one batch would only flush the memory cache.
+        let mut options = QUERY_READ_OPTIONS;
+        while !remaining.is_empty() {
+            batch.clear();
+            while let Some(&part_index) =
+                remaining.first().filter(|_| batch.len() < self.get_batch_size())
+            {
+                let end = allowed[part_index].len().min(next_ordinal + self.get_batch_size());
+                let ordinals =
+                    (next_ordinal..end).filter(|&ordinal| allowed[part_index].contains(ordinal));
+                batch.extend(
+                    ordinals.map(|ordinal| RowLocation { part_index, ordinal: ordinal as u32 }),
+                );
+                next_ordinal = end;
+                if end == allowed[part_index].len() {
+                    (remaining, next_ordinal) = (&remaining[1..], 0);
+                }
+            }
+            options.retain_in_memory &= remaining.is_empty();
+            for (location, key) in batch.iter().zip(self.find_keys(&batch, options).await?) {
+                let Some(key) = key else { continue };
+                let (part_index, ordinal) = (location.part_index as u32, location.ordinal);
+                shortlist.offer_candidate(Candidate {
+                    part_index,
+                    ordinal,
+                    key,
+                    is_exact: true,
+                    ..Candidate::default()
+                });
+            }
+            if !remaining.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(shortlist.get_candidates().to_vec())
+    }
+
+    /// Returns the exact key of each of `locations`, which are rows with a vector, in any order.
+    pub async fn compute_keys(&self, locations: &[RowLocation]) -> Result<Vec<f64>, RunError> {
+        let mut order: Vec<usize> = (0..locations.len()).collect();
+        order.sort_unstable_by_key(|&index| locations[index]);
+        let mut keys = vec![0.0; locations.len()];
+        for (batch_index, indexes) in order.chunks(self.get_batch_size()).enumerate() {
+            if batch_index > 0 {
+                tokio::task::yield_now().await;
+            }
+            let batch: Vec<RowLocation> = indexes.iter().map(|&index| locations[index]).collect();
+            for (&index, key) in
+                indexes.iter().zip(self.find_keys(&batch, QUERY_READ_OPTIONS).await?)
+            {
+                keys[index] =
+                    key.ok_or(RunError::InvalidArgument("a row with a code has no vector"))?;
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Reads the vectors of the sorted `locations` from all their parts at once.
+    async fn find_keys(
+        &self,
+        locations: &[RowLocation],
+        options: ReadOptions,
+    ) -> Result<Vec<Option<f64>>, RunError> {
+        let mut reads = Vec::new();
+        for group in locations.chunk_by(|left, right| left.part_index == right.part_index) {
+            reads.push(self.find_part_keys(group, options));
+        }
+        Ok(try_join_all(reads).await?.concat())
+    }
+
+    async fn find_part_keys(
+        &self,
+        locations: &[RowLocation],
+        options: ReadOptions,
+    ) -> Result<Vec<Option<f64>>, RunError> {
+        let part_index = locations[0].part_index;
+        let ordinals: Vec<u32> = locations.iter().map(|location| location.ordinal).collect();
+        Ok(match (self.parts[part_index].get_data(), &self.indexes[part_index]) {
+            (PartData::Memory(part), _) => {
+                let get_vector =
+                    |&ordinal: &u32| part.get_rows()[ordinal as usize].get_vector(self.field.id);
+                self.query.compute_keys(&ordinals.iter().map(get_vector).collect::<Vec<_>>())
+            }
+            (PartData::Run(run), Some(index)) => {
+                self.query.compute_keys(&index.read_vectors(run, &ordinals, options).await?)
+            }
+            (PartData::Run(_), None) => vec![None; ordinals.len()],
+        })
+    }
+}

@@ -1,0 +1,146 @@
+//! Merges the text indexes of a build's inputs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lantern_cache::ReadOptions;
+use lantern_index::text::{
+    InvertedRows, MergeInput, RowLengths, TermBlock, TermRange, merge_terms,
+};
+
+use super::TextIndex;
+use crate::field_section::{append_field_index, load_field_index};
+use crate::{BuildContext, DEAD_ORDINAL, FieldId, PartData, Run, RunError, RunWriter};
+
+/// The input bytes that one step merges. Small enough that the output stays in the CPU caches.
+const RANGE_BYTES: u64 = 4 << 20;
+
+/// Writes the section's blocks and returns its header.
+pub(crate) async fn build_section(
+    context: &BuildContext<'_>,
+    writer: &mut RunWriter,
+) -> Result<Vec<u8>, RunError> {
+    let mut header = Vec::new();
+    for field in context.schema.text.values() {
+        if let Some(index) = build_index(context, field.id, writer).await? {
+            append_field_index(&mut header, field.id, &index);
+        }
+    }
+    Ok(header)
+}
+
+/// An input run that has the field.
+struct RunInput<'a> {
+    run: &'a Run,
+    index: Arc<TextIndex>,
+    lengths: RowLengths,
+    new_ordinals: &'a [u32],
+}
+
+impl<'a> RunInput<'a> {
+    async fn open(
+        context: &'a BuildContext<'a>,
+        input_index: usize,
+        field_id: FieldId,
+    ) -> Result<Option<Self>, RunError> {
+        let options = context.read_options;
+        let Some(run) = context.inputs[input_index].data.get_run() else { return Ok(None) };
+        let Some(index) = load_field_index::<TextIndex>(run, field_id, options).await? else {
+            return Ok(None);
+        };
+        let lengths =
+            RowLengths::decode(run.read_block(index.lengths, options).await?, run.get_row_count())
+                .map_err(|cause| run.report_corruption(cause))?;
+        Ok(Some(Self { run, index, lengths, new_ordinals: &context.row_maps[input_index] }))
+    }
+
+    /// Returns the postings block and the positions block of each term block that overlaps `range`.
+    async fn read_range(
+        &self,
+        range: TermRange,
+        options: ReadOptions,
+    ) -> Result<Vec<Bytes>, RunError> {
+        let addresses: Vec<_> = (self.index.find_blocks(range.get_terms()))
+            .flat_map(|index| [self.index.postings[index], self.index.positions[index]])
+            .collect();
+        self.run.read_blocks(&addresses, options).await
+    }
+
+    fn count_bytes(&self) -> u64 {
+        let blocks = self.index.postings.iter().chain(self.index.positions.iter());
+        blocks.map(|address| u64::from(address.length)).sum()
+    }
+}
+
+/// Returns `None` if no row has the field.
+async fn build_index(
+    context: &BuildContext<'_>,
+    field_id: FieldId,
+    writer: &mut RunWriter,
+) -> Result<Option<TextIndex>, RunError> {
+    let openings = (0..context.inputs.len()).map(|index| RunInput::open(context, index, field_id));
+    let runs: Vec<RunInput> = try_join_all(openings).await?.into_iter().flatten().collect();
+    let (lengths, rows) = collect_rows(context, field_id, &runs)?;
+    let mut index = TextIndex::default();
+    lengths.iter().for_each(|&length| index.statistics.add_row(length));
+    if index.statistics.row_count == 0 {
+        return Ok(None);
+    }
+    let lengths = RowLengths::new(&lengths);
+    index.lengths = writer.write_block(lengths.get_bytes()).await?;
+
+    // A corrupt directory must not cause more steps than the size of the run allows.
+    let count_bytes =
+        |input: &RunInput| input.count_bytes().min(input.run.get_reference().summary.byte_count);
+    let range_count = runs.iter().map(count_bytes).sum::<u64>().div_ceil(RANGE_BYTES);
+    for range in TermRange::split(range_count as u32) {
+        let reads = runs.iter().map(|input| input.read_range(range, context.read_options));
+        let blocks = try_join_all(reads).await?;
+        let (mut inputs, mut input_runs) = (Vec::new(), Vec::new());
+        for (RunInput { run, new_ordinals, .. }, blocks) in runs.iter().zip(&blocks) {
+            for [postings, positions] in blocks.as_chunks().0 {
+                let block =
+                    TermBlock::decode(postings).map_err(|cause| run.report_corruption(cause))?;
+                inputs.push(MergeInput { block, positions, new_ordinals });
+                input_runs.push(run);
+            }
+        }
+        let merged = merge_terms(range, &rows, &inputs, &lengths)
+            .map_err(|(input_index, cause)| input_runs[input_index].report_corruption(cause))?;
+        for block in merged {
+            index.first_terms.push(block.first_term);
+            index.postings.0.push(writer.write_block(&block.postings).await?);
+            index.positions.0.push(writer.write_block(&block.positions).await?);
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(Some(index))
+}
+
+/// Returns the length of the field by new ordinal, and the postings of the rows in memory.
+fn collect_rows(
+    context: &BuildContext,
+    field_id: FieldId,
+    runs: &[RunInput],
+) -> Result<(Vec<Option<u32>>, InvertedRows), RunError> {
+    let mut lengths = vec![None; context.row_sources.len()];
+    for input in runs {
+        for (&ordinal, old_ordinal) in input.new_ordinals.iter().zip(0..) {
+            if ordinal != DEAD_ORDINAL {
+                lengths[ordinal as usize] = input.lengths.find_length(old_ordinal);
+            }
+        }
+    }
+    let mut texts = Vec::new();
+    for (source, ordinal) in context.row_sources.iter().zip(0..) {
+        if let PartData::Memory(part) = &context.inputs[source.input_index as usize].data
+            && let Some(text) =
+                part.get_row(source.ordinal)?.get_analyzed_text(context.schema, field_id)?
+        {
+            lengths[ordinal as usize] = Some(text.get_length());
+            texts.push((ordinal, text));
+        }
+    }
+    Ok((lengths, InvertedRows::new(&texts)))
+}

@@ -1,0 +1,147 @@
+//! The vector section of a run: for each vector field, the `f32` vectors in ordinal order and the
+//! codes of [`lantern_index::vector`] in list order.
+//!
+//! ```text
+//! index = quantizer values chunk_count:varint* chunks:block_list
+//! ```
+//!
+//! There is a chunk count for each list. Each chunk is a coarse block followed by a fine block.
+
+mod build;
+mod values;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use lantern_cache::ReadOptions;
+use lantern_index::codec::{DecodeError, Reader, write_varint};
+use lantern_index::vector::Quantizer;
+
+pub(crate) use build::build_section;
+use values::ValueDirectory;
+
+use crate::field_section::{FieldIndex, load_field_index};
+use crate::{BlockAddress, BlockList, Run, RunError, SectionId, VectorField};
+
+/// Where the codes of up to 256 vectors are.
+#[derive(Clone, Copy)]
+pub struct ChunkAddress {
+    pub coarse: BlockAddress,
+    pub fine: BlockAddress,
+}
+
+/// The header of one vector field of one run.
+pub struct VectorIndex {
+    quantizer: Quantizer,
+    values: ValueDirectory,
+    /// The chunks of each list.
+    lists: Vec<Vec<ChunkAddress>>,
+}
+
+impl VectorIndex {
+    /// Returns `None` if no row of `run` has the field.
+    pub async fn load(
+        run: &Run,
+        field: &VectorField,
+        options: ReadOptions,
+    ) -> Result<Option<Arc<Self>>, RunError> {
+        let index = load_field_index::<Self>(run, field.id, options).await?;
+        let is_consistent = |index: &Arc<Self>| {
+            index.quantizer.get_metric() == field.metric
+                && index.quantizer.get_dimension_count() == field.dimensions
+                && index.values.get_row_count() == run.get_row_count() as usize
+        };
+        if !index.iter().all(is_consistent) {
+            return Err(run.report_corruption(DecodeError("vector index does not match its field")));
+        }
+        Ok(index)
+    }
+
+    pub fn get_quantizer(&self) -> &Quantizer {
+        &self.quantizer
+    }
+
+    /// Counts the `rows` that have a vector.
+    pub fn count_rows(&self, rows: &FixedBitSet) -> usize {
+        lantern_index::vector::count_common_rows(self.values.get_rows(), rows)
+    }
+
+    /// `list_index` must be below the quantizer's list count.
+    pub fn get_chunks(&self, list_index: u32) -> &[ChunkAddress] {
+        &self.lists[list_index as usize]
+    }
+
+    /// Returns whether the vector of the row `ordinal` can be read without the bucket.
+    pub fn is_vector_cached(&self, run: &Run, ordinal: u32) -> bool {
+        self.values.locate_vector(ordinal).is_none_or(|(address, _)| run.is_block_cached(address))
+    }
+
+    /// Returns the vector of each row in `ordinals`, in any order, after at most one round trip.
+    pub async fn read_vectors(
+        &self,
+        run: &Run,
+        ordinals: &[u32],
+        options: ReadOptions,
+    ) -> Result<Vec<Option<Bytes>>, RunError> {
+        let locations: Vec<_> = ordinals.iter().map(|&o| self.values.locate_vector(o)).collect();
+        let mut addresses: Vec<_> = locations.iter().flatten().map(|location| location.0).collect();
+        addresses.dedup();
+        let blocks = run.read_blocks(&addresses, options).await?;
+        let mut block_index = 0;
+        let mut get_vector = |(address, range)| {
+            block_index += usize::from(addresses[block_index] != address);
+            blocks[block_index].slice(range)
+        };
+        Ok(locations.into_iter().map(|location| location.map(&mut get_vector)).collect())
+    }
+}
+
+impl FieldIndex for VectorIndex {
+    const SECTION_ID: SectionId = SectionId::Vector;
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.quantizer.encode(output);
+        self.values.encode(output);
+        self.lists.iter().for_each(|chunks| write_varint(output, chunks.len() as u64));
+        let chunks = self.lists.iter().flatten();
+        BlockList(chunks.flat_map(|chunk| [chunk.coarse, chunk.fine]).collect()).encode(output);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let quantizer = Quantizer::decode(reader)?;
+        let values = ValueDirectory::decode(reader, quantizer.get_dimension_count())?;
+        let chunk_counts = (0..quantizer.get_list_count()).map(|_| reader.read_count());
+        let chunk_counts: Vec<usize> = chunk_counts.collect::<Result<_, _>>()?;
+        let blocks = BlockList::decode(reader)?;
+        if blocks.len() != 2 * chunk_counts.iter().sum::<usize>() {
+            return Err(DecodeError("vector directory is inconsistent"));
+        }
+        let mut chunks =
+            blocks.as_chunks().0.iter().map(|&[coarse, fine]| ChunkAddress { coarse, fine });
+        let lists =
+            chunk_counts.iter().map(|&count| chunks.by_ref().take(count).collect()).collect();
+        Ok(Self { quantizer, values, lists })
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        let get_list_bytes =
+            |chunks: &Vec<ChunkAddress>| size_of_val(chunks) + size_of_val(&**chunks);
+        let list_bytes: usize = self.lists.iter().map(get_list_bytes).sum();
+        self.quantizer.get_memory_bytes() + self.values.get_memory_bytes() + list_bytes
+    }
+}
+
+/// Returns the vector of each row in `ordinals` (in any order) as little-endian `f32` values, or
+/// `None` for a row that lacks the field.
+pub async fn read_vectors(
+    run: &Run,
+    field: &VectorField,
+    ordinals: &[u32],
+    options: ReadOptions,
+) -> Result<Vec<Option<Bytes>>, RunError> {
+    match VectorIndex::load(run, field, options).await? {
+        Some(index) => index.read_vectors(run, ordinals, options).await,
+        None => Ok(vec![None; ordinals.len()]),
+    }
+}
