@@ -24,7 +24,7 @@ mod transport;
 mod view;
 
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
-pub use member_list::{NodeId, Peer};
+pub use member_list::{MEMBER_LIST_KEY, NodeId, Peer, is_valid_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use probe::{PROBE_TAG, PeerReport};
 pub use rebalance::{get_max_target_load, plan_drain, plan_rebalance};

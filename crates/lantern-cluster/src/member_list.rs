@@ -5,7 +5,8 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(crate) const MEMBER_LIST_KEY: &str = "cluster/members";
+/// The bucket key of the member list.
+pub const MEMBER_LIST_KEY: &str = "cluster/members";
 
 const MAGIC: &[u8; 4] = b"LNML";
 const FORMAT_VERSION: u8 = 1;
@@ -106,6 +107,11 @@ impl MemberList {
 
 fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
     (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32).to_le_bytes()
+}
+
+/// Returns whether a stored member list has a supported format and a valid checksum.
+pub fn is_valid_member_list(bytes: &[u8]) -> bool {
+    MemberList::decode(bytes).is_ok()
 }
 
 #[cfg(test)]

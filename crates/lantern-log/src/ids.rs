@@ -120,6 +120,7 @@ pub(crate) fn parse_blob_key(key: &str) -> Option<(Epoch, Position)> {
     Some((Epoch(epoch.parse().ok()?), Position(position.parse().ok()?)))
 }
 
-pub(crate) fn parse_slot_key(key: &str) -> Option<Slot> {
+/// Returns the slot that a key from [`StreamId::get_slot_key`] names.
+pub fn parse_slot_key(key: &str) -> Option<Slot> {
     key.rsplit_once('/')?.1.parse().ok().map(Slot)
 }

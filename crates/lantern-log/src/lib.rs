@@ -61,7 +61,7 @@ pub use collect::Collection;
 pub use error::LogError;
 pub use ids::{
     MANIFEST_PREFIX, STREAM_PREFIX, Slot, StreamId, get_blob_key, get_manifest_key,
-    parse_manifest_key,
+    parse_manifest_key, parse_slot_key,
 };
 pub use log::{Log, LogCounters, LogOptions};
 pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};

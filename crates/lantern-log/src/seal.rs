@@ -50,18 +50,21 @@ impl Frontier {
         Self { first_unconfirmed_slot: start, next_slot: start }
     }
 
-    /// Reads the headers of `slots`. A damaged one tells nothing; whoever needs it reports it.
+    /// Reads the headers of `slots`. A damaged one counts as a segment with no hint, so that the
+    /// search goes on beyond it; whoever needs its content reports it.
     async fn probe(&mut self, store: &Store, id: StreamId, slots: &[Slot]) -> Result<(), LogError> {
         let reads = slots.iter().map(|slot| async move {
             match store.read_header(id, *slot).await {
-                Err(LogError::Corruption { .. }) => Ok(None),
-                result => result,
+                Ok(Some(SlotHeader::Segment { first_unconfirmed_slot, .. })) => {
+                    Ok(Some(first_unconfirmed_slot))
+                }
+                Err(LogError::Corruption { .. }) => Ok(Some(Slot(0))),
+                result => result.map(|_| None),
             }
         });
-        for (slot, header) in slots.iter().zip(try_join_all(reads).await?) {
-            if let Some(SlotHeader::Segment { first_unconfirmed_slot, .. }) = header {
-                self.first_unconfirmed_slot =
-                    self.first_unconfirmed_slot.max(first_unconfirmed_slot);
+        for (slot, hint) in slots.iter().zip(try_join_all(reads).await?) {
+            if let Some(hint) = hint {
+                self.first_unconfirmed_slot = self.first_unconfirmed_slot.max(hint);
                 self.next_slot = self.next_slot.max(*slot + 1);
             }
         }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, PinnedSnapshot, Position, Schema};
 use lantern_bucket::Bucket;
-use lantern_run::TenantSchema;
+use lantern_run::{DecodeError, RunError, TenantSchema};
 use lantern_snapshot::{encode_empty_state, verify_state};
 use serde::{Deserialize, Serialize};
 
@@ -53,22 +53,18 @@ pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
 }
 
 /// Reads every object that `checkpoint_state` references, those of pinned snapshots included, and
-/// returns an error that names each missing or damaged one.
-pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<ApiError> {
-    let state = match CheckpointState::decode(checkpoint_state) {
-        Ok(state) => state,
-        Err(error) => return vec![error],
+/// returns an error for each reference to a missing or damaged one.
+pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<RunError> {
+    let Ok(state) = CheckpointState::decode(checkpoint_state) else {
+        let cause = DecodeError("invalid encoding or unknown format version");
+        return vec![RunError::Corrupt { key: "(checkpoint state)".to_owned(), cause }];
     };
     let mut snapshots: Vec<Bytes> = state.pins.into_iter().map(|(_, snapshot)| snapshot).collect();
     snapshots.push(state.snapshot);
     snapshots.dedup();
     let mut errors = Vec::new();
     for snapshot in snapshots {
-        for error in verify_state(bucket, &snapshot).await.into_iter().map(ApiError::from) {
-            if !errors.contains(&error) {
-                errors.push(error);
-            }
-        }
+        errors.extend(verify_state(bucket, &snapshot).await);
     }
     errors
 }

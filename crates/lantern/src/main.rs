@@ -50,6 +50,13 @@ enum Command {
     Status(status::StatusArguments),
     /// Run a workload, check every answer, and report latency, cost and CPU
     Bench(lantern_bench::BenchArguments),
+    /// Check the objects in a bucket, without changing it, and name the damaged ones
+    Verify {
+        #[command(flatten)]
+        location: serve::BucketArguments,
+        #[command(flatten)]
+        options: lantern_verify::Arguments,
+    },
     /// Create signing keys and access tokens
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -79,6 +86,10 @@ fn run_command(command: Command) -> Result<()> {
         Command::Query(command) => run_async(command.run(query::run_query)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),
+        Command::Verify { location, options } => run_async(async {
+            let bucket = location.create_bucket(&lantern_runtime::Runtime::from_current())?;
+            anyhow::Ok(lantern_verify::run(&bucket, options).await?)
+        }),
         Command::Token(command) => token::run_command(command),
     }
 }

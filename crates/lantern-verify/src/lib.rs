@@ -1,0 +1,213 @@
+//! Checks a bucket without changing it, and names each damaged object and the tenants it affects.
+//!
+//! For each tenant it reads the manifest, every byte of the runs that the checkpoint and the pinned
+//! snapshots reference, and every segment and blob that a takeover would replay.
+//!
+//! The cluster may be running. A failed checksum is damage in any case. A missing object may only
+//! have been collected, so it counts if the tenant's manifest is unchanged afterwards, or if the
+//! next version needs the same object.
+
+mod report;
+mod stream;
+mod tenant;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Write,
+};
+
+use futures::{StreamExt, TryStreamExt};
+use indicatif::{ProgressBar, ProgressStyle};
+use lantern_api::TenantName;
+use lantern_bucket::{Bucket, BucketError, Priority};
+use lantern_cluster::{MEMBER_LIST_KEY, is_valid_member_list};
+use lantern_log::{MANIFEST_PREFIX, Manifest, ManifestState, get_manifest_key, parse_manifest_key};
+pub use report::{Damage, Report};
+
+use crate::{
+    report::Finding,
+    stream::scan_streams,
+    tenant::{check_tenant, read_manifest},
+};
+
+/// A running cluster must not wait for this tool, and the lowest priority backs off first on 503.
+const PRIORITY: Priority = Priority::Background;
+
+/// How many tenants or streams are checked at once.
+const CONCURRENCY: usize = 16;
+
+/// How often a tenant is checked before the tool gives up on its changing manifest.
+const MAX_ROUND_COUNT: usize = 5;
+
+/// The options of `lantern verify`, besides the location of the bucket.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Arguments {
+    /// Check only this tenant; may be repeated
+    #[arg(long = "tenant", value_name = "NAME")]
+    pub tenants: Vec<TenantName>,
+    /// Print the report as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Why a check did not finish, or did not pass.
+#[derive(Debug, thiserror::Error)]
+pub enum VerifyError {
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+    #[error("tenant {0} does not exist in this bucket")]
+    UnknownTenant(TenantName),
+    #[error("the bucket holds no Lantern database under this prefix")]
+    NoDatabase,
+    #[error(
+        "the check failed: {damaged_count} damaged objects, {unchecked_count} unchecked tenants"
+    )]
+    Failed { damaged_count: usize, unchecked_count: usize },
+    #[error("cannot print the report")]
+    Output(#[from] std::io::Error),
+}
+
+/// Checks `bucket` and prints the report. Fails unless everything was checked and is intact.
+pub async fn run(bucket: &Bucket, arguments: Arguments) -> Result<(), VerifyError> {
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} tenants, {eta} left");
+    let progress = ProgressBar::no_length().with_style(style.expect("the template is valid"));
+    let result = verify_bucket(bucket, arguments.tenants, &progress).await;
+    progress.finish_and_clear();
+    let report = result?;
+    let text = match arguments.json {
+        true => serde_json::to_string_pretty(&report).map_err(std::io::Error::from)?,
+        false => report.to_string(),
+    };
+    writeln!(std::io::stdout(), "{text}")?;
+    match (report.damaged_objects.len(), report.unchecked_tenants.len()) {
+        (0, 0) => Ok(()),
+        (damaged_count, unchecked_count) => {
+            Err(VerifyError::Failed { damaged_count, unchecked_count })
+        }
+    }
+}
+
+/// Checks `tenants`, or all listed tenants if that is empty. A listing can lack the newest ones.
+pub async fn verify_bucket(
+    bucket: &Bucket,
+    tenants: Vec<TenantName>,
+    progress: &ProgressBar,
+) -> Result<Report, VerifyError> {
+    let mut verifier = Verifier {
+        bucket,
+        progress,
+        report: Report::default(),
+        suspects: tenants.into_iter().map(|tenant| (tenant, Vec::new())).collect(),
+        checks_whole_bucket: false,
+    };
+    let start_bytes = bucket.get_metrics().downloaded_bytes;
+    if verifier.suspects.is_empty() {
+        verifier.list_tenants().await?;
+    }
+    progress.set_length(verifier.suspects.len() as u64);
+    for _ in 0..MAX_ROUND_COUNT {
+        verifier.run_round().await?;
+    }
+    let mut report = verifier.report;
+    report.unchecked_tenants = verifier.suspects.into_keys().collect();
+    report.read_bytes = bucket.get_metrics().downloaded_bytes - start_bytes;
+    Ok(report)
+}
+
+struct Verifier<'a> {
+    bucket: &'a Bucket,
+    progress: &'a ProgressBar,
+    report: Report,
+    /// The tenants that are left to check, each with the keys that it missed in the last round.
+    suspects: BTreeMap<TenantName, Vec<String>>,
+    checks_whole_bucket: bool,
+}
+
+impl Verifier<'_> {
+    async fn list_tenants(&mut self) -> Result<(), VerifyError> {
+        let objects = self.bucket.list(MANIFEST_PREFIX, PRIORITY).await?;
+        let tenants = objects.iter().filter_map(|object| parse_manifest_key(&object.key));
+        self.suspects = tenants.map(|tenant| (tenant, Vec::new())).collect();
+        self.checks_whole_bucket = true;
+        match self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await? {
+            None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),
+            Some(object) if !is_valid_member_list(&object.bytes) => {
+                let problem = "checksum mismatch or unknown format version";
+                self.report.add_damage(Finding::new_invalid(MEMBER_LIST_KEY, problem), None);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Reads the manifests before the streams, so that each scan covers what they refer to.
+    async fn run_round(&mut self) -> Result<(), VerifyError> {
+        let (bucket, earlier_misses) = (self.bucket, std::mem::take(&mut self.suspects));
+        let manifests = self.read_manifests(earlier_misses.keys().cloned().collect()).await?;
+        let scans = scan_streams(bucket, &manifests).await?;
+        for finding in scans.values().flat_map(|scan| scan.list_findings()) {
+            self.report.add_damage(finding, None);
+        }
+        let checks = futures::stream::iter(&manifests).map(async |manifest| {
+            let check = check_tenant(bucket, manifest, &scans).await?;
+            let is_current = check.findings.iter().all(|finding| !finding.is_missing)
+                || read_manifest(bucket, &manifest.tenant).await?.is_some_and(|current| {
+                    current.is_ok_and(|current| current.counter == manifest.counter)
+                });
+            Ok::<_, BucketError>((&manifest.tenant, check, is_current))
+        });
+        let mut checks = checks.buffer_unordered(CONCURRENCY);
+        while let Some((tenant, check, is_current)) = checks.try_next().await? {
+            let mut misses = Vec::new();
+            for finding in check.findings {
+                if !finding.is_missing
+                    || is_current
+                    || earlier_misses[tenant].contains(&finding.key)
+                {
+                    self.report.add_damage(finding, Some(tenant));
+                } else {
+                    misses.push(finding.key);
+                }
+            }
+            if misses.is_empty() {
+                self.count_tenant(check.record_count);
+            } else {
+                self.suspects.insert(tenant.clone(), misses);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the readable manifests of the live `tenants`.
+    async fn read_manifests(
+        &mut self,
+        tenants: BTreeSet<TenantName>,
+    ) -> Result<Vec<Manifest>, VerifyError> {
+        let bucket = self.bucket;
+        let reads = futures::stream::iter(tenants).map(async |tenant| {
+            read_manifest(bucket, &tenant).await.map(|result| (tenant, result))
+        });
+        let (mut reads, mut manifests) = (reads.buffered(CONCURRENCY), Vec::new());
+        while let Some((tenant, result)) = reads.try_next().await? {
+            if result.is_none() && !self.checks_whole_bucket {
+                return Err(VerifyError::UnknownTenant(tenant));
+            }
+            // A manifest is never deleted, so a listed one must exist.
+            match result.unwrap_or_else(|| Err(Finding::new_missing(get_manifest_key(&tenant)))) {
+                Ok(manifest) if manifest.state == ManifestState::Deleted => self.progress.inc(1),
+                Ok(manifest) => manifests.push(manifest),
+                Err(finding) => {
+                    self.report.add_damage(finding, Some(&tenant));
+                    self.count_tenant(0);
+                }
+            }
+        }
+        Ok(manifests)
+    }
+
+    fn count_tenant(&mut self, record_count: u64) {
+        self.report.tenant_count += 1;
+        self.report.log_record_count += record_count;
+        self.progress.inc(1);
+    }
+}

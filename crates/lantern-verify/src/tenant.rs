@@ -1,0 +1,158 @@
+//! Checks that one manifest leads to a complete, readable history.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use lantern_api::{Epoch, Position, TenantName};
+use lantern_bucket::{Bucket, BucketError};
+use lantern_log::{
+    Binding, Manifest, ManifestState, Slot, StreamId,
+    format::{BlobReference, decode_blob, decode_manifest},
+    get_blob_key, get_manifest_key,
+};
+use lantern_run::RunError;
+use lantern_tenant::{verify_checkpoint, verify_record};
+
+use crate::{PRIORITY, report::Finding, stream::StreamScan};
+
+/// Returns `None` if the tenant has no manifest.
+pub(crate) async fn read_manifest(
+    bucket: &Bucket,
+    tenant: &TenantName,
+) -> Result<Option<Result<Manifest, Finding>>, BucketError> {
+    let key = get_manifest_key(tenant);
+    Ok(bucket.get(&key, PRIORITY).await?.map(|object| {
+        let manifest = decode_manifest(tenant, &object.bytes).map_err(|error| error.to_string());
+        manifest.and_then(check_consistency).map_err(|problem| Finding::new_invalid(key, problem))
+    }))
+}
+
+fn check_consistency(manifest: Manifest) -> Result<Manifest, String> {
+    let Manifest { state, epoch, binding, .. } = manifest;
+    let is_binding_valid = match state {
+        ManifestState::Open => binding.is_some_and(|binding| binding.epoch == epoch),
+        ManifestState::Recovering => binding.is_some_and(|binding| binding.epoch < epoch),
+        _ => binding.is_none() && manifest.closed_extents.is_empty(),
+    };
+    if !is_binding_valid || manifest.owner.is_some() != binding.is_some() {
+        return Err(format!("its owner or binding contradicts state {state:?} in epoch {epoch}"));
+    }
+    Ok(manifest)
+}
+
+/// What a takeover of one tenant would find.
+pub(crate) struct TenantCheck {
+    pub findings: Vec<Finding>,
+    pub record_count: u64,
+    last_position: Position,
+    blobs: Vec<(Epoch, Position, BlobReference)>,
+}
+
+pub(crate) async fn check_tenant(
+    bucket: &Bucket,
+    manifest: &Manifest,
+    scans: &BTreeMap<StreamId, StreamScan>,
+) -> Result<TenantCheck, BucketError> {
+    let mut check = TenantCheck {
+        findings: Vec::new(),
+        record_count: 0,
+        last_position: manifest.checkpoint_position,
+        blobs: Vec::new(),
+    };
+    for extent in &manifest.closed_extents {
+        let (binding, finding_count) = (extent.binding, check.findings.len());
+        let slots = binding.first_slot..extent.end_slot.max(binding.first_slot);
+        check.follow_extent(manifest, binding, &scans[&binding.stream], slots);
+        if check.last_position != extent.last_position && check.findings.len() == finding_count {
+            check.findings.push(describe_gap(binding, check.last_position));
+        }
+        check.last_position = extent.last_position;
+    }
+    if let Some(binding) = manifest.binding {
+        let scan = &scans[&binding.stream];
+        check.findings.extend(scan.sealing_damage.clone());
+        check.follow_extent(manifest, binding, scan, binding.first_slot..Slot(u64::MAX));
+    }
+    check.read_blobs(bucket, &manifest.tenant).await?;
+    for error in verify_checkpoint(bucket, &manifest.checkpoint_state).await {
+        check.findings.push(match error {
+            RunError::Bucket(error) => return Err(error),
+            RunError::NotFound { key } => Finding::new_missing(key),
+            RunError::Corrupt { key, cause } if key.contains('/') => {
+                Finding::new_invalid(key, cause)
+            }
+            other => Finding::new_invalid(get_manifest_key(&manifest.tenant), other),
+        });
+    }
+    Ok(check)
+}
+
+fn describe_gap(binding: Binding, last_position: Position) -> Finding {
+    let problem = format!("records after position {last_position} are missing");
+    Finding { key: binding.stream.get_prefix(), problem, is_missing: true }
+}
+
+impl TenantCheck {
+    fn follow_extent(
+        &mut self,
+        manifest: &Manifest,
+        binding: Binding,
+        scan: &StreamScan,
+        slots: Range<Slot>,
+    ) {
+        // An unreadable segment held none of this tenant's records if they go on without a gap.
+        let mut unreadable_segments = Vec::new();
+        for content in scan.slots.range(slots).map(|(_, content)| content) {
+            let batches = match content {
+                Ok(batches) => batches,
+                Err(finding) => {
+                    unreadable_segments.push(finding.clone());
+                    continue;
+                }
+            };
+            for batch in batches {
+                let is_needed = (&batch.tenant, batch.epoch) == (&manifest.tenant, binding.epoch)
+                    && batch.last_position > self.last_position;
+                if !is_needed {
+                    continue;
+                }
+                if batch.first_position.0.saturating_sub(1) > self.last_position.0 {
+                    if unreadable_segments.is_empty() {
+                        self.findings.push(describe_gap(binding, self.last_position));
+                    }
+                    self.findings.append(&mut unreadable_segments);
+                }
+                unreadable_segments.clear();
+                match &batch.blobs {
+                    Ok(blobs) => {
+                        let needed = blobs.iter().filter(|blob| blob.0 > self.last_position);
+                        self.blobs.extend(needed.map(|blob| (batch.epoch, blob.0, blob.1)));
+                    }
+                    Err(finding) => self.findings.push(finding.clone()),
+                }
+                self.record_count += batch.last_position.0 - self.last_position.0;
+                self.last_position = batch.last_position;
+            }
+        }
+        self.findings.append(&mut unreadable_segments);
+    }
+
+    async fn read_blobs(
+        &mut self,
+        bucket: &Bucket,
+        tenant: &TenantName,
+    ) -> Result<(), BucketError> {
+        for &(epoch, position, reference) in &self.blobs {
+            let key = get_blob_key(tenant, epoch, position);
+            let Some(object) = bucket.get(&key, PRIORITY).await? else {
+                self.findings.push(Finding::new_missing(key));
+                continue;
+            };
+            let problem = match decode_blob(reference, &object.bytes) {
+                Ok(record) => verify_record(position, &record).err().map(|error| error.message),
+                Err(error) => Some(error.to_string()),
+            };
+            self.findings.extend(problem.map(|problem| Finding::new_invalid(key, problem)));
+        }
+        Ok(())
+    }
+}
