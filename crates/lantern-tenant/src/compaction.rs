@@ -112,7 +112,7 @@ impl Engine {
         for part in parts.iter().filter(|part| part.kind == PartKind::Stored) {
             let size = RunSize::estimate(part, cutoff_ms);
             if part.is_reserved || checkpoint.unmergeable_parts.contains(&part.id) {
-                other_live_bytes += size.live_bytes;
+                other_live_bytes += if size.has_only_requests { 0 } else { size.live_bytes };
             } else {
                 part_ids.push(part.id);
                 sizes.push(size);
@@ -199,7 +199,7 @@ impl Engine {
         self.publish_checkpoint(&mut checkpoint, self.get_unexpired_pins()).await
     }
 
-    /// Rewrites every confirmed record into one run without dead data, and returns the position.
+    /// Rewrites all runs and confirmed records without their dead data, and returns the position.
     pub async fn compact(self: &Arc<Self>) -> Result<Position> {
         let gate_guard = self.merge_gate.write().await;
         let mut checkpoint = self.checkpoint.lock().await;
@@ -209,9 +209,15 @@ impl Engine {
         let view = checkpoint.view.clone();
         let (position, parts) = (view.get_position(), view.snapshot.get_part_statistics());
         let cutoff_ms = self.get_request_cutoff_ms();
-        if parts.len() > 1
-            || parts.iter().any(|part| RunSize::estimate(part, cutoff_ms).dead_bytes > 0)
-        {
+        let sizes: Vec<RunSize> =
+            parts.iter().map(|part| RunSize::estimate(part, cutoff_ms)).collect();
+        let is_compact = sizes.iter().all(|size| size.dead_bytes == 0)
+            && match sizes[..] {
+                [] | [_] => true,
+                [first, second] => first.has_only_requests != second.has_only_requests,
+                _ => false,
+            };
+        if !is_compact {
             let part_ids: Vec<PartId> = parts.iter().map(|part| part.id).collect();
             let _reservation = reserve_parts(&view, &part_ids)?;
             // Checkpoints and merges of newer runs go on meanwhile.

@@ -7,6 +7,9 @@
 //! - **Cleaning** bounds space. While the tenant as a whole has too many dead bytes, the run with
 //!   the highest dead fraction is rewritten. A threshold for the tenant lets old runs become much
 //!   emptier than a threshold for each run would, which makes each reclaimed byte cheaper.
+//!
+//! Runs that hold only request ids are a class of their own. Ids outlive rows by far, so counting
+//! them as live data would hide dead rows, and merging them with rows would copy them for ever.
 
 use lantern_snapshot::PartStatistics;
 
@@ -14,12 +17,14 @@ use lantern_snapshot::PartStatistics;
 const EDGE_BYTES: u64 = 40;
 
 /// The size of one run, as the policy sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RunSize {
     /// Bytes that a merge would write again.
     pub live_bytes: u64,
     /// Bytes that a merge would reclaim.
     pub dead_bytes: u64,
+    /// Whether the run has neither rows nor edges.
+    pub has_only_requests: bool,
 }
 
 impl RunSize {
@@ -51,7 +56,12 @@ impl RunSize {
             dead_bytes +=
                 scale(summary.request_bytes, expired_ms, newest_ms.saturating_sub(oldest_ms));
         }
-        Self { live_bytes: summary.byte_count.saturating_sub(dead_bytes), dead_bytes }
+        let has_only_requests = summary.row_count == 0 && summary.edge_count == 0;
+        Self {
+            live_bytes: summary.byte_count.saturating_sub(dead_bytes),
+            dead_bytes,
+            has_only_requests,
+        }
     }
 
     pub fn get_total_bytes(&self) -> u64 {
@@ -88,15 +98,21 @@ impl Default for CompactionPolicy {
 }
 
 impl CompactionPolicy {
-    /// Returns the ascending indexes of the `runs` to merge; none if no merge is due.
-    /// `other_live_bytes` are the tenant's bytes outside `runs`, such as those of running merges.
+    /// Returns the indexes of the `runs` to merge; none if no merge is due. `other_live_bytes` are
+    /// the tenant's rows and edges outside `runs`, such as those of running merges.
     pub(crate) fn select_runs(&self, runs: &[RunSize], other_live_bytes: u64) -> Vec<usize> {
-        let mut selected = self.select_for_cleaning(runs, other_live_bytes);
-        if selected.is_empty() {
-            selected = self.select_for_tiering(runs);
+        for (has_only_requests, other_live_bytes) in [(false, other_live_bytes), (true, 0)] {
+            let is_candidate = |index: &usize| runs[*index].has_only_requests == has_only_requests;
+            let candidates: Vec<usize> = (0..runs.len()).filter(is_candidate).collect();
+            let mut selected = self.select_for_cleaning(runs, candidates.clone(), other_live_bytes);
+            if selected.is_empty() {
+                selected = self.select_for_tiering(runs, candidates);
+            }
+            if !selected.is_empty() {
+                return selected;
+            }
         }
-        selected.sort_unstable();
-        selected
+        Vec::new()
     }
 
     /// Returns the indexes of the `runs` that a checkpoint should merge with `memtable_bytes` of
@@ -112,7 +128,7 @@ impl CompactionPolicy {
         let (mut selected, mut merged_bytes) = (Vec::new(), 0);
         loop {
             let mut sizes: Vec<RunSize> = remaining.iter().map(|&index| runs[index]).collect();
-            sizes.push(RunSize { live_bytes: memtable_bytes + merged_bytes, dead_bytes: 0 });
+            sizes.push(RunSize { live_bytes: memtable_bytes + merged_bytes, ..Default::default() });
             let due = self.select_runs(&sizes, other_live_bytes).into_iter();
             let due: Vec<usize> = due.filter_map(|index| remaining.get(index).copied()).collect();
             merged_bytes += due.iter().map(|&index| runs[index].live_bytes).sum::<u64>();
@@ -124,8 +140,7 @@ impl CompactionPolicy {
         }
     }
 
-    fn select_for_tiering(&self, runs: &[RunSize]) -> Vec<usize> {
-        let mut indexes: Vec<usize> = (0..runs.len()).collect();
+    fn select_for_tiering(&self, runs: &[RunSize], mut indexes: Vec<usize>) -> Vec<usize> {
         indexes.sort_by_key(|&index| runs[index].live_bytes);
         let mut total_bytes = 0;
         let mut selected_count = 0;
@@ -143,11 +158,17 @@ impl CompactionPolicy {
         indexes
     }
 
-    fn select_for_cleaning(&self, runs: &[RunSize], other_live_bytes: u64) -> Vec<usize> {
-        let live_bytes = other_live_bytes + runs.iter().map(|run| run.live_bytes).sum::<u64>();
-        let dead_bytes = runs.iter().map(|run| run.dead_bytes).sum();
-        let mut tenant_size = RunSize { live_bytes, dead_bytes };
-        let mut indexes: Vec<usize> = (0..runs.len()).collect();
+    fn select_for_cleaning(
+        &self,
+        runs: &[RunSize],
+        mut indexes: Vec<usize>,
+        other_live_bytes: u64,
+    ) -> Vec<usize> {
+        let mut tenant_size = RunSize { live_bytes: other_live_bytes, ..Default::default() };
+        for &index in &indexes {
+            tenant_size.live_bytes += runs[index].live_bytes;
+            tenant_size.dead_bytes += runs[index].dead_bytes;
+        }
         indexes.sort_by(|&left, &right| {
             runs[right].get_dead_fraction().total_cmp(&runs[left].get_dead_fraction())
         });
@@ -163,5 +184,73 @@ impl CompactionPolicy {
             selected.push(index);
         }
         selected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn create_run(live_bytes: u64, dead_bytes: u64) -> RunSize {
+        RunSize { live_bytes, dead_bytes, has_only_requests: false }
+    }
+
+    /// Starts from one run of `initial_bytes`, and checkpoints 1 MiB 2,000 times, of which
+    /// `overwrite_fraction` replaces uniformly chosen rows. Returns the bytes that merges write
+    /// for each new byte, the highest run count and the highest ratio of all bytes to live bytes.
+    fn simulate_checkpoints(initial_bytes: u64, overwrite_fraction: f64) -> (f64, usize, f64) {
+        let policy = CompactionPolicy::default();
+        let mut runs = vec![create_run(initial_bytes, 0)];
+        let (mut merged_bytes, mut max_run_count, mut max_space_ratio) = (0, 0, 0.0_f64);
+        for _ in 0..2000 {
+            let live_bytes: u64 = runs.iter().map(|run| run.live_bytes).sum();
+            for run in &mut runs {
+                let share = run.live_bytes as f64 / live_bytes as f64;
+                let overwritten_bytes = (share * overwrite_fraction * MIB as f64) as u64;
+                *run = create_run(
+                    run.live_bytes - overwritten_bytes,
+                    run.dead_bytes + overwritten_bytes,
+                );
+            }
+            let indexes = policy.select_inline_runs(&runs, 0, MIB, u64::MAX);
+            let input_bytes: u64 = indexes.iter().map(|&index| runs[index].live_bytes).sum();
+            let kept_indexes = (0..runs.len()).filter(|index| !indexes.contains(index));
+            runs = kept_indexes.map(|index| runs[index]).collect();
+            runs.push(create_run(MIB + input_bytes, 0));
+
+            merged_bytes += input_bytes;
+            max_run_count = max_run_count.max(runs.len());
+            let total_bytes: u64 = runs.iter().map(RunSize::get_total_bytes).sum();
+            let live_bytes: u64 = runs.iter().map(|run| run.live_bytes).sum();
+            max_space_ratio = max_space_ratio.max(total_bytes as f64 / live_bytes as f64);
+        }
+        (merged_bytes as f64 / (2000 * MIB) as f64, max_run_count, max_space_ratio)
+    }
+
+    #[test]
+    fn rewrites_run_count_and_space_are_bounded_at_every_tenant_size() {
+        let max_space_ratio = 1.0 / (1.0 - CompactionPolicy::default().max_dead_fraction);
+        for (initial_bytes, overwrite_fraction) in
+            [(MIB, 0.0), (3 * MIB, 1.0), (50 * MIB, 1.0), (500 * MIB, 0.9)]
+        {
+            let result = simulate_checkpoints(initial_bytes, overwrite_fraction);
+            assert!(result.0 < 5.5 && result.1 <= 24 && result.2 <= max_space_ratio, "{result:?}");
+        }
+    }
+
+    #[test]
+    fn request_ids_neither_hide_dead_rows_nor_join_their_merge() {
+        let requests = RunSize { has_only_requests: true, ..create_run(100 * MIB, 0) };
+        let runs = [requests, create_run(MIB, MIB), create_run(MIB, 0)];
+        assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), [1]);
+    }
+
+    #[test]
+    fn checkpoint_leaves_a_large_merge_to_the_background() {
+        let (policy, runs) = (CompactionPolicy::default(), [create_run(10 * MIB, 10 * MIB)]);
+        assert_eq!(policy.select_inline_runs(&runs, 0, MIB, 10 * MIB), [0]);
+        assert!(policy.select_inline_runs(&runs, 0, MIB, 9 * MIB).is_empty());
     }
 }
