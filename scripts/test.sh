@@ -5,4 +5,4 @@ cd "$(dirname "$0")/.."
 
 cargo fmt --all --check
 cargo clippy --locked --workspace --all-targets -- -D warnings
-scripts/with-external-s3 cargo test --locked --workspace --features lantern-s3sim/external-s3
+scripts/with-external-s3 cargo test --locked --workspace --features lantern-s3sim/external-s3,lantern/external-s3

@@ -114,6 +114,9 @@ pub struct LoadArguments {
     /// Rows of each tenant that the audit reads in all four models; 0 reads all.
     #[arg(long, default_value_t = 500)]
     pub audit_rows: usize,
+    /// Ends after the load: no recall, space or final read. Replies are still checked.
+    #[arg(long)]
+    pub skip_audit: bool,
     /// Sends requests to the nodes in turn, which makes them forward.
     #[arg(long)]
     pub no_follow_owner: bool,

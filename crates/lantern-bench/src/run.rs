@@ -9,7 +9,7 @@ use tokio::time::{MissedTickBehavior, interval_at};
 use crate::arguments::{BenchArguments, get_core_count};
 use crate::faults::run_schedule;
 use crate::load::Driver;
-use crate::report::{Report, ResourceSample, ResourceSampler};
+use crate::report::{AuditKind, Report, ResourceSample, ResourceSampler};
 use crate::session::{Progress, Session};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ pub async fn measure_workload(arguments: &BenchArguments) -> Result<Report> {
     let result = tokio::select! {
         result = run_phases(&mut session, arguments) => result,
         () = driver.router.monitor_suspected_nodes() => unreachable!("the monitor never returns"),
-        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+
     };
     driver.is_stopped.store(true, Ordering::Relaxed);
     progress.bar.finish_and_clear();
@@ -61,9 +61,11 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
     let (driver, workers, progress) =
         (session.driver.clone(), session.workers.clone(), session.progress.clone());
     let settings = &driver.settings;
-    driver.create_tenants(&workers, progress.begin_phase("Creating tenants")).await?;
+    run_until_interrupt(driver.create_tenants(&workers, progress.begin_phase("Creating tenants")))
+        .await?;
     if !settings.reuses_data {
-        driver.preload_rows(&workers, progress.begin_phase("Preloading")).await?;
+        run_until_interrupt(driver.preload_rows(&workers, progress.begin_phase("Preloading")))
+            .await?;
     }
 
     let load_start = compute_load_start(arguments.remote.start_at)?;
@@ -75,12 +77,15 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
     let mut sampler =
         ResourceSampler::new(driver.router.clone(), session.bucket_shards.clone(), simulator_pid);
     let mut faults = Vec::new();
-    let (load_result, fault_result, resources, ()) = tokio::join!(
-        driver.run_load(&workers, load_start, end),
-        run_schedule(session, &arguments.faults, (start, end), &mut faults),
-        collect_samples(&mut sampler, start, start, end),
-        display_status(&driver, &progress, load_start, end),
-    );
+    let run_load = async {
+        Ok(tokio::join!(
+            driver.run_load(&workers, load_start, end),
+            run_schedule(session, &arguments.faults, (start, end), &mut faults),
+            collect_samples(&mut sampler, start, start, end),
+            display_status(&driver, &progress, load_start, end),
+        ))
+    };
+    let (load_result, fault_result, resources, ()) = run_until_interrupt(run_load).await?;
 
     let mut report = Report {
         settings: settings.clone(),
@@ -93,24 +98,43 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
         committed_bytes: driver.chunk_bytes.load(Ordering::Relaxed),
         live_bytes: 0,
         live_row_count: 0,
-        is_audit_cold: session.cluster.is_some(),
+        audit: AuditKind::Skipped,
         check: Default::default(),
         failures: Vec::new(),
     };
     let exit_result = check_nodes_running(session);
-    progress.begin_phase("Settling");
-    let idle_start = Instant::now();
-    let idle_end = idle_start + Duration::from_secs_f64(settings.settle_seconds);
-    report.idle_resources = collect_samples(&mut sampler, start, idle_start, idle_end).await;
-    let audit_result = run_audit(session, &mut report).await;
+    let audit_result = run_until_interrupt(async {
+        progress.begin_phase("Settling");
+        let idle_start = Instant::now();
+        let idle_end = idle_start + Duration::from_secs_f64(settings.settle_seconds);
+        report.idle_resources = collect_samples(&mut sampler, start, idle_start, idle_end).await;
+        if arguments.load.skip_audit { Ok(()) } else { run_audit(session, &mut report).await }
+    })
+    .await;
 
     progress.begin_phase("Checking");
     report.load = std::mem::take(&mut driver.recorder.lock().measurements);
     report.check = driver.check_histories();
-    let results = [load_result, fault_result, exit_result, audit_result];
+    let results =
+        [load_result, fault_result, exit_result, audit_result, check_internal_errors(&report)];
     report.failures =
         results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
     Ok(report)
+}
+
+/// Turns SIGINT into an error, so that the processes and their files are cleaned up.
+async fn run_until_interrupt<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        result = future => result,
+        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+    }
+}
+
+/// A retry may hide a 500, but no fault of a node or the bucket should cause one.
+fn check_internal_errors(report: &Report) -> Result<()> {
+    let is_internal = |cause: &String| cause.starts_with("status 500");
+    ensure!(!report.load.errors.keys().any(is_internal), "a node answered with status 500");
+    Ok(())
 }
 
 fn compute_load_start(start_at: Option<u64>) -> Result<Instant> {
@@ -146,6 +170,7 @@ async fn run_audit(session: &mut Session, report: &mut Report) -> Result<()> {
         cluster.restart_with_empty_caches(&Vec::from_iter(0..driver.settings.node_count)).await?;
     }
     report.live_row_count = driver.audit_tenants(workers, progress.begin_phase("Auditing")).await?;
+    report.audit = if cluster.is_some() { AuditKind::EmptyCaches } else { AuditKind::WarmCaches };
     let chunk_count = driver.chunk_count.load(Ordering::Relaxed).max(1);
     report.live_bytes = report.live_row_count * (report.committed_bytes / chunk_count);
     Ok(())
@@ -183,7 +208,7 @@ async fn display_status(driver: &Driver, progress: &Progress, start: Instant, en
             driver.in_flight_count.load(Ordering::Relaxed),
         );
         if progress.bar.is_hidden() {
-            eprintln!("{seconds} s: {status}");
+            progress.println(status.clone());
         }
         progress.bar.set_position(seconds);
         progress.bar.set_message(status);

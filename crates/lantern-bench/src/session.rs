@@ -1,7 +1,7 @@
 //! The cluster under test, the threads that drive it, and the progress display.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use http::{HeaderValue, Method};
@@ -17,6 +17,7 @@ use crate::load::Driver;
 #[derive(Clone)]
 pub(crate) struct Progress {
     pub bar: ProgressBar,
+    started_at: Instant,
 }
 
 impl Progress {
@@ -26,12 +27,12 @@ impl Progress {
         )?;
         let bar = ProgressBar::new(0).with_style(style);
         bar.enable_steady_tick(Duration::from_millis(250));
-        Ok(Self { bar })
+        Ok(Self { bar, started_at: Instant::now() })
     }
 
     pub fn begin_phase(&self, name: &'static str) -> &ProgressBar {
         if self.bar.is_hidden() {
-            eprintln!("{name} (the previous phase took {:.1} s)", self.bar.elapsed().as_secs_f64());
+            eprintln!("[{:.0} s] {name}", self.started_at.elapsed().as_secs_f64());
         }
         self.bar.reset();
         self.bar.set_prefix(name);
@@ -40,7 +41,7 @@ impl Progress {
     }
 
     pub fn println(&self, line: String) {
-        self.bar.suspend(|| eprintln!("{line}"));
+        self.bar.suspend(|| eprintln!("[{:.0} s] {line}", self.started_at.elapsed().as_secs_f64()));
     }
 }
 

@@ -33,8 +33,7 @@ pub(super) async fn run_fault(
     let nodes = select_victims(session, fault, random)?;
     let tenants = mark_affected_tenants(&session.driver, &nodes);
     session.progress.println(format!(
-        "{:.1} s: fault {:?} on nodes {nodes:?}, which own {} tenants",
-        measurement_start.elapsed().as_secs_f64(),
+        "Fault {:?} on nodes {nodes:?}, which own {} tenants",
         fault.kind,
         tenants.len()
     ));

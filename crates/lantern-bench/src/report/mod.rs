@@ -36,11 +36,20 @@ pub struct Report {
     pub committed_bytes: u64,
     pub live_bytes: u64,
     pub live_row_count: u64,
-    /// Whether every node was killed and its cache deleted before the audit.
-    pub is_audit_cold: bool,
+    pub audit: AuditKind,
     pub check: CheckReport,
     /// What kept the run or its audit from finishing.
     pub failures: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditKind {
+    /// Only the replies during the load were checked.
+    Skipped,
+    WarmCaches,
+    /// Every node was killed and its cache deleted first.
+    EmptyCaches,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,6 +145,7 @@ impl Report {
         self.committed_bytes += other.committed_bytes;
         self.live_bytes += other.live_bytes;
         self.live_row_count += other.live_row_count;
+        self.audit = self.audit.min(other.audit);
         self.check.merge("", other.check);
         self.failures.extend(other.failures);
     }

@@ -85,7 +85,7 @@ impl Report {
                 &self.idle_resources[self.idle_resources.len() / 2..],
                 0.0,
             ),
-            space: last_statistics.map(|statistics| SpaceSummary {
+            space: last_statistics.filter(|_| self.live_bytes > 0).map(|statistics| SpaceSummary {
                 stored_bytes: statistics.stored_bytes,
                 stored_per_live_byte: statistics.stored_bytes as f64 / self.live_bytes as f64,
                 uploaded_per_committed_byte: statistics.bytes_in as f64

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use indicatif::{DecimalBytes, HumanCount};
 
 use super::summary::{MAX_GENERATOR_LAG_MS, Summary};
-use super::{FaultReport, Latencies, Report};
+use super::{AuditKind, FaultReport, Latencies, Report};
 
 fn format_bytes(bytes: f64) -> DecimalBytes {
     DecimalBytes(bytes as u64)
@@ -186,8 +186,12 @@ impl Report {
         for failure in &self.failures {
             writeln!(output, "FAILED   {failure}")?;
         }
-        let caches = if self.is_audit_cold { "empty" } else { "warm" };
+        let audit = match self.audit {
+            AuditKind::Skipped => "without a final read",
+            AuditKind::WarmCaches => "from warm caches",
+            AuditKind::EmptyCaches => "from empty caches",
+        };
         let verdict = if self.is_clean() { "clean" } else { "NOT CLEAN" };
-        write!(output, "Audit    {verdict}, from {caches} caches: {}", self.check)
+        write!(output, "Audit    {verdict}, {audit}: {}", self.check)
     }
 }

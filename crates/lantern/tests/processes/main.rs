@@ -5,6 +5,8 @@
 
 #![allow(clippy::disallowed_methods)]
 
+#[cfg(feature = "external-s3")]
+mod external_s3;
 mod faults;
 mod harness;
 mod takeover;
