@@ -20,6 +20,8 @@ const MAX_OBJECT_BYTES: usize = 32 << 20;
 /// With the object being filled, a build buffers at most four objects. Three uploads at 90 MB/s
 /// keep up with a merge on one core.
 const MAX_CONCURRENT_UPLOADS: usize = 3;
+/// A build yields about every 3 ms, so that a long merge shares its thread with checkpoints.
+const YIELD_INTERVAL_BYTES: u64 = 1 << 20;
 const MAX_INLINE_HEADER_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Debug)]
@@ -96,6 +98,9 @@ impl RunWriter {
             length: append_block(&mut self.buffer, payload).length,
         };
         self.offset = address.get_end();
+        if address.offset / YIELD_INTERVAL_BYTES != self.offset / YIELD_INTERVAL_BYTES {
+            tokio::task::yield_now().await;
+        }
         Ok(address)
     }
 
@@ -136,7 +141,7 @@ impl RunWriter {
         let handle = ObjectHandle::new(format_object_key(key, object_index), object.len() as u64);
         let (store, priority) = (self.store.clone(), *priority);
         let upload = async move { store.write_object(&handle, object.into(), priority).await };
-        // The build does not yield while it computes, so the upload needs a task of its own.
+        // In a task of its own, the upload proceeds while the build computes.
         self.uploads.push_back(self.store.runtime.spawn_on(Pool::Io, upload).abort_on_drop());
         Ok(())
     }

@@ -108,7 +108,9 @@ fn find_payload_ranges(object: &Bytes) -> Vec<Range<usize>> {
     let mut start = OBJECT_PREFIX_BYTES;
     while start < object.len() {
         let is_block_end = |end: &usize| verify_block(object.slice(start..*end)).is_some();
-        let end = (start + BLOCK_TRAILER_SIZE..=object.len()).find(is_block_end).unwrap();
+        // Four zero bytes are a valid empty block, but are more often the start of a payload.
+        let empty_end = start + BLOCK_TRAILER_SIZE;
+        let end = (empty_end + 1..=object.len()).chain([empty_end]).find(is_block_end).unwrap();
         ranges.push(start..end - BLOCK_TRAILER_SIZE);
         start = end;
     }
