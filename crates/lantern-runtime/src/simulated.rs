@@ -4,18 +4,18 @@ use std::{
     collections::BTreeMap,
     future::poll_fn,
     panic::AssertUnwindSafe,
-    pin::pin,
+    pin::{Pin, pin},
     sync::Arc,
-    task::{Poll, Waker},
+    task::{Poll, Waker, ready},
     time::Duration,
 };
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tokio::{
     task::{AbortHandle, JoinHandle},
-    time::Instant,
+    time::{Instant, Sleep, sleep},
 };
 
 use crate::{Backend, Runtime};
@@ -39,6 +39,8 @@ struct ProcessState {
     is_killed: bool,
     polls_until_pause: Option<u64>,
     paused_wakers: Vec<Waker>,
+    /// The probability that a poll is delayed, and the longest delay.
+    scheduling_jitter: (f64, Duration),
     tasks: BTreeMap<u64, AbortHandle>,
     next_task_id: u64,
     panic_messages: Vec<String>,
@@ -56,6 +58,7 @@ impl SimulatedProcess {
             is_killed: false,
             polls_until_pause: None,
             paused_wakers: Vec::new(),
+            scheduling_jitter: (0.0, Duration::ZERO),
             tasks: BTreeMap::new(),
             next_task_id: 0,
             panic_messages: Vec::new(),
@@ -75,6 +78,12 @@ impl SimulatedProcess {
     /// Pauses after `poll_count` more task polls, which can be between any two awaits.
     pub fn pause_after_polls(&self, poll_count: u64) {
         self.0.lock().polls_until_pause = Some(poll_count);
+    }
+
+    /// Delays each poll with `probability` by up to `max_delay`, as a busy or preempted thread
+    /// would. Tasks then overtake each other, although computation takes no virtual time.
+    pub fn set_scheduling_jitter(&self, probability: f64, max_delay: Duration) {
+        self.0.lock().scheduling_jitter = (probability, max_delay);
     }
 
     /// Ends a pause and cancels a scheduled one.
@@ -117,6 +126,12 @@ impl SimulatedProcess {
         self.0.lock().boot_time_at_start += jump;
     }
 
+    /// Makes the monotonic clock miss `duration` of a pause, as in a frozen virtual machine. The
+    /// process must have been paused for that long, or its clock would run backwards.
+    pub fn discard_boot_time(&self, duration: Duration) {
+        self.0.lock().boot_time_at_start -= duration;
+    }
+
     /// Returns the messages of the panics in this process, including those of detached tasks.
     pub fn get_panic_messages(&self) -> Vec<String> {
         self.0.lock().panic_messages.clone()
@@ -150,9 +165,19 @@ impl SimulatedProcess {
         let handle = tokio::spawn(async move {
             let process = &registration.process;
             let mut future = pin!(AssertUnwindSafe(future).catch_unwind());
-            let result = poll_fn(|context| match process.admit_poll(context.waker()) {
-                true => future.as_mut().poll(context),
-                false => Poll::Pending,
+            let mut delay = None;
+            let result = poll_fn(|context| {
+                if delay.is_none() {
+                    delay = process.draw_scheduling_delay();
+                }
+                if let Some(timer) = &mut delay {
+                    ready!(timer.as_mut().poll(context));
+                    delay = None;
+                }
+                match process.admit_poll(context.waker()) {
+                    true => future.as_mut().poll(context),
+                    false => Poll::Pending,
+                }
             });
             result.await.unwrap_or_else(|payload| {
                 let message = (payload.downcast_ref::<String>().map(String::as_str))
@@ -168,6 +193,14 @@ impl SimulatedProcess {
             self.0.lock().tasks.insert(task_id, handle.abort_handle());
         }
         handle
+    }
+
+    fn draw_scheduling_delay(&self) -> Option<Pin<Box<Sleep>>> {
+        let mut state = self.0.lock();
+        let (probability, max_delay) = state.scheduling_jitter;
+        // The fourth power makes most delays short.
+        (probability > 0.0 && state.generator.random_bool(probability))
+            .then(|| Box::pin(sleep(max_delay.mul_f64(state.generator.random::<f64>().powi(4)))))
     }
 
     /// Returns whether a task may be polled now; otherwise `waker` is woken by [`Self::resume`].

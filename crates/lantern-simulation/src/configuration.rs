@@ -1,0 +1,137 @@
+//! The settings of one run. Each seed draws its own, with thresholds low enough that a few hundred
+//! commits cause checkpoints, merges, trims, blobs and releases.
+
+use std::time::Duration;
+
+use lantern_bucket::FaultProfile;
+use lantern_node::{Layout, NodeOptions};
+
+use crate::{recorder::Recorder, schedule::FaultKind};
+
+/// The cluster, the load and the faults of one run.
+#[derive(Clone, Debug)]
+pub struct Configuration {
+    pub node_count: usize,
+    pub tenant_count: usize,
+    /// The number of concurrent clients of each tenant; the first tenant can have more.
+    pub client_count: usize,
+    pub first_tenant_client_count: usize,
+    /// The longest time between two calls of one client.
+    pub max_call_interval: Duration,
+    /// Whether clients also checkpoint, compact, pin snapshots and change schemas.
+    pub has_maintenance_calls: bool,
+    /// Whether one more tenant is repeatedly deleted and recreated.
+    pub has_recreated_tenant: bool,
+    pub has_disk_caches: bool,
+    /// The bucket's behaviour until the faults end; it is `standard` afterwards.
+    pub bucket_profile: FaultProfile,
+    /// The probability that a poll of a node's task is delayed, and the longest delay.
+    pub scheduling_jitter: (f64, Duration),
+    pub node_options: NodeOptions,
+    /// The kinds of random faults. A subset reaches states that the full mix would always disturb.
+    pub(crate) fault_kinds: Vec<FaultKind>,
+    pub(crate) fault_duration: Duration,
+    pub(crate) max_fault_interval: Duration,
+}
+
+impl Configuration {
+    /// Five nodes with production settings on a `standard` bucket, and no random faults.
+    pub fn new(layout: Layout) -> Self {
+        Self {
+            node_count: 5,
+            tenant_count: 8,
+            client_count: 1,
+            first_tenant_client_count: 1,
+            max_call_interval: Duration::from_millis(600),
+            has_maintenance_calls: false,
+            has_recreated_tenant: false,
+            has_disk_caches: false,
+            bucket_profile: FaultProfile::STANDARD,
+            scheduling_jitter: (0.0, Duration::ZERO),
+            node_options: NodeOptions { layout, memory_limit: 256 << 20, ..NodeOptions::default() },
+            fault_kinds: Vec::new(),
+            fault_duration: Duration::ZERO,
+            max_fault_interval: Duration::MAX,
+        }
+    }
+
+    /// Draws the settings of `seed`.
+    pub(crate) fn draw(random: &Recorder) -> Self {
+        let client_count = random.draw(1..=3);
+        let kind_probability = random.choose(&[0.2, 0.5, 1.0]);
+        let mut fault_kinds = FaultKind::ALL.to_vec();
+        fault_kinds.retain(|_| random.draw_flag(kind_probability));
+        fault_kinds.push(random.choose(&[FaultKind::Crash, FaultKind::Pause, FaultKind::Trap]));
+        let max_jitter = random.draw_duration(2..1000);
+        Self {
+            node_count: random.choose(&[1, 2, 3, 3, 3, 3, 4, 5]),
+            tenant_count: random.draw(1..=4),
+            client_count,
+            first_tenant_client_count: client_count * random.choose(&[1, 1, 1, 3]),
+            max_call_interval: random.draw_duration(150..3000),
+            has_maintenance_calls: random.draw_flag(0.7),
+            has_recreated_tenant: random.draw_flag(0.4),
+            has_disk_caches: random.draw_flag(0.2),
+            bucket_profile: draw_bucket_profile(random),
+            scheduling_jitter: (random.choose(&[0.0, 0.01, 0.05]), max_jitter),
+            node_options: draw_node_options(random),
+            fault_kinds,
+            fault_duration: random.draw_duration(8000..45_000),
+            max_fault_interval: random.draw_duration(2000..12_000),
+        }
+    }
+}
+
+fn draw_bucket_profile(random: &Recorder) -> FaultProfile {
+    let late_writes = FaultProfile {
+        held_write_probability: 0.05,
+        max_hold_ms: random.choose(&[2000.0, 20_000.0, 300_000.0]),
+        lost_response_probability: 0.1,
+        ..FaultProfile::HOSTILE
+    };
+    let mut erratic = FaultProfile::STANDARD;
+    for latency in [&mut erratic.write_latency, &mut erratic.read_latency] {
+        (latency.sigma, latency.min_ms, latency.max_ms) = (1.5, 1.0, 5000.0);
+    }
+    let (standard, hostile) = (FaultProfile::STANDARD, FaultProfile::HOSTILE);
+    let profiles =
+        [standard, FaultProfile::SLOW, hostile, hostile, late_writes, late_writes, erratic];
+    random.choose(&profiles)
+}
+
+/// Each threshold is either its production value or a low one.
+fn draw_node_options(random: &Recorder) -> NodeOptions {
+    let mut options =
+        Configuration::new(random.choose(&[Layout::Dedicated, Layout::Shared])).node_options;
+    fn lower<T>(random: &Recorder, setting: &mut T, value: T) {
+        if random.draw_flag(0.6) {
+            *setting = value;
+        }
+    }
+    if random.draw_flag(0.2) {
+        let tenant = crate::clients::format_tenant_name(0);
+        options
+            .layout_overrides
+            .insert(tenant, random.choose(&[Layout::Dedicated, Layout::Shared]));
+    }
+    options.is_rebalancing_enabled = random.draw_flag(0.8);
+    options.idle_timeout = random.draw_duration(500..60_000);
+    lower(random, &mut options.cache_limit, random.draw(8..200) << 10);
+    lower(random, &mut options.max_tail_bytes, random.draw(8..100) << 10);
+    lower(random, &mut options.max_tail_segment_count, random.draw(8..60));
+    lower(random, &mut options.log.min_blob_bytes, random.draw(300..1500));
+    lower(random, &mut options.log.trim_interval, random.draw_duration(20..2000));
+    let tenant = &mut options.tenant;
+    lower(random, &mut tenant.checkpoint_bytes, random.draw(1..20) << 10);
+    lower(random, &mut tenant.checkpoint_run_bytes, random.draw(1..8) << 10);
+    lower(random, &mut tenant.max_inline_merge_bytes, random.draw(0..8) << 10);
+    lower(random, &mut tenant.apply_record_count, random.draw(1..10));
+    lower(random, &mut tenant.freeze_row_count, random.draw(2..20));
+    lower(random, &mut tenant.compaction.min_run_bytes, random.draw(1..4) << 10);
+    lower(random, &mut tenant.deletion_interval, random.draw_duration(10..5000));
+    lower(random, &mut tenant.orphan_collection_delay, random.draw_duration(500..120_000));
+    if random.draw_flag(0.15) {
+        tenant.request_retention = random.draw_duration(2000..30_000);
+    }
+    options
+}

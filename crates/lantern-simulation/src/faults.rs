@@ -1,0 +1,188 @@
+//! Faults of processes, clocks, disks, the network and the bucket.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lantern_bucket::{Connectivity, FaultProfile};
+use lantern_node::NetworkConditions;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::{DiskState, SimulatedCluster, cluster::format_address};
+
+/// `lantern serve` exits this long after SIGTERM, whether or not it has drained.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The resolution with which a monotonic clock is stopped.
+const STOPPED_CLOCK_STEP: Duration = Duration::from_millis(100);
+
+/// A fault that lasts for a duration, or until the cluster is healed.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// SIGKILL and a restart. A host that loses power does not even refuse connections.
+    Crash { node: usize, disk: DiskState, loses_power: bool },
+    /// SIGTERM and a restart.
+    Drain { node: usize },
+    /// SIGSTOP after `poll_count` more task polls, so at an arbitrary await.
+    Pause { node: usize, poll_count: u64, stops_clock: bool },
+    /// Blocks each link from its first node to its second.
+    Partition { links: Vec<(usize, usize)> },
+    /// Cuts a node off from the bucket.
+    BucketPartition { node: usize, connectivity: Connectivity },
+    /// Changes the behaviour of the bucket for all nodes.
+    BrownOut { profile: Box<FaultProfile> },
+    /// Delays and resets connections between nodes.
+    LossyNetwork { conditions: NetworkConditions },
+}
+
+impl Fault {
+    /// Blocks the traffic from `sources` to `targets`, and if `is_symmetric` the reverse too.
+    pub fn partition(sources: &[usize], targets: &[usize], is_symmetric: bool) -> Self {
+        let mut links = Vec::new();
+        for (&source, &target) in
+            sources.iter().flat_map(|source| targets.iter().map(move |target| (source, target)))
+        {
+            links.push((source, target));
+            links.extend(is_symmetric.then_some((target, source)));
+        }
+        Self::Partition { links }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct FaultState {
+    /// Cancelled when the faults end.
+    healing: CancellationToken,
+    /// The faults in effect, by their start time.
+    active_faults: Mutex<BTreeMap<Duration, Fault>>,
+    /// What the clocks have done, which limits what the checks may demand.
+    pub(crate) clock_history: Mutex<ClockHistory>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ClockHistory {
+    pub(crate) has_stopped: bool,
+    /// The furthest that any wall clock has been ahead.
+    pub(crate) max_lead: Duration,
+}
+
+impl SimulatedCluster {
+    /// Starts `fault`. It is undone after `duration` or by [`Self::heal`], whichever comes first.
+    pub fn inject_fault(&self, fault: Fault, duration: Duration) {
+        let cluster = self.clone();
+        self.runtime.spawn(async move {
+            let wait = timeout(duration, cluster.faults.healing.cancelled());
+            cluster.run_fault(fault, async { drop(wait.await) }).await;
+        });
+    }
+
+    /// Ends every fault and makes the bucket healthy. Writes that it holds still land later.
+    pub fn heal(&self) {
+        self.recorder.record_event(format_args!("faults end"));
+        self.faults.healing.cancel();
+        self.apply_conditions();
+        for instance in self.list_nodes().into_iter().filter_map(|node| self.get_instance(node)) {
+            instance.process.set_scheduling_jitter(0.0, Duration::ZERO);
+        }
+    }
+
+    pub(crate) fn is_healed(&self) -> bool {
+        self.faults.healing.is_cancelled()
+    }
+
+    /// Keeps `fault` in effect until `end` completes.
+    pub(crate) async fn run_fault(&self, fault: Fault, end: impl Future<Output = ()>) {
+        let start_time = self.recorder.now();
+        self.recorder.record_event(format_args!("fault starts: {fault:?}"));
+        self.recorder.add_count("faults", 1);
+        self.faults.active_faults.lock().insert(start_time, fault.clone());
+        self.apply_conditions();
+        match fault {
+            Fault::Crash { node, disk, .. } if self.get_instance(node).is_some() => {
+                self.kill_node(node);
+                end.await;
+                self.start_node(node, disk);
+            }
+            Fault::Drain { node } => self.run_drain(node, end).await,
+            Fault::Pause { node, poll_count, stops_clock } => {
+                self.run_pause(node, poll_count, stops_clock, end).await;
+            }
+            _ => end.await,
+        }
+        self.recorder.record_event(format_args!("fault ends: {fault:?}"));
+        self.faults.active_faults.lock().remove(&start_time);
+        self.apply_conditions();
+    }
+
+    async fn run_drain(&self, index: usize, end: impl Future<Output = ()>) {
+        let Some(instance) = self.get_instance(index) else { return };
+        let Some(node) = instance.get_node() else { return };
+        let drain = instance.process.get_runtime().spawn(async move { node.drain().await });
+        let _ = timeout(DRAIN_TIMEOUT, drain).await;
+        if !instance.process.is_killed() {
+            self.kill_node(index);
+            end.await;
+            self.start_node(index, DiskState::Old);
+        }
+    }
+
+    async fn run_pause(
+        &self,
+        node: usize,
+        poll_count: u64,
+        stops_clock: bool,
+        end: impl Future<Output = ()>,
+    ) {
+        let Some(instance) = self.get_instance(node) else { return };
+        let stops_clock = stops_clock && !instance.process.is_paused();
+        match stops_clock {
+            true => instance.process.pause(),
+            false => instance.process.pause_after_polls(poll_count),
+        }
+        self.faults.clock_history.lock().has_stopped |= stops_clock;
+        let mut end = std::pin::pin!(end);
+        // The clock is set back in steps, since another pause of this node may end earlier.
+        while stops_clock && timeout(STOPPED_CLOCK_STEP, &mut end).await.is_err() {
+            if !instance.process.is_paused() {
+                return;
+            }
+            instance.process.discard_boot_time(STOPPED_CLOCK_STEP);
+        }
+        if !stops_clock {
+            end.await;
+        }
+        instance.process.resume();
+    }
+
+    /// Makes the network and the bucket reflect the active faults.
+    fn apply_conditions(&self) {
+        self.network.heal_partitions();
+        self.network.set_conditions(NetworkConditions::default());
+        self.store.set_profile(match self.is_healed() {
+            true => FaultProfile::STANDARD,
+            false => self.configuration.bucket_profile,
+        });
+        let mut connectivities = vec![Connectivity::Connected; self.count_hosts()];
+        for fault in self.faults.active_faults.lock().values() {
+            match fault {
+                Fault::Crash { node, loses_power: true, .. } => {
+                    self.network.isolate_address(&format_address(*node))
+                }
+                Fault::Partition { links } => links.iter().for_each(|&(source, target)| {
+                    self.network.block_link(&format_address(source), &format_address(target));
+                }),
+                Fault::BucketPartition { node, connectivity } => {
+                    connectivities[*node] = *connectivity
+                }
+                Fault::BrownOut { profile } => self.store.set_profile(**profile),
+                Fault::LossyNetwork { conditions } => {
+                    self.network.set_conditions(conditions.clone())
+                }
+                _ => {}
+            }
+        }
+        for (node, connectivity) in connectivities.into_iter().enumerate() {
+            self.store.create_client(&format_address(node)).set_connectivity(connectivity);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The random schedule of faults.
+
+use std::time::Duration;
+
+use lantern_bucket::{Connectivity, FaultProfile};
+use lantern_node::NetworkConditions;
+use tokio::time::sleep;
+
+use crate::{DiskState, Fault, SimulatedCluster, Step, Trap, TrapAction};
+
+/// The random schedule adds no host beyond this number of running nodes.
+const MAX_NODE_COUNT: usize = 6;
+
+/// The kinds of random faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FaultKind {
+    Crash,
+    CrashSeveral,
+    Drain,
+    ReplaceHost,
+    Pause,
+    PauseWithStoppedClock,
+    Partition,
+    BucketPartition,
+    BrownOut,
+    LossyNetwork,
+    ClockJump,
+    DiskDamage,
+    Trap,
+    /// A crash or pause, and traps on the takeover that follows, which yields several claimants.
+    TrappedTakeover,
+}
+
+impl FaultKind {
+    pub(crate) const ALL: [Self; 14] = [
+        Self::Crash,
+        Self::CrashSeveral,
+        Self::Drain,
+        Self::ReplaceHost,
+        Self::Pause,
+        Self::PauseWithStoppedClock,
+        Self::Partition,
+        Self::BucketPartition,
+        Self::BrownOut,
+        Self::LossyNetwork,
+        Self::ClockJump,
+        Self::DiskDamage,
+        Self::Trap,
+        Self::TrappedTakeover,
+    ];
+}
+
+impl SimulatedCluster {
+    /// Injects faults of the configured kinds at random times, for the configured duration.
+    pub(crate) async fn run_random_faults(&self) {
+        let configuration = &self.configuration;
+        let end_time = self.recorder.now() + configuration.fault_duration;
+        while self.recorder.now() < end_time {
+            self.inject_random_fault(self.recorder.choose(&configuration.fault_kinds));
+            sleep(self.recorder.draw(Duration::ZERO..configuration.max_fault_interval)).await;
+        }
+    }
+
+    fn inject_random_fault(&self, kind: FaultKind) {
+        let random = &self.recorder;
+        let (node, duration) = (self.choose_node(), random.draw_duration(300..40_000));
+        let disk = random.choose(&[DiskState::Old, DiskState::Empty, DiskState::Corrupt]);
+        let fault = match kind {
+            FaultKind::Crash => Fault::Crash { node, disk, loses_power: random.draw_flag(0.3) },
+            FaultKind::Drain => Fault::Drain { node },
+            FaultKind::Pause => {
+                Fault::Pause { node, poll_count: random.draw(0..200), stops_clock: false }
+            }
+            FaultKind::PauseWithStoppedClock => {
+                Fault::Pause { node, poll_count: 0, stops_clock: true }
+            }
+            FaultKind::Partition => self.draw_partition(node),
+            FaultKind::BucketPartition => {
+                let connectivity =
+                    random.choose(&[Connectivity::Unreachable, Connectivity::ResponsesLost]);
+                Fault::BucketPartition { node, connectivity }
+            }
+            FaultKind::BrownOut => Fault::BrownOut { profile: Box::new(self.draw_brown_out()) },
+            FaultKind::LossyNetwork => {
+                let (max_delay, reset_probability) =
+                    (random.draw_duration(5..3000), random.draw(0.0..0.3));
+                Fault::LossyNetwork {
+                    conditions: NetworkConditions {
+                        max_delay,
+                        reset_probability,
+                        ..Default::default()
+                    },
+                }
+            }
+            FaultKind::CrashSeveral => {
+                let crash_probability = random.choose(&[0.6, 1.0]);
+                for node in
+                    self.list_nodes().into_iter().filter(|_| random.draw_flag(crash_probability))
+                {
+                    let fault = Fault::Crash { node, disk, loses_power: false };
+                    self.inject_fault(fault, random.draw_duration(100..10_000));
+                }
+                return;
+            }
+            FaultKind::ReplaceHost => {
+                if self.list_nodes().len() >= MAX_NODE_COUNT || random.draw_flag(0.7) {
+                    self.kill_node(node);
+                }
+                self.add_node();
+                return;
+            }
+            FaultKind::ClockJump => return self.jump_clock(node),
+            FaultKind::DiskDamage => return self.change_disk(node, disk),
+            FaultKind::Trap => {
+                return self.arm_random_trap(&[&Step::TAKEOVER[..], &Step::OTHERS].concat());
+            }
+            FaultKind::TrappedTakeover => {
+                (0..random.draw(1..4)).for_each(|_| self.arm_random_trap(&Step::TAKEOVER));
+                return self.inject_random_fault(random.choose(&[
+                    FaultKind::Crash,
+                    FaultKind::Pause,
+                    FaultKind::Partition,
+                ]));
+            }
+        };
+        self.inject_fault(fault, duration);
+    }
+
+    fn draw_partition(&self, node: usize) -> Fault {
+        let random = &self.recorder;
+        let side_probability = random.choose(&[0.0, 0.0, 0.4]);
+        let (side, mut others): (Vec<_>, Vec<_>) = (0..self.count_hosts())
+            .partition(|&other| other == node || random.draw_flag(side_probability));
+        if random.draw_flag(0.25) {
+            others.retain(|_| random.draw_flag(0.5));
+        }
+        match random.draw(0..4) {
+            0 => Fault::partition(&side, &others, false),
+            1 => Fault::partition(&others, &side, false),
+            _ => Fault::partition(&side, &others, true),
+        }
+    }
+
+    fn draw_brown_out(&self) -> FaultProfile {
+        let (random, mut profile) = (&self.recorder, self.configuration.bucket_profile);
+        match random.draw(0..4) {
+            0 => profile.throttle_probability = random.choose(&[0.5, 0.9, 1.0]),
+            1 => profile.max_writes_per_second = random.draw(1.0..20.0),
+            2 => profile.lost_response_probability = random.choose(&[0.5, 1.0]),
+            _ => {
+                let median_ms = random.draw(500.0..8000.0);
+                for latency in [&mut profile.write_latency, &mut profile.read_latency] {
+                    (latency.median_ms, latency.max_ms) = (median_ms, 4.0 * median_ms);
+                }
+            }
+        }
+        profile
+    }
+
+    /// Moves the wall clock of a node by up to three days, or its monotonic clock forward.
+    fn jump_clock(&self, node: usize) {
+        let Some(instance) = self.get_instance(node) else { return };
+        let (jump, true_time) =
+            (self.recorder.draw_duration(100..259_200_000), self.runtime.get_unix_time());
+        let direction = self.recorder.draw(0..3);
+        self.recorder.record_event(format_args!(
+            "clock of node{node} jumps by {jump:?} in mode {direction}"
+        ));
+        match direction {
+            0 => instance.process.set_unix_time(true_time - jump),
+            1 => {
+                instance.process.set_unix_time(true_time + jump);
+                let mut history = self.faults.clock_history.lock();
+                history.max_lead = history.max_lead.max(jump);
+            }
+            _ => instance.process.advance_boot_time(jump),
+        }
+    }
+
+    fn arm_random_trap(&self, steps: &[Step]) {
+        let random = &self.recorder;
+        let actions = [
+            TrapAction::CrashBefore,
+            TrapAction::CrashDuring,
+            TrapAction::PauseBefore,
+            TrapAction::PauseDuring,
+            TrapAction::DelayRequests,
+            TrapAction::LoseResponses,
+        ];
+        let action = random.choose(&actions)(random.draw_duration(500..60_000));
+        self.arm_trap(Trap {
+            step: random.choose(steps),
+            skip_count: random.choose(&[0, 0, 1, 2, 5]),
+            action,
+        });
+    }
+}

@@ -1,0 +1,185 @@
+//! One run: the start of the cluster and its load, and the liveness check.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lantern_api::TenantName;
+use lantern_bucket::Connectivity;
+use lantern_runtime::Task;
+use tokio::{
+    runtime::{Builder, RngSeed},
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Configuration, DiskState, Fault, Report, SimulatedCluster, clients::TenantClient,
+    lifecycle::LifecycleClient, maintenance::MaintenanceClient, recorder::Recorder,
+};
+
+/// The longest time for which a tenant may refuse writes while the bucket is healthy.
+pub const MAX_OUTAGE: Duration = Duration::from_secs(10);
+
+/// No run needs this much virtual time; one that does is stuck.
+const MAX_RUN_DURATION: Duration = Duration::from_secs(3600);
+
+/// Runs the random configuration and faults of `seed`, and all checks.
+pub fn run_seed(seed: u64) -> Report {
+    run_on_virtual_time(seed, Configuration::draw, async |simulation| {
+        simulation.cluster.run_random_faults().await;
+        simulation.cluster.heal();
+        simulation.check_liveness("the end of the faults", &simulation.cluster.list_nodes()).await;
+        simulation.check_single_failure().await;
+    })
+}
+
+/// Starts a loaded cluster, lets `scenario` inject faults, heals the cluster and runs all checks.
+pub fn run_scenario(
+    seed: u64,
+    configuration: Configuration,
+    scenario: impl AsyncFnOnce(&Simulation),
+) -> Report {
+    run_on_virtual_time(
+        seed,
+        |_| configuration,
+        async |simulation| {
+            sleep(Duration::from_secs(3)).await;
+            scenario(simulation).await;
+            simulation.cluster.heal();
+            simulation
+                .check_liveness("the end of the scenario", &simulation.cluster.list_nodes())
+                .await;
+        },
+    )
+}
+
+fn run_on_virtual_time(
+    seed: u64,
+    create_configuration: impl FnOnce(&Recorder) -> Configuration,
+    scenario: impl AsyncFnOnce(&Simulation),
+) -> Report {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder.build().expect("cannot create a Tokio runtime").block_on(async {
+        let recorder = Recorder::new(seed);
+        let configuration = create_configuration(&recorder);
+        tracing::info!(target: "simulation", "{configuration:?}");
+        let cluster = SimulatedCluster::new(configuration, recorder.clone());
+        let run = async {
+            let simulation = Simulation::start(cluster.clone()).await;
+            scenario(&simulation).await;
+            simulation.finish().await;
+        };
+        if timeout(MAX_RUN_DURATION, run).await.is_err() {
+            recorder.record_failure(format!("the run did not end within {MAX_RUN_DURATION:?}"));
+        }
+        cluster.shut_down();
+        recorder.add_count("simulated seconds", recorder.now().as_secs());
+        recorder.create_report()
+    })
+}
+
+/// A cluster with its clients running.
+pub struct Simulation {
+    pub cluster: SimulatedCluster,
+    pub(crate) clients: Vec<TenantClient>,
+    pub(crate) lifecycle_client: Option<LifecycleClient>,
+    pub(crate) maintenance_tasks: Vec<Task<MaintenanceClient>>,
+    /// Cancelled when the load ends.
+    pub(crate) stop: CancellationToken,
+}
+
+impl Simulation {
+    async fn start(cluster: SimulatedCluster) -> Self {
+        let (configuration, runtime) = (&cluster.configuration, &cluster.runtime);
+        (0..configuration.node_count).for_each(|_| _ = cluster.add_node());
+        // Some runs create their tenants while the nodes are still finding each other.
+        sleep(cluster.recorder.draw(Duration::ZERO..Duration::from_secs(6))).await;
+        let clients: Vec<_> = (0..configuration.tenant_count)
+            .map(|index| TenantClient::new(&cluster, index))
+            .collect();
+        join_all(clients.iter().map(TenantClient::create_tenant)).await;
+        let (stop, mut maintenance_tasks) = (CancellationToken::new(), Vec::new());
+        for (index, client) in clients.iter().enumerate() {
+            let client_count = if index == 0 {
+                configuration.first_tenant_client_count
+            } else {
+                configuration.client_count
+            };
+            for _ in 0..client_count {
+                runtime.spawn(client.clone().run_calls(stop.clone()));
+            }
+            if configuration.has_maintenance_calls {
+                maintenance_tasks.push(
+                    runtime.spawn(MaintenanceClient::new(client.clone()).run_calls(stop.clone())),
+                );
+            }
+        }
+        let lifecycle_client =
+            configuration.has_recreated_tenant.then(|| LifecycleClient::new(&cluster));
+        for client in lifecycle_client.iter().chain(&lifecycle_client) {
+            runtime.spawn(client.clone().run_calls(stop.clone()));
+        }
+        Self { cluster, clients, lifecycle_client, maintenance_tasks, stop }
+    }
+
+    /// Returns the tenants of the checked workload; the first is the one that can be hot.
+    pub fn list_tenants(&self) -> Vec<TenantName> {
+        self.clients.iter().map(|client| client.name.clone()).collect()
+    }
+
+    /// Returns the node that the manifest of `tenant` names as its owner.
+    pub fn find_owner(&self, tenant: &TenantName) -> Option<usize> {
+        self.cluster.inspect_manifest(tenant)?.owner?.address.strip_prefix("node")?.parse().ok()
+    }
+
+    /// Commits to every tenant through `nodes` and returns the time that the slowest one took.
+    /// A time above [`MAX_OUTAGE`] fails the run. Without `nodes`, any running node is used.
+    pub async fn check_liveness(&self, cause: &str, nodes: &[usize]) -> Duration {
+        let (cluster, recorder) = (&self.cluster, &self.cluster.recorder);
+        let start_time = recorder.now();
+        recorder.record_event(format_args!("liveness check after {cause}"));
+        let choose_node =
+            || if nodes.is_empty() { cluster.choose_node() } else { recorder.choose(nodes) };
+        let probe = async |client: &TenantClient| {
+            let call = client.workload.lock().generate_chunk_commit(recorder.now());
+            let _ = timeout(6 * MAX_OUTAGE, client.complete_call(call, choose_node)).await;
+            let outage = recorder.now() - start_time;
+            if outage > MAX_OUTAGE {
+                let name = &client.name;
+                recorder.record_failure(format!(
+                    "liveness: {name} took no commit for {outage:.1?} after {cause}"
+                ));
+            }
+            outage
+        };
+        join_all(self.clients.iter().map(probe)).await.into_iter().max().unwrap_or_default()
+    }
+
+    /// Fails one node of a healthy cluster, and checks liveness through the others meanwhile.
+    async fn check_single_failure(&self) {
+        let (cluster, random) = (&self.cluster, &self.cluster.recorder);
+        sleep(random.draw(Duration::ZERO..Duration::from_secs(4))).await;
+        // A node that is still draining or starting is about to be unavailable too.
+        let is_ready = |&node: &usize| {
+            cluster
+                .get_instance(node)
+                .and_then(|instance| instance.get_node())
+                .is_some_and(|node| node.is_ready())
+        };
+        let mut nodes = cluster.list_nodes();
+        if nodes.len() < 2 || !nodes.iter().all(is_ready) || random.has_failures() {
+            return;
+        }
+        let node = nodes.swap_remove(random.draw(0..nodes.len()));
+        let fault = match random.draw(0..if nodes.len() > 1 { 4 } else { 3 }) {
+            0 => Fault::Crash { node, disk: DiskState::Empty, loses_power: random.draw_flag(0.5) },
+            1 => Fault::Pause { node, poll_count: random.draw(0..50), stops_clock: false },
+            2 => Fault::BucketPartition { node, connectivity: Connectivity::Unreachable },
+            // Only a majority may take over from an owner that still writes.
+            _ => Fault::partition(&[node], &nodes, true),
+        };
+        let cause = format!("{fault:?}");
+        cluster.run_fault(fault, async { _ = self.check_liveness(&cause, &nodes).await }).await;
+    }
+}

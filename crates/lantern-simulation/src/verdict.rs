@@ -1,0 +1,145 @@
+//! The checks at the end of a run: outcomes, audits from empty caches, trimming and deletion.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use lantern_api::TenantOperation;
+use lantern_log::{
+    STREAM_PREFIX, Slot, StreamId,
+    format::{HEADER_BYTES, decode_trim},
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Simulation,
+    clients::{RETRY_DELAY, TenantClient},
+    maintenance::MaintenanceClient,
+    trap::is_data_key,
+};
+
+/// The time in which a healthy cluster must answer the calls of an audit.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The time in which an idle cluster must collect its tails, or a deleted tenant's objects.
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// The number of committed transactions of each tenant whose retry an audit checks.
+const REPLAY_COUNT: usize = 12;
+
+impl Simulation {
+    /// Stops the load and runs the remaining checks, until one of them fails.
+    pub(crate) async fn finish(mut self) {
+        let (cluster, random) = (self.cluster.clone(), self.cluster.recorder.clone());
+        self.stop.cancel();
+        let mut maintenance_clients = join_all(std::mem::take(&mut self.maintenance_tasks)).await;
+        // Whether the tails are replayed by a new node or collected by the old ones varies.
+        if random.draw_flag(0.5) {
+            self.replace_all_nodes();
+        }
+        self.audit_tenants(&mut maintenance_clients).await;
+        if !random.has_failures() {
+            self.wait_for_collection("trimmed", || self.find_untrimmed_segment()).await;
+        }
+        if !random.has_failures() {
+            self.replace_all_nodes();
+            self.audit_tenants(&mut maintenance_clients).await;
+        }
+        self.clients.iter().for_each(TenantClient::check_history);
+        self.lifecycle_client.iter().for_each(|client| client.check_history());
+        if !random.has_failures() && random.draw_flag(0.25) {
+            self.check_deletion().await;
+        }
+        let stored_keys = cluster.store.inspect_keys("");
+        tracing::info!(target: "simulation", "the bucket holds {stored_keys:#?}");
+    }
+
+    /// Kills every node and starts one on a fresh host, which has only the bucket to go by.
+    fn replace_all_nodes(&self) {
+        self.cluster.retire_hosts();
+        self.cluster.add_node();
+    }
+
+    /// Settles the unknown transactions, retries committed ones and reads every row.
+    async fn audit_tenants(&self, maintenance_clients: &mut [MaintenanceClient]) {
+        let (cluster, recorder) = (&self.cluster, &self.cluster.recorder);
+        let audit_tenant = async |client: &TenantClient| {
+            let complete_call = |call| client.complete_call(call, || cluster.choose_node());
+            let calls = client.workload.lock().generate_settlement_calls(recorder.now());
+            join_all(calls.into_iter().map(complete_call)).await;
+            let calls = client.workload.lock().generate_replay_calls(recorder.now());
+            let probability = (REPLAY_COUNT as f64 / calls.len().max(1) as f64).min(1.0);
+            join_all(
+                calls.into_iter().filter(|_| recorder.draw_flag(probability)).map(complete_call),
+            )
+            .await;
+            let call = client.workload.lock().generate_audit_call(recorder.now());
+            complete_call(call).await;
+        };
+        let audit = async {
+            join_all(self.clients.iter().map(audit_tenant)).await;
+            join_all(maintenance_clients.iter_mut().map(MaintenanceClient::audit_snapshot)).await;
+            while let Some(client) = &self.lifecycle_client
+                && !client.send_operation(TenantOperation::Query).await
+            {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        if timeout(AUDIT_TIMEOUT, audit).await.is_err() {
+            recorder.record_failure(format!(
+                "liveness: the audit did not end within {AUDIT_TIMEOUT:?}"
+            ));
+        }
+    }
+
+    async fn wait_for_collection(
+        &self,
+        participle: &str,
+        find_remaining_key: impl Fn() -> Option<String>,
+    ) {
+        let deadline = self.cluster.recorder.now() + COLLECTION_TIMEOUT;
+        while let Some(key) = find_remaining_key() {
+            if self.cluster.recorder.now() > deadline {
+                let message =
+                    format!("collection: {key} was not {participle} within {COLLECTION_TIMEOUT:?}");
+                return self.cluster.recorder.record_failure(message);
+            }
+            sleep(Duration::from_secs(2)).await;
+        }
+    }
+
+    /// Returns the key of a segment at the trim of its stream, which a successor would still read.
+    fn find_untrimmed_segment(&self) -> Option<String> {
+        let store = &self.cluster.store;
+        let keys = store.inspect_keys(STREAM_PREFIX);
+        let streams: BTreeSet<StreamId> =
+            keys.iter().filter_map(|key| key.split('/').nth(1)?.parse().ok()).collect();
+        streams.into_iter().find_map(|stream| {
+            let trim = store.inspect_object(&stream.get_trim_key());
+            let trim = trim
+                .map_or(Slot(0), |content| decode_trim(stream, &content).expect("a trim is valid"));
+            let key = stream.get_slot_key(trim);
+            store.inspect_object(&key).filter(|content| content.len() > HEADER_BYTES).map(|_| key)
+        })
+    }
+
+    /// Deletes every tenant, after which no run and no blob may remain.
+    async fn check_deletion(&self) {
+        // An object that lands after the last listing of its tenant is outside the promise.
+        let max_hold =
+            Duration::from_secs_f64(self.cluster.configuration.bucket_profile.max_hold_ms / 1000.0);
+        sleep(max_hold.max(Duration::from_secs(60))).await;
+        let delete_tenant = |client: &TenantClient| {
+            let client = client.clone();
+            async move { client.repeat_operation(TenantOperation::Delete, b"").await }
+        };
+        join_all(self.clients.iter().map(delete_tenant)).await;
+        while let Some(client) = &self.lifecycle_client
+            && !client.send_operation(TenantOperation::Delete).await
+        {
+            sleep(RETRY_DELAY).await;
+        }
+        let find_data_key =
+            || self.cluster.store.inspect_keys("").into_iter().find(|key| is_data_key(key));
+        self.wait_for_collection("deleted", find_data_key).await;
+    }
+}
