@@ -20,7 +20,7 @@ const MAX_MANIFEST_READ_COUNT: usize = 32;
 
 /// How long a sweep waits for listings to show recent objects, and for late uploads to land.
 /// An object that it misses is only garbage.
-const SWEEP_DELAY: Duration = Duration::from_secs(90);
+pub(crate) const SWEEP_DELAY: Duration = Duration::from_secs(90);
 
 /// The result of one collection pass over a sealed stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,8 +94,8 @@ impl Log {
         store.trim_stream(id, &mut version, old_trim..trim).await?;
         stream.record_trim(version.slot);
         if version.slot == end {
-            self.sweep_stream(id, end).await?;
-            self.schedule_stream_sweep(id, end);
+            self.sweep_stream(id, Some(end)).await?;
+            self.schedule_stream_sweep(id, Some(end), SWEEP_DELAY);
             return Ok(Collection::Finished);
         }
         pinning_tenants.sort();
@@ -122,22 +122,21 @@ impl Log {
         reads.buffer_unordered(MAX_MANIFEST_READ_COUNT).boxed().try_collect().await
     }
 
-    /// Deletes every listed slot except the seal at `end`. The trim must have been seen at `end`
-    /// after that seal was, which proves that nothing after it ever counted.
-    async fn sweep_stream(&self, id: StreamId, end: Slot) -> Result<(), LogError> {
+    /// Deletes the listed slots below the trim, and with `end` also those after that seal. The trim
+    /// must have been seen at `end` after the seal was, which proves that those never counted.
+    async fn sweep_stream(&self, id: StreamId, end: Option<Slot>) -> Result<(), LogError> {
+        let trim = self.0.store.read_trim(id).await?.slot;
+        let is_garbage = |slot: Slot| slot < trim || end.is_some_and(|end| slot > end);
         let mut keys = self.0.store.list_keys(&id.get_prefix()).await?;
-        keys.retain(|key| parse_slot_key(key).is_some_and(|slot| slot != end));
+        keys.retain(|key| parse_slot_key(key).is_some_and(is_garbage));
         if Mutation::DeleteSeal.is_active() {
-            keys.push(id.get_slot_key(end));
+            keys.extend(end.map(|end| id.get_slot_key(end)));
         }
         self.0.store.delete_keys(&keys).await
     }
 
-    fn schedule_stream_sweep(&self, id: StreamId, end: Slot) {
-        self.run_in_background(
-            SWEEP_DELAY,
-            move |log| async move { log.sweep_stream(id, end).await },
-        );
+    pub(crate) fn schedule_stream_sweep(&self, id: StreamId, end: Option<Slot>, delay: Duration) {
+        self.run_in_background(delay, move |log| async move { log.sweep_stream(id, end).await });
     }
 
     /// Collects the dedicated streams that `old` refers to and `new` does not. Nobody else keeps
@@ -155,9 +154,9 @@ impl Log {
         }
     }
 
-    /// Deletes the blobs that a crash left behind: uploaded but never logged, or covered but not
-    /// deleted. The manifest decides; the listing only proposes.
-    pub(crate) fn schedule_blob_sweep(&self, tenant: &TenantName) {
+    /// Soon deletes the blobs of `tenant` that a crash left behind: uploaded but never logged, or
+    /// covered but not deleted. Takeovers and deletes do this by themselves; any node may.
+    pub fn schedule_blob_sweep(&self, tenant: &TenantName) {
         let tenant = tenant.clone();
         self.run_in_background(SWEEP_DELAY, move |log| {
             let tenant = tenant.clone();

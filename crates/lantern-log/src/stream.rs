@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Log, Slot, StreamId, StreamTail,
     barrier::ProofDemand,
+    collect::SWEEP_DELAY,
     format::encode_segment,
     policy::Pacer,
     queue::{QueueId, StreamQueue},
@@ -39,6 +40,7 @@ impl Stream {
             pacer: Pacer::new(policy.clone()),
             demand: ProofDemand::default(),
             idle_trimmer: Some(Trimmer::default()),
+            next_sweep_time: Duration::ZERO,
         };
         let writer = Arc::new(StreamWriter {
             id,
@@ -88,6 +90,7 @@ pub(crate) struct WriterState {
     pub(crate) demand: ProofDemand,
     /// `None` while a task is trimming.
     idle_trimmer: Option<Trimmer>,
+    next_sweep_time: Duration,
 }
 
 /// The progress of collecting the writer's own stream.
@@ -199,6 +202,17 @@ impl StreamWriter {
         if let Some(trimmer) = state.idle_trimmer.take_if(|idle| idle.first_undeleted_slot < target)
         {
             self.log.0.runtime.spawn(self.clone().run_trimmer(trimmer));
+        }
+    }
+
+    /// Makes sure that a sweep of the collected slots starts at least [`SWEEP_DELAY`] from now.
+    pub(crate) fn schedule_sweep(&self) {
+        let now = self.log.0.runtime.now();
+        let mut state = self.state.lock();
+        if state.next_sweep_time < now + SWEEP_DELAY {
+            state.next_sweep_time = now + 2 * SWEEP_DELAY;
+            drop(state);
+            self.log.schedule_stream_sweep(self.id, None, 2 * SWEEP_DELAY);
         }
     }
 

@@ -40,7 +40,7 @@ enum Event {
 }
 
 struct Upload<'a> {
-    writer: &'a StreamWriter,
+    writer: &'a Arc<StreamWriter>,
     slot: Slot,
     key: &'a str,
     payload: Payload,
@@ -48,6 +48,8 @@ struct Upload<'a> {
     plan: UploadPlan,
     events: FuturesUnordered<BoxFuture<'a, Event>>,
     failure_count: u32,
+    /// The PUTs that are in flight, or ended without a response that rules out a late effect.
+    unresolved_put_count: u32,
     cost: UploadCost,
 }
 
@@ -68,6 +70,7 @@ pub(crate) async fn upload_segment(
         plan,
         events: FuturesUnordered::new(),
         failure_count: 0,
+        unresolved_put_count: 0,
         cost: UploadCost::default(),
     };
     let outcome = upload.find_outcome().await;
@@ -80,7 +83,19 @@ pub(crate) async fn upload_segment(
         counters.probe_count += upload.cost.probe_count;
     }
     // Dropping a request would close its connection, and lose the slow latency samples.
-    while upload.events.next().await.is_some() {}
+    while let Some(event) = upload.events.next().await {
+        upload.record_resolution(&event);
+    }
+}
+
+impl Drop for Upload<'_> {
+    /// A copy that lands after its slot was collected creates the object again.
+    fn drop(&mut self) {
+        let is_collectable = self.slot < self.writer.state.lock().queue.first_needed_slot;
+        if self.unresolved_put_count > 0 || (is_collectable && self.cost.hedge_count > 0) {
+            self.writer.schedule_sweep();
+        }
+    }
 }
 
 impl Upload<'_> {
@@ -121,7 +136,16 @@ impl Upload<'_> {
         }
     }
 
+    fn record_resolution(&mut self, event: &Event) {
+        if let Event::PutReturned(_, result) = event {
+            let kind = result.as_ref().err().map(BucketError::get_kind);
+            let is_ambiguous = matches!(kind, Some(ErrorKind::Timeout | ErrorKind::Unavailable));
+            self.unresolved_put_count -= u32::from(!is_ambiguous);
+        }
+    }
+
     fn handle_event(&mut self, event: Event) -> Option<UploadOutcome> {
+        self.record_resolution(&event);
         match event {
             Event::PutReturned(_, Ok(CreateOutcome::Created(_))) => {
                 return Some(UploadOutcome::Stored);
@@ -187,6 +211,7 @@ impl Upload<'_> {
     fn send_put(&mut self, copy: CopyIndex) {
         let (writer, key, payload) = (self.writer, self.key, self.payload.clone());
         let transfer_time = self.transfer_time;
+        self.unresolved_put_count += 1;
         let put = async move {
             let (bucket, runtime) = (&writer.log.0.store.bucket, &writer.log.0.runtime);
             let sent_time = runtime.now() + transfer_time;

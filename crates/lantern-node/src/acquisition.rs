@@ -259,6 +259,7 @@ impl Node {
         if self.0.collected_tombstones.find_value(tenant) != Some(epoch) {
             self.0.collected_tombstones.insert_value(tenant, epoch);
             self.0.tenant_context.collect_deleted_tenant(tenant, epoch);
+            self.0.log.schedule_blob_sweep(tenant);
         }
     }
 

@@ -67,6 +67,8 @@ impl TestNode {
     async fn query_all_models(&self, tenant: &str) -> Value {
         let queries = json!([
             {"type": "scan", "select": ["*"]},
+            {"type": "search", "vector": {"field": "embedding", "value": [1, 1]}},
+            {"type": "search", "text": {"field": "body", "query": "log"}},
             {"type": "edges", "target": "in-run"},
         ]);
         self.send_request(tenant, TenantOperation::Query, json!({"queries": queries})).await

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_api::Position;
-use lantern_bucket::{RequestKind, simulated::MemoryBucket};
+use lantern_bucket::{
+    RequestKind,
+    simulated::{FaultProfile, MemoryBucket},
+};
 use lantern_log::{Collection, TenantLog};
 use tokio::time::sleep;
 
@@ -47,6 +50,22 @@ async fn collected_stream_keeps_the_seal_that_fences_a_paused_writer() {
     gates.iter().for_each(|gate| gate.open());
     assert_deposed(old_log.wait_confirmed(Position(2)).await);
     assert_eq!(bucket.inspect_keys(&id.get_prefix()), [old.get_slot_key(1), id.get_trim_key()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_land_in_collected_slots_of_a_live_stream_are_swept() {
+    let bucket = MemoryBucket::new(FaultProfile::HOSTILE, 1);
+    let [node] = start_nodes(&bucket);
+    let log = node.create_tenant("t").await;
+    for _ in 0..100 {
+        commit_texts(&log, &["a"; 10]).await;
+        checkpoint_all(&log).await;
+    }
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(bucket.inspect_keys("streams/"), [node.stream.get_id().get_trim_key()]);
+    let request_counts = node.bucket.get_metrics().requests;
+    sleep(Duration::from_secs(3600)).await;
+    assert_eq!(node.bucket.get_metrics().requests, request_counts);
 }
 
 /// Creates the tenant "idle", whose binding starts at slot 0, and covers slots 0 to 3.
