@@ -1,7 +1,11 @@
 //! Tests of one tenant on a real log and a simulated bucket, with a paused clock.
 
+mod cases;
 mod corruption;
+mod graph;
 mod maintenance;
+mod model;
+mod query_limits;
 mod reads;
 mod request_ids;
 mod schema;

@@ -21,6 +21,7 @@ pub struct Owner {
     pub process: SimulatedProcess,
     pub client: MemoryBucket,
     options: TenantOptions,
+    cache_bytes: u64,
     index: u64,
 }
 
@@ -53,22 +54,32 @@ impl Owner {
     }
 
     pub async fn create_with(options: TenantOptions) -> Self {
-        Self::open(&MemoryBucket::new(DELAYED, 1), options, 1).await
+        Self::create_with_cache(options, CacheOptions::default().memory_limit).await
+    }
+
+    pub async fn create_with_cache(options: TenantOptions, cache_bytes: u64) -> Self {
+        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1).await
     }
 
     /// Opens the tenant in a new process with an empty cache. This one goes on running.
     pub async fn take_over(&self) -> Self {
-        Self::open(&self.client, self.options.clone(), self.index + 1).await
+        Self::open(&self.client, self.options.clone(), self.cache_bytes, self.index + 1).await
     }
 
     /// Creates the tenant if it does not exist.
-    async fn open(store: &MemoryBucket, options: TenantOptions, index: u64) -> Self {
+    async fn open(
+        store: &MemoryBucket,
+        options: TenantOptions,
+        cache_bytes: u64,
+        index: u64,
+    ) -> Self {
         let process = SimulatedProcess::new(index);
         let runtime = process.get_runtime();
         let address = format!("node{index}");
         let client = store.create_client(&address);
         let bucket = client.open_bucket(&runtime);
-        let cache = Cache::new(bucket.clone(), runtime.clone(), CacheOptions::default());
+        let cache_options = CacheOptions { memory_limit: cache_bytes, ..CacheOptions::default() };
+        let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
         let context = TenantContext::new(runtime.clone(), cache, options.clone());
         let identity = NodeIdentity { address, instance_id: index };
         let log = Log::new(bucket, runtime, identity, LogOptions::default());
@@ -100,7 +111,7 @@ impl Owner {
                 Tenant::start(&context, log, position, state, Vec::new())
             }
         };
-        Self { tenant: tenant.unwrap(), context, process, client, options, index }
+        Self { tenant: tenant.unwrap(), context, process, client, options, cache_bytes, index }
     }
 
     pub fn get_runtime(&self) -> Runtime {

@@ -1,0 +1,140 @@
+//! Traversals of a real citation graph, and the cost of a hub.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::{Value, json};
+
+use crate::cases::check_every_state;
+use crate::support::{Owner, upsert};
+
+type Adjacency<'a> = BTreeMap<&'a str, BTreeSet<&'a str>>;
+
+fn create_edge(source: &str, label: &str, target: &str) -> Value {
+    json!({"op": "upsert_edge", "source": source, "label": label, "target": target})
+}
+
+/// Returns (hop count, id) for every node within `max_depth` hops; `start` only through a cycle.
+fn search_breadth_first<'a>(
+    graph: &Adjacency<'a>,
+    start: &'a str,
+    max_depth: usize,
+) -> Vec<(usize, &'a str)> {
+    let (mut reached, mut seen, mut frontier) =
+        (Vec::new(), BTreeSet::new(), BTreeSet::from([start]));
+    for depth in 1..=max_depth {
+        let neighbors = frontier.iter().filter_map(|node| graph.get(node)).flatten().copied();
+        frontier = neighbors.filter(|node| seen.insert(*node)).collect();
+        reached.extend(frontier.iter().map(|node| (depth, *node)));
+    }
+    reached
+}
+
+#[tokio::test(start_paused = true)]
+async fn cora_traversals_equal_a_breadth_first_search() {
+    let Some(directory) = std::env::var_os("LANTERN_TEST_DATA") else {
+        // The test harness captures `eprintln!`, but not a direct write.
+        let message = b"skipped the Cora test: set LANTERN_TEST_DATA to the directory of cora_citations.csv\n";
+        return std::io::Write::write_all(&mut std::io::stderr(), message).unwrap();
+    };
+    let text = std::fs::read_to_string(std::path::Path::new(&directory).join("cora_citations.csv"))
+        .unwrap();
+    let citations: Vec<_> =
+        text.lines().skip(1).map(|line| line.split_once(",cites,").unwrap()).collect();
+    let mut graphs: BTreeMap<&str, Adjacency> = BTreeMap::new();
+    for &(source, target) in &citations {
+        for (direction, from, to) in [
+            ("out", source, target),
+            ("in", target, source),
+            ("both", source, target),
+            ("both", target, source),
+        ] {
+            graphs.entry(direction).or_default().entry(from).or_default().insert(to);
+        }
+    }
+    let papers: Vec<_> = graphs["both"].keys().copied().collect();
+    assert_eq!((papers.len(), citations.len()), (2708, 5429));
+
+    let owner = Owner::create().await;
+    owner.commit(papers.iter().map(|id| upsert(id, json!({}))).collect()).await;
+    for batch in citations.chunks(2000) {
+        owner.tenant.checkpoint().await.unwrap();
+        owner
+            .commit(
+                batch.iter().map(|(source, target)| create_edge(source, "cites", target)).collect(),
+            )
+            .await;
+    }
+    check_every_state(owner, async |owner| {
+        // Paper 35 is the most cited one.
+        for (index, start) in papers.iter().copied().step_by(80).chain(["35"; 4]).enumerate() {
+            let max_depth = [1, 2, 3, 8][index % 4];
+            for (direction, graph) in &graphs {
+                let expected = search_breadth_first(graph, start, max_depth);
+                let steps =
+                    json!([{"direction": direction, "label": "cites", "max_depth": max_depth}]);
+                let reachable = json!({"$reachable": {"start": start, "steps": steps}});
+                assert_eq!(owner.count_rows(reachable).await, expected.len() as u64);
+                for limit in [20, 10_000] {
+                    let query =
+                        json!({"type": "traverse", "start": start, "steps": steps, "limit": limit});
+                    let result = owner.query_one(query).await;
+                    assert_eq!(result.truncated, expected.len() > limit);
+                    let mut actual = Vec::new();
+                    for row in result.rows.as_ref().unwrap() {
+                        let path = row.path.as_ref().unwrap();
+                        assert_eq!((path[0].as_str(), path.last()), (start, Some(&row.id)));
+                        assert!(
+                            path.windows(2).all(|hop| graph[&*hop[0]].contains(&*hop[1])),
+                            "{path:?}"
+                        );
+                        actual.push((path.len() - 1, row.id.as_str()));
+                    }
+                    assert_eq!(actual, expected[..expected.len().min(limit)], "{start} {steps}");
+                }
+            }
+        }
+    })
+    .await;
+}
+
+/// Every other target is no row, and the smallest ids have the last label.
+#[tokio::test(start_paused = true)]
+async fn hub_queries_return_the_smallest_ids_across_labels() {
+    let owner = Owner::create().await;
+    let get_id = |index: usize| format!("{index:05}");
+    let create_hub_edge = |index| create_edge("hub", ["z", "m", "a"][index / 3000], &get_id(index));
+    owner.commit((0..9000).map(create_hub_edge).collect()).await;
+    owner
+        .commit(
+            (0..9000).step_by(2).map(|index| upsert(&get_id(index), json!({"n": index}))).collect(),
+        )
+        .await;
+    check_every_state(owner, async |owner| {
+        for (step, first_index) in [
+            (json!({}), 0),
+            (json!({"label": "m"}), 3000),
+            (json!({"filter": {"n": {"$gte": 5990}}}), 5990),
+        ] {
+            let result = owner
+                .query_one(
+                    json!({"type": "traverse", "start": "hub", "steps": [step], "limit": 10}),
+                )
+                .await;
+            let ids: Vec<_> = result.rows.unwrap().into_iter().map(|row| row.id).collect();
+            assert_eq!(
+                ids,
+                (0..10).map(|index| get_id(first_index + 2 * index)).collect::<Vec<_>>()
+            );
+            assert!(result.truncated);
+        }
+        let targets = ["00000", "02999", "03000", "04500", "08999", "09000"];
+        let edges = owner
+            .query_one(json!({"type": "edges", "source": "hub", "target": targets}))
+            .await
+            .edges;
+        let found: Vec<_> =
+            edges.unwrap().into_iter().map(|edge| edge.label + &edge.target).collect();
+        assert_eq!(found, ["a08999", "m03000", "m04500", "z00000", "z02999"]);
+    })
+    .await;
+}

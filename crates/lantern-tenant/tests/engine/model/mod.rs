@@ -1,0 +1,250 @@
+//! Property tests: the engine answers every request like the naive reference model, through random
+//! commits, schema changes, checkpoints, compactions and takeovers.
+//!
+//! `LANTERN_MODEL_SEEDS=100..200` runs other seeds; a failure names the seed that repeats it.
+
+mod generator;
+
+use lantern_api::{ApiError, Position, QueryResponse};
+use lantern_check::{ReferenceTenant, compare_responses};
+use lantern_tenant::{TenantError, TenantOptions};
+use serde_json::{Value, json};
+
+use crate::support::{Owner, parse};
+use generator::{Generator, get_additional_schema};
+
+/// Those that return rows come first, so that the others can start from them.
+const QUERY_TYPES: [&str; 6] = ["get", "search", "scan", "traverse", "edges", "count"];
+const MAX_PAGE_COUNT: usize = 6;
+
+struct Comparison {
+    seed: u64,
+    generator: Generator,
+    owner: Owner,
+    model: ReferenceTenant,
+    pinned_positions: Vec<Position>,
+    last_commit: Option<Value>,
+}
+
+fn unwrap_api_error<T>(result: Result<T, TenantError>) -> Result<T, ApiError> {
+    result.map_err(|error| match error {
+        TenantError::Api(error) => error,
+        other => panic!("expected an API error, got {other:?}"),
+    })
+}
+
+impl Comparison {
+    async fn create(seed: u64, id_count: usize) -> Self {
+        let mut generator = Generator::new(seed, id_count);
+        // Low thresholds bring frozen runs and background work into a short history.
+        let options = TenantOptions {
+            freeze_row_count: 4 << generator.draw_below(6),
+            apply_record_count: 1 << generator.draw_below(5),
+            checkpoint_bytes: 20_000 << (2 * generator.draw_below(5)),
+            max_inline_merge_bytes: 1_000 << (4 * generator.draw_below(3)),
+            ..TenantOptions::default()
+        };
+        let owner = Owner::create_with(options).await;
+        owner.tenant.update_schema(parse(get_additional_schema())).await.unwrap();
+        let description = owner.tenant.describe("").await.unwrap();
+        let model = ReferenceTenant::new(description.schema, description.position);
+        Self { seed, generator, owner, model, pinned_positions: Vec::new(), last_commit: None }
+    }
+
+    async fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            match self.generator.draw_below(20) {
+                0..12 => self.compare_random_commit().await,
+                12..15 => self.run_maintenance().await,
+                15 => self.compare_schema_change().await,
+                16 | 17 => self.compare_pages().await,
+                _ => self.compare_all_query_types().await,
+            }
+        }
+        self.compare_all_query_types().await;
+    }
+
+    async fn insert_data(&mut self, operation_count: usize) {
+        let operations =
+            (0..operation_count).map(|_| self.generator.generate_insertion()).collect();
+        self.compare_commit(Value::Array(operations), Vec::new()).await;
+    }
+
+    async fn compare_random_commit(&mut self) {
+        if let Some(request) = self.last_commit.clone().filter(|_| self.generator.draw_chance(5)) {
+            return self.compare_commit_request(request).await;
+        }
+        let mut preconditions = Vec::new();
+        let recent_position =
+            self.model.get_position().0.saturating_sub(self.generator.draw_below(3) as u64);
+        if self.generator.draw_chance(10) {
+            preconditions.push(json!({"position": recent_position}));
+        }
+        if self.generator.draw_chance(15) {
+            let id = self.generator.generate_id();
+            let request = parse(json!({"queries": [{"type": "get", "ids": [id]}]}));
+            let rows = self.model.query(&request).unwrap().results.remove(0).rows.unwrap();
+            let version =
+                rows.first().map(|row| row.version).filter(|_| self.generator.draw_chance(70));
+            preconditions.push(json!({"id": id, "version": version}));
+        }
+        let operation_count = 1 + self.generator.draw_below(8);
+        let operations =
+            (0..operation_count).map(|_| self.generator.generate_operation()).collect();
+        self.compare_commit(operations, preconditions).await;
+    }
+
+    async fn compare_commit(&mut self, operations: Value, preconditions: Vec<Value>) {
+        let id = self.owner.create_request_id();
+        let request =
+            json!({"request_id": id, "preconditions": preconditions, "operations": operations});
+        self.last_commit = Some(request.clone());
+        self.compare_commit_request(request).await;
+    }
+
+    async fn compare_commit_request(&mut self, request: Value) {
+        let actual = unwrap_api_error(self.owner.send(request.clone()).await);
+        let expected = self.model.commit(&parse(request.clone()));
+        let [actual_summary, expected_summary] = [&actual, &expected].map(|result| match result {
+            Ok(reply) => json!([reply.position, reply.replayed, reply.affected]),
+            Err(error) => json!([error.code, error.outcome]),
+        });
+        assert_eq!(actual_summary, expected_summary, "seed {}: {request}: {actual:?}", self.seed);
+    }
+
+    async fn run_maintenance(&mut self) {
+        let tenant = &self.owner.tenant;
+        match self.generator.draw_below(10) {
+            0..5 => drop(tenant.checkpoint().await.unwrap()),
+            5 => drop(tenant.compact().await.unwrap()),
+            6 => {
+                let pin = tenant.pin_snapshot(parse(json!({}))).await.unwrap();
+                self.pinned_positions.push(pin.position);
+            }
+            _ => {
+                let successor = self.owner.take_over().await;
+                std::mem::replace(&mut self.owner, successor).tenant.stop();
+            }
+        }
+    }
+
+    async fn compare_schema_change(&mut self) {
+        let (name, schema) = self.generator.generate_schema_change();
+        if self.generator.draw_chance(80) {
+            let position = self.owner.tenant.drop_field(name).await.unwrap();
+            assert_eq!(position, self.model.drop_field(name), "seed {}: drop {name}", self.seed);
+        }
+        let actual = unwrap_api_error(self.owner.tenant.update_schema(parse(schema.clone())).await);
+        let expected = self.model.update_schema(&parse(schema.clone()));
+        let get_code = |error: ApiError| error.code;
+        assert_eq!(
+            actual.err().map(get_code),
+            expected.err().map(get_code),
+            "seed {}: {schema}",
+            self.seed
+        );
+        let description = self.owner.tenant.describe("").await.unwrap();
+        assert_eq!(
+            (&description.schema, description.row_count, description.position),
+            (self.model.get_schema(), self.model.get_row_count(), self.model.get_position()),
+            "seed {}",
+            self.seed
+        );
+    }
+
+    async fn compare_all_query_types(&mut self) {
+        for _ in 0..4 {
+            let generate =
+                |(index, name): (usize, _)| self.generator.generate_query(name, index.min(4));
+            let queries = QUERY_TYPES.into_iter().enumerate().map(generate).collect();
+            let mut request = self.generator.generate_request(queries);
+            if !self.pinned_positions.is_empty() && self.generator.draw_chance(20) {
+                let index = self.generator.draw_below(self.pinned_positions.len());
+                request["at_position"] = json!(self.pinned_positions[index]);
+                request["min_position"] = Value::Null;
+            }
+            self.compare_query(&request, &request).await;
+        }
+    }
+
+    /// Follows each side's own cursors, with commits and compactions between the pages.
+    async fn compare_pages(&mut self) {
+        for query_type in ["scan", "scan", "edges"] {
+            let query = self.generator.generate_query(query_type, 0);
+            let mut request = self.generator.generate_request(vec![query]);
+            let mut model_request = request.clone();
+            for _ in 0..MAX_PAGE_COUNT {
+                let Some([actual, expected]) = self.compare_query(&request, &model_request).await
+                else {
+                    break;
+                };
+                let Some(cursor) = &actual.results[0].next_cursor else { break };
+                request["queries"][0]["cursor"] = json!(cursor);
+                model_request["queries"][0]["cursor"] = json!(expected.results[0].next_cursor);
+                match self.generator.draw_below(20) {
+                    0..3 => self.compare_random_commit().await,
+                    3 => drop(self.owner.tenant.compact().await.unwrap()),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Returns both replies, unless both are the same error.
+    async fn compare_query(
+        &self,
+        request: &Value,
+        model_request: &Value,
+    ) -> Option<[QueryResponse; 2]> {
+        let actual = unwrap_api_error(self.owner.query(request.clone()).await);
+        match (actual, self.model.query(&parse(model_request.clone()))) {
+            (Ok(actual), Ok(expected)) => match compare_responses(&actual, &expected) {
+                Ok(()) => Some([actual, expected]),
+                Err(difference) => panic!("seed {}: {model_request}\n{difference}", self.seed),
+            },
+            (Err(actual), Err(expected)) if actual.code == expected.code => None,
+            (actual, expected) => {
+                panic!(
+                    "seed {}: {request}\n{:?}\nexpected {:?}",
+                    self.seed,
+                    actual.err(),
+                    expected.err()
+                )
+            }
+        }
+    }
+}
+
+/// Runs `test` on a fresh runtime for each seed, so that one seed cannot affect another.
+fn run_seeds(default_seeds: std::ops::Range<u64>, test: impl AsyncFn(u64)) {
+    let seeds = std::env::var("LANTERN_MODEL_SEEDS").map_or(default_seeds, |range| {
+        let (start, end) = range.split_once("..").expect("LANTERN_MODEL_SEEDS is START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    for seed in seeds {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_time().start_paused(true).build().unwrap().block_on(test(seed));
+    }
+}
+
+#[test]
+fn small_tenant_matches_the_reference_model() {
+    run_seeds(0..40, async |seed| {
+        let mut comparison = Comparison::create(seed, 30).await;
+        comparison.insert_data(80).await;
+        comparison.run_steps(100).await;
+    });
+}
+
+/// Runs of this size have many blocks, bitmap postings, and hubs that take several pages.
+#[test]
+fn large_tenant_matches_the_reference_model() {
+    run_seeds(0..2, async |seed| {
+        let mut comparison = Comparison::create(seed, 4000).await;
+        for operation_count in [9000, 1500, 300] {
+            comparison.insert_data(operation_count).await;
+            comparison.owner.tenant.checkpoint().await.unwrap();
+        }
+        comparison.run_steps(25).await;
+    });
+}

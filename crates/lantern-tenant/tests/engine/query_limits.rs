@@ -1,0 +1,78 @@
+//! Page sizes, the memory limit and timeouts.
+
+use std::time::Duration;
+
+use lantern_api::limits::MAX_PAGE_BYTES;
+use lantern_api::{ErrorCode, QueryResult};
+use serde_json::json;
+
+use crate::support::{Owner, get_api_error, upsert};
+
+/// 40 rows, and 40 edges between them, of nearly 1 MiB each.
+async fn create_tenant_with_large_rows() -> Owner {
+    let owner = Owner::create().await;
+    for index in 0..40 {
+        let (id, fields) = (format!("{index:02}"), json!({"payload": "x".repeat(1_000_000)}));
+        let mut row_fields = fields.clone();
+        row_fields["embedding"] = json!([1, index]);
+        let edge = json!({"op": "upsert_edge", "source": "00", "label": "l", "target": id, "fields": fields});
+        owner.commit(json!([upsert(&id, row_fields), edge])).await;
+    }
+    owner
+}
+
+fn count_items(result: &QueryResult) -> usize {
+    result.rows.iter().flatten().count() + result.edges.iter().flatten().count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_end_at_the_page_size() {
+    let owner = create_tenant_with_large_rows().await;
+    for mut query in [json!({"type": "scan"}), json!({"type": "edges"})] {
+        let first_page = owner.query_one(query.clone()).await;
+        assert!(serde_json::to_vec(&first_page).unwrap().len() <= MAX_PAGE_BYTES);
+        query["cursor"] = json!(first_page.next_cursor);
+        let second_page = owner.query_one(query).await;
+        assert_eq!((count_items(&first_page), count_items(&second_page)), (33, 7));
+        assert!(!first_page.truncated && second_page.next_cursor.is_none());
+    }
+    let ids: Vec<_> = (0..40).map(|index| format!("{index:02}")).collect();
+    for query in [
+        json!({"type": "get", "ids": ids}),
+        json!({"type": "traverse", "start": "00", "steps": [{}]}),
+        json!({"type": "search", "vector": {"field": "embedding", "value": [1, 0]}, "limit": 40}),
+    ] {
+        let result = owner.query_one(query).await;
+        assert_eq!((count_items(&result), result.truncated), (33, true));
+    }
+
+    let error =
+        get_api_error(owner.query(json!({"queries": vec![json!({"type": "scan"}); 32]})).await);
+    assert_eq!(error.code, ErrorCode::LimitExceeded, "{error}");
+    let small_scans = json!({"queries": vec![json!({"type": "scan", "select": []}); 32]});
+    assert!(
+        owner.query(small_scans).await.unwrap().results.iter().all(|page| count_items(page) == 40)
+    );
+}
+
+/// The clock is paused, so it passes the timeout only if the query yields to the task that
+/// advances it.
+#[tokio::test(start_paused = true)]
+async fn timeout_interrupts_a_query_that_never_waits_for_the_bucket() {
+    let owner = Owner::create().await;
+    owner.write_rows(500, 1).await;
+    let members = vec![json!({"revision": [1]}); 20];
+    let query = json!({"type": "count", "filter": {"$or": members}});
+    let request = json!({"timeout_ms": 5, "min_position": 0, "queries": [query]});
+    let advance_clock = async {
+        loop {
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+    };
+    let error = tokio::select! {
+        result = owner.query(request) => get_api_error(result),
+        () = advance_clock => unreachable!(),
+    };
+    assert_eq!(error.code, ErrorCode::Timeout, "{error}");
+    assert!(error.message.contains("timeout_ms 5"), "{error}");
+}
