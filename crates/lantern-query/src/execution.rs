@@ -85,7 +85,7 @@ impl<'a> Execution<'a> {
                 Box::pin(get::run_get(self, query, &project(&query.select), page)).await
             }
             Query::Search(query) => {
-                Box::pin(search::run_search(self, query, &project(&query.select), page)).await
+                Box::pin(search::run_search(self, query, project(&query.select), page)).await
             }
             Query::Scan(query) => {
                 Box::pin(scan::run_scan(self, query, scope, &project(&query.select), page)).await

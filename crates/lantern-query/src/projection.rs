@@ -17,6 +17,7 @@ const MAX_ELEMENT_JSON_BYTES: usize = 24;
 pub(crate) struct Projection<'a> {
     /// The selected names and dotted paths, or `None` for all stored fields.
     paths: Option<BTreeSet<&'a str>>,
+    /// The names of the selected vector fields, which come first in `vector_fields`.
     vector_names: Vec<&'a str>,
     pub vector_fields: Vec<VectorField>,
     vector_encoding: VectorEncoding,
@@ -37,6 +38,13 @@ impl<'a> Projection<'a> {
             .map(|(name, field)| (name.as_str(), *field))
             .unzip();
         Self { paths: names.filter(|_| !selects_all), vector_names, vector_fields, vector_encoding }
+    }
+
+    /// Has `field` read with each row, without returning it unless it is selected.
+    pub fn with_unselected_vector(mut self, field: Option<VectorField>) -> Self {
+        let field = field.filter(|field| !self.vector_fields.contains(field));
+        self.vector_fields.extend(field);
+        self
     }
 
     /// `row` must have been read with `self.vector_fields`.

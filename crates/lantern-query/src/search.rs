@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::{
-    ApiError, DEFAULT_CANDIDATE_COUNT, Fields, ID_FIELD, LimitPer, QueryResult, SearchQuery,
-    VectorQuery, limits::MAX_RESULT_COUNT,
+    ApiError, DEFAULT_CANDIDATE_COUNT, Fields, ID_FIELD, LimitPer, QueryResult, ResultRow,
+    SearchQuery, limits::MAX_RESULT_COUNT,
 };
 use lantern_index::attribute::{collect_path_values, encode_exact_value};
 use lantern_run::Row;
@@ -21,7 +21,7 @@ use crate::projection::{Projection, parse_stored_json};
 use crate::ranking::{keep_first_by_id, keep_first_with_ties};
 use crate::row_set::RowSet;
 use crate::text_search::search_text;
-use crate::vector_search::{HitUse, compute_distances, search_vector};
+use crate::vector_search::{HitUse, parse_query_vector, search_vector};
 
 /// The constant of reciprocal rank fusion.
 const FUSION_RANK_OFFSET: f64 = 60.0;
@@ -35,14 +35,12 @@ pub(crate) struct Hit {
     pub part_index: usize,
     pub ordinal: u32,
     pub score: f64,
-    /// Whether `score` comes from a vector's code, so that it serves only for ranking.
-    pub is_estimate: bool,
 }
 
 impl Hit {
     pub fn new(part_index: usize, ordinal: u32, score: f64) -> Self {
         // Adding 0.0 turns -0.0 into 0.0, so that the two tie.
-        Self { part_index, ordinal, score: score + 0.0, is_estimate: false }
+        Self { part_index, ordinal, score: score + 0.0 }
     }
 }
 
@@ -61,23 +59,17 @@ pub(crate) fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) -> Option<f64> {
     Some(min_score)
 }
 
-#[derive(Clone, Copy, Default)]
-struct Relevance {
-    score: f64,
-    distance: Option<f64>,
-    is_distance_estimated: bool,
-}
+/// Rows with their scores.
+type RankedRows = Vec<(f64, RowLocation)>;
 
-type RankedRows = Vec<(Relevance, RowLocation)>;
-
-fn compare_relevance(left: &Relevance, right: &Relevance) -> std::cmp::Ordering {
-    right.score.total_cmp(&left.score)
+fn compare_scores(left: &f64, right: &f64) -> std::cmp::Ordering {
+    right.total_cmp(left)
 }
 
 pub(crate) async fn run_search(
     execution: &Execution<'_>,
     query: &SearchQuery,
-    projection: &Projection<'_>,
+    projection: Projection<'_>,
     mut page: Page<'_>,
 ) -> Result<QueryResult, ApiError> {
     let schema = execution.snapshot.get_schema();
@@ -91,18 +83,23 @@ pub(crate) async fn run_search(
         }
         _ => find_candidates(execution, query, &allowed.parts, page.limit).await?,
     };
-    keep_first_with_ties(&mut ranked, page.limit, |a, b| compare_relevance(&a.0, &b.0));
-    if let Some(vector) = &query.vector
-        && ranked.iter().any(|(relevance, _)| relevance.is_distance_estimated)
-    {
-        Box::pin(replace_estimates(execution, vector, &mut ranked)).await?;
-    }
+    keep_first_with_ties(&mut ranked, page.limit, |a, b| compare_scores(&a.0, &b.0));
 
-    let annotate = |relevance: Relevance,
-                    row: &Row,
-                    result: &mut lantern_api::ResultRow,
-                    size: &mut ItemSize| {
-        (result.score, result.distance) = (Some(relevance.score), relevance.distance);
+    // A fused row may come from the text side alone, or have only an estimated distance, so its
+    // vector is read together with it.
+    let fused_vector = match query.vector.as_ref().filter(|_| query.text.is_some()) {
+        Some(vector) => Some(parse_query_vector(schema, vector)?),
+        None => None,
+    };
+    let projection =
+        &projection.with_unselected_vector(fused_vector.as_ref().map(|(field, _)| **field));
+    let annotate = |score: f64, row: &Row, result: &mut ResultRow, size: &mut ItemSize| {
+        result.score = Some(score);
+        result.distance = match &fused_vector {
+            Some((field, vector)) => (row.get_vector(field.id))
+                .map(|stored| vector.convert_to_distance(vector.compute_key(stored))),
+            None => query.vector.is_some().then_some(0.0 - score),
+        };
         result.highlights =
             highlighter.as_ref().map(|highlighter| highlighter.find_highlights(row));
         for (name, ranges) in result.highlights.iter().flatten() {
@@ -116,17 +113,17 @@ pub(crate) async fn run_search(
     if ranked.len() <= MAX_UNORDERED_READ_COUNT {
         let rows = execution.read_rows(&get_locations(&ranked), &projection.vector_fields).await?;
         let mut rows: Vec<_> = ranked.iter().map(|row| row.0).zip(rows).collect();
-        rows.sort_by(|a, b| compare_relevance(&a.0, &b.0).then_with(|| a.1.id.cmp(&b.1.id)));
-        for (relevance, row) in rows.into_iter().take(page.limit) {
+        rows.sort_by(|a, b| compare_scores(&a.0, &b.0).then_with(|| a.1.id.cmp(&b.1.id)));
+        for (score, row) in rows.into_iter().take(page.limit) {
             let (mut result_row, mut size) = projection.project_row(&row)?;
-            annotate(relevance, &row, &mut result_row, &mut size);
+            annotate(score, &row, &mut result_row, &mut size);
             if !page.admit_item(size)? {
                 break;
             }
             result_rows.push(result_row);
         }
     } else {
-        keep_first_by_id(execution, &mut ranked, page.limit, compare_relevance).await?;
+        keep_first_by_id(execution, &mut ranked, page.limit, compare_scores).await?;
         let locations = get_locations(&ranked);
         result_rows = page
             .read_rows(execution, &locations, projection, |index, row, result_row, size| {
@@ -136,23 +133,6 @@ pub(crate) async fn run_search(
     }
     let truncated = result_rows.len() < ranked.len().min(page.limit);
     Ok(QueryResult { rows: Some(result_rows), truncated, ..QueryResult::default() })
-}
-
-/// Replaces estimated distances with exact ones, in the same round trip as the rows are fetched.
-async fn replace_estimates(
-    execution: &Execution<'_>,
-    query: &VectorQuery,
-    ranked: &mut RankedRows,
-) -> Result<(), ApiError> {
-    let all_locations: Vec<_> = ranked.iter().map(|row| row.1).collect();
-    let estimated: Vec<_> = ranked.iter_mut().filter(|row| row.0.is_distance_estimated).collect();
-    let locations: Vec<_> = estimated.iter().map(|row| row.1).collect();
-    let distances =
-        compute_distances(execution.snapshot, query, &locations, &all_locations).await?;
-    for ((relevance, _), distance) in estimated.into_iter().zip(distances) {
-        (relevance.distance, relevance.is_distance_estimated) = (Some(distance), false);
-    }
-    Ok(())
 }
 
 /// Returns at least the best `limit` rows and their ties, in any order.
@@ -168,19 +148,14 @@ async fn find_candidates(
         false => limit,
     };
     // Fusion needs each side's exact ranks, so ties are ordered first.
-    let rank_side = |hits: Vec<Hit>, count, weight: Option<f64>, is_vector_side: bool| async move {
-        let convert = |Hit { part_index, ordinal, score, is_estimate }| {
-            let distance = is_vector_side.then_some(0.0 - score);
-            (
-                Relevance { score, distance, is_distance_estimated: is_estimate },
-                RowLocation { part_index, ordinal },
-            )
-        };
+    let rank_side = |hits: Vec<Hit>, count, weight: Option<f64>| async move {
+        let convert =
+            |Hit { part_index, ordinal, score }| (score, RowLocation { part_index, ordinal });
         let mut rows: RankedRows = hits.into_iter().map(convert).collect();
         if is_hybrid {
-            keep_first_by_id(execution, &mut rows, count, compare_relevance).await?;
-            for (rank, (relevance, _)) in (1..).zip(&mut rows) {
-                relevance.score = weight.unwrap_or(1.0) / (FUSION_RANK_OFFSET + f64::from(rank));
+            keep_first_by_id(execution, &mut rows, count, compare_scores).await?;
+            for (rank, (score, _)) in (1..).zip(&mut rows) {
+                *score = weight.unwrap_or(1.0) / (FUSION_RANK_OFFSET + f64::from(rank));
             }
         }
         Ok::<_, ApiError>(rows)
@@ -190,22 +165,21 @@ async fn find_candidates(
         let count = get_count(vector.candidates);
         let hit_use = if is_hybrid { HitUse::Ranks } else { HitUse::Results };
         let hits = search_vector(execution.snapshot, vector, allowed, count, hit_use).await?;
-        rank_side(hits, count, vector.weight, true).await
+        rank_side(hits, count, vector.weight).await
     };
     let text_side = async {
         let Some(text) = &query.text else { return Ok(Vec::new()) };
         let count = get_count(text.candidates);
         let hits = search_text(execution.snapshot, text, allowed, count).await?;
-        rank_side(hits, count, text.weight, false).await
+        rank_side(hits, count, text.weight).await
     };
     let (mut rows, text_rows) = try_join(vector_side, text_side).await?;
     rows.extend(text_rows);
     if is_hybrid {
-        // The sort is stable, so a row's entry from the vector side, with its distance, is kept.
         rows.sort_by_key(|(_, location)| *location);
-        rows.dedup_by(|(text, location), (vector, kept_location)| {
+        rows.dedup_by(|(score, location), (kept_score, kept_location)| {
             let is_same_row = location == kept_location;
-            vector.score += if is_same_row { text.score } else { 0.0 };
+            *kept_score += if is_same_row { *score } else { 0.0 };
             is_same_row
         });
     }
@@ -233,7 +207,7 @@ async fn rank_with_limit_per(
         let mut candidates =
             find_candidates(execution, query, &allowed.parts, candidate_count).await?;
         let kept_count = if is_hybrid { usize::MAX } else { candidate_count };
-        keep_first_by_id(execution, &mut candidates, kept_count, compare_relevance).await?;
+        keep_first_by_id(execution, &mut candidates, kept_count, compare_scores).await?;
         let mut capped_values = Vec::new();
         for batch in candidates.chunks((2 * limit).clamp(32, execution.get_row_batch_size())) {
             let locations: Vec<_> = batch.iter().map(|(_, location)| *location).collect();

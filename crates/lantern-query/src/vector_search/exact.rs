@@ -23,14 +23,23 @@ pub(super) struct VectorSearch<'a> {
     indexes: Vec<Option<Arc<VectorIndex>>>,
 }
 
+/// Checks the field and the value of `query` against the schema.
+pub(crate) fn parse_query_vector<'a>(
+    schema: &'a lantern_run::TenantSchema,
+    query: &VectorQuery,
+) -> Result<(&'a VectorField, QueryVector), ApiError> {
+    let name = &query.field;
+    let field = schema.vectors.get(name).ok_or_else(|| {
+        ApiError::invalid_request(format!("{name:?} is not a declared vector field"))
+    })?;
+    let mut bytes = Vec::new();
+    field.get_declaration().append_vector(name, &query.value, &mut bytes)?;
+    Ok((field, QueryVector::new(field.metric, bytes)))
+}
+
 impl<'a> VectorSearch<'a> {
     pub async fn open(snapshot: &'a Snapshot, query: &VectorQuery) -> Result<Self, ApiError> {
-        let name = &query.field;
-        let field = (snapshot.get_schema().vectors.get(name)).ok_or_else(|| {
-            ApiError::invalid_request(format!("{name:?} is not a declared vector field"))
-        })?;
-        let mut bytes = Vec::new();
-        field.get_declaration().append_vector(name, &query.value, &mut bytes)?;
+        let (field, query) = parse_query_vector(snapshot.get_schema(), query)?;
         let parts = snapshot.load_parts().await?;
         let mut indexes = Vec::with_capacity(parts.len());
         for part in parts {
@@ -40,7 +49,7 @@ impl<'a> VectorSearch<'a> {
                 None => None,
             });
         }
-        Ok(Self { snapshot, query: QueryVector::new(field.metric, bytes), parts, field, indexes })
+        Ok(Self { snapshot, query, parts, field, indexes })
     }
 
     pub fn get_vector_bytes(&self) -> usize {

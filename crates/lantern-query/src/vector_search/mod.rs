@@ -15,6 +15,7 @@ use lantern_snapshot::{RowLocation, Snapshot};
 
 use self::codes::scan_codes;
 use self::exact::VectorSearch;
+pub(crate) use self::exact::parse_query_vector;
 use crate::search::{Hit, keep_best_hits};
 
 /// A search whose allowed vectors are at most this large is exact: it takes about 30 microseconds.
@@ -47,30 +48,13 @@ pub(crate) async fn search_vector(
     let search = VectorSearch::open(snapshot, query).await?;
     let mut candidates = find_candidates(&search, allowed, limit, query.exact).await?;
     rerank_candidates(&search, &mut candidates, limit, hit_use).await?;
-    let create_hit = |candidate: &Candidate| Hit {
-        is_estimate: !candidate.is_exact,
-        ..Hit::new(
-            candidate.part_index as usize,
-            candidate.ordinal,
-            -search.query.convert_to_distance(candidate.key),
-        )
+    let create_hit = |candidate: &Candidate| {
+        let score = -search.query.convert_to_distance(candidate.key);
+        Hit::new(candidate.part_index as usize, candidate.ordinal, score)
     };
     let mut hits = candidates.iter().map(create_hit).collect();
     keep_best_hits(&mut hits, limit);
     Ok(hits)
-}
-
-/// Returns the exact distances of rows that have a vector, and caches the rows meanwhile.
-pub(crate) async fn compute_distances(
-    snapshot: &Snapshot,
-    query: &VectorQuery,
-    locations: &[RowLocation],
-    prefetched_rows: &[RowLocation],
-) -> Result<Vec<f64>, ApiError> {
-    let search = VectorSearch::open(snapshot, query).await?;
-    let (keys, ()) =
-        try_join(search.compute_keys(locations), prefetch_rows(snapshot, prefetched_rows)).await?;
-    Ok(keys.into_iter().map(|key| search.query.convert_to_distance(key)).collect())
 }
 
 /// Saves a cold search the round trip for its rows.

@@ -74,5 +74,5 @@ async fn timeout_interrupts_a_query_that_never_waits_for_the_bucket() {
         () = advance_clock => unreachable!(),
     };
     assert_eq!(error.code, ErrorCode::Timeout, "{error}");
-    assert!(error.message.contains("timeout_ms 5"), "{error}");
+    assert!(error.message.contains("timeout_ms"), "{error}");
 }

@@ -85,8 +85,17 @@ impl Owner {
         let log = Log::new(bucket, runtime, identity, LogOptions::default());
         let stream = log.create_stream();
         let tenant = match log.read_manifest(&get_name()).await.unwrap() {
-            Some(manifest) if manifest.state != lantern_log::ManifestState::Deleted => {
-                let mut recovered = log.claim(manifest).await.unwrap().recover().await.unwrap();
+            Some(mut manifest) if manifest.state != lantern_log::ManifestState::Deleted => {
+                // The old owner may publish a checkpoint between the read and the claim.
+                let claim = loop {
+                    match log.claim(manifest).await {
+                        Err(lantern_log::LogError::Superseded { .. }) => {
+                            manifest = log.read_manifest(&get_name()).await.unwrap().unwrap();
+                        }
+                        result => break result.unwrap(),
+                    }
+                };
+                let mut recovered = claim.recover().await.unwrap();
                 let (position, state) =
                     (recovered.checkpoint_position, recovered.checkpoint_state.clone());
                 let records = std::mem::take(&mut recovered.records);
