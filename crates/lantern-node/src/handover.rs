@@ -11,6 +11,7 @@ use lantern_api::TenantName;
 use lantern_cluster::{ClusterView, NodeId, Peer, get_max_target_load, plan_drain, plan_rebalance};
 use lantern_runtime::Pool;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -33,13 +34,15 @@ const CLUSTER_SETTLE_TIME: Duration = Duration::from_secs(5);
 const MEMBER_SETTLE_TIME: Duration = Duration::from_secs(30);
 
 /// A larger memtable is checkpointed before the move, while the tenant still serves requests.
-const MAX_MOVED_MEMTABLE_BYTES: u64 = 1 << 20;
+const MAX_MOVED_MEMTABLE_BYTES: u64 = 4 << 20;
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The time for the checkpoint before a move, and separately for warming the target.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a move waits for its target's cache. The download goes on afterwards.
+const WARMING_TIMEOUT: Duration = Duration::from_secs(15);
+const DRAIN_WARMING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An announced tenant counts towards the target's load for this long, unless it arrives earlier.
-const INCOMING_TIMEOUT: Duration = Duration::from_secs(10);
+const INCOMING_TIMEOUT: Duration = Duration::from_secs(20);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(21);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,6 +50,18 @@ const DRAIN_CONCURRENCY: usize = 64;
 
 /// A drain only releases a tenant that has been idle for this long, without opening it elsewhere.
 const DRAIN_IDLE_TIME: Duration = Duration::from_secs(10);
+
+/// Asks a node to prepare for a tenant.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MoveProposal {
+    tenant: TenantName,
+    load: u64,
+    /// The target declines if the tenant would raise its load above this.
+    max_load: u64,
+    /// The size of the tenant's runs, if it has queries that need them cached.
+    queried_bytes: Option<u64>,
+    warming_timeout: Duration,
+}
 
 /// The tenants that peers have announced, with their loads and the times of the announcements.
 #[derive(Default)]
@@ -133,7 +148,7 @@ impl Node {
         tenants.retain(|open| {
             let statistics = open.tenant.get_statistics();
             now.saturating_sub(open.activity.lock().open_time) >= MIN_RESIDENCE_TIME
-                && !statistics.is_busy
+                && !statistics.has_cursors
                 && statistics.failure.is_none()
         });
         let max_load = get_max_target_load(local_load, peer_loads);
@@ -163,30 +178,46 @@ impl Node {
 
     /// Has `target` warm its cache while the tenant still serves. Returns whether it accepts.
     async fn announce_move(&self, open: &OpenTenant, target: &Peer, max_load: u64) -> bool {
-        if open.tenant.get_statistics().memtable_bytes > MAX_MOVED_MEMTABLE_BYTES {
+        let statistics = open.tenant.get_statistics();
+        let message = Message::PrepareMove(MoveProposal {
+            tenant: open.name.clone(),
+            load: open.activity.lock().get_scaled_load(),
+            max_load,
+            queried_bytes: (statistics.query_count > 0).then_some(statistics.run_bytes),
+            warming_timeout: if self.is_draining() {
+                DRAIN_WARMING_TIMEOUT
+            } else {
+                WARMING_TIMEOUT
+            },
+        });
+        let is_accepted = matches!(self.call_peer(target, &message, &[]).await, Ok((true, _)));
+        if is_accepted && open.tenant.get_statistics().memtable_bytes > MAX_MOVED_MEMTABLE_BYTES {
             // After a failure or a timeout, the release has more to write.
-            let _ = timeout(PREPARATION_TIMEOUT, open.tenant.checkpoint()).await;
+            let _ = timeout(CHECKPOINT_TIMEOUT, open.tenant.checkpoint()).await;
         }
-        let load = open.activity.lock().get_scaled_load();
-        let message = Message::PrepareMove { tenant: open.name.clone(), load, max_load };
-        matches!(self.call_peer(target, &message, &[]).await, Ok((true, _)))
+        is_accepted
     }
 
     /// The target's side of [`Self::announce_move`].
-    pub(crate) async fn prepare_move(&self, tenant: &TenantName, load: u64, max_load: u64) -> bool {
+    pub(crate) async fn prepare_move(&self, proposal: MoveProposal) -> bool {
+        let MoveProposal { tenant, load, max_load, queried_bytes, warming_timeout } = proposal;
         self.0.incoming.0.lock().insert(tenant.clone(), (load, self.0.runtime.now()));
         if !self.is_ready() || self.publish_load() > max_load {
-            self.0.incoming.take_load(tenant);
+            self.0.incoming.take_load(&tenant);
             return false;
         }
-        let (node, tenant) = (self.clone(), tenant.clone());
-        let warming = self.0.runtime.spawn_on(Pool::Query, async move {
+        let node = self.clone();
+        let warming = self.0.runtime.spawn_on(Pool::Background, async move {
             if let Ok(Some(manifest)) = node.0.log.read_manifest(&tenant).await {
+                let (context, state) = (&node.0.tenant_context, &manifest.checkpoint_state);
                 // A cold cache costs only time.
-                let _ = node.0.tenant_context.prefetch_checkpoint(&manifest.checkpoint_state).await;
+                let _ = match queried_bytes.is_some_and(|bytes| node.fits_in_cache(bytes)) {
+                    true => context.warm_checkpoint(state).await,
+                    false => context.prefetch_checkpoint(state).await,
+                };
             }
         });
-        let _ = timeout(PREPARATION_TIMEOUT, warming).await;
+        let _ = timeout(warming_timeout, warming).await;
         true
     }
 

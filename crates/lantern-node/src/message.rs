@@ -7,7 +7,7 @@ use lantern_api::{Epoch, TenantName, TenantOperation};
 use lantern_cluster::{NodeId, Peer, TransportError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Node, NodeReply};
+use crate::{Node, NodeReply, handover::MoveProposal};
 
 /// The first byte of these messages. An incompatible change takes a new value.
 const MESSAGE_TAG: u8 = 1;
@@ -16,9 +16,8 @@ const MESSAGE_TAG: u8 = 1;
 pub(crate) enum Message {
     /// Serve the request whose body follows. The reply is a [`Step`] and its body.
     Serve { tenant: TenantName, operation: TenantOperation, trace_id: u128, directive: Directive },
-    /// Warm the cache for a tenant that is about to move. The reply says whether the move is
-    /// accepted, which it is if the receiver's load stays at or below `max_load`.
-    PrepareMove { tenant: TenantName, load: u64, max_load: u64 },
+    /// Warm the cache for a tenant that is about to move. The reply says whether it is accepted.
+    PrepareMove(MoveProposal),
     /// Open a tenant that the sender has just released. The reply says whether it is open.
     FinishMove { tenant: TenantName },
     /// The reply is a [`NodeReport`](crate::status::NodeReport).

@@ -42,8 +42,8 @@ impl Node {
                 };
                 step.encode()
             }
-            Message::PrepareMove { tenant, load, max_load } => {
-                encode_message(&Box::pin(self.prepare_move(&tenant, load, max_load)).await, &[])
+            Message::PrepareMove(proposal) => {
+                encode_message(&Box::pin(self.prepare_move(proposal)).await, &[])
             }
             Message::FinishMove { tenant } => {
                 let (waiter, _) = self.start_acquisition(&tenant, Intent::default());

@@ -124,8 +124,19 @@ impl TenantContext {
 
     /// Loads into the cache what the first read of `checkpoint_state` needs. Any node may call it.
     pub async fn prefetch_checkpoint(&self, checkpoint_state: &[u8]) -> Result<(), ApiError> {
+        Ok(self.open_checkpoint(checkpoint_state)?.prefetch_headers().await?)
+    }
+
+    /// Downloads all runs of `checkpoint_state` into the cache. Any node may call it.
+    pub async fn warm_checkpoint(&self, checkpoint_state: &[u8]) -> Result<(), ApiError> {
+        Ok(self
+            .open_checkpoint(checkpoint_state)?
+            .warm(lantern_bucket::Priority::Checkpoint)
+            .await?)
+    }
+
+    fn open_checkpoint(&self, checkpoint_state: &[u8]) -> Result<Snapshot, ApiError> {
         let state = CheckpointState::decode(checkpoint_state)?;
-        let snapshot = Snapshot::open(self.store.clone(), Position::default(), &state.snapshot)?;
-        Ok(snapshot.prefetch_headers().await?)
+        Ok(Snapshot::open(self.store.clone(), Position::default(), &state.snapshot)?)
     }
 }
