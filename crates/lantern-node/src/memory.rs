@@ -11,11 +11,13 @@ use twox_hash::XxHash3_64;
 
 use crate::Node;
 
-// The shares of the limit, in percent. The rest is for run headers, merges, takeovers, connections
+// The shares of the limit, in percent. The rest is for merges, takeovers, connections
 // and the allocator.
 const CACHE_PERCENT: u64 = 30;
 /// In bytes of log records, which take half as much again in memory.
 const MEMTABLE_PERCENT: u64 = 16;
+/// Decoded run headers and dead marks.
+const INDEX_PERCENT: u64 = 8;
 const SMALL_REQUEST_PERCENT: u64 = 10;
 const LARGE_REQUEST_PERCENT: u64 = 15;
 
@@ -91,6 +93,10 @@ impl MemoryBudget {
 
     pub fn get_cache_limit(&self) -> u64 {
         self.get_share(CACHE_PERCENT)
+    }
+
+    pub fn get_index_limit(&self) -> u64 {
+        self.get_share(INDEX_PERCENT)
     }
 
     pub fn get_memtable_target(&self) -> u64 {

@@ -54,6 +54,7 @@ impl Node {
         let tail_pressure = stream.map_or(0.0, |stream| self.bound_shared_tail(&stream));
         let memtable_bytes = self.0.tenant_context.get_metrics().memtable_bytes;
         self.bound_memtables(tenants, memtable_bytes);
+        self.bound_run_headers(tenants);
         let memtable_pressure = self.0.memory.get_memtable_pressure(memtable_bytes);
         self.0.throttle.set_backlog_pressure(tail_pressure.max(memtable_pressure));
     }
@@ -97,6 +98,19 @@ impl Node {
         let share = (1.0 / tails.len() as f64).max(MIN_DEDICATED_SHARE);
         for (open, _) in tails.iter().filter(|(_, tail)| self.get_fill(tail, share) > DUE_FILL) {
             open.tenant.request_checkpoint();
+        }
+    }
+
+    /// Frees the run headers of the least recently used tenants while there are too many.
+    fn bound_run_headers(&self, tenants: &[Arc<OpenTenant>]) {
+        let is_over_limit =
+            || self.0.tenant_context.get_metrics().index_bytes > self.0.memory.get_index_limit();
+        if is_over_limit() {
+            let mut tenants: Vec<_> = tenants.iter().collect();
+            tenants.sort_by_cached_key(|open| open.activity.lock().last_use_time);
+            for open in tenants.into_iter().take_while(|_| is_over_limit()) {
+                open.tenant.release_headers();
+            }
         }
     }
 

@@ -34,6 +34,7 @@ impl<'a> EdgePages<'a> {
             label: self.label,
             after: self.after.as_ref().map(|key| key.each_ref().map(String::as_str)),
             limit,
+            includes_fields: false,
         }
     }
 

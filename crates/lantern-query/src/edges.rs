@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, EdgesQuery, NodeSet, QueryResult, ResultEdge};
-use lantern_run::{Direction, Edge};
+use lantern_run::{Direction, Edge, EdgeScan};
 
 use crate::cursor::CursorScope;
 use crate::edge_pages::{EdgePages, get_neighbor};
@@ -18,6 +18,8 @@ const CONCURRENT_NODE_COUNT: usize = 32;
 /// Edges are read ahead for several nodes, so the first read of each is short.
 const FIRST_READ_EDGES: usize = 64;
 const MAX_READ_EDGES: usize = 1024;
+/// Bounds the fields that one read holds from each part.
+const MAX_READ_BYTES: usize = 1 << 20;
 
 pub(crate) async fn run_edges(
     execution: &Execution<'_>,
@@ -122,8 +124,10 @@ impl EdgeReader<'_> {
     ) -> Result<Vec<Edge>, ApiError> {
         tokio::task::consume_budget().await;
         let limit = if self.neighbors.is_some() { limit.min(FIRST_READ_EDGES) } else { limit };
-        let read_page =
-            async { Ok(self.execution.snapshot.scan_edges(&pages.create_scan(limit)).await?) };
+        let snapshot = self.execution.snapshot;
+        let limit = limit.min(MAX_READ_BYTES.div_ceil(snapshot.get_max_edge_field_bytes().max(1)));
+        let scan = EdgeScan { includes_fields: true, ..pages.create_scan(limit) };
+        let read_page = async { Ok(snapshot.scan_edges(&scan).await?) };
         let (mut edges, visible_rows) =
             try_join(read_page, self.execution.get_visible_rows()).await?;
         pages.move_past_page(&edges, limit);

@@ -164,8 +164,9 @@ async fn build_sections(
 
     for direction in [Direction::Outgoing, Direction::Incoming] {
         let mut table = TableWriter::new(direction.get_section_id(), Some(writer));
-        edges::merge_edges(inputs, direction, &mut maps, &mut table, read_options).await?;
-        summary.edge_count = table.finish_section().await?;
+        edges::merge_edges(inputs, direction, &mut maps, &mut summary, &mut table, read_options)
+            .await?;
+        table.finish_section().await?;
     }
 
     let requests_offset = writer.get_offset();

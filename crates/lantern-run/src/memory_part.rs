@@ -32,7 +32,8 @@ impl MemoryPart {
         let mut block = BlockBuilder::default();
         rows.iter().for_each(|row| block.add_entry(row.id.as_bytes(), &[]));
         let keys = Bytes::copy_from_slice(block.finish_block());
-        let mut summary = PartSummary { edge_count: edges.len() as u32, ..Default::default() };
+        let mut summary = PartSummary::default();
+        edges.iter().for_each(|edge| summary.add_edge(&edge.fields));
         let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
         let requests = requests::encode_table(records, &mut summary);
         Self { rows, keys, outgoing_edges, incoming_edges, requests, summary }.update_sizes()
@@ -44,7 +45,7 @@ impl MemoryPart {
         let options = Destination::Memory.get_read_options();
         let mut table = TableWriter::new(SectionId::Keys, None);
         let (_, sources) = keys::merge_keys(inputs, &mut table, options).await?;
-        let (keys, _) = table.finish_block();
+        let keys = table.finish_block();
         let mut rows = Vec::with_capacity(sources.len());
         for source in sources {
             let PartData::Memory(part) = &inputs[source.input_index as usize].data else {
@@ -53,18 +54,19 @@ impl MemoryPart {
             rows.push(part.get_row(source.ordinal)?.clone());
         }
 
-        let mut maps = OrdinalMaps::default();
+        let (maps, mut summary) = (&mut OrdinalMaps::default(), PartSummary::default());
         let mut table = TableWriter::new(SectionId::OutgoingEdges, None);
-        edges::merge_edges(inputs, Direction::Outgoing, &mut maps, &mut table, options).await?;
-        let (outgoing_edges, edge_count) = table.finish_block();
+        edges::merge_edges(inputs, Direction::Outgoing, maps, &mut summary, &mut table, options)
+            .await?;
+        let outgoing_edges = table.finish_block();
         let mut table = TableWriter::new(SectionId::IncomingEdges, None);
-        edges::merge_edges(inputs, Direction::Incoming, &mut maps, &mut table, options).await?;
-        let (incoming_edges, _) = table.finish_block();
+        edges::merge_edges(inputs, Direction::Incoming, maps, &mut summary, &mut table, options)
+            .await?;
+        let incoming_edges = table.finish_block();
 
-        let mut summary = PartSummary { edge_count, ..Default::default() };
         let mut table = TableWriter::new(SectionId::Requests, None);
         requests::merge_requests(inputs, 0, &mut summary, &mut table, options).await?;
-        let (requests, _) = table.finish_block();
+        let requests = table.finish_block();
         Ok(Self { rows, keys, outgoing_edges, incoming_edges, requests, summary }.update_sizes())
     }
 

@@ -21,6 +21,8 @@ pub enum PartData {
 pub struct PartSummary {
     pub row_count: u32,
     pub edge_count: u32,
+    /// The size of the largest `fields` among the edges.
+    pub max_edge_field_bytes: u32,
     pub request_count: u32,
     /// The stored size of a run, or the approximate size of a memory part.
     pub byte_count: u64,

@@ -268,6 +268,7 @@ impl Benchmark {
             label: None,
             after: None,
             limit: 10,
+            includes_fields: false,
         };
         snapshot.scan_edges(&scan).await?;
         report("first edge scan");

@@ -97,6 +97,12 @@ impl Snapshot {
         self.0.parts.iter().map(|part| u64::from(part.get_live_row_count())).sum()
     }
 
+    /// Returns an upper bound on the size of an edge's `fields`.
+    pub fn get_max_edge_field_bytes(&self) -> usize {
+        let sizes = self.0.parts.iter().map(|part| part.data.get_summary().max_edge_field_bytes);
+        sizes.max().unwrap_or(0) as usize
+    }
+
     /// Returns the parts, always in the same order. This waits only on the first use of an opened
     /// checkpoint whose dead marks have an object of their own.
     pub async fn load_parts(&self) -> Result<&[Part], RunError> {

@@ -98,6 +98,10 @@ pub(crate) struct State {
 }
 
 impl State {
+    pub fn charge_indexes(&mut self, usage: lantern_snapshot::MemoryUsage) {
+        self.indexes.set_bytes(usage.header_bytes + usage.mark_bytes);
+    }
+
     /// Moves the head past `record`. `request_key` saves parsing its request id again.
     pub fn advance_head(
         &mut self,

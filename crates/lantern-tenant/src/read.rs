@@ -68,7 +68,7 @@ impl Engine {
     pub fn replace_view(&self, view: View) {
         let usage = view.snapshot.get_memory_usage();
         let mut state = self.state.lock();
-        state.indexes.set_bytes(usage.header_bytes + usage.mark_bytes);
+        state.charge_indexes(usage);
         state.recent.set_applied_position(view.get_position());
         let old_view = std::mem::replace(&mut state.view, view);
         // Freeing a memtable takes milliseconds, which commits must not wait for.

@@ -238,6 +238,9 @@ impl Tenant {
         };
         let snapshot = state.view.snapshot.clone();
         drop(state);
+        // Queries load headers without replacing the view.
+        let usage = snapshot.get_memory_usage();
+        self.engine.state.lock().charge_indexes(usage);
         for part in
             snapshot.get_part_statistics().iter().filter(|part| part.kind == PartKind::Stored)
         {
@@ -248,6 +251,13 @@ impl Tenant {
             statistics.dead_bytes += RunSize::estimate(part, 0).dead_bytes;
         }
         statistics
+    }
+
+    /// Frees the decoded run headers, which later reads load again through the cache.
+    pub fn release_headers(&self) {
+        let snapshot = self.engine.get_view().snapshot;
+        snapshot.release_headers();
+        self.engine.state.lock().charge_indexes(snapshot.get_memory_usage());
     }
 
     /// Abandons the log and cancels background work, without any request.

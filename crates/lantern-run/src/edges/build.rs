@@ -7,7 +7,14 @@ use lantern_index::table::{BlockBuilder, compare_keys};
 
 use super::{Direction, EMPTY_FIELDS, Edge, decode_value, encode_incoming_value};
 use crate::table::{TableMerger, TableWriter};
-use crate::{BuildInput, DEAD_ORDINAL, OrdinalMaps, RunError};
+use crate::{BuildInput, DEAD_ORDINAL, OrdinalMaps, PartSummary, RunError};
+
+impl PartSummary {
+    pub(crate) fn add_edge(&mut self, fields: &[u8]) {
+        self.edge_count += 1;
+        self.max_edge_field_bytes = self.max_edge_field_bytes.max(fields.len() as u32);
+    }
+}
 
 /// Returns the outgoing and incoming tables of a memory part with these distinct `edges`.
 pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
@@ -40,12 +47,13 @@ pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
     })
 }
 
-/// Writes the live edges of `inputs` in one direction and records their ordinal maps. The
-/// outgoing direction comes first, because it assigns the new edge numbers.
+/// Writes the live edges of `inputs` in one direction and records them in `maps` and `summary`.
+/// The outgoing direction comes first, because it assigns the new edge numbers.
 pub(crate) async fn merge_edges(
     inputs: &[BuildInput],
     direction: Direction,
     maps: &mut OrdinalMaps,
+    summary: &mut PartSummary,
     table: &mut TableWriter<'_>,
     options: ReadOptions,
 ) -> Result<(), RunError> {
@@ -67,6 +75,7 @@ pub(crate) async fn merge_edges(
         } else if inputs[input_index].dead_edges.outgoing.contains(entry.ordinal) {
             DEAD_ORDINAL
         } else {
+            summary.add_edge(entry.value);
             table.add_entry(entry.key, entry.value).await?
         };
         new_ordinals[input_index].push(new_ordinal);

@@ -21,6 +21,8 @@ pub struct EdgeScan<'a> {
     /// The sort key of the last edge of the previous page.
     pub after: Option<[&'a str; 3]>,
     pub limit: usize,
+    /// Without fields, every edge has `{}` and the page keeps no blocks in memory.
+    pub includes_fields: bool,
 }
 
 impl PartData {
@@ -73,9 +75,9 @@ impl PartData {
                 }
                 let sort_key = decode_key(entry.key, &mut buffer)?;
                 if scan.label.is_none_or(|label| label == sort_key[1]) {
-                    let fields = match fields {
-                        [] => Bytes::from_static(EMPTY_FIELDS),
-                        _ => entry.block.slice_ref(fields),
+                    let fields = match scan.includes_fields && !fields.is_empty() {
+                        true => entry.block.slice_ref(fields),
+                        false => Bytes::from_static(EMPTY_FIELDS),
                     };
                     let edge = create_edge(scan.direction, sort_key, fields);
                     if !is_edge_deleted(pending_deletions, &edge) {

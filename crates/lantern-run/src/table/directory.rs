@@ -62,14 +62,16 @@ impl TableDirectory {
 
     /// Returns the only block that can hold `key`.
     pub fn find_block_by_key(&self, key: &[u8]) -> usize {
+        self.find_last_block(|separator| compare_keys(separator, key).is_le())
+    }
+
+    /// Returns the last block whose separator satisfies `is_low`, which must hold for a prefix of
+    /// the blocks, or else the first block.
+    pub fn find_last_block(&self, is_low: impl Fn(&[u8]) -> bool) -> usize {
         let (mut low, mut high) = (0, self.blocks.len());
         while high - low > 1 {
             let middle = low.midpoint(high);
-            if compare_keys(self.get_separator(middle), key).is_le() {
-                low = middle
-            } else {
-                high = middle
-            }
+            if is_low(self.get_separator(middle)) { low = middle } else { high = middle }
         }
         low
     }

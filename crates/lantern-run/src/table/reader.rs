@@ -120,9 +120,13 @@ impl<'a> TableReader<'a> {
     pub(super) fn find_blocks_by_prefix(&self, prefix: &[u8]) -> Range<usize> {
         let Some(directory) = self.get_directory() else { return 0..1 };
         let start = directory.find_block_by_key(prefix);
-        let has_prefix = |index: &usize| directory.get_separator(*index).starts_with(prefix);
-        let following_count = (start + 1..directory.blocks.len()).take_while(has_prefix).count();
-        start..(start + 1 + following_count).min(directory.blocks.len())
+        let mut end = (start + 1).min(directory.blocks.len());
+        if end < directory.blocks.len() && directory.get_separator(end).starts_with(prefix) {
+            end = directory
+                .find_last_block(|separator| separator < prefix || separator.starts_with(prefix))
+                + 1;
+        }
+        start..end
     }
 
     /// Returns false only if the table has no entry with this filter `hash`. Reads nothing.

@@ -13,6 +13,8 @@ use crate::container::count_blocks_within;
 /// Large enough that the latency of a bucket read does not dominate a cold merge.
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 16 << 10;
+/// A scan of cached blocks never waits, so a long one yields to let a timeout cancel it.
+const BLOCKS_PER_YIELD: usize = 64;
 
 /// A cursor that reads ahead in growing windows, so that a short scan reads little and a long one
 /// takes few round trips.
@@ -110,6 +112,9 @@ impl<'a> TableScan<'a> {
                 let unread = &directory.blocks[block_index..self.end_block_index];
                 count_blocks_within(unread, self.window_bytes)
             });
+            if count >= BLOCKS_PER_YIELD {
+                tokio::task::yield_now().await;
+            }
             let block_indexes: Vec<usize> = (block_index..block_index + count).collect();
             self.window = self.table.read_blocks(&block_indexes).await?.into();
             self.window_bytes = (self.window_bytes * 8).min(MAX_WINDOW_BYTES);

@@ -128,8 +128,8 @@ impl<'a> TableWriter<'a> {
         Ok(self.entry_count)
     }
 
-    /// Returns the table of a memory part and its entry count.
-    pub fn finish_block(mut self) -> (Bytes, u32) {
-        (Bytes::copy_from_slice(self.block.finish_block()), self.entry_count)
+    /// Returns the table of a memory part.
+    pub fn finish_block(mut self) -> Bytes {
+        Bytes::copy_from_slice(self.block.finish_block())
     }
 }

@@ -111,7 +111,7 @@ pub fn delete_edges(source: Option<&str>, target: Option<&str>) -> Effect {
 }
 
 pub fn create_scan(direction: Direction, node: Option<&str>, limit: usize) -> EdgeScan<'_> {
-    EdgeScan { direction, node, label: None, after: None, limit }
+    EdgeScan { direction, node, label: None, after: None, limit, includes_fields: true }
 }
 
 pub fn format_uuid(timestamp_ms: u64) -> String {

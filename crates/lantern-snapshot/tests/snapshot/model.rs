@@ -237,6 +237,8 @@ impl Model {
     async fn check_snapshot(&self, snapshot: &Snapshot) {
         assert_eq!(snapshot.get_position(), self.position);
         self.check_rows(snapshot).await;
+        let max_bytes = snapshot.get_max_edge_field_bytes().max("{}".len());
+        assert!(self.edges.iter().all(|edge| edge.fields.len() <= max_bytes));
         let ids = list_ids();
         for direction in [Direction::Outgoing, Direction::Incoming] {
             for node in ids.iter().map(|id| Some(id.as_str())).chain([None]) {
