@@ -87,9 +87,10 @@ impl Cluster {
         update.await.map(drop)
     }
 
+    /// The last known list stands in for a missing or corrupt object.
     async fn read_list(&self) -> Result<(MemberList, Option<Etag>), ClusterError> {
         let Some(object) = self.0.bucket.get(MEMBER_LIST_KEY, Priority::Log).await? else {
-            return Ok((MemberList::default(), None));
+            return Ok((self.0.state.lock().list.clone(), None));
         };
         let list = match MemberList::decode(&object.bytes) {
             Ok(list) => list,

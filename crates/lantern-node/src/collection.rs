@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use lantern_api::{ApiError, ErrorCode, TenantName, TenantOperation};
 use lantern_bucket::Priority;
 use lantern_cluster::{Health, NodeId, Peer};
@@ -11,7 +11,10 @@ use lantern_log::{Collection, ManifestState, StreamId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, NodeRequest, acquisition::Intent};
+use crate::{
+    Node, NodeRequest,
+    acquisition::{Acquisition, Intent},
+};
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -154,7 +157,7 @@ impl Node {
         }
     }
 
-    /// Settles this node's unsettled tenants, and collects the orphaned streams whose home it is.
+    /// Retries this node's unsettled tenants, and collects the orphaned streams whose home it is.
     pub(crate) async fn run_collection(self) {
         let mut backoffs = BTreeMap::<String, Backoff>::new();
         loop {
@@ -175,10 +178,20 @@ impl Node {
                         .start_attempt(now)
             });
             let collections = join_all(due_streams.map(|stream| self.collect_stream(stream)));
-            tokio::join!(
-                collections,
-                self.settle_tenants(self.0.unsettled.start_due_attempts(now))
-            );
+            let retries = stream::iter(self.0.unsettled.start_due_attempts(now))
+                .for_each_concurrent(SETTLE_CONCURRENCY, |tenant| self.retry_acquisition(tenant))
+                .boxed();
+            tokio::join!(collections, retries);
+        }
+    }
+
+    /// Opens an unsettled tenant again, or finds that it is another node's concern by now.
+    async fn retry_acquisition(&self, tenant: TenantName) {
+        let (result, _) = self.start_acquisition(&tenant, Intent::default());
+        if let Ok(Acquisition::Opened(_) | Acquisition::OwnedBy(_) | Acquisition::Absent(_)) =
+            timeout(SETTLE_TIMEOUT, result).await
+        {
+            self.0.unsettled.remove_tenant(&tenant);
         }
     }
 
@@ -203,17 +216,13 @@ impl Node {
     async fn settle_tenants(&self, tenants: Vec<TenantName>) -> bool {
         let settle_tenant = |tenant: TenantName| async move {
             let request = NodeRequest {
-                tenant: tenant.clone(),
+                tenant,
                 operation: TenantOperation::Checkpoint,
                 body: Bytes::new(),
                 trace_id: self.0.runtime.random_u128(),
             };
             let reply = timeout(SETTLE_TIMEOUT, self.handle_request(request)).await;
-            let is_settled = reply.is_ok_and(|reply| matches!(reply.status, 200 | 404));
-            if is_settled {
-                self.0.unsettled.remove_tenant(&tenant);
-            }
-            is_settled
+            reply.is_ok_and(|reply| matches!(reply.status, 200 | 404))
         };
         let results = stream::iter(tenants).map(settle_tenant).buffer_unordered(SETTLE_CONCURRENCY);
         !results.collect::<Vec<bool>>().await.contains(&false)

@@ -10,7 +10,7 @@ use std::{
 };
 
 use lantern_api::{ApiError, ErrorCode, TenantOperation};
-use lantern_runtime::Runtime;
+use lantern_runtime::{Pool, Runtime};
 
 use crate::{
     Node, NodeRequest,
@@ -38,6 +38,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const SATURATED_SAMPLE_COUNT: u32 = 3;
 const MAX_IO_DELAY: Duration = Duration::from_millis(15);
 const MAX_QUERY_DELAY: Duration = Duration::from_millis(50);
+
+/// With less work than this (1,000 requests a second; 4 running queries for each thread), late
+/// timers come from other processes on the machine, and refusing requests would not help.
+const MIN_SATURATING_REQUEST_COUNT: u64 = 50;
+const MIN_SATURATING_QUERIES_PER_THREAD: u32 = 4;
 
 pub(crate) struct Throttle {
     /// For each tenant slot, the time in nanoseconds up to which its rate is used up.
@@ -191,8 +196,14 @@ impl Node {
 
     pub(crate) async fn run_commit_throttle(self) {
         let (mut sampler, throttle) = (DelaySampler::default(), &self.0.throttle);
+        let mut previous_count = 0;
         loop {
-            let is_saturated = sampler.sample_saturation(&self.0.runtime, MAX_IO_DELAY).await;
+            let is_late = sampler.sample_saturation(&self.0.runtime, MAX_IO_DELAY).await;
+            let count = self.0.counters.commits.get_value() + self.0.counters.forwards.get_value();
+            let min_count = MIN_SATURATING_REQUEST_COUNT as f64
+                * (SAMPLE_INTERVAL + sampler.delay).div_duration_f64(SAMPLE_INTERVAL);
+            let is_saturated = is_late && (count - previous_count) as f64 >= min_count;
+            previous_count = count;
             throttle.scheduling_delay_micros.store(sampler.delay.as_micros() as u64, Relaxed);
             throttle.adjust_cpu_commit_rate(is_saturated);
         }
@@ -200,14 +211,15 @@ impl Node {
 
     pub(crate) async fn run_query_throttle(self) {
         let (mut sampler, query_limit) = (DelaySampler::default(), &self.0.throttle.query_limit);
+        let thread_count = self.0.runtime.get_thread_count(Pool::Query) as u32;
         loop {
+            let is_late = sampler.sample_saturation(&self.0.runtime, MAX_QUERY_DELAY).await;
+            let tenants = if is_late { self.0.table.list_open() } else { Vec::new() };
+            let counts = tenants.iter().map(|open| open.running_query_count.load(Relaxed));
             let limit = query_limit.load(Relaxed);
-            let limit = if sampler.sample_saturation(&self.0.runtime, MAX_QUERY_DELAY).await {
-                let tenants = self.0.table.list_open();
-                let counts = tenants.iter().map(|open| open.running_query_count.load(Relaxed));
-                counts.max().unwrap_or(limit).min(limit) * 3 / 4
-            } else {
-                limit + limit / 16 + 1
+            let limit = match counts.clone().sum::<u32>() / thread_count {
+                ..MIN_SATURATING_QUERIES_PER_THREAD => limit + limit / 16 + 1,
+                _ => counts.max().unwrap_or(limit).min(limit) * 3 / 4,
             };
             query_limit.store(limit.clamp(MIN_QUERY_LIMIT, MAX_QUERY_LIMIT), Relaxed);
         }
