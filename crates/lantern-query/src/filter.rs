@@ -19,7 +19,7 @@ use lantern_run::QUERY_READ_OPTIONS;
 
 /// The members of one `$and` or `$or` that are evaluated at once. Each holds a bitmap of all rows.
 const MAX_CONCURRENT_MEMBERS: usize = 16;
-const MAX_CONCURRENT_ID_LOOKUPS: usize = 64;
+const ID_BATCH_SIZE: usize = 4096;
 
 /// The rows that a traversal in `$reachable` may use.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,6 +64,18 @@ where
             }
             Filter::Not(negated) => {
                 Ok(evaluate_filter(execution, negated, visibility).await?.negate())
+            }
+            Filter::Field { path, condition: lantern_api::Condition::In(ids) }
+                if path == ID_FIELD =>
+            {
+                let ids: Vec<_> = ids.iter().filter_map(Value::as_str).collect();
+                let mut rows = create_empty()?;
+                for batch in ids.chunks(ID_BATCH_SIZE) {
+                    tokio::task::consume_budget().await;
+                    let locations = execution.locate_rows(batch).await?;
+                    locations.into_iter().flatten().for_each(|location| rows.set(location, true));
+                }
+                Ok(rows)
             }
             Filter::Field { path, condition } => {
                 evaluate_conditions(execution, path, vec![condition]).await
@@ -186,18 +198,13 @@ async fn find_rows_by_id(
     conditions: &[Condition],
 ) -> Result<FixedBitSet, RunError> {
     let row_count = part.get_summary().row_count as usize;
-    let find_ordinals = |KeyRange { start, end }| async move {
-        tokio::task::consume_budget().await;
-        let find_bound = |id| part.find_lower_bound(id, QUERY_READ_OPTIONS);
-        try_join(find_bound(&start), find_bound(&end)).await
-    };
     let mut rows = FixedBitSet::with_capacity(row_count);
     rows.insert_range(..);
     for condition in conditions {
-        let lookups = stream::iter(condition.get_string_ranges()).map(find_ordinals);
-        let mut lookups = lookups.buffer_unordered(MAX_CONCURRENT_ID_LOOKUPS);
         let mut matches = FixedBitSet::with_capacity(row_count);
-        while let Some((start, end)) = lookups.try_next().await? {
+        for KeyRange { start, end } in condition.get_string_ranges() {
+            let find_bound = |id| part.find_lower_bound(id, QUERY_READ_OPTIONS);
+            let (start, end) = try_join(find_bound(&start), find_bound(&end)).await?;
             let end = row_count.min(end as usize);
             matches.insert_range(end.min(start as usize)..end);
         }

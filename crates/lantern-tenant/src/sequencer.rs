@@ -308,7 +308,10 @@ impl Engine {
                 if !reads.rows.is_empty() {
                     let writes = state.recent.index_row_writes()?;
                     for (id, row) in &mut reads.rows {
-                        if let Some(write) = writes.get(*id) {
+                        // An older write is in the snapshot, which may have dropped a field since.
+                        if let Some(write) = writes.get(*id)
+                            && write.position > snapshot.get_position()
+                        {
                             row.clone_from(&write.row);
                         }
                     }

@@ -216,12 +216,14 @@ impl Comparison {
 }
 
 /// Runs `test` on a fresh runtime for each seed, so that one seed cannot affect another.
-fn run_seeds(default_seeds: std::ops::Range<u64>, test: impl AsyncFn(u64)) {
-    let seeds = std::env::var("LANTERN_MODEL_SEEDS").map_or(default_seeds, |range| {
-        let (start, end) = range.split_once("..").expect("LANTERN_MODEL_SEEDS is START..END");
-        start.parse().unwrap()..end.parse().unwrap()
-    });
+fn run_seeds(default_seeds: impl Iterator<Item = u64>, test: impl AsyncFn(u64)) {
+    let seeds: Vec<_> =
+        std::env::var("LANTERN_MODEL_SEEDS").map_or(default_seeds.collect(), |range| {
+            let (start, end) = range.split_once("..").expect("LANTERN_MODEL_SEEDS is START..END");
+            (start.parse().unwrap()..end.parse().unwrap()).collect()
+        });
     for seed in seeds {
+        println!("running seed {seed}");
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_time().start_paused(true).build().unwrap().block_on(test(seed));
     }
@@ -229,7 +231,8 @@ fn run_seeds(default_seeds: std::ops::Range<u64>, test: impl AsyncFn(u64)) {
 
 #[test]
 fn small_tenant_matches_the_reference_model() {
-    run_seeds(0..40, async |seed| {
+    // In seed 303, a patch once brought back a dropped field from a retained log record.
+    run_seeds((0..40).chain([303]), async |seed| {
         let mut comparison = Comparison::create(seed, 30).await;
         comparison.insert_data(80).await;
         comparison.run_steps(100).await;
