@@ -1,0 +1,92 @@
+//! Each limit of the API gives its error under a small memory budget, and the node goes on serving.
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, send_request};
+
+#[tokio::test]
+async fn every_limit_is_refused_and_changes_nothing() {
+    let flags = vec!["--memory-limit=512MiB".into()];
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 1, flags).await;
+    let create_commit = |request_id: &str, operations: Vec<Value>| {
+        ("POST /v1/tenants/t/commit", json!({"request_id": request_id, "operations": operations}))
+    };
+    let create_query =
+        |queries: Vec<Value>| ("POST /v1/tenants/t/query", json!({"queries": queries}));
+    let upsert = |id: &str, value: Value| json!({"op": "upsert", "id": id, "fields": {"a": value}});
+    let create_text = |byte_count| Value::from("x".repeat(byte_count));
+
+    assert_eq!(cluster.call_route("PUT /v1/tenants/t", json!({})).await.0, 201);
+    let (route, body) =
+        create_commit("rows", (0..100).map(|id| upsert(&id.to_string(), json!(1))).collect());
+    assert_eq!(cluster.call_route(route, body).await.0, 200);
+
+    let patch_all = |max_rows, value| {
+        vec![
+            json!({"op": "patch_where", "filter": {"a": 1}, "max_rows": max_rows, "set": {"b": value}}),
+        ]
+    };
+    let nested = (0..64).fold(json!(0), |value, _| json!([value]));
+    let steps = vec![json!({"direction": "out"}); 9];
+    for (limit, (route, body)) in [
+        ("request size", create_commit("1", vec![upsert("a", create_text(1 << 19)); 65])),
+        ("operations", create_commit("2", vec![upsert("a", json!(1)); 10_001])),
+        ("effects", create_commit("3", patch_all(100, create_text(700 << 10)))),
+        ("row size", create_commit("4", vec![upsert("a", create_text(1 << 20))])),
+        ("id length", create_commit("5", vec![upsert(&"x".repeat(513), json!(1))])),
+        ("depth", create_commit("6", vec![upsert("a", nested)])),
+        ("max_rows", create_commit("7", patch_all(10_001, json!(1)))),
+        ("matches", create_commit("8", patch_all(99, json!(1)))),
+        ("queries", create_query(vec![json!({"type": "count"}); 33])),
+        ("limit", create_query(vec![json!({"type": "scan", "limit": 10_001})])),
+        ("hops", create_query(vec![json!({"type": "traverse", "start": "0", "steps": steps})])),
+        ("dimensions", ("PUT /v1/tenants/t", json!({"vectors": {"v": {"dimensions": 8193}}}))),
+    ] {
+        let (status, reply) = cluster.call_route(route, body).await;
+        assert_eq!(
+            (status, &reply["error"]["code"]),
+            (413, &json!("limit_exceeded")),
+            "{limit}: {reply}"
+        );
+    }
+
+    // These 24 MiB would take 2 GiB once parsed.
+    let objects = r#"{"a":0},"#.repeat(3 << 20);
+    let body = format!(
+        r#"{{"request_id":"9","operations":[{{"op":"upsert","id":"a","fields":{{"a":[{objects}0]}}}}]}}"#
+    );
+    let request = cluster.create_request(0, "POST /v1/tenants/t/commit", &Value::Null).body(body);
+    assert_eq!(send_request(request).await.0, 413);
+
+    let (route, body) =
+        create_query(vec![json!({"type": "count", "filter": {"b": {"$exists": false}}})]);
+    assert_eq!(cluster.call_route(route, body).await.1["results"][0]["count"], 100);
+    let (route, body) = create_commit(
+        "largest",
+        (0..63).map(|id| upsert(&format!("l{id}"), create_text(1 << 19))).collect(),
+    );
+    let (status, reply) = cluster.call_route(route, body).await;
+    assert_eq!(status, 200, "{reply}");
+}
+
+#[tokio::test]
+async fn errors_have_the_documented_shape_and_headers() {
+    let cluster = TestCluster::start().await;
+    for (route, expected_status, expected_code) in [
+        ("GET /v1/tenants/missing", 404, "tenant_not_found"),
+        ("GET /v1/tenants/-bad", 400, "invalid_request"),
+        ("GET /v1/tenants/a%2Fb", 400, "invalid_request"),
+        ("GET /v1/tenants?limt=3", 400, "invalid_request"),
+        ("GET /v1/tenants/t/commit", 405, "method_not_allowed"),
+        ("GET /v2", 404, "not_found"),
+    ] {
+        let response = cluster.create_request(0, route, &Value::Null).send().await.unwrap();
+        assert_eq!(response.status(), expected_status, "{route}");
+        assert!(response.headers().contains_key("lantern-trace-id"), "{route}");
+        let reply: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+        assert_eq!(reply["error"]["code"], expected_code, "{route}");
+        assert_eq!(reply["error"]["retryable"], false, "{route}");
+    }
+    let response = cluster.create_request(0, "PUT /v1/tenants/t", &json!({})).send().await.unwrap();
+    assert_eq!(response.headers()["lantern-owner"], cluster.processes.get_node_url(0));
+}

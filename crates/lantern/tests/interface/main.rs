@@ -1,0 +1,9 @@
+//! Tests of the command line and the HTTP interface, on real processes.
+
+#![allow(clippy::disallowed_methods)]
+
+mod access;
+mod commands;
+mod harness;
+mod limits;
+mod transfer;
