@@ -10,10 +10,12 @@ use lantern_tenant::TenantOptions;
 /// Which stream the batches of a tenant go to. Both layouts use the same protocol.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Layout {
-    /// One stream for each tenant epoch.
-    #[default]
+    /// One stream for each tenant epoch. A tenant's segments then never wait for another's, and its
+    /// takeover reads no other tenant's tail. It is off by default because it costs about one PUT
+    /// for each commit of a quiet tenant; select it for a very busy one (journal/stream-layout.md).
     Dedicated,
     /// One stream for all tenants of a node, so that one PUT carries the batches of many logs.
+    #[default]
     Shared,
 }
 

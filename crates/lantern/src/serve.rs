@@ -52,7 +52,7 @@ pub struct ServeArguments {
     #[arg(long, env = "LANTERN_TLS_CA", value_name = "FILE", requires = "tls_cert")]
     tls_ca: Option<PathBuf>,
     /// Whether this node's tenants share one stream of segments, or have one each
-    #[arg(long, env = "LANTERN_LAYOUT", default_value = "dedicated")]
+    #[arg(long, env = "LANTERN_LAYOUT", default_value = "shared")]
     layout: LayoutName,
     /// Tenants that get a stream of their own under --layout shared
     #[arg(long, env = "LANTERN_DEDICATED_TENANTS", value_name = "NAMES", value_delimiter = ',')]
