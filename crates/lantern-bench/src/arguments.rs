@@ -52,6 +52,7 @@ fn parse_bounded_number(text: &str, max: f64) -> Result<f64, String> {
 
 /// Runs an open-loop workload, checks every answer, and reports latency, cost and CPU.
 #[derive(Args, Clone, Debug)]
+#[command(args_override_self = true)]
 pub struct BenchArguments {
     #[arg(value_enum, default_value = "peak")]
     pub workload: WorkloadName,

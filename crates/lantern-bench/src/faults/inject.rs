@@ -38,11 +38,19 @@ pub(super) async fn run_fault(
         tenants.len()
     ));
     let time = Instant::now();
-    let onset = Onset { kind: fault.kind, nodes: nodes.clone(), measurement_start, time };
+    let undo_at = time + fault.duration;
+    let repeat_until = match fault.kind {
+        FaultKind::PeerPartition
+        | FaultKind::InboundPartition
+        | FaultKind::BucketPartition
+        | FaultKind::KillSuccessor => undo_at,
+        _ => time,
+    };
+    let onset =
+        Onset { kind: fault.kind, nodes: nodes.clone(), measurement_start, time, repeat_until };
     let probes =
         probe_tenants(session.driver.clone(), session.workers.clone(), tenants.clone(), onset);
 
-    let undo_at = time + fault.duration;
     let original_profile = match fault.kind {
         FaultKind::BrownOut => Some(begin_brown_out(session).await?),
         _ => None,

@@ -45,6 +45,7 @@ pub(super) async fn observe_failures(
                     nodes: vec![index],
                     measurement_start: start,
                     time,
+                    repeat_until: time,
                 };
                 reports.push(
                     probe_tenants(session.driver.clone(), session.workers.clone(), tenants, onset)

@@ -22,6 +22,8 @@ const PROBE_POLICY: RetryPolicy = RetryPolicy {
     always_resends: true,
 };
 
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Marks exactly the tenants that `nodes` own as affected, and returns them.
 pub(super) fn mark_affected_tenants(driver: &Driver, nodes: &[usize]) -> Vec<Arc<Tenant>> {
     let mark_tenant = |tenant: &&Arc<Tenant>| {
@@ -38,6 +40,27 @@ pub(super) struct Onset {
     pub nodes: Vec<usize>,
     pub measurement_start: Instant,
     pub time: Instant,
+    /// A node that clients can still reach may serve for a while before it loses its tenants,
+    /// so probes are repeated until this time.
+    pub repeat_until: Instant,
+}
+
+/// The longest wait of any probe, the first one's counted from `start`; `None` if one failed.
+async fn measure_longest_wait<F: Future<Output = bool>>(
+    start: Instant,
+    repeat_until: Instant,
+    send_probe: impl Fn(SmallRng) -> F,
+) -> Option<Duration> {
+    let (mut sent_at, mut longest_wait) = (start, Duration::ZERO);
+    while send_probe(SmallRng::seed_from_u64(rand::random())).await {
+        longest_wait = longest_wait.max(sent_at.elapsed());
+        sent_at = Instant::now() + REPEAT_INTERVAL.mul_f64(rand::random_range(0.5..1.5));
+        if sent_at >= repeat_until {
+            return Some(longest_wait);
+        }
+        tokio::time::sleep_until(sent_at.into()).await;
+    }
+    None
 }
 
 /// Sends one new commit and one hybrid query to each tenant, starting at the first poll. A tenant
@@ -49,23 +72,16 @@ pub(super) async fn probe_tenants(
     onset: Onset,
 ) -> FaultReport {
     let probes = tenants.into_iter().map(|tenant| {
-        let (driver, time) = (driver.clone(), onset.time);
+        let (driver, time, repeat_until) = (driver.clone(), onset.time, onset.repeat_until);
         workers.spawn(async move {
-            let mut randoms = [(); 2].map(|()| SmallRng::seed_from_u64(rand::random()));
-            let [commit_random, query_random] = &mut randoms;
+            let (driver, tenant) = (&driver, &tenant);
             tokio::join!(
-                async {
-                    driver
-                        .send_random_commit(&tenant, PROBE_POLICY, commit_random)
-                        .await
-                        .then(|| time.elapsed())
-                },
-                async {
-                    driver
-                        .send_hybrid_query(&tenant, PROBE_POLICY, query_random)
-                        .await
-                        .then(|| time.elapsed())
-                },
+                measure_longest_wait(time, repeat_until, |mut random| async move {
+                    driver.send_random_commit(tenant, PROBE_POLICY, &mut random).await
+                }),
+                measure_longest_wait(time, repeat_until, |mut random| async move {
+                    driver.send_hybrid_query(tenant, PROBE_POLICY, &mut random).await
+                }),
             )
         })
     });
