@@ -75,14 +75,14 @@ impl Cluster {
         self.update_list(|list| list.evicted_nodes.retain(|id| !ids.contains(id))).await.map(drop)
     }
 
-    /// Removes this node from the member list for good. `owns_tenants` says that the drain was
-    /// incomplete, so that the others must look for its tenants.
-    pub async fn leave(&self, owns_tenants: bool) -> Result<(), ClusterError> {
+    /// Removes this node from the member list for good. With `needs_sweep`, the others look for
+    /// tenants and dedicated streams that it has left behind.
+    pub async fn leave(&self, needs_sweep: bool) -> Result<(), ClusterError> {
         self.0.state.lock().has_left = true;
         let id = self.0.local.id;
         let update = self.update_list(|list| {
             list.evict_members(|member| member.peer.id == id);
-            list.evicted_nodes.retain(|evicted| *evicted != id || owns_tenants);
+            list.evicted_nodes.retain(|evicted| *evicted != id || needs_sweep);
         });
         update.await.map(drop)
     }

@@ -1,6 +1,10 @@
 //! Collection of sealed streams and of unreferenced blobs. Any node may run it, at any time.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt};
 use lantern_api::TenantName;
@@ -8,8 +12,8 @@ use lantern_bucket::Priority;
 use tokio::time::sleep;
 
 use crate::{
-    Log, LogError, Manifest, ManifestState, Slot, StreamId,
-    format::Segment,
+    Log, LogError, Manifest, ManifestState, STREAM_PREFIX, Slot, StreamId,
+    format::{HEADER_BYTES, Segment},
     ids::{get_blob_prefix, parse_blob_key, parse_slot_key},
     mutation::Mutation,
     store::Backoff,
@@ -106,6 +110,18 @@ impl Log {
         }
     }
 
+    /// Lists the dedicated streams that still have segments. Only the memory of their writers and
+    /// successors says when to collect them, so after a crash some node must read the manifests,
+    /// after this call, and collect the streams that none of them refers to.
+    pub async fn list_dedicated_streams(&self) -> Result<BTreeSet<StreamId>, LogError> {
+        let objects = self.0.store.bucket.list(STREAM_PREFIX, Priority::Background).await?;
+        let segments = objects.iter().filter(|object| {
+            object.size > HEADER_BYTES as u64 && parse_slot_key(&object.key).is_some()
+        });
+        let streams = segments.filter_map(|object| object.key.split('/').nth(1)?.parse().ok());
+        Ok(streams.filter(|id: &StreamId| id.is_dedicated()).collect())
+    }
+
     /// A missing or damaged manifest is `None`, which covers nothing.
     async fn read_manifests(
         &self,
@@ -139,8 +155,7 @@ impl Log {
         self.run_in_background(delay, move |log| async move { log.sweep_stream(id, end).await });
     }
 
-    /// Collects the dedicated streams that `old` refers to and `new` does not. Nobody else keeps
-    /// track of them.
+    /// Collects the dedicated streams that `old` refers to and `new` does not.
     pub(crate) fn collect_closed_extents(&self, old: &Manifest, new: &Manifest) {
         let taken_over = old.binding.filter(|_| old.state == ManifestState::Recovering);
         let extents = old.closed_extents.iter().map(|extent| extent.binding);

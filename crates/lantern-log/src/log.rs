@@ -51,6 +51,7 @@ impl Default for LogOptions {
 /// Totals over all streams of a process.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LogCounters {
+    pub dedicated_stream_count: u64,
     pub segment_count: u64,
     pub segment_bytes: u64,
     pub record_count: u64,
@@ -106,9 +107,10 @@ impl Log {
         Stream::start(self.clone(), StreamId::new(self.0.runtime.random_u128(), false))
     }
 
-    /// Creates a stream for one tenant epoch, without a request. It stops with its tenant, and a
-    /// successor collects it, so the caller need not keep track of it.
+    /// Creates a stream for one tenant epoch, without a request. It stops with its tenant, and its
+    /// writer or successor collects it; [`Log::list_dedicated_streams`] finds those that they left.
     pub fn create_dedicated_stream(&self) -> Stream {
+        self.0.counters.lock().dedicated_stream_count += 1;
         Stream::start(self.clone(), StreamId::new(self.0.runtime.random_u128(), true))
     }
 

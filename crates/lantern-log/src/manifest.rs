@@ -81,6 +81,12 @@ impl Manifest {
             || (Mutation::TrimOnceDeletedTenant.is_active() && was_deleted)
     }
 
+    /// Returns the streams that a takeover would read.
+    pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
+        let bindings = self.closed_extents.iter().map(|extent| extent.binding).chain(self.binding);
+        bindings.map(|binding| binding.stream)
+    }
+
     /// Returns whether this or a later version can refer to the blob of `epoch` at `position`.
     pub(crate) fn may_reference_blob(&self, epoch: Epoch, position: Position) -> bool {
         let is_in_extent =

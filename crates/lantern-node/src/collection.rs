@@ -1,19 +1,23 @@
 //! Takes over and collects what failed nodes leave behind, without waiting for requests.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use lantern_api::{ApiError, ErrorCode, TenantName, TenantOperation};
 use lantern_bucket::Priority;
 use lantern_cluster::{Health, NodeId, Peer};
-use lantern_log::{Collection, ManifestState, StreamId};
+use lantern_log::{Collection, LogError, ManifestState, StreamId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Node, NodeRequest,
-    acquisition::{Acquisition, Intent},
+    acquisition::{Acquisition, Intent, create_retryable_error},
 };
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -241,19 +245,20 @@ impl Node {
             sleep(SWEEP_DELAY).await;
             let result = match self.sweep_manifests(&view.evicted_nodes).await {
                 Ok(false) => continue,
-                Ok(true) => self.0.cluster.forget_nodes(&view.evicted_nodes).await,
-                Err(error) => Err(error.into()),
+                Ok(true) => {
+                    let update = self.0.cluster.forget_nodes(&view.evicted_nodes).await;
+                    update.map_err(create_retryable_error)
+                }
+                Err(error) => Err(create_retryable_error(error)),
             };
             result.unwrap_or_else(|error| tracing::warn!(%error, "cannot sweep the manifests"));
         }
     }
 
-    /// Returns whether no tenant of `evicted_nodes` is left.
-    async fn sweep_manifests(
-        &self,
-        evicted_nodes: &[NodeId],
-    ) -> Result<bool, lantern_bucket::BucketError> {
+    /// Returns whether no tenant and no dedicated stream of `evicted_nodes` is left.
+    async fn sweep_manifests(&self, evicted_nodes: &[NodeId]) -> Result<bool, LogError> {
         let (mut cursor, mut is_complete) = (None, true);
+        let mut unreferenced_streams = self.0.log.list_dedicated_streams().await?;
         loop {
             let page = self
                 .list_names("", cursor.as_deref(), SWEEP_PAGE_SIZE, Priority::Background)
@@ -265,6 +270,9 @@ impl Node {
                         self.collect_tombstone(&manifest);
                     }
                     Ok(Some(manifest)) => {
+                        for stream in manifest.list_streams() {
+                            unreferenced_streams.remove(&stream);
+                        }
                         let owner = manifest.owner.as_ref().map(|owner| NodeId(owner.instance_id));
                         if owner.is_some_and(|owner| evicted_nodes.contains(&owner)) {
                             tenants.push(manifest.tenant.clone());
@@ -277,8 +285,19 @@ impl Node {
             is_complete &= self.settle_tenants(tenants).await;
             cursor = page.next_cursor;
             if cursor.is_none() {
-                return Ok(is_complete);
+                // An unread manifest may refer to a live stream, which a collection would seal.
+                return Ok(
+                    is_complete && self.collect_dedicated_streams(unreferenced_streams).await
+                );
             }
         }
+    }
+
+    /// Returns whether no collection failed for a reason that a retry could remove.
+    async fn collect_dedicated_streams(&self, streams: BTreeSet<StreamId>) -> bool {
+        let collections: Vec<_> =
+            streams.into_iter().map(|id| self.0.log.collect_stream(id)).collect();
+        let results: Vec<_> = stream::iter(collections).buffer_unordered(8).collect().await;
+        !results.iter().any(|result| matches!(result, Err(LogError::Bucket(_))))
     }
 }

@@ -93,7 +93,9 @@ impl Node {
         };
         let is_complete = timeout(DRAIN_TIMEOUT, hand_over_all).await.is_ok()
             && self.0.unsettled.list_tenants().is_empty();
-        let has_left = timeout(LEAVE_TIMEOUT, self.0.cluster.leave(!is_complete)).await;
+        // The process exits before its dedicated streams have been collected.
+        let needs_sweep = !is_complete || self.0.log.get_counters().dedicated_stream_count > 0;
+        let has_left = timeout(LEAVE_TIMEOUT, self.0.cluster.leave(needs_sweep)).await;
         let has_left = matches!(has_left, Ok(Ok(())));
         tracing::info!(is_complete, has_left, "the drain has ended");
     }
