@@ -6,8 +6,8 @@ use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use futures::future::try_join_all;
 use lantern_api::{ApiError, CountQuery, ErrorCode, Fields, ID_FIELD, QueryResult, ResultGroup};
 use lantern_index::attribute::{
-    KeyRange, collect_path_values, decode_value, encode_exact_value, encode_indexed_value,
-    get_order_prefix, is_hashed_value,
+    collect_path_values, decode_value, encode_exact_value, encode_indexed_value, get_order_prefix,
+    is_hashed_value,
 };
 use lantern_run::attribute::PathIndex;
 use lantern_snapshot::RowLocation;
@@ -80,9 +80,7 @@ async fn find_largest_groups(
         PathIndex::open(part.get_data(), snapshot.get_schema(), path, rows, QUERY_READ_OPTIONS)
     }))
     .await?;
-    let all_scalars = KeyRange::cover_scalars();
-    let mut walks: Vec<_> =
-        indexes.iter().map(|index| index.walk_values(&all_scalars, false)).collect();
+    let mut walks: Vec<_> = indexes.iter().map(PathIndex::walk_all_scalars).collect();
     let has_values = try_join_all(walks.iter_mut().map(|walk| walk.advance())).await?;
     let mut next_values: BinaryHeap<_> = (0..walks.len())
         .filter(|&part_index| has_values[part_index])

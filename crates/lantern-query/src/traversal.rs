@@ -5,10 +5,10 @@
 //! therefore arrive at the end of the last step nearest first, and a traversal stops in the first
 //! hop that exceeds its limit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use futures::future::{try_join, try_join_all};
+use futures::future::{OptionFuture, try_join, try_join_all};
 use lantern_api::{ApiError, NodeSet, QueryResult, Reachable, TraversalStep, TraverseQuery};
 use lantern_run::{CompactString, Direction};
 use lantern_snapshot::RowLocation;
@@ -22,8 +22,10 @@ use crate::projection::Projection;
 use crate::row_set::RowSet;
 
 /// The adjacency lists that one round reads concurrently, and the edges that it may read in total.
-const MAX_ROUND_LISTS: usize = 256;
+const MAX_ROUND_LISTS: usize = 4096;
 const MAX_ROUND_EDGES: usize = 32_768;
+/// Fewer lists than this are read in one round trip even without a prefetch.
+const MIN_PREFETCHED_NODES: usize = 32;
 /// A visit, its map entry and its frontier entries, without the heap part of a long id.
 const VISIT_BYTES: usize = 160;
 
@@ -57,6 +59,26 @@ pub(crate) async fn find_reachable_rows<'a>(
     let mut rows = RowSet::create_empty(execution.parts, &execution.budget)?;
     ends.iter().for_each(|end| rows.set(end.location, true));
     Ok(rows)
+}
+
+fn get_directions(step: &TraversalStep) -> &'static [Direction] {
+    match step.direction {
+        lantern_api::Direction::Out => &[Direction::Outgoing],
+        lantern_api::Direction::In => &[Direction::Incoming],
+        lantern_api::Direction::Both => &[Direction::Outgoing, Direction::Incoming],
+    }
+}
+
+async fn prefetch_edges(
+    execution: &Execution<'_>,
+    step: &TraversalStep,
+    nodes: &[&str],
+) -> Result<(), ApiError> {
+    let mut reads = Vec::new();
+    for &direction in get_directions(step) {
+        reads.push(execution.snapshot.prefetch_edges(direction, nodes));
+    }
+    Ok(try_join_all(reads).await.map(drop)?)
 }
 
 /// The arrival at a node by a shortest route. Parents link the visits into paths.
@@ -112,10 +134,14 @@ impl<'a> Traversal<'a> {
         let mut preparations = Vec::with_capacity(steps.len());
         for step in steps {
             preparations.push(async move {
-                let matching_rows = match &step.filter {
-                    Some(filter) => Some(evaluate_filter(execution, filter, visibility).await?),
-                    None => None,
-                };
+                let filter = step
+                    .filter
+                    .as_ref()
+                    .map(|filter| evaluate_filter(execution, filter, visibility));
+                // The edge directories load while a search is still finding the start nodes.
+                let evaluation = async { OptionFuture::from(filter).await.transpose() };
+                let (matching_rows, ()) =
+                    try_join(evaluation, prefetch_edges(execution, step, &[])).await?;
                 Ok(StepState {
                     step,
                     matching_rows,
@@ -203,22 +229,22 @@ impl<'a> Traversal<'a> {
     ) -> Result<BTreeMap<CompactString, Arrival>, ApiError> {
         let frontier = std::mem::take(&mut self.steps[step_index].frontier);
         let step = self.steps[step_index].step;
-        let directions: &[Direction] = match step.direction {
-            lantern_api::Direction::Out => &[Direction::Outgoing],
-            lantern_api::Direction::In => &[Direction::Incoming],
-            lantern_api::Direction::Both => &[Direction::Outgoing, Direction::Incoming],
-        };
-        let mut unopened_nodes = VecDeque::from(frontier);
+        let directions = get_directions(step);
+        let mut unopened_nodes = frontier.into_iter();
         let mut lists: Vec<(FrontierNode, EdgePages)> = Vec::new();
         let mut hop = Hop { arrivals: BTreeMap::new(), new_count: 0, needed_count };
         let mut page_size = needed_count.clamp(16, 1024);
         loop {
-            while lists.len() < MAX_ROUND_LISTS
-                && let Some(node) = unopened_nodes.pop_front()
-            {
-                let id = &self.visits[node.visit_index as usize].id;
-                let open =
-                    |&direction| (node, EdgePages::new(direction, Some(id), step.label.as_deref()));
+            let free_count = MAX_ROUND_LISTS.saturating_sub(lists.len()) / directions.len();
+            let nodes: Vec<_> = unopened_nodes.by_ref().take(free_count).collect();
+            let get_id = |node: &FrontierNode| self.visits[node.visit_index as usize].id.as_str();
+            let ids: Vec<_> = nodes.iter().map(get_id).collect();
+            if ids.len() >= MIN_PREFETCHED_NODES {
+                prefetch_edges(self.execution, step, &ids).await?;
+            }
+            for (node, id) in nodes.into_iter().zip(ids) {
+                let label = step.label.as_deref();
+                let open = |&direction| (node, EdgePages::new(direction, Some(id), label));
                 lists.extend(directions.iter().map(open));
             }
             if lists.is_empty() {

@@ -108,6 +108,20 @@ impl Snapshot {
         Ok(self.scan_edges_batch(std::slice::from_ref(scan)).await?.swap_remove(0))
     }
 
+    /// Loads the edge directories of `direction`, and then the first edges of all `nodes` in one
+    /// coalesced read for each run. Scans of many nodes take many round trips without it.
+    pub async fn prefetch_edges(
+        &self,
+        direction: lantern_run::Direction,
+        nodes: &[&str],
+    ) -> Result<(), RunError> {
+        let mut reads = Vec::new();
+        for part in self.0.parts.iter().filter(|part| part.get_kind() == crate::PartKind::Stored) {
+            reads.push(part.data.prefetch_edges(direction, nodes, QUERY_READ_OPTIONS));
+        }
+        try_join_all(reads).await.map(drop)
+    }
+
     /// Returns one page for each of `scans`, with overlapped reads.
     pub async fn scan_edges_batch(
         &self,

@@ -11,6 +11,7 @@ mod path_index;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use lantern_index::attribute::RowKeys;
 use lantern_index::codec::{DecodeError, Reader, write_bytes};
 
@@ -40,6 +41,9 @@ struct Directory {
     has_dotted_names: bool,
     blocks: BlockList,
     separators: Vec<Vec<u8>>,
+    /// The rows of each group of consecutive blocks, kept once a range has covered the group. A
+    /// wide range over unique values then decodes only the blocks at its ends.
+    summaries: OnceLock<Vec<OnceLock<FixedBitSet>>>,
 }
 
 impl Directory {
@@ -68,11 +72,16 @@ impl Section for Directory {
         let blocks = BlockList::decode(&mut reader)?;
         let separators = blocks.iter().map(|_| reader.read_bytes().map(<[u8]>::to_vec));
         let separators = separators.collect::<Result<_, _>>()?;
-        Ok(Self { has_dotted_names, blocks, separators })
+        Ok(Self { has_dotted_names, blocks, separators, summaries: OnceLock::new() })
     }
 
     fn get_memory_bytes(&self) -> usize {
         let separator_bytes: usize = self.separators.iter().map(Vec::len).sum();
-        size_of_val(&*self.blocks) + size_of_val(&*self.separators) + separator_bytes
+        let summaries = self.summaries.get().into_iter().flatten().filter_map(OnceLock::get);
+        let summary_bytes: usize = summaries.map(|rows| rows.len() / 8).sum();
+        summary_bytes
+            + size_of_val(&*self.blocks)
+            + size_of_val(&*self.separators)
+            + separator_bytes
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -131,25 +131,66 @@ impl<'a> PathIndex<'a> {
             reads.extend((blocks.start.max(first_unread)..blocks.end).map(|i| (i, range_index)));
         }
         let mut rows = FixedBitSet::with_capacity(self.row_count);
-        for window in reads.chunks(MAX_WINDOW_BLOCKS) {
-            let block_indexes: Vec<_> = window.iter().map(|(index, _)| *index).collect();
-            let blocks = self.read_blocks(&block_indexes).await?;
-            for (block, &(block_index, range_index)) in blocks.into_iter().zip(window) {
-                tokio::task::consume_budget().await;
-                let separators = self.directory.separators.get(block_index..block_index + 2);
-                let ranges = &ranges[range_index..];
-                let is_covered = separators.is_some_and(|separators| {
-                    ranges[0].start <= separators[0] && separators[1] <= ranges[0].end
-                });
-                let cursor = BlockCursor::new(block);
-                let result = match is_covered {
-                    true => cursor.insert_all(&mut rows),
-                    false => cursor.insert_ranges(ranges, &mut rows),
-                };
-                result.map_err(|cause| self.report_corruption(cause))?;
+        let summaries = self.get_summaries();
+        let group_length = self.get_group_length();
+        let is_covered = |blocks: Range<usize>, range: &KeyRange| {
+            let separators = self.directory.separators.get(blocks.start..=blocks.end);
+            separators.is_some_and(|keys| range.start <= keys[0] && keys[blocks.len()] <= range.end)
+        };
+        // The summary that stands for a block, if the range covers the block's whole group.
+        let find_summary = |&(block_index, range_index): &(usize, usize)| {
+            let start = block_index - block_index % group_length;
+            let summary = summaries.get(start / group_length)?;
+            is_covered(start..start + group_length, &ranges[range_index]).then_some(summary)
+        };
+        let mut unread = Vec::new();
+        for group in reads.chunk_by(|a, b| a.0 / group_length == b.0 / group_length) {
+            match find_summary(&group[0]).and_then(OnceLock::get) {
+                Some(summary) => rows.union_with(summary),
+                None => unread.push(group),
+            }
+        }
+        let mut unread = unread.as_slice();
+        while !unread.is_empty() {
+            let mut block_count = 0;
+            let has_room = |group: &&&[_]| {
+                block_count += group.len();
+                block_count - group.len() < MAX_WINDOW_BLOCKS
+            };
+            let window;
+            (window, unread) = unread.split_at(unread.iter().take_while(has_room).count());
+            let block_indexes: Vec<_> = window.concat().iter().map(|(index, _)| *index).collect();
+            let mut blocks = self.read_blocks(&block_indexes).await?.into_iter();
+            for &group in window {
+                let mut summary = find_summary(&group[0])
+                    .map(|slot| (slot, FixedBitSet::with_capacity(self.row_count)));
+                for (&(block_index, range_index), block) in group.iter().zip(&mut blocks) {
+                    tokio::task::consume_budget().await;
+                    let output = summary.as_mut().map_or(&mut rows, |(_, rows)| rows);
+                    let result =
+                        match is_covered(block_index..block_index + 1, &ranges[range_index]) {
+                            true => BlockCursor::new(block).insert_all(output),
+                            false => BlockCursor::new(block)
+                                .insert_ranges(&ranges[range_index..], output),
+                        };
+                    result.map_err(|cause| self.report_corruption(cause))?;
+                }
+                if let Some((slot, summary)) = summary {
+                    rows.union_with(slot.get_or_init(|| summary));
+                }
             }
         }
         Ok(rows)
+    }
+
+    /// The blocks of a group take about four times the bytes of the group's summary.
+    fn get_group_length(&self) -> usize {
+        (self.row_count >> 16).max(8)
+    }
+
+    fn get_summaries(&self) -> &[OnceLock<FixedBitSet>] {
+        let group_count = self.directory.separators.len() / self.get_group_length();
+        self.directory.summaries.get_or_init(|| vec![OnceLock::new(); group_count])
     }
 
     /// Returns whether some row may have several scalars at the path.
@@ -171,6 +212,12 @@ impl<'a> PathIndex<'a> {
             unvisited_entries: 0..0,
             entry_index: 0,
         }
+    }
+
+    /// Starts an ascending walk over all scalars, with large reads from the beginning.
+    pub fn walk_all_scalars(&self) -> ValueWalk<'_> {
+        let walk = self.walk_values(&KeyRange::cover_scalars(), false);
+        ValueWalk { window_length: MAX_WINDOW_BLOCKS, ..walk }
     }
 
     async fn read_blocks(&self, block_indexes: &[usize]) -> Result<Vec<Bytes>, RunError> {

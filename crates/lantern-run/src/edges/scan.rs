@@ -26,6 +26,19 @@ pub struct EdgeScan<'a> {
 }
 
 impl PartData {
+    /// Loads the directory of the edges in `direction`, and the first edges of each of `nodes`.
+    pub async fn prefetch_edges(
+        &self,
+        direction: Direction,
+        nodes: &[&str],
+        options: ReadOptions,
+    ) -> Result<(), RunError> {
+        let table = self.open_table(direction.get_section_id(), options).await?;
+        let mut keys: Vec<_> = nodes.iter().map(|node| encode_components(&[node])).collect();
+        keys.retain(|key| table.may_contain(hash_key(key)));
+        table.prefetch_keys(&keys).await
+    }
+
     /// Returns the first `scan.limit` matching edges that are neither in `dead_edges` nor matched
     /// by `pending_deletions`.
     pub async fn scan_edges(

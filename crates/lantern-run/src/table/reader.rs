@@ -157,6 +157,15 @@ impl<'a> TableReader<'a> {
         cursors.map_err(|cause| self.report_corruption(cause))
     }
 
+    /// Loads the block in which each of `keys` would be into the cache, in one round trip.
+    pub async fn prefetch_keys(&self, keys: &[Vec<u8>]) -> Result<(), RunError> {
+        let mut block_indexes: Vec<_> =
+            keys.iter().map(|key| self.find_block_by_key(key)).collect();
+        block_indexes.sort_unstable();
+        block_indexes.dedup();
+        self.read_blocks(&block_indexes).await.map(drop)
+    }
+
     /// Calls `visit` with the index of each of `ordinals` and its entry, in any order.
     pub async fn visit_ordinals(
         &self,

@@ -26,9 +26,8 @@ use workload::{COMMITS, QUERIES, Workload};
 static ALLOCATOR: heap::CountingAllocator = heap::CountingAllocator;
 
 const LOAD_BATCH_ROWS: usize = 1000;
-/// A case is repeated for this much CPU time, within `MAX_REPETITION_COUNT`.
-const CASE_DURATION: Duration = Duration::from_millis(700);
-const MAX_REPETITION_COUNT: usize = 200;
+/// A case is repeated for at most this much CPU time for each requested repetition.
+const TIME_PER_REPETITION: Duration = Duration::from_millis(10);
 
 #[derive(Parser)]
 struct Arguments {
@@ -40,6 +39,9 @@ struct Arguments {
     /// Runs only the cases whose name contains this text.
     #[arg(long, default_value = "")]
     only: String,
+    /// The repetitions of a case; slow cases get fewer, but at least 3.
+    #[arg(long, default_value_t = 200)]
+    repetitions: u32,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -56,11 +58,10 @@ async fn measure_action(action: impl Future) -> (Duration, usize) {
 }
 
 /// Returns the medians of the samples as table cells.
-async fn repeat_case(mut run_once: impl AsyncFnMut() -> (Duration, usize)) -> String {
+async fn repeat_case(count: u32, mut run_once: impl AsyncFnMut() -> (Duration, usize)) -> String {
     let (mut times, mut sizes) = (Vec::new(), Vec::new());
-    while times.len() < 3
-        || (times.len() < MAX_REPETITION_COUNT && times.iter().sum::<Duration>() < CASE_DURATION)
-    {
+    let end_time = get_cpu_time() + TIME_PER_REPETITION * count;
+    while times.len() < 3 || (times.len() < count as usize && get_cpu_time() < end_time) {
         let (time, size) = run_once().await;
         times.push(time);
         sizes.push(size);
@@ -129,12 +130,12 @@ async fn main() {
             let request = parse(workload.generate_request(*generate));
             measure_action(run_query(&owner, request)).await
         };
-        warm_cells.push(repeat_case(run_once).await);
+        warm_cells.push(repeat_case(arguments.repetitions, run_once).await);
     }
     println!("| Commit | CPU ms | Peak KiB |\n|---|---|---|");
     for (name, generate) in COMMITS.iter().filter(|(name, _)| is_selected(name)) {
         let run_once = async || commit_and_apply(&owner, generate(&mut workload)).await;
-        println!("| {name} | {} |", repeat_case(run_once).await);
+        println!("| {name} | {} |", repeat_case(arguments.repetitions, run_once).await);
     }
 
     // Without a tail to replay, a takeover reads no run before the query does.

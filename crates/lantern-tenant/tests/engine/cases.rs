@@ -258,6 +258,22 @@ async fn integers_above_the_precision_of_f64_stay_exact() {
     .await;
 }
 
+/// The second query of each range finds the summaries that the first one has cached.
+#[tokio::test(start_paused = true)]
+async fn wide_ranges_over_unique_values_are_exact() {
+    let create_row = |index: u64| (index.to_string(), json!({"n": index * 7919 % 10_000}));
+    let owner = create_tenant((0..10_000).map(create_row).collect()).await;
+    check_every_state(owner, async |owner| {
+        for (start, end) in [(0, 10_000), (1, 9999), (2500, 9000), (4000, 4001), (7000, 20_000)] {
+            for _ in 0..2 {
+                let row_count = owner.count_rows(json!({"n": {"$gte": start, "$lt": end}})).await;
+                assert_eq!(row_count, end.min(10_000) - start);
+            }
+        }
+    })
+    .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn missing_fields_and_nulls_follow_the_operator_rules() {
     let rows = json!({"a": {"n": 1}, "b": {"n": 2}, "c": {}, "d": {"n": null}});

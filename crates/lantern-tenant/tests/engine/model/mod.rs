@@ -190,6 +190,24 @@ impl Comparison {
         }
     }
 
+    /// Two BM25 scores can be equal in exact arithmetic and round differently in the engine and the
+    /// model, which swaps two ranks of a fusion. Returns whether a text side shows just that.
+    async fn has_rounding_in_fusion(&self, request: &Value) -> bool {
+        let mut request = request.clone();
+        let queries = request["queries"].as_array_mut().unwrap();
+        queries.retain(|query| query.get("vector").is_some() && query.get("text").is_some());
+        for query in queries {
+            *query = json!({"type": "search", "text": query["text"], "filter": query["filter"], "limit": 10_000});
+        }
+        let actual = self.owner.query(request.clone()).await.unwrap();
+        let expected = self.model.query(&parse(request)).unwrap();
+        let get_ids = |response: &QueryResponse| -> Vec<String> {
+            let rows = response.results.iter().flat_map(|result| result.rows.iter().flatten());
+            rows.map(|row| row.id.clone()).collect()
+        };
+        compare_responses(&actual, &expected).is_ok() && get_ids(&actual) != get_ids(&expected)
+    }
+
     /// Returns both replies, unless both are the same error.
     async fn compare_query(
         &self,
@@ -200,6 +218,7 @@ impl Comparison {
         match (actual, self.model.query(&parse(model_request.clone()))) {
             (Ok(actual), Ok(expected)) => match compare_responses(&actual, &expected) {
                 Ok(()) => Some([actual, expected]),
+                Err(_) if self.has_rounding_in_fusion(model_request).await => None,
                 Err(difference) => panic!("seed {}: {model_request}\n{difference}", self.seed),
             },
             (Err(actual), Err(expected)) if actual.code == expected.code => None,
