@@ -150,6 +150,7 @@ impl SimulatedCluster {
             process,
             store,
             trapped_keys: Mutex::default(),
+            member_list: Mutex::default(),
         };
         let bucket = Bucket::new(Arc::new(backend), runtime.clone());
         let transport = self.network.get_transport(&address);
@@ -228,6 +229,11 @@ impl SimulatedCluster {
     pub fn inspect_manifest(&self, tenant: &TenantName) -> Option<Manifest> {
         let key = get_manifest_key(tenant);
         parse_manifest(&key, &self.store.inspect_object(&key)?)
+    }
+
+    /// Returns the node that the manifest of `tenant` names as its owner.
+    pub fn find_owner(&self, tenant: &TenantName) -> Option<usize> {
+        self.inspect_manifest(tenant)?.owner?.address.strip_prefix("node")?.parse().ok()
     }
 
     /// Arms a trap until it springs or the faults end.

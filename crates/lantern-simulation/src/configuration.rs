@@ -61,7 +61,11 @@ impl Configuration {
         let kind_probability = random.choose(&[0.2, 0.5, 1.0]);
         let mut fault_kinds = FaultKind::ALL.to_vec();
         fault_kinds.retain(|_| random.draw_flag(kind_probability));
-        fault_kinds.push(random.choose(&[FaultKind::Crash, FaultKind::Pause, FaultKind::Trap]));
+        fault_kinds.push(random.choose(&[
+            FaultKind::Crash,
+            FaultKind::UnawareOwner,
+            FaultKind::TrappedTakeover,
+        ]));
         let max_jitter = random.draw_duration(2..1000);
         Self {
             node_count: random.choose(&[1, 2, 3, 3, 3, 3, 4, 5]),
@@ -130,6 +134,10 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
     lower(random, &mut tenant.compaction.min_run_bytes, random.draw(1..4) << 10);
     lower(random, &mut tenant.deletion_interval, random.draw_duration(10..5000));
     lower(random, &mut tenant.orphan_collection_delay, random.draw_duration(500..120_000));
+    if random.draw_flag(0.25) {
+        // Scheduling delays then cause takeovers from owners that are writing.
+        options.cluster.probe_timeout = random.draw_duration(20..500);
+    }
     if random.draw_flag(0.15) {
         tenant.request_retention = random.draw_duration(2000..30_000);
     }

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_node::NetworkConditions;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{DiskState, SimulatedCluster, cluster::format_address};
+use crate::{DiskState, SimulatedCluster, Step, cluster::format_address};
 
 /// `lantern serve` exits this long after SIGTERM, whether or not it has drained.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,6 +29,11 @@ pub enum Fault {
     Partition { links: Vec<(usize, usize)> },
     /// Cuts a node off from the bucket.
     BucketPartition { node: usize, connectivity: Connectivity },
+    /// Holds a node's bucket requests for `steps`, or only their responses, until the fault ends.
+    Stall { node: usize, steps: Vec<Step>, holds_responses: bool },
+    /// A node keeps reading the member list as it was. No real bucket does that, but safety must
+    /// not depend on the list, and this keeps a replaced owner from learning that it has failed.
+    FrozenMemberList { node: usize },
     /// Changes the behaviour of the bucket for all nodes.
     BrownOut { profile: Box<FaultProfile> },
     /// Delays and resets connections between nodes.
@@ -55,6 +60,7 @@ pub(crate) struct FaultState {
     healing: CancellationToken,
     /// The faults in effect, by their start time.
     active_faults: Mutex<BTreeMap<Duration, Fault>>,
+    fault_end: Notify,
     /// What the clocks have done, which limits what the checks may demand.
     pub(crate) clock_history: Mutex<ClockHistory>,
 }
@@ -90,6 +96,19 @@ impl SimulatedCluster {
         self.faults.healing.is_cancelled()
     }
 
+    /// Returns the start time of the first active fault that `is_selected`, which identifies it.
+    pub(crate) fn find_fault(&self, is_selected: impl Fn(&Fault) -> bool) -> Option<Duration> {
+        let faults = self.faults.active_faults.lock();
+        faults.iter().find(|(_, fault)| is_selected(fault)).map(|(start_time, _)| *start_time)
+    }
+
+    /// Waits until the fault that [`Self::find_fault`] returned has ended.
+    pub(crate) async fn wait_for_fault_end(&self, start_time: Option<Duration>) {
+        while start_time.is_some_and(|time| self.faults.active_faults.lock().contains_key(&time)) {
+            self.faults.fault_end.notified().await;
+        }
+    }
+
     /// Keeps `fault` in effect until `end` completes.
     pub(crate) async fn run_fault(&self, fault: Fault, end: impl Future<Output = ()>) {
         let start_time = self.recorder.now();
@@ -111,6 +130,7 @@ impl SimulatedCluster {
         }
         self.recorder.record_event(format_args!("fault ends: {fault:?}"));
         self.faults.active_faults.lock().remove(&start_time);
+        self.faults.fault_end.notify_waiters();
         self.apply_conditions();
     }
 

@@ -11,7 +11,10 @@ use lantern_runtime::SimulatedProcess;
 use parking_lot::Mutex;
 use tokio::{task::yield_now, time::sleep};
 
-use crate::{DiskState, Fault, SimulatedCluster, Step, TrapAction, trap::parse_manifest};
+use crate::{
+    DiskState, Fault, SimulatedCluster, Step, TrapAction,
+    trap::{MEMBER_LIST_KEY, parse_manifest},
+};
 
 pub(crate) struct Interceptor {
     pub(crate) cluster: SimulatedCluster,
@@ -20,6 +23,8 @@ pub(crate) struct Interceptor {
     pub(crate) store: MemoryBucket,
     /// The traps that still affect a key, with their end times.
     pub(crate) trapped_keys: Mutex<BTreeMap<String, (TrapAction, Duration)>>,
+    /// The member list that the node read last.
+    pub(crate) member_list: Mutex<Option<Object>>,
 }
 
 impl Interceptor {
@@ -57,7 +62,15 @@ impl Interceptor {
         let key_trap =
             key_trap.filter(|(_, end_time)| recorder.now() < *end_time && !cluster.is_healed());
         let (request, key) = (start_request(self.store.clone(), key.to_owned()), key.to_owned());
+        let [request_stall, response_stall] = [false, true].map(|is_response| {
+            cluster.find_fault(|fault| {
+                matches!(fault, Fault::Stall { node: other, steps, holds_responses }
+                if *other == node && steps.contains(&step) && *holds_responses == is_response)
+            })
+        });
+        let network = cluster.clone();
         let request = async move {
+            network.wait_for_fault_end(request_stall).await;
             if let Some((TrapAction::DelayRequests(_), end_time)) = key_trap {
                 sleep(end_time.saturating_sub(recorder.now())).await;
             }
@@ -67,12 +80,13 @@ impl Interceptor {
             recorder.record_event(format_args!(
                 "node{node} {step:?} {key} sent at {send_ms}: {outcome:?}"
             ));
+            network.wait_for_fault_end(response_stall).await;
             match key_trap {
                 Some((TrapAction::LoseResponses(_), _)) => Err(ErrorKind::Unavailable.into()),
                 _ => result,
             }
         };
-        if action.is_none() && key_trap.is_none() {
+        if action.is_none() && key_trap.is_none() && request_stall.is_none() {
             return request.await;
         }
         // The request is on the network, where it no longer depends on its node.
@@ -143,7 +157,16 @@ impl Backend for Interceptor {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, BackendError> {
         let start = |store: MemoryBucket, key: String| async move { store.get(&key, range).await };
-        self.send(Step::classify_read(key), key, start, describe_presence).await
+        let object = self.send(Step::classify_read(key), key, start, describe_presence).await?;
+        if key != MEMBER_LIST_KEY {
+            return Ok(object);
+        }
+        let is_frozen = |fault: &Fault| matches!(fault, Fault::FrozenMemberList { node } if *node == self.node_index);
+        let mut member_list = self.member_list.lock();
+        if self.cluster.find_fault(is_frozen).is_none() || member_list.is_none() {
+            *member_list = object;
+        }
+        Ok(member_list.clone())
     }
 
     async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {

@@ -6,10 +6,16 @@ use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_node::NetworkConditions;
 use tokio::time::sleep;
 
-use crate::{DiskState, Fault, SimulatedCluster, Step, Trap, TrapAction};
+use crate::{
+    DiskState, Fault, SimulatedCluster, Step, Trap, TrapAction, clients::format_tenant_name,
+};
 
 /// The random schedule adds no host beyond this number of running nodes.
 const MAX_NODE_COUNT: usize = 6;
+
+/// The faults that lead to a takeover.
+const NODE_FAILURES: [FaultKind; 4] =
+    [FaultKind::Crash, FaultKind::Pause, FaultKind::Partition, FaultKind::UnawareOwner];
 
 /// The kinds of random faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,10 +35,15 @@ pub(crate) enum FaultKind {
     Trap,
     /// A crash or pause, and traps on the takeover that follows, which yields several claimants.
     TrappedTakeover,
+    Stall,
+    /// Some requests of a node are stalled, and before they land it fails.
+    StallThenFail,
+    /// A node is replaced without learning of it, and perhaps paused or stalled meanwhile.
+    UnawareOwner,
 }
 
 impl FaultKind {
-    pub(crate) const ALL: [Self; 14] = [
+    pub(crate) const ALL: [Self; 17] = [
         Self::Crash,
         Self::CrashSeveral,
         Self::Drain,
@@ -47,6 +58,9 @@ impl FaultKind {
         Self::DiskDamage,
         Self::Trap,
         Self::TrappedTakeover,
+        Self::Stall,
+        Self::StallThenFail,
+        Self::UnawareOwner,
     ];
 }
 
@@ -56,14 +70,24 @@ impl SimulatedCluster {
         let configuration = &self.configuration;
         let end_time = self.recorder.now() + configuration.fault_duration;
         while self.recorder.now() < end_time {
-            self.inject_random_fault(self.recorder.choose(&configuration.fault_kinds));
+            self.inject_random_fault(
+                self.recorder.choose(&configuration.fault_kinds),
+                self.choose_victim(),
+            );
             sleep(self.recorder.draw(Duration::ZERO..configuration.max_fault_interval)).await;
         }
     }
 
-    fn inject_random_fault(&self, kind: FaultKind) {
+    /// Prefers the owner of a tenant, since the failure of any other node has little effect.
+    fn choose_victim(&self) -> usize {
+        let tenant = format_tenant_name(self.recorder.draw(0..self.configuration.tenant_count));
+        let owner = self.find_owner(&tenant).filter(|owner| self.get_instance(*owner).is_some());
+        owner.filter(|_| self.recorder.draw_flag(0.6)).unwrap_or_else(|| self.choose_node())
+    }
+
+    fn inject_random_fault(&self, kind: FaultKind, node: usize) {
         let random = &self.recorder;
-        let (node, duration) = (self.choose_node(), random.draw_duration(300..40_000));
+        let duration = random.draw_duration(300..40_000);
         let disk = random.choose(&[DiskState::Old, DiskState::Empty, DiskState::Corrupt]);
         let fault = match kind {
             FaultKind::Crash => Fault::Crash { node, disk, loses_power: random.draw_flag(0.3) },
@@ -116,14 +140,58 @@ impl SimulatedCluster {
             }
             FaultKind::TrappedTakeover => {
                 (0..random.draw(1..4)).for_each(|_| self.arm_random_trap(&Step::TAKEOVER));
-                return self.inject_random_fault(random.choose(&[
-                    FaultKind::Crash,
-                    FaultKind::Pause,
-                    FaultKind::Partition,
-                ]));
+                return self.inject_later(&NODE_FAILURES, node, Duration::ZERO);
+            }
+            FaultKind::Stall => self.draw_stall(node),
+            FaultKind::StallThenFail => {
+                self.inject_later(&NODE_FAILURES, node, random.draw_duration(100..3000));
+                return self
+                    .inject_fault(self.draw_stall(node), random.draw_duration(3000..30_000));
+            }
+            FaultKind::UnawareOwner => {
+                let others: Vec<_> =
+                    (0..self.count_hosts()).filter(|other| *other != node).collect();
+                let duration = random.draw_duration(4000..20_000);
+                let fault = match random.draw(0..4) {
+                    0 => Fault::Pause { node, poll_count: random.draw(0..200), stops_clock: false },
+                    1 => Fault::Pause { node, poll_count: 0, stops_clock: true },
+                    2 => self.draw_stall(node),
+                    _ => Fault::FrozenMemberList { node },
+                };
+                self.inject_fault(fault, duration);
+                let duration = duration + random.draw_duration(500..8000);
+                self.inject_fault(Fault::partition(&[node], &others, true), duration);
+                return self.inject_fault(Fault::FrozenMemberList { node }, duration);
             }
         };
         self.inject_fault(fault, duration);
+    }
+
+    fn draw_stall(&self, node: usize) -> Fault {
+        let random = &self.recorder;
+        let mut steps = [&Step::TAKEOVER[..], &Step::OTHERS].concat();
+        let probability = random.choose(&[0.0, 0.2, 0.5]);
+        steps.retain(|_| random.draw_flag(probability));
+        let main_steps = [
+            Step::WriteSegment,
+            Step::WriteSegment,
+            Step::Checkpoint,
+            Step::Release,
+            Step::WriteTrim,
+        ];
+        steps.push(random.choose(&main_steps));
+        Fault::Stall { node, steps, holds_responses: random.draw_flag(0.3) }
+    }
+
+    /// Starts a random fault of one of `kinds` on `node` after `delay`, unless the faults have ended.
+    fn inject_later(&self, kinds: &[FaultKind], node: usize, delay: Duration) {
+        let (cluster, kind) = (self.clone(), self.recorder.choose(kinds));
+        self.runtime.spawn(async move {
+            sleep(delay).await;
+            if !cluster.is_healed() {
+                cluster.inject_random_fault(kind, node);
+            }
+        });
     }
 
     fn draw_partition(&self, node: usize) -> Fault {

@@ -128,11 +128,6 @@ impl Simulation {
         self.clients.iter().map(|client| client.name.clone()).collect()
     }
 
-    /// Returns the node that the manifest of `tenant` names as its owner.
-    pub fn find_owner(&self, tenant: &TenantName) -> Option<usize> {
-        self.cluster.inspect_manifest(tenant)?.owner?.address.strip_prefix("node")?.parse().ok()
-    }
-
     /// Commits to every tenant through `nodes` and returns the time that the slowest one took.
     /// A time above [`MAX_OUTAGE`] fails the run. Without `nodes`, any running node is used.
     pub async fn check_liveness(&self, cause: &str, nodes: &[usize]) -> Duration {

@@ -9,6 +9,8 @@ use lantern_log::{
     parse_manifest_key,
 };
 
+pub(crate) const MEMBER_LIST_KEY: &str = "cluster/members";
+
 /// The purpose of a bucket request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -73,7 +75,7 @@ impl Step {
                 Self::ReadSlot if content.len() == HEADER_BYTES => Self::WriteSeal,
                 Self::ReadSlot => Self::WriteSegment,
                 Self::ReadData => Self::WriteData,
-                _ if key.starts_with("cluster/") => Self::WriteMembers,
+                _ if key == MEMBER_LIST_KEY => Self::WriteMembers,
                 _ => Self::Other,
             };
         };
