@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::storage::Storage;
+use crate::{Arguments, storage::Storage};
 
 const MAX_BODY_SIZE: usize = 64 << 10;
 
@@ -81,25 +81,31 @@ impl Settings {
 pub(crate) struct Admin {
     store: Arc<SimulatedStore<Storage>>,
     initial_settings: Settings,
+    /// The settings are those of the whole bucket, of which this process holds one shard.
+    shard_count: f64,
     /// The accumulated changes for each access key and for [`ALL_CLIENTS`]. A client's changes
     /// apply on top of the common ones, so it still follows those in every other setting.
     patches: Mutex<BTreeMap<String, Value>>,
 }
 
 impl Admin {
-    /// Applies the profile `name` and the `SETTING=VALUE` pairs of the command line to `store`.
+    /// Applies the profile and the `SETTING=VALUE` pairs of the command line to `store`.
     pub(crate) fn new(
         store: Arc<SimulatedStore<Storage>>,
-        name: &str,
-        assignments: &[String],
+        arguments: &Arguments,
     ) -> anyhow::Result<Self> {
-        let mut initial_settings = Settings::from_name(name)?;
-        for assignment in assignments {
+        let mut initial_settings = Settings::from_name(&arguments.profile)?;
+        for assignment in &arguments.settings {
             initial_settings = parse_assignment(assignment)
                 .and_then(|patch| initial_settings.apply_patch(&patch))
                 .with_context(|| format!("invalid --set {assignment}"))?;
         }
-        let admin = Self { store, initial_settings, patches: Mutex::default() };
+        let admin = Self {
+            store,
+            initial_settings,
+            shard_count: arguments.shard_count.get().into(),
+            patches: Mutex::default(),
+        };
         admin.change_settings(SettingsChange::default())?;
         Ok(admin)
     }
@@ -148,9 +154,12 @@ impl Admin {
         let resolved = patches.keys().map(resolve).collect::<anyhow::Result<BTreeMap<_, _>>>()?;
         for (client, settings) in &resolved {
             self.store.set_connectivity(client, settings.get_connectivity());
+            let mut profile = settings.profile;
+            profile.max_writes_per_second /= self.shard_count;
+            profile.max_reads_per_second /= self.shard_count;
             match client.as_str() {
-                ALL_CLIENTS => self.store.set_profile(settings.profile),
-                _ => self.store.set_client_profile(client, Some(settings.profile)),
+                ALL_CLIENTS => self.store.set_profile(profile),
+                _ => self.store.set_client_profile(client, Some(profile)),
             }
         }
         *current_patches = patches;

@@ -8,12 +8,15 @@
 #![allow(clippy::disallowed_methods)]
 
 mod admin;
+mod gateway;
+mod listing;
 mod operations;
 mod server;
+mod shard;
 mod storage;
 mod upload;
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf};
 
 use clap::builder::PossibleValuesParser;
 use lantern_bucket::FaultProfile;
@@ -30,7 +33,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
     /// Directory that holds the objects
-    #[arg(long = "data-dir", value_name = "DIR", required_unless_present = "in_memory")]
+    #[arg(long = "data-dir", value_name = "DIR", required_unless_present_any = ["in_memory", "shards"])]
     pub data_directory: Option<PathBuf>,
     /// Initial latency and fault settings
     #[arg(long, default_value = "standard", value_parser = PossibleValuesParser::new(FaultProfile::NAMES))]
@@ -47,6 +50,12 @@ pub struct Arguments {
     /// Skip fsync; the objects survive a restart of the process but not a power loss
     #[arg(long)]
     pub no_fsync: bool,
+    /// Hold one of N shards, and so enforce 1/N of the profile's rate limits
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub shard_count: NonZeroU32,
+    /// Hold no data, and forward each request to the simulator that holds its key
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', conflicts_with_all = ["data_directory", "in_memory", "profile", "settings", "shard_count"])]
+    pub shards: Vec<http::Uri>,
     /// Secret key that every access key must sign with
     #[arg(long, env = "LANTERN_S3SIM_SECRET_KEY", default_value = DEFAULT_SECRET_KEY, hide_env_values = true)]
     pub secret_key: String,

@@ -9,7 +9,9 @@ use lantern_bucket::{
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, dto::*, s3_error};
 
 use crate::{
-    server::ConnectionControl,
+    gateway::{ROLE_HEADER, SECONDARY_ROLE},
+    listing::Listing,
+    shard::{ResponseOverride, override_response},
     storage::Storage,
     upload::{discard_body, receive_upload},
 };
@@ -32,6 +34,9 @@ impl Operations {
         kind: RequestKind,
         upload_size: u64,
     ) -> S3Result<Request> {
+        if request.headers.get(ROLE_HEADER).is_some_and(|role| role == SECONDARY_ROLE) {
+            return Ok(Request::new_internal());
+        }
         let client = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
         let admission = self.store.admit_request(client, kind, upload_size).await;
         admission.map_err(|error| report_error(request, error))
@@ -149,7 +154,6 @@ impl S3 for Operations {
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
         let input = &request.input;
         let qualify = |key: &str| format_key(&input.bucket, key);
-        let unqualify = |key: String| key[input.bucket.len() + 1..].to_owned();
         let selection = ListRequest {
             prefix: qualify(input.prefix.as_deref().unwrap_or_default()),
             groups_directories: match input.delimiter.as_deref() {
@@ -167,28 +171,11 @@ impl S3 for Operations {
         let admitted = self.admit(&request, RequestKind::List, 0).await?;
         let result = self.store.list(admitted, &selection).await;
         let page = result.map_err(|error| report_error(&request, error))?;
-        let key_count = page.objects.len() + page.directories.len();
-        let objects = page.objects.into_iter().map(|(key, object)| Object {
-            key: Some(unqualify(key)),
-            size: Some(object.size as i64),
-            last_modified: Some(object.modification_time.into()),
-            e_tag: format_etag(&object),
-            ..Default::default()
-        });
-        let directories = (page.directories.into_iter())
-            .map(|directory| CommonPrefix { prefix: Some(unqualify(directory)) });
-        Ok(S3Response::new(ListObjectsV2Output {
-            name: Some(input.bucket.clone()),
-            prefix: input.prefix.clone(),
-            delimiter: input.delimiter.clone(),
-            max_keys: Some(selection.max_keys as i32),
-            key_count: Some(key_count as i32),
-            is_truncated: Some(page.next_page_token.is_some()),
-            next_continuation_token: page.next_page_token.map(unqualify),
-            contents: Some(objects.collect()),
-            common_prefixes: Some(directories.collect()),
-            ..Default::default()
-        }))
+        let listing = Listing::new(input, selection.max_keys, page);
+        if request.headers.contains_key(ROLE_HEADER) {
+            override_response(&request, ResponseOverride::Listing(listing.clone()));
+        }
+        Ok(S3Response::new(listing.into_output()))
     }
 
     async fn delete_object(
@@ -268,10 +255,7 @@ fn report_error<T>(request: &S3Request<T>, error: StoreError) -> S3Error {
         StoreError::Conflict => s3_error!(ConditionalRequestConflict),
         StoreError::Internal => s3_error!(InternalError),
         StoreError::ConnectionClosed => {
-            request
-                .extensions
-                .get::<ConnectionControl>()
-                .inspect(|control| control.close_connection());
+            override_response(request, ResponseOverride::CloseConnection);
             s3_error!(InternalError)
         }
     }

@@ -1,33 +1,19 @@
-//! The listener, and the routing between the admin endpoints and the S3 service.
+//! The listener and its connections.
 
-use std::{
-    net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Context, anyhow, ensure};
-use hyper::{body::Incoming, service::service_fn};
+use anyhow::Context;
+use hyper::service::service_fn;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
-};
-use lantern_bucket::{FaultProfile, simulated::SimulatedStore};
-use s3s::{
-    S3Result,
-    auth::{S3Auth, SecretKey},
-    service::{S3Service, S3ServiceBuilder},
 };
 use tokio::{
     net::{TcpListener, TcpSocket},
     task::{JoinHandle, JoinSet},
 };
-use tracing::{Dispatch, instrument::WithSubscriber};
 
-use crate::{Arguments, admin::Admin, operations::Operations, storage::Storage};
+use crate::{Arguments, gateway::Gateway, shard::Shard};
 
 /// A takeover opens hundreds of connections at once, and a dropped SYN costs a second.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -41,16 +27,10 @@ pub struct Server {
 impl Server {
     /// Loads the data directory and starts serving on the current Tokio runtime.
     pub async fn start(arguments: Arguments) -> anyhow::Result<Self> {
-        let (storage, objects) = match arguments.data_directory.filter(|_| !arguments.in_memory) {
-            Some(directory) => Storage::open(&directory, !arguments.no_fsync)
-                .with_context(|| format!("cannot open data directory {}", directory.display()))?,
-            None => Default::default(),
-        };
-        let store = SimulatedStore::new(storage, objects, FaultProfile::NONE, arguments.seed);
-        let admin = Admin::new(store.clone(), &arguments.profile, &arguments.settings)?;
-        let mut builder = S3ServiceBuilder::new(Operations::new(store));
-        builder.set_auth(SharedSecret(arguments.secret_key.into()));
-        let router = Arc::new(Router { admin, s3: builder.build() });
+        let router = Arc::new(match arguments.shards.as_slice() {
+            [] => Router::Shard(Shard::open(&arguments)?.into()),
+            shard_urls => Router::Gateway(Gateway::new(shard_urls)?.into()),
+        });
         let listener = bind_listener(arguments.listen)
             .with_context(|| format!("cannot listen on {}", arguments.listen))?;
         let address = listener.local_addr()?;
@@ -75,48 +55,9 @@ impl Drop for Server {
     }
 }
 
-/// Lets an operation close its connection instead of responding, which `s3s` cannot express.
-#[derive(Clone, Default)]
-pub(crate) struct ConnectionControl(Arc<AtomicBool>);
-
-impl ConnectionControl {
-    pub(crate) fn close_connection(&self) {
-        self.0.store(true, Relaxed);
-    }
-}
-
-struct SharedSecret(SecretKey);
-
-#[async_trait::async_trait]
-impl S3Auth for SharedSecret {
-    async fn get_secret_key(&self, _access_key: &str) -> S3Result<SecretKey> {
-        Ok(self.0.clone())
-    }
-}
-
-struct Router {
-    admin: Admin,
-    s3: S3Service,
-}
-
-impl Router {
-    /// An error makes `hyper` close the connection.
-    async fn route_request(
-        self: Arc<Self>,
-        mut request: http::Request<Incoming>,
-    ) -> anyhow::Result<s3s::HttpResponse> {
-        // No bucket name starts with an underscore.
-        if request.uri().path().starts_with("/_admin/") {
-            return self.admin.handle_request(request).await;
-        }
-        let control = ConnectionControl::default();
-        request.extensions_mut().insert(control.clone());
-        // `s3s` would log each injected fault and each 404 as an error.
-        let call = self.s3.call(request.map(s3s::Body::from)).with_subscriber(Dispatch::none());
-        let response = call.await.map_err(|error| anyhow!("{error:?}"))?;
-        ensure!(!control.0.load(Relaxed), "injected connection failure");
-        Ok(response)
-    }
+enum Router {
+    Shard(Box<Shard>),
+    Gateway(Box<Gateway>),
 }
 
 fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -141,7 +82,15 @@ async fn accept_connections(listener: TcpListener, router: Arc<Router>) {
         while connections.try_join_next().is_some() {}
         let router = router.clone();
         connections.spawn(async move {
-            let service = service_fn(|request| router.clone().route_request(request));
+            let service = service_fn(|request| {
+                let router = router.clone();
+                async move {
+                    match &*router {
+                        Router::Shard(shard) => shard.route_request(request).await,
+                        Router::Gateway(gateway) => gateway.route_request(request).await,
+                    }
+                }
+            });
             let builder = auto::Builder::new(TokioExecutor::new());
             // Clients that disconnect and injected failures are both expected.
             let _ = builder.serve_connection(TokioIo::new(stream), service).await;

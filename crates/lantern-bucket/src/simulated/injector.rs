@@ -27,7 +27,7 @@ pub enum StoreError {
 }
 
 /// Everything random about one request.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct RequestPlan {
     /// The time from the end of the upload to the effect, and from the effect to the response.
     pub(super) effect_delay: Duration,

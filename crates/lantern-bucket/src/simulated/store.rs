@@ -64,6 +64,12 @@ pub struct Request {
 }
 
 impl Request {
+    /// Creates a request between the parts of a sharded store: uncounted, and without faults.
+    pub fn new_internal() -> Self {
+        let (plan, profile) = (RequestPlan::default(), FaultProfile::NONE);
+        Self { client: String::new(), plan, profile, effect_time: Instant::now() }
+    }
+
     /// Returns the error with which the request will fail before it has any effect.
     pub fn get_rejection(&self) -> Option<StoreError> {
         self.plan.rejection

@@ -17,6 +17,15 @@ async fn start_simulator(flags: &[&str]) -> anyhow::Result<Server> {
     Server::start(Arguments::try_parse_from(arguments)?).await
 }
 
+/// Returns a gateway, and the three shards behind it.
+async fn start_sharded_simulator() -> (Server, Vec<Server>) {
+    let start_shard = |_| start_simulator(&["--in-memory", "--shard-count", "3"]);
+    let shards = futures::future::try_join_all((0..3).map(start_shard)).await.unwrap();
+    let urls = shards.iter().map(Server::get_url).collect::<Vec<_>>().join(",");
+    let arguments = Arguments::parse_from(["s3sim", "--listen", "127.0.0.1:0", "--shards", &urls]);
+    (Server::start(arguments).await.unwrap(), shards)
+}
+
 /// Connects to the key prefix `prefix` of the bucket `lantern`.
 fn connect(endpoint: String, prefix: &str, access_key: &str, secret_key: &str) -> Arc<dyn Backend> {
     let credentials = S3Credentials::Static {
@@ -49,6 +58,12 @@ async fn simulator_on_disk_meets_the_contract() {
     let server =
         start_simulator(&["--data-dir", directory.path().to_str().unwrap()]).await.unwrap();
     suite::check_contract(connect_to_simulator(&server, "client")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn sharded_simulator_meets_the_contract() {
+    let (gateway, _shards) = start_sharded_simulator().await;
+    suite::check_contract(connect_to_simulator(&gateway, "client")).await;
 }
 
 /// `scripts/with-external-s3` starts the server and sets the variable.

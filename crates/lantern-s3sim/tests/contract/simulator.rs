@@ -9,7 +9,7 @@ use lantern_bucket::{Condition, ErrorKind, ListRequest};
 use lantern_s3sim::Server;
 use serde_json::{Value, json};
 
-use crate::{connect, connect_to_simulator, start_simulator};
+use crate::{connect, connect_to_simulator, start_sharded_simulator, start_simulator};
 
 async fn call_admin(server: &Server, method: &str, path: &str, body: Value) -> (u16, Value) {
     let url = format!("{}/_admin/{path}", server.get_url());
@@ -112,8 +112,41 @@ async fn settings_of_an_access_key_overlay_the_common_ones() {
 }
 
 #[tokio::test]
+async fn gateway_spreads_keys_and_counts_a_broadcast_once() {
+    let (gateway, shards) = start_sharded_simulator().await;
+    let backend = connect_to_simulator(&gateway, "client");
+    let keys: Vec<_> = (0..60).map(|index| index.to_string()).collect();
+    for key in &keys {
+        backend.put(key, "value".into(), Condition::Absent).await.unwrap();
+    }
+    backend.delete_many(&keys[..10]).await.unwrap();
+    assert_eq!(backend.list_page(&ListRequest::new("")).await.unwrap().objects.len(), 50);
+    let statistics = call_admin(&gateway, "GET", "stats", Value::Null).await.1;
+    assert_eq!(
+        statistics["requests"],
+        json!({"put": 60, "get": 0, "head": 0, "list": 1, "delete": 1})
+    );
+    assert_eq!(statistics["object_count"], 50);
+    for shard in &shards {
+        assert!(
+            call_admin(shard, "GET", "stats", Value::Null).await.1["object_count"].as_u64()
+                > Some(5)
+        );
+    }
+}
+
+#[tokio::test]
 async fn each_fault_reaches_only_its_access_key() {
-    let server = start_simulator(&["--in-memory"]).await.unwrap();
+    check_faults(start_simulator(&["--in-memory"]).await.unwrap(), false).await;
+}
+
+#[tokio::test]
+async fn each_fault_passes_through_a_gateway() {
+    let (gateway, _shards) = start_sharded_simulator().await;
+    check_faults(gateway, true).await;
+}
+
+async fn check_faults(server: Server, is_sharded: bool) {
     let healthy_backend = connect_to_simulator(&server, "healthy");
     for (setting, expected_kind, is_applied) in [
         ("throttle_probability", ErrorKind::Throttled, false),
@@ -137,7 +170,9 @@ async fn each_fault_reaches_only_its_access_key() {
     let failed_keys = connect_to_simulator(&server, "partial").delete_many(&keys).await.unwrap();
     assert!(!failed_keys.is_empty());
     for key in &keys {
-        assert_eq!(healthy_backend.head(key).await.unwrap().is_some(), failed_keys.contains(key));
+        // Only one shard injects the fault, so another may delete a key that is reported as failed.
+        let is_stored = healthy_backend.head(key).await.unwrap().is_some();
+        assert!(is_stored == failed_keys.contains(key) || (is_sharded && !is_stored), "{key}");
     }
 
     change_profile(&server, json!({"access_key": "isolated", "unreachable": true})).await;
