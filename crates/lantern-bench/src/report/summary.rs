@@ -17,6 +17,8 @@ pub struct Summary {
     pub queries: Latencies,
     /// Acknowledged commits a second.
     pub goodput: f64,
+    /// For each fault, the requests scheduled from its start to its end.
+    pub fault_latencies: Vec<RequestLatencies<2>>,
     pub cpu: Option<CpuSummary>,
     pub bucket: Option<BucketSummary>,
     /// The bucket's traffic in the second half of `--settle`.
@@ -79,6 +81,11 @@ impl Report {
             commits,
             queries: self.load.latencies.combine_queries(),
             goodput,
+            fault_latencies: self
+                .faults
+                .iter()
+                .map(|fault| self.collect_fault_latencies(fault))
+                .collect(),
             cpu: summarize_cpu(&self.resources, goodput),
             bucket: summarize_bucket(&self.resources, goodput),
             idle_bucket: summarize_bucket(

@@ -1,0 +1,139 @@
+#!/usr/bin/env python3
+"""Runs named `lantern bench` scenarios, and prints one line of figures for each.
+
+    benchmark-suite.py peak kill kill 'peak --rate 10000' --flags='--duration 60'
+
+A scenario may be followed by more flags. Its JSON report, text report and progress log go to the
+output directory. Latencies are p50/p99/p99.9 in ms.
+"""
+
+import argparse
+import json
+import shlex
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+TAKEOVER = "peak --duration 50 --fault-at 15"
+SCENARIOS = {
+    "peak": "peak",
+    "commits-only": "peak --query-rate 0",
+    "uniform": "peak --traffic uniform",
+    "moving": "peak --traffic moving",
+    "slow": "peak --profile slow",
+    "correlated": """peak --profile-settings '{"latency_correlation": 0.7}'""",
+    "tenth": "peak --rate 2500",
+    "dedicated": "peak --layout dedicated",
+    "secured": "peak",
+    "one-node": "peak --nodes 1 --node-flags '--cores 2'",
+    "kill": f"{TAKEOVER} --fault kill",
+    "kill-hottest": f"{TAKEOVER} --fault kill --victim hottest",
+    "pause": f"{TAKEOVER} --fault pause",
+    "partition": f"{TAKEOVER} --fault partition",
+    "brown-out": f"{TAKEOVER} --fault brown-out --fault-duration 10",
+    "hot-tenant": "peak --hot-tenant-rate 20000 --rate 5000",
+    "churn": "churn --settle 120",
+}
+
+
+def create_security_flags(lantern, directory):
+    """Creates a certificate, a signing key and a token, and returns the flags that use them."""
+    certificate, key, auth_keys = (directory / name for name in ("cert.pem", "key.pem", "keys.json"))
+    request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=lantern"
+    extensions = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE"
+    for command in (
+        ["openssl", *request.split(), *extensions.split(), "-keyout", key, "-out", certificate],
+        [lantern, "token", "add-key", "--auth-keys", auth_keys],
+    ):
+        subprocess.run(command, check=True, capture_output=True)
+    claims = ["--all-tenants", "--scopes", "read,write,admin"]
+    token = subprocess.check_output([lantern, "token", "create", "--auth-keys", auth_keys, *claims], text=True)
+    node_flags = f"--tls-cert {certificate} --tls-key {key} --tls-ca {certificate} --auth-keys {auth_keys}"
+    return ["--node-flags", node_flags, "--tls-ca", str(certificate), "--token", token.strip()]
+
+
+def format_milliseconds(latencies, keys=("p50_ms", "p99_ms", "p999_ms")):
+    values = (latencies[key] for key in keys)
+    return "/".join("inf" if value is None else f"{value:.{int(value < 20)}f}" for value in values)
+
+
+def format_figures(report):
+    summary, latencies = report["summary"], report["load"]["latencies"]
+    cpu, bucket = summary["cpu"], summary["bucket"]
+    figures = [f"{summary['goodput']:.0f}/s", f"commit {format_milliseconds(summary['commits'])}"]
+    if report["settings"]["hot_tenant_rate"]:
+        figures.append(f"hot {format_milliseconds(latencies['affected_commits'])}")
+        figures.append(f"others {format_milliseconds(latencies['commits'])}")
+    if report["settings"]["query_rate"]:
+        figures.append(f"query {format_milliseconds(summary['queries'])}")
+    for fault, during in zip(report["faults"], summary["fault_latencies"]):
+        worst = [format_milliseconds(fault[key], ["max_ms"]) for key in ("first_commits", "first_queries")]
+        if fault["nodes"]:
+            figures.append(f"takeover {'/'.join(worst)} of {fault['first_commits']['success_count']}")
+        figures.append(f"others {format_milliseconds(during['commits'])}")
+    if report["load"]["overload_refusals"]["success_count"]:
+        refusals = report["load"]["overload_refusals"]
+        figures.append(f"429s {refusals['success_count']} in {format_milliseconds(refusals)}")
+    if bucket and bucket["dollars_per_million_commits"]:
+        requests = bucket["requests_per_second"]
+        figures.append(f"${bucket['dollars_per_million_commits']:.3f}/M ${bucket['dollars_per_hour']:.1f}/h")
+        figures.append(f"put {requests['put']:.0f} read {requests['get'] + requests['head']:.0f}")
+    if cpu:
+        figures.append(f"{cpu['commits_per_cpu_second'] or 0:.0f}/cpu-s")
+        cores = (cpu[f"{name}_cores"] or 0 for name in ("node", "busiest_node", "generator", "simulator"))
+        figures.append("cores {:.1f} max {:.1f} gen {:.1f} sim {:.1f}".format(*cores))
+        figures.append(f"rss {cpu['max_node_memory_bytes'] / 1e9:.1f}GB")
+    if space := summary["space"]:
+        figures.append(f"stored {space['stored_per_live_byte']:.2f}x up {space['uploaded_per_committed_byte']:.2f}x")
+    if summary["idle_bucket"]:
+        figures.append(f"idle ${summary['idle_bucket']['dollars_per_hour']:.3f}/h")
+    if summary["recall"]:
+        figures.append(f"recall {summary['recall']:.3f} min {summary['worst_tenant_recall']:.3f}")
+    figures.append(f"lag {format_milliseconds(report['load']['generator_lag'], ['p99_ms'])}")
+    if summary["commits"]["failed_count"]:
+        figures.append(f"{summary['commits']['failed_count']} failed")
+    if summary["is_void"]:
+        figures.append("VOID")
+    problems = report["failures"] + [example["message"] for example in report["check"]["examples"]]
+    figures.append(f"NOT CLEAN: {problems[0]}" if problems else "clean")
+    return ", ".join(figures)
+
+
+def run_scenario(arguments, scenario):
+    """Prints the scenario's figures, and returns whether its run was clean."""
+    name, *scenario_flags = shlex.split(scenario)
+    run_number = len(list(arguments.output_directory.glob("*.txt")))
+    report_path = arguments.output_directory / f"{run_number:02}-{name}.json"
+    flags = [*shlex.split(SCENARIOS[name]), *shlex.split(arguments.flags), *scenario_flags]
+    text_path, log_path = report_path.with_suffix(".txt"), report_path.with_suffix(".log")
+    with tempfile.TemporaryDirectory() as secrets, text_path.open("w") as text, log_path.open("w") as log:
+        if name == "secured":
+            flags += create_security_flags(arguments.lantern, Path(secrets))
+        command = [arguments.lantern, "bench", *flags, "--json", report_path]
+        status = subprocess.run(command, stdout=text, stderr=log, check=False).returncode
+    if report_path.exists():
+        figures = format_figures(json.loads(report_path.read_text()))
+    else:
+        figures = f"exit status {status}: {log_path.read_text()[-300:]}"
+    print(f"{scenario}: {figures}", flush=True)
+    return status == 0
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenarios", nargs="+", metavar="SCENARIO", help=", ".join(SCENARIOS))
+    parser.add_argument("--lantern", default="target/release/lantern", help="default: %(default)s")
+    parser.add_argument("--output-directory", type=Path, default="target/benchmarks", help="default: %(default)s")
+    parser.add_argument("--flags", default="", help="more flags for every scenario")
+    arguments = parser.parse_args()
+    for scenario in arguments.scenarios:
+        if scenario.split(" ")[0] not in SCENARIOS:
+            parser.error(f"unknown scenario {scenario!r}; expected one of {', '.join(SCENARIOS)}")
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    results = [run_scenario(arguments, scenario) for scenario in arguments.scenarios]
+    sys.exit(0 if all(results) else 1)
+
+
+if __name__ == "__main__":
+    main()
