@@ -4,6 +4,7 @@ pub mod attribute;
 pub mod bloom;
 pub mod codec;
 pub mod edge;
+mod prefetch;
 pub mod table;
 
 pub mod text;

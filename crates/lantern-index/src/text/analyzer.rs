@@ -28,6 +28,8 @@ const ENGLISH_STOP_WORDS: [&str; 33] = [
 /// Longer words are indexed without stemming, because some stemmers take quadratic time.
 const MAX_STEMMED_WORD_BYTES: usize = 255;
 
+const WORD_BATCH_SIZE: usize = 32;
+
 /// One occurrence of a term.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Token {
@@ -123,34 +125,53 @@ impl Analyzer {
     pub fn visit_tokens(self, text: &str, mut visit: impl FnMut(Token)) {
         let bytes = text.as_bytes();
         let (mut offset, mut position) = (0, 0);
-        while let Some(&byte) = bytes.get(offset) {
+        let mut words = [const { (0, 0..0) }; WORD_BATCH_SIZE];
+        while offset < bytes.len() {
+            let word_count = self.split_ascii_words(bytes, &mut offset, &mut words);
+            for (word, span) in &words[..word_count] {
+                let term = self.get_cached_term(*word, span.len());
+                visit_word(term, span.clone(), &mut position, &mut visit);
+            }
+            let (start, rest) = (offset, &text[offset..]);
+            match rest.chars().next().filter(|_| word_count < WORD_BATCH_SIZE) {
+                Some(first) if is_cjk(first) => {
+                    offset += visit_cjk_tokens(rest, start, &mut position, &mut visit)
+                }
+                Some(first) if first.is_alphanumeric() => {
+                    offset += rest.find(|c| !is_word_character(c)).unwrap_or(rest.len());
+                    let term = self.get_term(&normalize_word(&text[start..offset]));
+                    visit_word(term, start..offset, &mut position, &mut visit);
+                }
+                separator => offset += separator.map_or(0, char::len_utf8),
+            }
+        }
+    }
+
+    /// Fills `words` with the short ASCII words at `offset`, up to any other kind of word, and
+    /// returns their number. Splitting ahead of the lookups lets their cache misses overlap.
+    #[inline]
+    fn split_ascii_words(
+        self,
+        bytes: &[u8],
+        offset: &mut usize,
+        words: &mut [(u128, Range<usize>)],
+    ) -> usize {
+        let mut word_count = 0;
+        while let Some(&byte) = bytes.get(*offset).filter(|_| word_count < words.len()) {
             if byte.is_ascii() && !byte.is_ascii_alphanumeric() {
-                offset += 1;
+                *offset += 1;
                 continue;
             }
-            let start = offset;
-            let term = if let Some((word, length)) = load_short_ascii_word(&bytes[start..]) {
-                offset += length;
-                self.get_cached_term(word, length)
-            } else {
-                let rest = &text[start..];
-                let first = rest.chars().next().unwrap_or_default();
-                if is_cjk(first) {
-                    offset += visit_cjk_tokens(rest, start, &mut position, &mut visit);
-                    continue;
-                }
-                if !first.is_alphanumeric() {
-                    offset += first.len_utf8();
-                    continue;
-                }
-                offset += rest.find(|c| !is_word_character(c)).unwrap_or(rest.len());
-                self.get_term(&normalize_word(&text[start..offset]))
-            };
-            if term != STOP_WORD {
-                visit(Token { term, position, span: start..offset, kind: TokenKind::Word });
+            let Some((word, length)) = load_short_ascii_word(&bytes[*offset..]) else { break };
+            if let Some(algorithm) = self.algorithm {
+                stem_cache::prefetch_key(create_cache_key(word, algorithm));
             }
-            position += 1;
+            words[word_count] = (word, *offset..*offset + length);
+            word_count += 1;
+            // The byte after the word is an ASCII separator.
+            *offset = bytes.len().min(*offset + length + 1);
         }
+        word_count
     }
 
     fn get_term(self, word: &str) -> Term {
@@ -168,7 +189,7 @@ impl Analyzer {
         let Some(algorithm) = self.algorithm else {
             return hash_term(&word.to_le_bytes()[..length]);
         };
-        stem_cache::get_or_insert(word | (algorithm as u128) << 120, || {
+        stem_cache::get_or_insert(create_cache_key(word, algorithm), || {
             self.compute_term(&String::from_utf8_lossy(&word.to_le_bytes()[..length]))
         })
     }
@@ -182,6 +203,18 @@ impl Analyzer {
             _ => hash_term(word.as_bytes()),
         }
     }
+}
+
+fn create_cache_key(word: u128, algorithm: Algorithm) -> u128 {
+    word | (algorithm as u128) << 120
+}
+
+#[inline]
+fn visit_word(term: Term, span: Range<usize>, position: &mut u32, visit: &mut impl FnMut(Token)) {
+    if term != STOP_WORD {
+        visit(Token { term, position: *position, span, kind: TokenKind::Word });
+    }
+    *position += 1;
 }
 
 fn hash_term(term: &[u8]) -> Term {
@@ -326,7 +359,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn words_equal_a_plain_split(text in "([a-zA-Z0-9éß]{0,20}[ -/:-@\\[-`{-~—]){0,8}[a-z]{0,17}") {
+        fn words_equal_a_plain_split(text in "([a-zA-Z0-9éß]{0,20}[ -/:-@\\[-`{-~—]){0,8}([a-z]{1,3} ){0,70}[a-z]{0,17}") {
             let words = text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty());
             let expected: Vec<_> =
                 words.map(|word| hash_term(word.to_lowercase().as_bytes())).zip(0..).collect();

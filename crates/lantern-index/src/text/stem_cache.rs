@@ -56,12 +56,24 @@ impl Entry {
     }
 }
 
+#[inline]
+fn get_set(key: u128) -> &'static Set {
+    let hash =
+        (key as u64 ^ ((key >> 64) as u64).rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    &SETS[(hash >> (64 - SET_BITS)) as usize]
+}
+
+/// Starts loading the entries of `key`, which is about to be looked up.
+#[inline]
+pub(super) fn prefetch_key(key: u128) {
+    crate::prefetch::prefetch(std::slice::from_ref(get_set(key)));
+}
+
 /// Returns the term of the non-zero `key`, calling `compute` if it is not cached.
 #[inline]
 pub(super) fn get_or_insert(key: u128, compute: impl FnOnce() -> Term) -> Term {
+    let Set([first, second]) = get_set(key);
     let key = [key as u64, (key >> 64) as u64];
-    let hash = (key[0] ^ key[1].rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let Set([first, second]) = &SETS[(hash >> (64 - SET_BITS)) as usize];
     first.load(key).or_else(|| second.load(key)).unwrap_or_else(|| {
         let term = compute();
         // Replace the entries alternately, which is first in, first out.

@@ -3,6 +3,7 @@
 use lantern_api::Metric;
 
 use super::simd::{dispatch, reduce_lanes};
+use crate::prefetch::prefetch;
 
 const LANE_COUNT: usize = 16;
 
@@ -72,7 +73,12 @@ impl QueryVector {
 
     /// Returns the sort key of each of `vectors` that is present.
     pub fn compute_keys(&self, vectors: &[Option<impl AsRef<[u8]>>]) -> Vec<Option<f64>> {
-        vectors.iter().map(|vector| Some(self.compute_key(vector.as_ref()?.as_ref()))).collect()
+        let get_vector = |index: usize| Some(vectors.get(index)?.as_ref()?.as_ref());
+        let compute_key = |index: usize| {
+            prefetch(get_vector(index + 1).unwrap_or_default());
+            get_vector(index).map(|vector| self.compute_key(vector))
+        };
+        (0..vectors.len()).map(compute_key).collect()
     }
 
     /// Converts a sort key to 1 - cosine, the negated dot product or the Euclidean distance.

@@ -12,6 +12,7 @@ use super::simd::{
 use super::transform::RotationBuffer;
 use super::{Candidate, Quantizer, QueryVector, Shortlist};
 use crate::codec::DecodeError;
+use crate::prefetch::prefetch;
 
 /// The standard deviation of an estimated dot product, in units of the code's scale times the
 /// norm of the query. For signs it is about `sqrt(1 - 2 / pi)`; both include the query's rounding.
@@ -21,6 +22,8 @@ const FINE_DEVIATION: f32 = 0.33;
 const COARSE_CONFIDENCE: f32 = 2.0;
 /// The relative error of the `f32` arithmetic in an estimate.
 const ROUNDING_ERROR: f32 = 1e-6;
+/// The number of fine codes that are being loaded ahead of the one in use.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// A query in the space of one run.
 pub struct RunQuery<'a> {
@@ -174,6 +177,7 @@ impl<'a> CoarseChunk<'a> {
         }
         let (ordinals, groups) =
             block.as_chunks().0.as_chunks().0.split_at(block.len() / group_bytes);
+        prefetch(ordinals);
         let create_mask = |ordinals: &Lanes| {
             let is_allowed = |ordinal| allowed.contains(u32::from_le_bytes(ordinal) as usize);
             ordinals
@@ -222,6 +226,12 @@ impl ListQuery {
                     if mask == 0 {
                         continue;
                     }
+                    let next_index =
+                        (group_index + 1..chunk.masks.len()).find(|&i| chunk.masks[i] != 0);
+                    prefetch(
+                        next_index
+                            .map_or(&[][..], |i| &chunk.groups[i * group.len()..][..group.len()]),
+                    );
                     let lower_bounds = self.compute_lower_bounds(group);
                     // A bound that overflowed to NaN rejects nothing.
                     let mut rejected = 0;
@@ -286,12 +296,17 @@ impl ListQuery {
             #[inline(always)]
             || {
                 let mut threshold = self.convert_threshold(shortlist);
+                let get_code = |vector: &CoarseMatch| {
+                    fine.get(vector.index as usize * code_bytes..)?.get(..code_bytes)
+                };
+                let mut upcoming = matches.iter().filter_map(get_code);
+                upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch);
                 for vector in matches {
+                    prefetch(upcoming.next().unwrap_or_default());
                     if vector.lower_bound > threshold {
                         continue;
                     }
-                    let start = vector.index as usize * code_bytes;
-                    let (scale, levels) = (fine.get(start..start + code_bytes))
+                    let (scale, levels) = get_code(vector)
                         .and_then(<[u8]>::split_first_chunk)
                         .ok_or(DecodeError("fine vector codes are truncated"))?;
                     let (mut low_dot, mut high_dot) = (0i32, 0i32);

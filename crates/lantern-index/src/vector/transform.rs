@@ -53,18 +53,9 @@ impl RotationBuffer {
             }
             for _ in 0..stage_count {
                 let (sums, differences) = self.scratch.split_at_mut(length / 2);
-                let outputs = sums
-                    .as_chunks_mut::<16>()
-                    .0
-                    .iter_mut()
-                    .zip(differences.as_chunks_mut::<16>().0);
-                for ((sums, differences), &pairs) in outputs.zip(self.values.as_chunks::<32>().0) {
-                    for lane in 0..16 {
-                        sums[lane] = pairs[2 * lane] + pairs[2 * lane + 1];
-                    }
-                    for lane in 0..16 {
-                        differences[lane] = pairs[2 * lane] - pairs[2 * lane + 1];
-                    }
+                let outputs = sums.iter_mut().zip(differences);
+                for ((sum, difference), &[even, odd]) in outputs.zip(self.values.as_chunks().0) {
+                    (*sum, *difference) = (even + odd, even - odd);
                 }
                 std::mem::swap(&mut self.values, &mut self.scratch);
             }
