@@ -25,6 +25,7 @@ use crate::{
     ServerState,
     access::authenticate,
     body::{discard_body, read_body},
+    console::{CONSOLE_FILES, ConsoleFile, request_password},
     metrics,
     peer::{PEER_PATH, handle_peer_request},
     reply::{convert_error, convert_reply, create_json_response, create_response},
@@ -42,6 +43,7 @@ enum Route {
     Cluster,
     Metrics,
     OpenApi,
+    Console(&'static ConsoleFile),
     UnknownPath,
     UnknownMethod,
 }
@@ -54,6 +56,7 @@ impl Route {
             Self::Cluster => "get_cluster",
             Self::Metrics => "get_metrics",
             Self::OpenApi => "get_openapi",
+            Self::Console(_) => "get_console",
             Self::UnknownPath | Self::UnknownMethod => "unknown",
         }
     }
@@ -75,7 +78,9 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         ("/metrics", Route::Metrics),
         ("/openapi.json", Route::OpenApi),
     ];
-    let other_routes = other_routes.map(|(path, route)| (path.to_owned(), Method::GET, route));
+    let other_routes = (other_routes.into_iter())
+        .chain(CONSOLE_FILES.iter().map(|file| (file.path, Route::Console(file))))
+        .map(|(path, route)| (path.to_owned(), Method::GET, route));
     (tenant_routes.chain(other_routes))
         .fold(Router::new(), |router, (path, method, route)| {
             router.route(&path, create_method_router(method, route))
@@ -112,6 +117,9 @@ async fn handle_request(state: Arc<ServerState>, route: Route, request: Request)
             convert_error(error)
         }
     };
+    if matches!(route, Route::Console(_)) && response.status() == 401 {
+        request_password(&mut response);
+    }
 
     let (route, status, duration) =
         (route.get_name(), response.status().as_u16(), start_time.elapsed());
@@ -167,6 +175,7 @@ async fn execute_route(
             Ok(create_response(metrics::CONTENT_TYPE, text))
         }
         Route::OpenApi => Ok(create_json_response(&crate::create_openapi_document())),
+        Route::Console(file) => Ok(file.create_response()),
         Route::UnknownPath => {
             Err(ApiError::new(ErrorCode::NotFound, format!("no route for {}", describe_request())))
         }
