@@ -78,3 +78,4 @@ visible, and not as a lost acknowledgement. That property was written for them.
 | A damaged header stopped the search for the frontier, so a tenant that did not need that segment could not be taken over | Comparing `lantern verify` with clients' answers | `damage_to_any_object_is_named_and_never_changes_an_answer` |
 | A late copy recreated a collected segment of a live stream, and nothing deleted it again | Reading the code against the limit on keeping deleted data | `copies_that_land_in_collected_slots_of_a_live_stream_are_swept` |
 | A crash between a checkpoint and the collection that follows it left a dedicated stream in the bucket for ever. A list of such streams in the manifest would need one more CAS for each release, so the sweep after a node's departure lists them instead | The cluster simulation, in about 10% of its seeds | Its check that every tail is collected |
+| An idle writer that had lost a tenant never found the seal, so its stream stayed registered as live and that tenant's batches were never trimmed | The cluster simulation, in 3 of 500 seeds | `claimed_owner_cannot_checkpoint_and_stops_the_stream_that_it_cannot_trim` |

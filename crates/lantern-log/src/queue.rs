@@ -291,6 +291,10 @@ impl StreamQueue {
         self.drop_covered_segments();
     }
 
+    pub(crate) fn is_pinned_by(&self, id: QueueId) -> bool {
+        self.tenants.get(&id).is_some_and(|queue| !queue.uncovered_batches.is_empty())
+    }
+
     fn drop_covered_segments(&mut self) {
         while self.first_needed_slot < self.first_unconfirmed_slot
             && self.segments.pop_front_if(|segment| segment.uncovered_batch_count == 0).is_some()

@@ -279,14 +279,14 @@ impl TenantLog {
             (next.owner, next.binding) = (None, None);
             // The next owner waits for no lease, and this write can land at any later time.
             if !Mutation::ResumeAfterUnknownRelease.is_active() {
-                self.abandon();
+                writer.depose_tenant(self.0.queue_id);
             }
             Priority::Log
         };
         match writer.log.0.store.write_manifest(Some(&current), next, priority).await {
             Ok(ManifestWrite::Won(written)) => {
                 if state != ManifestState::Open {
-                    self.abandon();
+                    writer.depose_tenant(self.0.queue_id);
                 }
                 self.0.checkpoint_position.store(position.0, Ordering::Release);
                 self.collect_covered(&written);
@@ -310,8 +310,8 @@ impl TenantLog {
 
     /// Stops serving because `manifest` is another node's version.
     pub(crate) fn depose_for(&self, manifest: &Manifest) {
-        self.abandon();
         self.collect_covered(manifest);
+        self.abandon();
     }
 
     /// Lets go of the batches and blobs that the stored `manifest` covers.
@@ -338,8 +338,15 @@ impl TenantLog {
     }
 
     /// Stops serving this epoch, without a request. Its next owner must run a full takeover.
+    ///
+    /// If the tenant has batches after its checkpoint, the whole stream stops. That takeover seals
+    /// it anyway, and an idle writer would neither find the seal nor ever trim those batches.
     pub fn abandon(&self) {
-        self.get_writer().depose_tenant(self.0.queue_id);
+        let writer = self.get_writer();
+        writer.depose_tenant(self.0.queue_id);
+        if writer.state.lock().queue.is_pinned_by(self.0.queue_id) {
+            writer.stop();
+        }
     }
 
     /// Returns whether this epoch is sealed, superseded, abandoned, released or deleted.

@@ -130,15 +130,14 @@ async fn claimant_whose_records_were_collected_is_superseded_not_corrupt() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn claimed_owner_cannot_checkpoint() {
+async fn claimed_owner_cannot_checkpoint_and_stops_the_stream_that_it_cannot_trim() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
     new.backend.add_gate(RequestKind::Put, "streams/", Stage::BeforeEffect);
     let _claim = new.claim("t").await;
     let position = commit_text(&log, "a").await.unwrap();
     assert_deposed(log.publish_checkpoint(position, Bytes::new()).await);
-    assert!(log.is_deposed());
-    assert_eq!(old.stream.get_tail().tenants.len(), 1);
+    assert!(log.is_deposed() && old.stream.is_stopped());
 }
 
 #[tokio::test(start_paused = true)]
