@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::{Value, json};
 
 use crate::cases::check_every_state;
-use crate::support::{Owner, upsert};
+use crate::support::{Owner, find_test_directory, upsert};
 
 type Adjacency<'a> = BTreeMap<&'a str, BTreeSet<&'a str>>;
 
@@ -31,13 +31,8 @@ fn search_breadth_first<'a>(
 
 #[tokio::test(start_paused = true)]
 async fn cora_traversals_equal_a_breadth_first_search() {
-    let Some(directory) = std::env::var_os("LANTERN_TEST_DATA") else {
-        // The test harness captures `eprintln!`, but not a direct write.
-        let message = b"skipped the Cora test: set LANTERN_TEST_DATA to the directory of cora_citations.csv\n";
-        return std::io::Write::write_all(&mut std::io::stderr(), message).unwrap();
-    };
-    let text = std::fs::read_to_string(std::path::Path::new(&directory).join("cora_citations.csv"))
-        .unwrap();
+    let Some(directory) = find_test_directory("LANTERN_TEST_DATA", "Cora") else { return };
+    let text = std::fs::read_to_string(directory.join("cora_citations.csv")).unwrap();
     let citations: Vec<_> =
         text.lines().skip(1).map(|line| line.split_once(",cites,").unwrap()).collect();
     let mut graphs: BTreeMap<&str, Adjacency> = BTreeMap::new();

@@ -7,6 +7,8 @@ mod maintenance;
 mod model;
 mod query_limits;
 mod reads;
+mod recall;
+mod relevance;
 mod request_ids;
 mod schema;
 mod support;

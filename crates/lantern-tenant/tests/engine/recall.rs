@@ -1,0 +1,158 @@
+//! The recall of approximate vector search, on runs that are large enough to have several lists.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::support::{Owner, parse, upsert};
+
+const ROW_COUNT: usize = 24_000;
+const TOPIC_COUNT: usize = 40;
+const QUERY_COUNT: usize = 20;
+
+/// Vectors around one centre for each topic.
+#[derive(Clone, Copy, Debug)]
+struct Distribution {
+    metric: &'static str,
+    dimension_count: usize,
+    /// The spread of the centres, relative to that of the vectors around them.
+    separation: f32,
+    /// Added to every value.
+    offset: f32,
+}
+
+struct Collection {
+    distribution: Distribution,
+    random: StdRng,
+    owner: Owner,
+    /// The topic and the vector of each row; `None` once it is deleted.
+    rows: Vec<Option<(usize, Vec<f32>)>>,
+}
+
+impl Collection {
+    /// Writes the rows one topic after another, and merges them into one run.
+    async fn create(distribution: Distribution) -> Self {
+        let owner = Owner::create().await;
+        let field =
+            json!({"dimensions": distribution.dimension_count, "metric": distribution.metric});
+        owner.tenant.update_schema(parse(json!({"vectors": {"v": field}}))).await.unwrap();
+        let mut collection = Self {
+            distribution,
+            random: StdRng::seed_from_u64(1),
+            owner,
+            rows: vec![None; ROW_COUNT],
+        };
+        collection.write_rows((0..ROW_COUNT).map(|row| (row, row * TOPIC_COUNT / ROW_COUNT))).await;
+        collection.owner.tenant.compact().await.unwrap();
+        collection
+    }
+
+    fn generate_vector(&mut self, topic: usize) -> Vec<f32> {
+        let Distribution { dimension_count, separation, offset, .. } = self.distribution;
+        let mut center = StdRng::seed_from_u64(100 + topic as u64);
+        let generate_value = |_| {
+            offset
+                + separation * center.random_range(-1.0..1.0)
+                + self.random.random_range(-1.0..1.0)
+        };
+        (0..dimension_count).map(generate_value).collect()
+    }
+
+    async fn write_rows(&mut self, rows: impl Iterator<Item = (usize, usize)>) {
+        let mut operations = Vec::new();
+        for (row, topic) in rows {
+            let vector = self.generate_vector(topic);
+            operations.push(upsert(
+                &format!("{row:05}"),
+                json!({"v": vector, "topic": topic, "slot": row % 1000}),
+            ));
+            self.rows[row] = Some((topic, vector));
+        }
+        for batch in operations.chunks(6000) {
+            self.owner.commit(batch.into()).await;
+        }
+    }
+
+    fn compute_distance(&self, left: &[f32], right: &[f32]) -> f64 {
+        let sum = |term: fn(f64, f64) -> f64| -> f64 {
+            left.iter().zip(right).map(|(&left, &right)| term(left.into(), right.into())).sum()
+        };
+        match self.distribution.metric {
+            "cosine" => 1.0 - sum(|a, b| a * b) / (sum(|a, _| a * a) * sum(|_, b| b * b)).sqrt(),
+            "dot" => -sum(|a, b| a * b),
+            _ => sum(|a, b| (a - b) * (a - b)).sqrt(),
+        }
+    }
+
+    /// Checks that results are full, allowed and at their exact distances, and that their recall
+    /// is at least 0.95. Queries come from the first five topics.
+    async fn check_recall(&mut self, filter: Value, is_allowed: impl Fn(usize, usize) -> bool) {
+        let mut found_count = 0;
+        for index in 0..QUERY_COUNT {
+            let query = self.generate_vector(index % 5);
+            let get_distance = |row: usize| {
+                let (_, vector) =
+                    self.rows[row].as_ref().filter(|(topic, _)| is_allowed(row, *topic))?;
+                Some(self.compute_distance(&query, vector))
+            };
+            let mut distances: Vec<f64> = (0..ROW_COUNT).filter_map(get_distance).collect();
+            let tenth_distance = *distances.select_nth_unstable_by(9, f64::total_cmp).1;
+            let search = json!({"type": "search", "vector": {"field": "v", "value": query}, "filter": filter});
+            let results = self.owner.query_one(search).await.rows.unwrap();
+            assert_eq!(results.len(), 10);
+            for result in results {
+                let expected =
+                    get_distance(result.id.parse().unwrap()).expect("the row is allowed");
+                assert!(
+                    (result.distance.unwrap() - expected).abs() <= 1e-9 * expected.abs().max(1.0)
+                );
+                found_count += usize::from(expected <= tenth_distance);
+            }
+        }
+        let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
+        assert!(recall >= 0.95, "recall {recall} of {:?} under {filter}", self.distribution);
+    }
+
+    async fn check_filters(&mut self) {
+        for limit in [1000, 300, 30, 2] {
+            self.check_recall(json!({"slot": {"$lt": limit}}), |row, _| row % 1000 < limit).await;
+        }
+        self.check_recall(json!({"topic": {"$gte": 30}}), |_, topic| topic >= 30).await;
+    }
+}
+
+const CLUSTERED: Distribution =
+    Distribution { metric: "cosine", dimension_count: 48, separation: 1.5, offset: 0.0 };
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_under_filters_for_every_metric_and_distribution() {
+    for distribution in [
+        CLUSTERED,
+        Distribution { separation: 0.0, ..CLUSTERED },
+        Distribution { offset: 10.0, ..CLUSTERED },
+        Distribution { metric: "dot", offset: 0.5, ..CLUSTERED },
+        Distribution { metric: "euclidean", dimension_count: 24, separation: 0.5, offset: 1e4 },
+        Distribution { metric: "euclidean", dimension_count: 8, separation: 1000.0, offset: 0.0 },
+    ] {
+        Collection::create(distribution).await.check_filters().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_after_overwrites_deletions_and_a_takeover() {
+    let mut collection = Collection::create(CLUSTERED).await;
+    // The topics of the queries lose most of their rows, and stay in the same run.
+    let deleted_rows = (0..3000).filter(|row| row % 400 != 0);
+    let mut operations = Vec::new();
+    for row in deleted_rows {
+        collection.rows[row] = None;
+        operations.push(json!({"op": "delete", "id": format!("{row:05}")}));
+    }
+    collection.owner.commit(operations.into()).await;
+    collection.check_filters().await;
+    collection.write_rows((4000..22_000).map(|row| (row, row % TOPIC_COUNT))).await;
+    collection.check_filters().await;
+    collection.owner.tenant.checkpoint().await.unwrap();
+    collection.owner = collection.owner.take_over().await;
+    collection.check_filters().await;
+}
