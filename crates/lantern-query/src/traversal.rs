@@ -24,8 +24,6 @@ use crate::row_set::RowSet;
 /// The adjacency lists that one round reads concurrently, and the edges that it may read in total.
 const MAX_ROUND_LISTS: usize = 4096;
 const MAX_ROUND_EDGES: usize = 32_768;
-/// Fewer lists than this are read in one round trip even without a prefetch.
-const MIN_PREFETCHED_NODES: usize = 32;
 /// A visit, its map entry and its frontier entries, without the heap part of a long id.
 const VISIT_BYTES: usize = 160;
 
@@ -69,14 +67,13 @@ fn get_directions(step: &TraversalStep) -> &'static [Direction] {
     }
 }
 
-async fn prefetch_edges(
+async fn prefetch_edge_directories(
     execution: &Execution<'_>,
     step: &TraversalStep,
-    nodes: &[&str],
 ) -> Result<(), ApiError> {
     let mut reads = Vec::new();
     for &direction in get_directions(step) {
-        reads.push(execution.snapshot.prefetch_edges(direction, nodes));
+        reads.push(execution.snapshot.prefetch_edge_directories(direction));
     }
     Ok(try_join_all(reads).await.map(drop)?)
 }
@@ -141,7 +138,7 @@ impl<'a> Traversal<'a> {
                 // The edge directories load while a search is still finding the start nodes.
                 let evaluation = async { OptionFuture::from(filter).await.transpose() };
                 let (matching_rows, ()) =
-                    try_join(evaluation, prefetch_edges(execution, step, &[])).await?;
+                    try_join(evaluation, prefetch_edge_directories(execution, step)).await?;
                 Ok(StepState {
                     step,
                     matching_rows,
@@ -236,13 +233,8 @@ impl<'a> Traversal<'a> {
         let mut page_size = needed_count.clamp(16, 1024);
         loop {
             let free_count = MAX_ROUND_LISTS.saturating_sub(lists.len()) / directions.len();
-            let nodes: Vec<_> = unopened_nodes.by_ref().take(free_count).collect();
-            let get_id = |node: &FrontierNode| self.visits[node.visit_index as usize].id.as_str();
-            let ids: Vec<_> = nodes.iter().map(get_id).collect();
-            if ids.len() >= MIN_PREFETCHED_NODES {
-                prefetch_edges(self.execution, step, &ids).await?;
-            }
-            for (node, id) in nodes.into_iter().zip(ids) {
+            for node in unopened_nodes.by_ref().take(free_count) {
+                let id = &self.visits[node.visit_index as usize].id;
                 let label = step.label.as_deref();
                 let open = |&direction| (node, EdgePages::new(direction, Some(id), label));
                 lists.extend(directions.iter().map(open));

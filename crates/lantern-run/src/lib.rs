@@ -34,7 +34,9 @@ pub use container::{
     BLOCK_OVERHEAD_BYTES, BlockAddress, BlockList, BlockStream, Destination, QUERY_READ_OPTIONS,
     Run, RunReference, RunStore, RunWriter, Section, SectionId, verify_run,
 };
-pub use edges::{DeadEdges, Direction, Edge, EdgePattern, EdgePatternSet, EdgeScan};
+pub use edges::{
+    DeadEdges, Direction, Edge, EdgePattern, EdgePatternSet, EdgeScan, EdgeScanBatch, EdgeScanner,
+};
 pub use error::RunError;
 pub use keys::IdBatch;
 pub use lantern_cache::ReadOptions;

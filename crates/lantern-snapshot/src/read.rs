@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use lantern_run::{
-    DeadEdges, Edge, EdgePatternSet, EdgeScan, FilterUse, IdBatch, QUERY_READ_OPTIONS, RequestKey,
-    RequestRecord, Row, RunError, VectorField,
+    Direction, Edge, EdgeScan, EdgeScanBatch, EdgeScanner, FilterUse, IdBatch, QUERY_READ_OPTIONS,
+    RequestKey, RequestRecord, Row, RunError, VectorField,
 };
 
 use crate::edge_marks::MarkChain;
-use crate::{Part, Snapshot};
+use crate::{Part, PartKind, Snapshot};
 
-/// How many scans of [`Snapshot::scan_edges_batch`] wait for the bucket at once.
-const CONCURRENT_EDGE_SCANS: usize = 64;
+/// A batch of more scans resolves the pending edge deletions instead of checking each edge.
+const MAX_CHECKED_SCANS: usize = 2048;
 
 /// Where a row is in one snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,16 +107,11 @@ impl Snapshot {
         Ok(self.scan_edges_batch(std::slice::from_ref(scan)).await?.swap_remove(0))
     }
 
-    /// Loads the edge directories of `direction`, and then the first edges of all `nodes` in one
-    /// coalesced read for each run. Scans of many nodes take many round trips without it.
-    pub async fn prefetch_edges(
-        &self,
-        direction: lantern_run::Direction,
-        nodes: &[&str],
-    ) -> Result<(), RunError> {
+    /// Loads the edge directories of `direction`, which large runs keep outside their headers.
+    pub async fn prefetch_edge_directories(&self, direction: Direction) -> Result<(), RunError> {
         let mut reads = Vec::new();
-        for part in self.0.parts.iter().filter(|part| part.get_kind() == crate::PartKind::Stored) {
-            reads.push(part.data.prefetch_edges(direction, nodes, QUERY_READ_OPTIONS));
+        for part in self.0.parts.iter().filter(|part| part.get_kind() == PartKind::Stored) {
+            reads.push(part.data.prefetch_edge_directory(direction, QUERY_READ_OPTIONS));
         }
         try_join_all(reads).await.map(drop)
     }
@@ -127,57 +121,47 @@ impl Snapshot {
         &self,
         scans: &[EdgeScan<'_>],
     ) -> Result<Vec<Vec<Edge>>, RunError> {
-        let mut preparations = Vec::new();
-        for part in self.load_parts().await? {
-            if part.data.get_summary().edge_count > 0 {
-                preparations.push(prepare_scans(part));
+        let batch = EdgeScanBatch::new(scans);
+        let parts = self.load_parts().await?;
+        let mut reads = Vec::new();
+        for direction in [Direction::Outgoing, Direction::Incoming] {
+            if scans.iter().any(|scan| scan.direction == direction) {
+                for part in parts.iter().filter(|part| part.data.get_summary().edge_count > 0) {
+                    reads.push(scan_part(part, &batch, direction, scans.len()));
+                }
             }
         }
-        let chains = try_join_all(preparations).await?;
-        let parts: Vec<ScannedPart> = (chains.iter())
-            .map(|(part, chain)| ScannedPart {
-                part,
-                dead_edges: &chain.resolved,
-                pending_deletions: chain
-                    .batches
-                    .iter()
-                    .map(|batch| batch.get_pattern_set())
-                    .collect(),
-            })
-            .collect();
-        let mut pages = Vec::with_capacity(scans.len());
-        for scan in scans {
-            pages.push(scan_parts(&parts, scan));
+        let mut pages = vec![Vec::new(); scans.len()];
+        for (index, edge) in try_join_all(reads).await?.into_iter().flatten() {
+            pages[index].push(edge);
         }
-        stream::iter(pages).buffered(CONCURRENT_EDGE_SCANS).try_collect().await
+        for (edges, scan) in pages.iter_mut().zip(scans) {
+            // The stable sort merges the sorted pages of the parts instead of sorting from scratch.
+            edges.sort_by(|left: &Edge, right| {
+                left.get_sort_key(scan.direction).cmp(&right.get_sort_key(scan.direction))
+            });
+            edges.truncate(scan.limit);
+        }
+        Ok(pages)
     }
 }
 
-struct ScannedPart<'a> {
-    part: &'a Part,
-    dead_edges: &'a DeadEdges,
-    pending_deletions: Vec<&'a EdgePatternSet>,
-}
-
-async fn prepare_scans(part: &Part) -> Result<(&Part, MarkChain), RunError> {
-    let chain = part.edge_marks.get_chain();
-    if chain.is_cheaper_to_check() {
-        return Ok((part, chain));
+async fn scan_part(
+    part: &Part,
+    batch: &EdgeScanBatch<'_>,
+    direction: Direction,
+    scan_count: usize,
+) -> Result<Vec<(usize, Edge)>, RunError> {
+    let mut chain = part.edge_marks.get_chain();
+    if !chain.is_cheaper_to_check() || scan_count > MAX_CHECKED_SCANS {
+        let resolved = part.resolve_dead_edges(QUERY_READ_OPTIONS).await?;
+        chain = MarkChain { resolved, batches: Vec::new() };
     }
-    let resolved = part.resolve_dead_edges(QUERY_READ_OPTIONS).await?;
-    Ok((part, MarkChain { resolved, batches: Vec::new() }))
-}
-
-async fn scan_parts(parts: &[ScannedPart<'_>], scan: &EdgeScan<'_>) -> Result<Vec<Edge>, RunError> {
-    let mut pages = Vec::with_capacity(parts.len());
-    for ScannedPart { part, dead_edges, pending_deletions } in parts {
-        pages.push(part.data.scan_edges(scan, dead_edges, pending_deletions, QUERY_READ_OPTIONS));
-    }
-    let mut edges: Vec<Edge> = try_join_all(pages).await?.into_iter().flatten().collect();
-    // The stable sort merges the sorted pages instead of sorting from scratch.
-    edges.sort_by(|left, right| {
-        left.get_sort_key(scan.direction).cmp(&right.get_sort_key(scan.direction))
-    });
-    edges.truncate(scan.limit);
-    Ok(edges)
+    let scanner = EdgeScanner {
+        part: &part.data,
+        dead_edges: &chain.resolved,
+        pending_deletions: chain.batches.iter().map(|batch| batch.get_pattern_set()).collect(),
+        options: QUERY_READ_OPTIONS,
+    };
+    scanner.scan_batch(batch, direction).await
 }

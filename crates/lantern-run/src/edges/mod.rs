@@ -22,7 +22,7 @@ use lantern_index::codec::{DecodeError, Reader, write_varint};
 pub(crate) use build::{encode_tables, merge_edges};
 pub use delete::DeadEdges;
 pub use pattern::{EdgePattern, EdgePatternSet};
-pub use scan::EdgeScan;
+pub use scan::{EdgeScan, EdgeScanBatch, EdgeScanner};
 
 use crate::SectionId;
 use crate::table::Entry;

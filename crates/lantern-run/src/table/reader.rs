@@ -117,7 +117,7 @@ impl<'a> TableReader<'a> {
     }
 
     /// Returns the blocks that can hold a key that starts with `prefix`.
-    pub(super) fn find_blocks_by_prefix(&self, prefix: &[u8]) -> Range<usize> {
+    pub fn find_blocks_by_prefix(&self, prefix: &[u8]) -> Range<usize> {
         let Some(directory) = self.get_directory() else { return 0..1 };
         let start = directory.find_block_by_key(prefix);
         let mut end = (start + 1).min(directory.blocks.len());
@@ -155,15 +155,6 @@ impl<'a> TableReader<'a> {
         };
         let cursors: Result<_, _> = blocks.into_iter().zip(block_indexes).map(open_block).collect();
         cursors.map_err(|cause| self.report_corruption(cause))
-    }
-
-    /// Loads the block in which each of `keys` would be into the cache, in one round trip.
-    pub async fn prefetch_keys(&self, keys: &[Vec<u8>]) -> Result<(), RunError> {
-        let mut block_indexes: Vec<_> =
-            keys.iter().map(|key| self.find_block_by_key(key)).collect();
-        block_indexes.sort_unstable();
-        block_indexes.dedup();
-        self.read_blocks(&block_indexes).await.map(drop)
     }
 
     /// Calls `visit` with the index of each of `ordinals` and its entry, in any order.

@@ -15,6 +15,7 @@ mod support;
 use std::time::Duration;
 
 use clap::Parser;
+use lantern_index::attribute::{DictionaryBuilder, RowKeys};
 use lantern_tenant::TenantOptions;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
@@ -57,8 +58,11 @@ async fn measure_action(action: impl Future) -> (Duration, usize) {
     (get_cpu_time() - start_time, heap::get_peak_bytes() - start_bytes)
 }
 
-/// Returns the medians of the samples as table cells.
-async fn repeat_case(count: u32, mut run_once: impl AsyncFnMut() -> (Duration, usize)) -> String {
+/// Returns the number of samples, and their medians as table cells.
+async fn repeat_case(
+    count: u32,
+    mut run_once: impl AsyncFnMut() -> (Duration, usize),
+) -> (u32, String) {
     let (mut times, mut sizes) = (Vec::new(), Vec::new());
     let end_time = get_cpu_time() + TIME_PER_REPETITION * count;
     while times.len() < 3 || (times.len() < count as usize && get_cpu_time() < end_time) {
@@ -68,13 +72,24 @@ async fn repeat_case(count: u32, mut run_once: impl AsyncFnMut() -> (Duration, u
     }
     times.sort();
     sizes.sort();
-    format!("{:.3} | {}", times[times.len() / 2].as_secs_f64() * 1e3, sizes[sizes.len() / 2] >> 10)
+    let (time, size) = (times[times.len() / 2], sizes[sizes.len() / 2]);
+    (times.len() as u32, format!("{:.3} | {}", time.as_secs_f64() * 1e3, size >> 10))
 }
 
 /// Serializes the reply too, as a node does.
 async fn run_query(owner: &Owner, request: lantern_api::QueryRequest) {
     let response = owner.tenant.query(request).await.expect("the query succeeds");
     std::hint::black_box(serde_json::to_vec(&response).expect("a reply is JSON"));
+}
+
+async fn measure_query(owner: &Owner, request: Value) -> (Duration, usize) {
+    measure_action(run_query(owner, parse(request))).await
+}
+
+/// Merges run on the same thread, and would be counted in the CPU time of a case.
+async fn wait_for_merges(owner: &Owner) {
+    support::sleep_seconds(600).await;
+    assert!(!owner.tenant.get_statistics().is_busy, "merges still run after 600 simulated seconds");
 }
 
 /// A commit is applied to the snapshot by the next read, so that is part of its cost.
@@ -86,6 +101,25 @@ async fn commit_and_apply(owner: &Owner, operations: Value) -> (Duration, usize)
     measure_action(async {
         owner.tenant.commit(commit).await.expect("the commit succeeds");
         run_query(owner, read).await;
+    })
+    .await
+}
+
+/// The share of the attribute index in a checkpoint: key extraction and inversion.
+async fn index_attributes(workload: &mut Workload) -> (Duration, usize) {
+    let encode_fields = |key| {
+        let mut fields = workload.generate_chunk(key)[0]["fields"].take();
+        fields.as_object_mut().expect("fields are an object").remove("vector");
+        fields.to_string()
+    };
+    let rows: Vec<_> = (0..1000).map(encode_fields).collect();
+    measure_action(async {
+        let extract =
+            |row: &String| RowKeys::extract(row.as_bytes(), [0]).expect("the row is JSON");
+        let row_keys: Vec<_> = rows.iter().map(extract).collect();
+        let mut builder = DictionaryBuilder::default();
+        (0..).zip(&row_keys).for_each(|(ordinal, keys)| builder.add_row(ordinal, keys));
+        std::hint::black_box(builder.finish(rows.len()));
     })
     .await
 }
@@ -105,7 +139,7 @@ async fn load_tenant(workload: &mut Workload, row_count: usize) -> Owner {
             owner.commit((0..count).flat_map(|_| workload.generate_overwrite()).collect()).await;
         }
     }
-    support::sleep_seconds(30).await;
+    wait_for_merges(&owner).await;
     owner.tenant.warm().await.expect("the runs are readable");
     owner
 }
@@ -126,21 +160,22 @@ async fn main() {
 
     let mut warm_cells = Vec::new();
     for (_, generate) in QUERIES.iter().filter(|(name, _)| is_selected(name)) {
-        let run_once = async || {
-            let request = parse(workload.generate_request(*generate));
-            measure_action(run_query(&owner, request)).await
-        };
-        warm_cells.push(repeat_case(arguments.repetitions, run_once).await);
+        // The first pass of the same requests brings their blocks into the memory cache.
+        let mut first_pass = workload.clone();
+        let run_once = async || measure_query(&owner, first_pass.generate_request(*generate)).await;
+        let count = repeat_case(arguments.repetitions, run_once).await.0;
+        let run_once = async || measure_query(&owner, workload.generate_request(*generate)).await;
+        warm_cells.push(repeat_case(count, run_once).await.1);
     }
     println!("| Commit | CPU ms | Peak KiB |\n|---|---|---|");
     for (name, generate) in COMMITS.iter().filter(|(name, _)| is_selected(name)) {
         let run_once = async || commit_and_apply(&owner, generate(&mut workload)).await;
-        println!("| {name} | {} |", repeat_case(arguments.repetitions, run_once).await);
+        println!("| {name} | {} |", repeat_case(arguments.repetitions, run_once).await.1);
     }
 
     // Without a tail to replay, a takeover reads no run before the query does.
     owner.tenant.checkpoint().await.expect("the checkpoint succeeds");
-    support::sleep_seconds(30).await;
+    wait_for_merges(&owner).await;
     println!(
         "\n| Query | Warm CPU ms | Peak KiB | Cold ms | GETs | KiB read |\n|---|---|---|---|---|---|"
     );
@@ -171,6 +206,7 @@ async fn main() {
             "delete the hub",
             commit_and_apply(&owner, json!([{"op": "delete", "id": "hub"}])).await,
         );
+        print_row("index the attributes of 1,000 rows", index_attributes(&mut workload).await);
         let drop_field =
             async { owner.tenant.drop_field("year").await.expect("the drop succeeds") };
         print_row("drop a field", measure_action(drop_field).await);

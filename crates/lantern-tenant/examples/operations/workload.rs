@@ -114,6 +114,7 @@ fn create_edge(source: &str, label: &str, target: &str) -> Value {
     json!({"op": "upsert_edge", "source": source, "label": label, "target": target})
 }
 
+#[derive(Clone)]
 pub struct Workload {
     random: SmallRng,
     row_count: usize,
