@@ -19,6 +19,8 @@ use lantern_run::QUERY_READ_OPTIONS;
 
 /// The members of one `$and` or `$or` that are evaluated at once. Each holds a bitmap of all rows.
 const MAX_CONCURRENT_MEMBERS: usize = 16;
+/// An estimate for the future of one member that waits for its turn.
+const OPERAND_BYTES: usize = 1024;
 const ID_BATCH_SIZE: usize = 4096;
 
 /// The rows that a traversal in `$reachable` may use.
@@ -45,6 +47,8 @@ where
         match filter {
             Filter::And(members) => {
                 let conjunction = Conjunction::from_members(members);
+                let operand_count = conjunction.comparisons.len() + conjunction.other_members.len();
+                let _reservation = execution.budget.reserve(operand_count * OPERAND_BYTES)?;
                 let mut operands = Vec::new();
                 for (path, conditions) in conjunction.comparisons {
                     operands.push(evaluate_conditions(execution, path, conditions).boxed());
@@ -56,6 +60,7 @@ where
                 rows.map_or_else(|| Ok(create_empty()?.negate()), Ok)
             }
             Filter::Or(members) => {
+                let _reservation = execution.budget.reserve(members.len() * OPERAND_BYTES)?;
                 let evaluate = |member| evaluate_filter(execution, member, visibility);
                 let operands = members.iter().map(evaluate).collect();
                 combine_operands(operands, FixedBitSet::union_with)
