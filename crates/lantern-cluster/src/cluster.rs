@@ -17,6 +17,12 @@ use crate::{
 const MAX_HEALTHY_POLL_TIME: Duration = Duration::from_millis(500);
 const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
 
+/// More unanswered attempts than a lone commit on an idle node makes.
+const MIN_SUSPICIOUS_ATTEMPT_COUNT: u64 = 8;
+
+/// A majority that has deposed this node evicts it within this time.
+const DEPOSITION_RETENTION: Duration = Duration::from_secs(8);
+
 /// The timing of failure detection.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -75,6 +81,7 @@ pub(crate) struct State {
     /// The start of the read of the member list that has not been answered yet.
     pub pending_poll_start: Option<Duration>,
     pub has_left: bool,
+    deposition_expiry: Duration,
     last_bucket_trouble: Duration,
     /// The bucket stall as of the last tick. It grows by one interval a tick, so that it does not
     /// include a pause of this process.
@@ -169,6 +176,13 @@ impl Cluster {
         self.measure_bucket_stall(&self.0.state.lock())
     }
 
+    /// Records that another node has sealed this node's stream or claimed one of its tenants.
+    pub fn record_deposition(&self) {
+        let mut state = self.0.state.lock();
+        state.deposition_expiry = self.0.runtime.now() + DEPOSITION_RETENTION;
+        self.publish_view(&state);
+    }
+
     /// Tells all members to place no more tenants on this node.
     pub fn start_draining(&self) {
         let mut state = self.0.state.lock();
@@ -247,7 +261,7 @@ impl Cluster {
         }
     }
 
-    fn broadcast_report(&self, state: &mut State) {
+    pub(crate) fn broadcast_report(&self, state: &mut State) {
         state.peers.values().for_each(|peer| peer.probe_request.notify_one());
         self.publish_view(state);
     }
@@ -255,7 +269,11 @@ impl Cluster {
     fn publish_view(&self, state: &State) {
         let observe = |id: NodeId| match state.peers.get(&id) {
             Some(peer) => peer.observation.clone(),
-            None => Observation { is_unreachable: false, report: self.create_local_report(state) },
+            None => Observation {
+                is_unreachable: false,
+                was_deposed: self.0.runtime.now() < state.deposition_expiry,
+                report: self.create_local_report(state),
+            },
         };
         let view = Arc::new(ClusterView::compute(&state.list, observe, &self.get_view()));
         self.0
@@ -268,7 +286,7 @@ impl Cluster {
         const TICKS_PER_NOMINATION: u64 = 8;
         let mut previous_counts = (0, 0);
         for tick in 0u64.. {
-            let metrics = self.0.bucket.get_metrics();
+            let (metrics, health) = (self.0.bucket.get_metrics(), self.0.bucket.get_health());
             let RequestCounts { put, get, head, list, delete } = metrics.requests;
             let counts =
                 (put + get + head + list + delete, metrics.throttled_count + metrics.failure_count);
@@ -284,6 +302,13 @@ impl Cluster {
                         .is_some_and(|start| now - start > MAX_HEALTHY_POLL_TIME)
                 {
                     state.last_bucket_trouble = now;
+                }
+                // When other requests go unanswered, an early poll starts the stall's clock sooner.
+                if state.pending_poll_start.is_none()
+                    && health.attempts_since_success >= MIN_SUSPICIOUS_ATTEMPT_COUNT
+                    && health.time_since_success > self.0.options.probe_interval / 2
+                {
+                    self.0.poll_request.notify_one();
                 }
                 state.counted_bucket_stall = (self.measure_bucket_stall(&state))
                     .min(state.counted_bucket_stall + self.0.options.probe_interval);

@@ -17,8 +17,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// resumes from a pause evicts nobody before it has probed again.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A failed member is evicted after 5 s. Its takeover does not wait for that.
-const EVICTION_TICK_COUNT: u32 = 20;
+/// A failed member is evicted within 0.5 s. Its takeover does not wait for that, but an isolated
+/// node learns of its failure this way, and the next failure needs a smaller majority.
+const EVICTION_TICK_COUNT: u32 = 2;
 
 /// A member that no reachable node reaches is challenged after 0.5 s without a majority.
 const CHALLENGE_DELAY_TICK_COUNT: u32 = 2;
@@ -84,7 +85,11 @@ impl Cluster {
             list.evict_members(|member| member.peer.id == id);
             list.evicted_nodes.retain(|evicted| *evicted != id || needs_sweep);
         });
-        update.await.map(drop)
+        update.await?;
+        // The others should learn of this before connections are refused, or they see a failure.
+        self.broadcast_report(&mut self.0.state.lock());
+        sleep(TICK_INTERVAL).await;
+        Ok(())
     }
 
     /// The last known list stands in for a missing or corrupt object.
@@ -157,6 +162,10 @@ impl Cluster {
         loop {
             sleep(TICK_INTERVAL).await;
             let (view, list) = (self.get_view(), self.0.state.lock().list.clone());
+            if view.members.iter().any(|member| member.health == Health::Unreachable) {
+                // Evictions and challenges then arrive only through the bucket.
+                self.0.poll_request.notify_one();
+            }
             tick_counts = self.count_ticks(&view, &list, &tick_counts);
             let mut edited = list.clone();
             self.edit_membership(&mut edited, &tick_counts);

@@ -48,6 +48,8 @@ impl MemberView {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Observation {
     pub is_unreachable: bool,
+    /// Whether another node has recently taken a tenant from it. Known only about this node.
+    pub was_deposed: bool,
     pub report: PeerReport,
 }
 
@@ -72,6 +74,7 @@ impl ClusterView {
         let observations: Vec<_> =
             list.members.iter().map(|member| (member, observe(member.peer.id))).collect();
         let member_count = observations.len();
+        let reachable_count = observations.iter().filter(|(_, seen)| !seen.is_unreachable).count();
         let members = observations.iter().map(|(member, observation)| {
             let id = member.peer.id;
             let witnesses = (observations.iter())
@@ -82,8 +85,12 @@ impl ClusterView {
                 && observation.report.bucket_stall >= BUCKET_LOSS_TIMEOUT
                 && witnesses.filter(|seen| seen.bucket_uptime >= MIN_WITNESS_BUCKET_UPTIME).count()
                     > (member_count - 1) / 2;
+            // A node in a minority hears no votes, but losing a tenant shows their result.
+            let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
             let health = match observation.is_unreachable {
-                _ if vote_count > member_count / 2 || has_lost_bucket => Health::Failed,
+                _ if vote_count > member_count / 2 || has_lost_bucket || is_outvoted => {
+                    Health::Failed
+                }
                 true => Health::Unreachable,
                 false => Health::Healthy,
             };

@@ -24,7 +24,7 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The first attempt on an orphaned stream or an unsettled tenant leaves the bucket to the
 /// takeovers for this long. The delay doubles after each failed attempt, up to the maximum.
-const FIRST_ATTEMPT_DELAY: Duration = Duration::from_secs(3);
+const FIRST_ATTEMPT_DELAY: Duration = Duration::from_secs(4);
 const MAX_ATTEMPT_DELAY: Duration = Duration::from_secs(60);
 
 /// A tenant that failed to open with `corruption` is not claimed again for this long.

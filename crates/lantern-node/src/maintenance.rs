@@ -102,6 +102,7 @@ impl Node {
                 self.abandon_all_tenants();
             }
             let tenants = self.0.table.list_open();
+            tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
             self.bound_tails(&tenants);
             if tick % TICKS_PER_SAMPLE == 0 {
                 tenants.iter().for_each(|open| self.sample_tenant(open));
@@ -112,7 +113,6 @@ impl Node {
     }
 
     fn sample_tenant(&self, open: &Arc<OpenTenant>) {
-        self.remove_deposed_tenant(open);
         let now = self.0.runtime.now();
         let totals = get_totals(&open.tenant);
         let mut activity = open.activity.lock();
@@ -184,6 +184,7 @@ impl Node {
         if open.tenant.get_log().is_deposed()
             && let Some(_transition) = self.0.table.begin_closing(open)
         {
+            self.0.cluster.record_deposition();
             self.abandon_tenant(open, "its log was sealed or claimed");
         }
     }

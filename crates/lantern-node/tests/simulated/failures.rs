@@ -100,13 +100,16 @@ async fn node_that_loses_its_peers_in_one_or_both_directions_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn isolated_node_with_its_own_clients_moves_no_tenant_back() {
+async fn isolated_node_sends_its_clients_away_and_moves_no_tenant_back() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
         cluster.network.isolate_address(&get_address(0));
+        sleep_seconds(3).await;
+        assert!(!cluster.get_node(0).node.is_ready());
         sleep_seconds(40).await;
         cluster.network.heal_partitions();
         for record in finish_traffic(&cluster, traffic).await.0 {
+            assert!(record.max_latency.as_secs() < 5, "{record:?}");
             assert_eq!(
                 record.owners.len(),
                 if record.owners[0] == 0 { 2 } else { 1 },
