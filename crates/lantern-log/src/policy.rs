@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use lantern_bucket::ErrorKind;
-
 /// The price of a GET relative to a PUT on S3.
 const PROBE_COST: f64 = 0.08;
 
@@ -44,7 +42,9 @@ pub struct FlushPolicy {
 }
 
 impl FlushPolicy {
-    /// The default for a stream that a node's tenants share.
+    /// The default for a stream that a node's tenants share. Fifteen such streams cost $15.30 an
+    /// hour when busy and $11.60 at light load. The second copy doubles the uploaded bytes and
+    /// takes about 30 ms off the p99; remove it on a store whose latencies are correlated.
     pub fn new_shared() -> Self {
         Self {
             busy_request_rate: 58.0,
@@ -112,8 +112,22 @@ impl Pacer {
         }
     }
 
-    pub(crate) fn get_policy(&self) -> &FlushPolicy {
-        &self.policy
+    /// Sets the recent fraction of this process's writes that the bucket throttled.
+    pub(crate) fn set_throttle_ratio(&mut self, throttle_ratio: f64) {
+        self.throttle_ratio = throttle_ratio;
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.throttle_ratio > OVERLOAD_THROTTLE_RATIO
+    }
+
+    /// Every slot in flight retries on its own, so an overloaded bucket gets few, larger segments.
+    pub(crate) fn get_max_pipeline_depth(&self) -> u64 {
+        self.policy.max_pipeline_depth.min(if self.is_overloaded() { 2 } else { u64::MAX })
+    }
+
+    pub(crate) fn get_max_segment_bytes(&self) -> u64 {
+        self.policy.max_segment_bytes * if self.is_overloaded() { 8 } else { 1 }
     }
 
     /// Returns the earliest time for a segment that is not full. After an idle period it is in
@@ -146,7 +160,7 @@ impl Pacer {
 
         let scale = |factor: &f64| Duration::from_secs_f64(factor * self.median_latency_seconds);
         let resend_interval = scale(&6.0).max(Duration::from_millis(300));
-        if self.throttle_ratio > OVERLOAD_THROTTLE_RATIO {
+        if self.is_overloaded() {
             return UploadPlan { resend_interval, ..UploadPlan::default() };
         }
         let hedge_delays = self.policy.hedge_delays.iter();
@@ -161,11 +175,8 @@ impl Pacer {
         }
     }
 
-    /// Records the latency of a PUT, or why it failed.
-    pub(crate) fn record_response(&mut self, response: Result<Duration, ErrorKind>) {
-        let is_throttled = response == Err(ErrorKind::Throttled);
-        self.throttle_ratio += (f64::from(is_throttled) - self.throttle_ratio) / 48.0;
-        let Ok(latency) = response else { return };
+    /// Records the latency of an answered PUT.
+    pub(crate) fn record_latency(&mut self, latency: Duration) {
         // Equal steps up and down converge on the median, and one stalled PUT moves it little.
         self.latency_sample_count = self.latency_sample_count.saturating_add(1);
         let step = 1.0 + (0.5 / f64::from(self.latency_sample_count).sqrt()).max(0.02);

@@ -143,12 +143,14 @@ impl StreamWriter {
 
     /// Starts a segment if one is due. Returns when to check again, or `None` to await a wakeup.
     fn flush_if_due(self: &Arc<Self>) -> Option<Duration> {
+        let throttle_ratio = self.log.0.store.bucket.get_health().write_throttle_ratio;
         let mut state = self.state.lock();
         let WriterState { queue, pacer, demand, .. } = &mut *state;
         let (slot, first_unconfirmed_slot) = (queue.get_next_slot(), queue.first_unconfirmed_slot);
-        let max_bytes = pacer.get_policy().max_segment_bytes;
+        pacer.set_throttle_ratio(throttle_ratio);
+        let max_bytes = pacer.get_max_segment_bytes();
         let has_work = queue.ready_bytes > 0 || demand.needs_segment;
-        if !has_work || slot >= first_unconfirmed_slot + pacer.get_policy().max_pipeline_depth {
+        if !has_work || slot >= first_unconfirmed_slot + pacer.get_max_pipeline_depth() {
             return None;
         }
         let now = self.log.0.runtime.now();

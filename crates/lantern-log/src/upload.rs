@@ -216,9 +216,9 @@ impl Upload<'_> {
             let (bucket, runtime) = (&writer.log.0.store.bucket, &writer.log.0.runtime);
             let sent_time = runtime.now() + transfer_time;
             let result = bucket.try_create(key, payload, Priority::Log).await;
-            let latency = runtime.now().saturating_sub(sent_time);
-            let response = result.as_ref().map(|_| latency).map_err(BucketError::get_kind);
-            writer.state.lock().pacer.record_response(response);
+            if result.is_ok() {
+                writer.state.lock().pacer.record_latency(runtime.now().saturating_sub(sent_time));
+            }
             Event::PutReturned(copy, result)
         };
         self.events.push(put.boxed());
