@@ -114,6 +114,21 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
         ("takeovers", "Tenants taken over from a failed owner", node.takeovers_total),
         ("moves", "Tenants handed to another node", node.moves_total),
         ("idle_releases", "Tenants released because they were idle", node.idle_releases_total),
+        ("checkpoints", "Memtables written to the bucket", node.tenant.checkpoint_count),
+        ("merges", "Background merges", node.tenant.merge_count),
+        (
+            "maintenance_failures",
+            "Failed checkpoints and merges",
+            node.tenant.failed_maintenance_count,
+        ),
+        ("run_written_bytes", "Bytes of runs written", node.tenant.written_run_bytes),
+        ("cache_memory_hits", "Blocks read from memory", node.cache.memory_hit_count),
+        ("cache_disk_hits", "Blocks read from the disk cache", node.cache.disk_hit_count),
+        ("cache_misses", "Blocks read from the bucket", node.cache.miss_count),
+        ("cache_disk_errors", "Failed or corrupt disk cache accesses", node.cache.disk_error_count),
+        ("bucket_uploaded_bytes", "Bytes sent to the bucket", node.bucket.uploaded_bytes),
+        ("bucket_downloaded_bytes", "Bytes read from the bucket", node.bucket.downloaded_bytes),
+        ("bucket_failures", "Bucket requests that timed out or failed", node.bucket.failure_count),
         ("bucket_throttled", "Bucket requests answered with 503", node.bucket.throttled_count),
     ] {
         registry.register(name, help, ConstCounter::new(value));
@@ -128,6 +143,10 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
         ("tail_segments", "Segments that a successor would read", node.tail_segment_count),
         ("request_memory_bytes", "Memory of requests in progress", node.request_memory_bytes),
         ("memory_bytes", "Memory of requests, memtables and the cache", node.memory_bytes),
+        ("memtable_bytes", "Log records that no checkpoint covers", node.tenant.memtable_bytes),
+        ("index_bytes", "Memory of run headers and dead marks", node.tenant.index_bytes),
+        ("cache_memory_bytes", "Size of the memory cache", node.cache.memory_bytes),
+        ("cache_disk_bytes", "Size of the disk cache", node.cache.disk_bytes),
         ("memory_limit_bytes", "The value of --memory-limit", node.memory_limit_bytes),
     ] {
         registry.register(name, help, ConstGauge::new(value));

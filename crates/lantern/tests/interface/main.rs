@@ -4,6 +4,7 @@
 
 mod access;
 mod commands;
+mod documentation;
 mod harness;
 mod limits;
 mod transfer;
