@@ -86,18 +86,21 @@ async fn measure_query(owner: &Owner, request: Value) -> (Duration, usize) {
     measure_action(run_query(owner, parse(request))).await
 }
 
-/// Merges run on the same thread, and would be counted in the CPU time of a case.
+/// Merges run on the same thread, and would be counted in the CPU time of a case. The wait also
+/// outlasts every cursor.
 async fn wait_for_merges(owner: &Owner) {
-    support::sleep_seconds(600).await;
-    assert!(!owner.tenant.get_statistics().is_busy, "merges still run after 600 simulated seconds");
+    support::sleep_seconds(1800).await;
+    assert!(
+        !owner.tenant.get_statistics().is_busy,
+        "merges still run after 1,800 simulated seconds"
+    );
 }
 
 /// A commit is applied to the snapshot by the next read, so that is part of its cost.
 async fn commit_and_apply(owner: &Owner, operations: Value) -> (Duration, usize) {
     let commit = parse(json!({"request_id": owner.create_request_id(), "operations": operations}));
-    let read = parse(
-        json!({"min_position": 0, "queries": [{"type": "edges", "source": "chunk:0", "limit": 1}]}),
-    );
+    let read =
+        parse(json!({"min_position": 0, "queries": [{"type": "edges", "source": "chunk:0"}]}));
     measure_action(async {
         owner.tenant.commit(commit).await.expect("the commit succeeds");
         run_query(owner, read).await;
