@@ -15,7 +15,7 @@ const FULL_COMMIT_RATE: f64 = 25_000.0;
 const FULL_TENANT_COUNT: f64 = 3_000.0;
 const QUERIES_PER_COMMIT: f64 = 0.1;
 const CORES_PER_NODE: usize = 2;
-const REQUESTS_PER_SECOND_PER_THREAD: f64 = 10_000.0;
+const REQUESTS_PER_SECOND_PER_THREAD: f64 = 6_000.0;
 const MAX_SECONDS: f64 = 86_400.0;
 const MAX_RATE: f64 = 10e6;
 
@@ -121,7 +121,7 @@ pub struct LoadArguments {
     /// Sends requests to the nodes in turn, which makes them forward.
     #[arg(long)]
     pub no_follow_owner: bool,
-    /// Threads that send the load [default: one for each 10,000 requests a second].
+    /// Threads that send the load [default: one for each 6,000 requests a second].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
 }

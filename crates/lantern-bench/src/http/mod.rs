@@ -8,4 +8,4 @@ mod workers;
 pub use connection::{TransportError, create_delivery, create_tls_connector};
 pub use endpoint::{Credentials, Endpoint, Request};
 pub use router::{AttemptObserver, RetryPolicy, Route, Router};
-pub use workers::Workers;
+pub use workers::{Workers, raise_thread_priority};

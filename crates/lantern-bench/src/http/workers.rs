@@ -18,6 +18,14 @@ pub fn get_thread_index() -> usize {
     THREAD_INDEX.get()
 }
 
+/// Keeps the nodes on this machine from delaying the load, as a client on another machine would
+/// not be. It needs privileges; without them the reported generator lag shows any delay.
+pub fn raise_thread_priority() {
+    // On Linux, this sets the priority of the calling thread only.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::setpriority_process(None, -10);
+}
+
 /// Dropping it stops the threads and cancels their tasks.
 pub struct Workers {
     runtimes: Vec<(Handle, oneshot::Sender<()>)>,
@@ -33,6 +41,7 @@ impl Workers {
             runtimes.push((runtime.handle().clone(), stop));
             std::thread::Builder::new().name(format!("load-{index}")).spawn(move || {
                 THREAD_INDEX.set(index);
+                raise_thread_priority();
                 let _ = runtime.block_on(stopped);
             })?;
         }

@@ -21,8 +21,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::arguments::Settings;
-use crate::http::{RetryPolicy, Router, Workers};
-use crate::report::{Recorder, RequestKind};
+use crate::http::{RetryPolicy, Router, Workers, raise_thread_priority};
+use crate::report::{Lag, Recorder, RequestKind};
 use dataset::Dataset;
 pub use tenant::{CommitMix, Tenant};
 use traffic::Traffic;
@@ -156,6 +156,7 @@ impl Driver {
             |(arrival, rate, min_sleep)| {
                 let (driver, workers) = (self.clone(), workers.clone());
                 tokio::task::spawn_blocking(move || {
+                    raise_thread_priority();
                     let random = driver.create_random(arrival as u64);
                     traffic::run_arrivals(
                         rate,
@@ -201,8 +202,9 @@ impl Driver {
         let is_admitted =
             self.in_flight_count.fetch_add(1, Ordering::Relaxed) < MAX_IN_FLIGHT_COUNT;
         let driver = self.clone();
+        let timer_lag = scheduled_at.elapsed();
         let request = async move {
-            let lag = scheduled_at.elapsed();
+            let lag = Lag { timer: timer_lag, total: scheduled_at.elapsed() };
             let policy = driver.get_retry_policy();
             let outcome = match arrival {
                 Arrival::Commit | Arrival::HotTenantCommit => {

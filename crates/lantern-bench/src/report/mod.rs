@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::arguments::Settings;
 use crate::faults::FaultKind;
 pub use latency::Latencies;
-pub use recorder::{LoadMeasurements, Recorder, RequestKind, RequestLatencies};
+pub use recorder::{Lag, LoadMeasurements, Recorder, RequestKind, RequestLatencies};
 pub use resources::{ResourceSample, ResourceSampler};
 pub use summary::Summary;
 

@@ -13,6 +13,13 @@ pub enum RequestKind {
     Query,
 }
 
+/// How long after its scheduled time a request was dispatched, and was taken up by its worker.
+#[derive(Clone, Copy, Debug)]
+pub struct Lag {
+    pub timer: Duration,
+    pub total: Duration,
+}
+
 /// Latencies by kind. `affected` tenants are those of the latest fault, or the hot tenant.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RequestLatencies<const DIGITS: u8 = 3> {
@@ -59,6 +66,7 @@ pub struct Second {
     /// The commits acknowledged in this second, of the other and of the affected tenants.
     pub acknowledged_count: u64,
     pub affected_acknowledged_count: u64,
+    pub max_lag_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,6 +81,8 @@ pub struct LoadMeasurements {
     pub latencies: RequestLatencies,
     /// From a request's scheduled time until the generator began to build it.
     pub generator_lag: Latencies,
+    /// The part of it before the dispatch. It is high if the machine stalls, not the workers.
+    pub timer_lag: Latencies,
     /// The latency of attempts that got a 429.
     pub overload_refusals: Latencies,
     /// Attempts that did not succeed, by cause.
@@ -84,6 +94,7 @@ impl LoadMeasurements {
     pub fn merge(&mut self, other: &Self) {
         self.latencies.merge(&other.latencies);
         self.generator_lag.merge(&other.generator_lag);
+        self.timer_lag.merge(&other.timer_lag);
         self.overload_refusals.merge(&other.overload_refusals);
         for (cause, ErrorCount { count, example }) in &other.errors {
             let empty = ErrorCount { count: 0, example: example.clone() };
@@ -92,6 +103,7 @@ impl LoadMeasurements {
         for (index, added) in other.seconds.iter().enumerate() {
             let second = self.get_second(index);
             second.latencies.merge(&added.latencies);
+            second.max_lag_ms = second.max_lag_ms.max(added.max_lag_ms);
             second.acknowledged_count += added.acknowledged_count;
             second.affected_acknowledged_count += added.affected_acknowledged_count;
         }
@@ -126,7 +138,7 @@ impl Recorder {
         kind: RequestKind,
         is_affected: bool,
         scheduled_at: Instant,
-        lag: Duration,
+        lag: Lag,
         is_success: bool,
     ) {
         let now = Instant::now();
@@ -140,9 +152,12 @@ impl Recorder {
             }
         }
         if let Some(index) = self.get_second_index(scheduled_at) {
-            self.measurements.generator_lag.record(Some(lag));
+            self.measurements.generator_lag.record(Some(lag.total));
+            self.measurements.timer_lag.record(Some(lag.timer));
+            let second = self.measurements.get_second(index);
+            second.max_lag_ms = second.max_lag_ms.max(lag.total.as_millis() as u64);
+            second.latencies.record(kind, is_affected, latency);
             self.measurements.latencies.record(kind, is_affected, latency);
-            self.measurements.get_second(index).latencies.record(kind, is_affected, latency);
         }
     }
 

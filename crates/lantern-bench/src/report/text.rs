@@ -84,7 +84,8 @@ impl Report {
         }
         write_latency_row(output, "hybrid queries", &summary.queries)?;
         write_latency_row(output, "overload refusals", &self.load.overload_refusals)?;
-        write_latency_row(output, "generator lag", &self.load.generator_lag)
+        write_latency_row(output, "generator lag", &self.load.generator_lag)?;
+        write_latency_row(output, "  of its timers alone", &self.load.timer_lag)
     }
 
     fn write_fault(&self, output: &mut Formatter, fault: &FaultReport) -> fmt::Result {
