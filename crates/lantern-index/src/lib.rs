@@ -4,7 +4,7 @@ pub mod attribute;
 pub mod bloom;
 pub mod codec;
 pub mod edge;
-mod prefetch;
+pub mod prefetch;
 pub mod table;
 
 pub mod text;

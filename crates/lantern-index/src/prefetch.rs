@@ -3,11 +3,16 @@
 
 const CACHE_LINE_BYTES: usize = 64;
 
-/// Starts loading `values` into the CPU cache. Does nothing on processors other than x86-64.
+/// How many rows ahead a scan of rows in memory prefetches.
+pub const ROW_PREFETCH_DISTANCE: usize = 12;
+
+/// Starts loading `value` into the CPU cache. Does nothing on processors other than x86-64.
 #[inline(always)]
-pub(crate) fn prefetch<T>(values: &[T]) {
-    let start = values.as_ptr().cast::<i8>();
-    for offset in (0..size_of_val(values)).step_by(CACHE_LINE_BYTES) {
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let misalignment = start.addr() % CACHE_LINE_BYTES;
+    let start = start.wrapping_sub(misalignment);
+    for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
         let _address = start.wrapping_add(offset);
         // SAFETY: SSE is part of x86-64, and a prefetch neither faults nor changes any state.
         #[cfg(target_arch = "x86_64")]

@@ -30,10 +30,23 @@ pub(crate) async fn keep_first_by_id<T>(
 ) -> Result<(), ApiError> {
     items.sort_unstable_by_key(|(_, location)| (location.part_index, location.ordinal));
     keep_first_with_ties(items, limit, |(left, _), (right, _)| compare(left, right));
-    let mut ties: Vec<_> = (items
-        .chunk_by_mut(|(left, _), (right, _)| compare(left, right).is_eq()))
-    .filter(|tie| tie[0].1.part_index != tie[tie.len() - 1].1.part_index)
-    .collect();
+    let ties = items.chunk_by_mut(|(left, _), (right, _)| compare(left, right).is_eq());
+    let ties = ties.filter(|tie| spans_parts(tie)).collect();
+    order_ties_by_id(execution, ties).await?;
+    items.truncate(limit);
+    Ok(())
+}
+
+/// Whether `tie`, which is sorted by location and not empty, has rows of several parts.
+pub(crate) fn spans_parts<T>(tie: &[(T, RowLocation)]) -> bool {
+    tie[0].1.part_index != tie[tie.len() - 1].1.part_index
+}
+
+/// Sorts each of `ties` by id, after one round trip for all of them.
+pub(crate) async fn order_ties_by_id<T>(
+    execution: &Execution<'_>,
+    mut ties: Vec<&mut [(T, RowLocation)]>,
+) -> Result<(), ApiError> {
     let locations: Vec<_> = ties.iter().flat_map(|tie| tie.iter().map(|item| item.1)).collect();
     let ids = execution.read_ids(&locations).await?;
     let mut remaining_ids = ids.as_slice();
@@ -44,7 +57,6 @@ pub(crate) async fn keep_first_by_id<T>(
         order.sort_by_key(|&index| tie_ids[index].as_str());
         apply_order(tie, order);
     }
-    items.truncate(limit);
     Ok(())
 }
 

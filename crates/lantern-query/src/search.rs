@@ -3,28 +3,28 @@
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
-use futures::future::try_join;
+use futures::future::{OptionFuture, join, try_join};
 use lantern_api::{
     ApiError, DEFAULT_CANDIDATE_COUNT, Fields, ID_FIELD, LimitPer, QueryResult, ResultRow,
     SearchQuery, limits::MAX_RESULT_COUNT,
 };
 use lantern_index::attribute::{collect_path_values, encode_exact_value};
 use lantern_run::Row;
-use lantern_snapshot::RowLocation;
+use lantern_snapshot::{RowLocation, Snapshot};
 use serde_json::Value;
 
 use crate::execution::Execution;
 use crate::filter::find_rows_with_only;
+use crate::fusion::{Side, fuse_sides};
 use crate::highlights::Highlighter;
 use crate::page::{ItemSize, Page};
+use crate::prefetch::overlap_prefetch;
 use crate::projection::{Projection, parse_stored_json};
 use crate::ranking::{keep_first_by_id, keep_first_with_ties};
 use crate::row_set::RowSet;
-use crate::text_search::search_text;
-use crate::vector_search::{HitUse, parse_query_vector, search_vector};
+use crate::text_search::{prefetch_postings, search_text};
+use crate::vector_search::{HitUse, parse_query_vector, prefetch_lists, search_vector};
 
-/// The constant of reciprocal rank fusion.
-const FUSION_RANK_OFFSET: f64 = 60.0;
 /// Up to this many hits are read whole before their ties are ordered. That saves a cold search the
 /// round trip for ids; fused scores tie in most searches.
 const MAX_UNORDERED_READ_COUNT: usize = 32;
@@ -60,9 +60,9 @@ pub(crate) fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) -> Option<f64> {
 }
 
 /// Rows with their scores.
-type RankedRows = Vec<(f64, RowLocation)>;
+pub(crate) type RankedRows = Vec<(f64, RowLocation)>;
 
-fn compare_scores(left: &f64, right: &f64) -> std::cmp::Ordering {
+pub(crate) fn compare_scores(left: &f64, right: &f64) -> std::cmp::Ordering {
     right.total_cmp(left)
 }
 
@@ -76,7 +76,9 @@ pub(crate) async fn run_search(
     let highlighter = (query.text.as_ref().filter(|_| !query.highlight.is_empty()))
         .map(|text| Highlighter::new(schema, text, &query.highlight))
         .transpose()?;
-    let allowed = execution.find_allowed_rows(query.filter.as_ref()).await?;
+    let prefetch = || prefetch_indexes(execution.snapshot, query, page.limit);
+    let allowed =
+        overlap_prefetch(execution.find_allowed_rows(query.filter.as_ref()), prefetch).await?;
     let mut ranked = match &query.limit_per {
         Some(limit_per) if limit_per.field != ID_FIELD => {
             Box::pin(rank_with_limit_per(execution, query, limit_per, allowed, page.limit)).await?
@@ -135,55 +137,63 @@ pub(crate) async fn run_search(
     Ok(QueryResult { rows: Some(result_rows), truncated, ..QueryResult::default() })
 }
 
-/// Returns at least the best `limit` rows and their ties, in any order.
+/// Returns how many rows one side of `query`, with these `candidates`, has to find.
+fn get_side_limit(query: &SearchQuery, candidates: Option<usize>, limit: usize) -> usize {
+    match query.vector.is_some() && query.text.is_some() {
+        true => candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT).max(limit),
+        false => limit,
+    }
+}
+
+/// Downloads the postings and the nearest lists, which most filters leave the same.
+async fn prefetch_indexes(snapshot: &Snapshot, query: &SearchQuery, limit: usize) {
+    let vector = query.vector.as_ref().map(|vector| {
+        prefetch_lists(snapshot, vector, get_side_limit(query, vector.candidates, limit))
+    });
+    let text = query.text.as_ref().map(|text| prefetch_postings(snapshot, text));
+    let _ = join(OptionFuture::from(vector), OptionFuture::from(text)).await;
+}
+
+/// Returns at least the best `limit` rows and their ties, in any order. A fused search with
+/// `limit_per` returns all its candidates.
 async fn find_candidates(
     execution: &Execution<'_>,
     query: &SearchQuery,
     allowed: &[FixedBitSet],
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
-    let is_hybrid = query.vector.is_some() && query.text.is_some();
-    let get_count = |candidates: Option<usize>| match is_hybrid {
-        true => candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT).max(limit),
-        false => limit,
-    };
-    // Fusion needs each side's exact ranks, so ties are ordered first.
-    let rank_side = |hits: Vec<Hit>, count, weight: Option<f64>| async move {
+    let snapshot = execution.snapshot;
+    let convert_hits = |hits: Vec<Hit>| -> RankedRows {
         let convert =
             |Hit { part_index, ordinal, score }| (score, RowLocation { part_index, ordinal });
-        let mut rows: RankedRows = hits.into_iter().map(convert).collect();
-        if is_hybrid {
-            keep_first_by_id(execution, &mut rows, count, compare_scores).await?;
-            for (rank, (score, _)) in (1..).zip(&mut rows) {
-                *score = weight.unwrap_or(1.0) / (FUSION_RANK_OFFSET + f64::from(rank));
-            }
+        hits.into_iter().map(convert).collect()
+    };
+    let (vector, text) = match (&query.vector, &query.text) {
+        (Some(vector), Some(text)) => (vector, text),
+        (Some(vector), None) => {
+            return search_vector(snapshot, vector, allowed, limit, HitUse::Results)
+                .await
+                .map(convert_hits);
         }
-        Ok::<_, ApiError>(rows)
+        (None, Some(text)) => {
+            return search_text(snapshot, text, allowed, limit).await.map(convert_hits);
+        }
+        (None, None) => return Ok(Vec::new()),
     };
-    let vector_side = async {
-        let Some(vector) = &query.vector else { return Ok(Vec::new()) };
-        let count = get_count(vector.candidates);
-        let hit_use = if is_hybrid { HitUse::Ranks } else { HitUse::Results };
-        let hits = search_vector(execution.snapshot, vector, allowed, count, hit_use).await?;
-        rank_side(hits, count, vector.weight).await
-    };
-    let text_side = async {
-        let Some(text) = &query.text else { return Ok(Vec::new()) };
-        let count = get_count(text.candidates);
-        let hits = search_text(execution.snapshot, text, allowed, count).await?;
-        rank_side(hits, count, text.weight).await
-    };
-    let (mut rows, text_rows) = try_join(vector_side, text_side).await?;
-    rows.extend(text_rows);
-    if is_hybrid {
-        rows.sort_by_key(|(_, location)| *location);
-        rows.dedup_by(|(score, location), (kept_score, kept_location)| {
-            let is_same_row = location == kept_location;
-            *kept_score += if is_same_row { *score } else { 0.0 };
-            is_same_row
-        });
-    }
-    Ok(rows)
+    let [vector_count, text_count] =
+        [vector.candidates, text.candidates].map(|count| get_side_limit(query, count, limit));
+    let (vector_hits, text_hits) = try_join(
+        search_vector(snapshot, vector, allowed, vector_count, HitUse::Ranks),
+        search_text(snapshot, text, allowed, text_count),
+    )
+    .await?;
+    let sides = [
+        Side::new(convert_hits(vector_hits), vector.weight, vector_count),
+        Side::new(convert_hits(text_hits), text.weight, text_count),
+    ];
+    let limit = if query.limit_per.is_some() { usize::MAX } else { limit };
+    let vector_field = snapshot.get_schema().vectors.get(&vector.field).copied();
+    fuse_sides(execution, sides, limit, vector_field.as_slice()).await
 }
 
 /// Returns the best `limit` rows within the cap of `limit_per`.

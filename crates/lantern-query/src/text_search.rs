@@ -6,9 +6,10 @@
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, TextQuery, limits};
+use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_index::text::{
-    AnalyzedText, Analyzer, Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, RunSearch,
-    ScoredRow,
+    AnalyzedText, Analyzer, Bm25Scorer, Clause, ClausePostings, FieldStatistics, ParsedQuery,
+    RunSearch, ScoredRow,
 };
 use lantern_run::text::TextBlocks;
 use lantern_run::{
@@ -74,6 +75,16 @@ pub(crate) async fn search_text(
     Ok(hits)
 }
 
+/// Starts the downloads that [`search_text`] will need, whatever the allowed rows.
+pub(crate) async fn prefetch_postings(
+    snapshot: &Snapshot,
+    query: &TextQuery,
+) -> Result<(), ApiError> {
+    let search = TextSearch::new(snapshot.get_schema(), query)?;
+    try_join_all(snapshot.load_parts().await?.iter().map(|part| search.read_blocks(part))).await?;
+    Ok(())
+}
+
 struct TextSearch<'a> {
     schema: &'a TenantSchema,
     field_ids: Vec<FieldId>,
@@ -91,7 +102,7 @@ struct Statistics {
 enum PartMatches<'a> {
     /// The postings of each clause.
     Run(&'a Run, Vec<Option<ClausePostings<'a>>>),
-    /// The live rows that have a term of the query, and for each its text of every field.
+    /// The live rows that may have a term of the query, and for each its text of every field.
     Memory { ordinals: Vec<u32>, texts: Vec<Option<&'a AnalyzedText>> },
 }
 
@@ -173,26 +184,32 @@ impl<'a> TextSearch<'a> {
         let clauses = self.query.get_clauses();
         let (mut ordinals, mut texts) = (Vec::new(), Vec::new());
         for (index, ordinal) in part.get_dead_rows().zeroes().enumerate() {
+            rows.get_rows()
+                .get(ordinal + ROW_PREFETCH_DISTANCE)
+                .inspect(|row| prefetch(&row.text_cache));
             let start = texts.len();
             for (&field_id, total) in self.field_ids.iter().zip(&mut statistics.fields) {
                 let text = rows.get_rows()[ordinal].get_analyzed_text(self.schema, field_id)?;
                 total.add_row(text.map(AnalyzedText::get_length));
                 texts.push(text);
             }
-            let mut has_term = false;
-            for (clause, total) in clauses.iter().zip(&mut statistics.document_frequencies) {
-                let is_match = texts[start + clause.field_index]
-                    .is_some_and(|text| text.contains_term(clause.term));
-                *total += u64::from(is_match);
-                has_term |= is_match;
-            }
-            if has_term {
+            let prefetch_term = |clause: &Clause| {
+                texts[start + clause.field_index]
+                    .is_some_and(|text| text.prefetch_term(clause.term))
+            };
+            if clauses.iter().fold(false, |may_match, clause| may_match | prefetch_term(clause)) {
                 ordinals.push(ordinal as u32);
             } else {
                 texts.truncate(start);
             }
             if index % 32 == 31 {
                 consume_budget().await;
+            }
+        }
+        for texts in texts.chunks(self.field_ids.len()) {
+            for (clause, total) in clauses.iter().zip(&mut statistics.document_frequencies) {
+                let has_term = |text: &AnalyzedText| !text.get_positions(clause.term).is_empty();
+                *total += u64::from(texts[clause.field_index].is_some_and(has_term));
             }
         }
         Ok(PartMatches::Memory { ordinals, texts })

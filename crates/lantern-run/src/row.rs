@@ -9,7 +9,7 @@ use lantern_index::codec::DecodeError;
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
-use crate::{FieldId, attribute, text};
+use crate::{FieldId, attribute, text, vector};
 
 /// The vectors of a row as little-endian `f32` values, in any order and at any alignment.
 pub type RowVectors = SmallVec<[(FieldId, Bytes); 1]>;
@@ -28,6 +28,7 @@ pub struct Row {
     pub vectors: RowVectors,
     pub attribute_cache: attribute::RowCache,
     pub text_cache: text::RowCache,
+    pub vector_cache: vector::RowCache,
 }
 
 impl Row {
@@ -44,6 +45,7 @@ impl Row {
             vectors,
             attribute_cache: Default::default(),
             text_cache: Default::default(),
+            vector_cache: Default::default(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The terms of one field of one row.
 
 use super::Term;
+use crate::prefetch::prefetch;
 
 /// Every term occurrence in a text, sorted by term and then by position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -8,13 +9,29 @@ pub struct AnalyzedText {
     terms: Box<[Term]>,
     positions: Box<[u32]>,
     length: u32,
+    /// A Bloom filter of the terms, which spares most absent ones a cache miss in `terms`.
+    filter: [u64; FILTER_WORD_COUNT],
+}
+
+/// About 10% false positives at 100 distinct terms.
+const FILTER_WORD_COUNT: usize = 8;
+
+/// Returns the index of a term's word in the filter, and its bits in that word.
+#[inline]
+fn get_filter_bits(term: Term) -> (usize, u64) {
+    ((term >> 12) as usize % FILTER_WORD_COUNT, 1 << (term % 64) | 1 << ((term >> 6) % 64))
 }
 
 impl AnalyzedText {
     /// `occurrences` are (term, position) pairs in order of position.
     pub(super) fn from_occurrences(occurrences: &[(Term, u32)], length: u32) -> Self {
         let sorted = sort_by_term(occurrences, |occurrence| occurrence.0);
+        let mut filter = [0; FILTER_WORD_COUNT];
+        for (index, bits) in sorted.iter().map(|occurrence| get_filter_bits(occurrence.0)) {
+            filter[index] |= bits;
+        }
         Self {
+            filter,
             terms: sorted.iter().map(|occurrence| occurrence.0).collect(),
             positions: sorted.iter().map(|occurrence| occurrence.1).collect(),
             length,
@@ -32,19 +49,30 @@ impl AnalyzedText {
     }
 
     #[inline]
-    fn find_first_index(&self, term: Term) -> usize {
-        find_first_term(self.terms.len(), |index| self.terms[index], term, 0..=Term::MAX)
+    fn may_contain(&self, term: Term) -> bool {
+        let (index, bits) = get_filter_bits(term);
+        self.filter[index] & bits == bits
     }
 
+    /// Returns false if `term` does not occur. Otherwise starts loading what a lookup will read.
     #[inline]
-    pub fn contains_term(&self, term: Term) -> bool {
-        self.terms.get(self.find_first_index(term)) == Some(&term)
+    pub fn prefetch_term(&self, term: Term) -> bool {
+        let may_contain = self.may_contain(term);
+        if may_contain {
+            let index = ((u128::from(term) * self.terms.len() as u128) >> 64) as usize;
+            prefetch(&self.terms[index.saturating_sub(6)..self.terms.len().min(index + 6)]);
+        }
+        may_contain
     }
 
     /// The ascending positions of `term`; empty if it does not occur.
     #[inline]
     pub fn get_positions(&self, term: Term) -> &[u32] {
-        let start = self.find_first_index(term);
+        if !self.may_contain(term) {
+            return &[];
+        }
+        let start =
+            find_first_term(self.terms.len(), |index| self.terms[index], term, 0..=Term::MAX);
         let count = self.terms[start..].iter().take_while(|&&other| other == term).count();
         &self.positions[start..start + count]
     }

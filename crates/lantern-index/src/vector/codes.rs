@@ -12,8 +12,11 @@ use lantern_api::Metric;
 
 use super::Quantizer;
 use super::centroids::ByteVectors;
-use super::simd::{compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize};
-use super::transform::RotationBuffer;
+use super::distance::decode_values;
+use super::simd::{
+    DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
+};
+use super::transform::{RotationBuffer, get_normalization};
 
 pub(super) const GROUP_SIZE: usize = 16;
 /// One 32-bit value for each vector of a group.
@@ -32,6 +35,60 @@ const FINE_STEP: f32 = 0.3352;
 pub struct EncodedChunk {
     pub coarse: Vec<u8>,
     pub fine: Vec<u8>,
+}
+
+/// The fine code of a vector that is in no run, under [`Quantizer::for_row_codes`].
+#[derive(Debug)]
+pub struct RowCode {
+    pub(super) offset: f32,
+    pub(super) code: Box<[u8]>,
+}
+
+impl RowCode {
+    pub fn new(metric: Metric, vector: &[u8]) -> Self {
+        let length = (vector.len() / 4).next_multiple_of(DIMENSION_ALIGNMENT);
+        let (mut buffer, mut levels) = (RotationBuffer::new(length), vec![0; length]);
+        let mut code = Vec::with_capacity(4 + length / 2);
+        let squared_norm = dispatch(
+            #[inline(always)]
+            || {
+                let factor = get_normalization(metric, vector);
+                buffer
+                    .rotate(decode_values(vector).map(|value| (f64::from(value) * factor) as f32));
+                let squared_norm = quantize_residual(&buffer.values, &mut levels);
+                append_fine_code(&buffer.values, squared_norm, &mut levels, &mut code);
+                squared_norm
+            },
+        );
+        Self { offset: if metric == Metric::Dot { 0.0 } else { squared_norm }, code: code.into() }
+    }
+}
+
+/// Writes the 4-bit level of each value and returns the squared norm.
+#[inline(always)]
+fn quantize_residual(residual: &[f32], levels: &mut [u8]) -> f32 {
+    let squared_norm = compute_dot(residual, residual);
+    let step = FINE_STEP * (squared_norm / residual.len() as f32).sqrt();
+    quantize(residual, 1.0 / step, LEVEL_CENTER, 15.0, levels);
+    squared_norm
+}
+
+#[inline(always)]
+fn compute_scale(squared_norm: f32, code_dot: f32) -> f32 {
+    if squared_norm == 0.0 { 0.0 } else { squared_norm / code_dot }
+}
+
+/// Appends the scale, then the first half of `levels` in low nibbles and the second in high ones.
+#[inline(always)]
+fn append_fine_code(residual: &[f32], squared_norm: f32, levels: &mut [u8], output: &mut Vec<u8>) {
+    let multiply = |value, level| value * (f32::from(level) - LEVEL_CENTER);
+    let code_dot = fold_lanes(residual, levels, multiply, |sum, term| sum + term);
+    let (low, high) = levels.split_at_mut(residual.len() / 2);
+    for (low, high) in low.iter_mut().zip(high) {
+        *low |= *high << 4;
+    }
+    output.extend(compute_scale(squared_norm, code_dot).to_le_bytes());
+    output.extend_from_slice(low);
 }
 
 #[derive(Default)]
@@ -66,32 +123,22 @@ impl ListBuffer {
         offset: Option<f32>,
         levels: &mut [u8],
     ) {
-        let squared_norm = compute_dot(residual, residual);
-        let step = FINE_STEP * (squared_norm / residual.len() as f32).sqrt();
-        quantize(residual, 1.0 / step, LEVEL_CENTER, 15.0, levels);
-        let add = |sum, term| sum + term;
-        let sign_dot = fold_lanes(residual, residual, |value, _| value.abs(), add);
-        let level_dot =
-            fold_lanes(residual, levels, |value, u| value * (f32::from(u) - LEVEL_CENTER), add);
-        let get_scale = |dot: f32| if squared_norm == 0.0 { 0.0 } else { squared_norm / dot };
-
+        let squared_norm = quantize_residual(residual, levels);
+        let sign_dot =
+            fold_lanes(residual, residual, |value, _| value.abs(), |sum, term| sum + term);
         let (lane, group_length) = (self.ordinals.len() % GROUP_SIZE, 2 + levels.len() / 32);
         if lane == 0 {
             self.groups.resize(self.groups.len() + group_length, Lanes::default());
+            self.fine.reserve(GROUP_SIZE * (4 + levels.len() / 2));
         }
         let group_start = self.groups.len() - group_length;
         let group = &mut self.groups[group_start..];
         group[0][lane] = offset.unwrap_or(squared_norm).to_le_bytes();
-        group[1][lane] = get_scale(sign_dot).to_le_bytes();
+        group[1][lane] = compute_scale(squared_norm, sign_dot).to_le_bytes();
         for (words, levels) in group[2..].iter_mut().zip(levels.as_chunks().0) {
             words[lane] = extract_bit_plane(levels, 3).to_le_bytes();
         }
-        let (low, high) = levels.split_at_mut(residual.len() / 2);
-        for (low, high) in low.iter_mut().zip(high) {
-            *low |= *high << 4;
-        }
-        self.fine.extend(get_scale(level_dot).to_le_bytes());
-        self.fine.extend_from_slice(low);
+        append_fine_code(residual, squared_norm, levels, &mut self.fine);
         self.ordinals.push(ordinal);
         if self.ordinals.len() == CHUNK_VECTOR_COUNT {
             self.finish_chunk();

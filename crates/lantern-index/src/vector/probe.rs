@@ -3,6 +3,10 @@
 //! No fixed number suits all data: tight clusters need one list, uniform noise needs all, and a
 //! filter or a deletion can empty the lists near the query. So the number doubles until the later
 //! half of what was scanned has stopped contributing to the nearest rows.
+//!
+//! The runs that have several lists take this decision together, so that all are scanned to a
+//! similar depth. Rows of parts that are scanned whole are left out of it: they would crowd out the
+//! late rows and end the scan early.
 
 use std::ops::Range;
 
@@ -68,22 +72,27 @@ impl ProbePlan {
         0..count.min(self.list_count)
     }
 
+    /// Counts the rows of `nearest`, all of this run, that come from the later half of the scan:
+    /// by lists or by allowed rows, whichever starts first.
+    pub fn count_late_rows<'a>(&self, nearest: impl Iterator<Item = &'a Candidate>) -> usize {
+        let seen_count = self.get_seen_count();
+        let median_rank = self.cumulative_counts.partition_point(|&count| count * 2 < seen_count);
+        let first_late_rank = (self.cumulative_counts.len() / 2).min(median_rank + 1) as u32;
+        nearest.filter(|candidate| candidate.list_rank >= first_late_rank).count()
+    }
+
     /// Returns the ranks of the lists to scan next, which is empty if the scan is complete.
-    ///
-    /// `nearest` are this run's rows among the `row_count` nearest so far.
-    pub fn plan_next_round<'a>(
+    /// `late_count` is the sum of [`Self::count_late_rows`] over the nearest `row_count` rows of all
+    /// runs that have several lists.
+    pub fn plan_next_round(
         &self,
-        nearest: impl Iterator<Item = &'a Candidate>,
+        late_count: usize,
         row_count: usize,
         run_share: f64,
     ) -> Range<usize> {
         let (scanned_count, seen_count) = (self.cumulative_counts.len(), self.get_seen_count());
-        // The later half by lists or by allowed rows, whichever starts first.
-        let median_rank = self.cumulative_counts.partition_point(|&count| count * 2 < seen_count);
-        let first_late_rank = (scanned_count / 2).min(median_rank + 1) as u32;
-        let late_count = nearest.filter(|candidate| candidate.list_rank >= first_late_rank).count();
         let has_converged = seen_count as f64 >= get_min_seen_count(row_count, run_share)
-            && late_count as f64 <= MAX_LATE_SHARE * row_count as f64 * run_share;
+            && late_count as f64 <= MAX_LATE_SHARE * row_count as f64;
         let is_complete = has_converged || seen_count >= self.allowed_count;
         scanned_count..if is_complete {
             scanned_count

@@ -22,6 +22,14 @@ impl Quantizer {
         Self { transform, centroids, rotated_origin }
     }
 
+    /// Returns the quantizer that only rotates. Its single list interprets [`super::RowCode`]s.
+    pub fn for_row_codes(metric: Metric, dimension_count: usize) -> Self {
+        Self::new(
+            Transform { metric, origin: vec![0.0; dimension_count], scale: 1.0 },
+            Centroids::default(),
+        )
+    }
+
     pub fn get_metric(&self) -> Metric {
         self.transform.metric
     }

@@ -3,7 +3,7 @@
 use fixedbitset::FixedBitSet;
 use lantern_api::Metric;
 
-use super::codes::{GROUP_SIZE, LEVEL_CENTER, Lanes};
+use super::codes::{GROUP_SIZE, LEVEL_CENTER, Lanes, RowCode};
 use super::distance::decode_values;
 use super::simd::{
     BYTE_BIAS, compute_dot, dispatch, extract_bit_plane, find_max_magnitude, quantize,
@@ -22,6 +22,8 @@ const FINE_DEVIATION: f32 = 0.33;
 const COARSE_CONFIDENCE: f32 = 2.0;
 /// The relative error of the `f32` arithmetic in an estimate.
 const ROUNDING_ERROR: f32 = 1e-6;
+/// The absolute error of an estimate for a vector whose squared norm underflows.
+const UNDERFLOW_ERROR: f32 = 1e-16;
 /// The number of fine codes that are being loaded ahead of the one in use.
 const PREFETCH_DISTANCE: usize = 4;
 
@@ -290,8 +292,7 @@ impl ListQuery {
         template: Candidate,
         shortlist: &mut Shortlist,
     ) -> Result<(), DecodeError> {
-        let (low_values, high_values) = self.fine_values.split_at(self.fine_values.len() / 2);
-        let code_bytes = 4 + low_values.len();
+        let code_bytes = 4 + self.fine_values.len() / 2;
         dispatch(
             #[inline(always)]
             || {
@@ -306,34 +307,54 @@ impl ListQuery {
                     if vector.lower_bound > threshold {
                         continue;
                     }
-                    let (scale, levels) = get_code(vector)
-                        .and_then(<[u8]>::split_first_chunk)
-                        .ok_or(DecodeError("fine vector codes are truncated"))?;
-                    let (mut low_dot, mut high_dot) = (0i32, 0i32);
-                    for ((&level, &low), &high) in levels.iter().zip(low_values).zip(high_values) {
-                        low_dot =
-                            low_dot.wrapping_add(i32::from(level & 15).wrapping_mul(low.into()));
-                        high_dot =
-                            high_dot.wrapping_add(i32::from(level >> 4).wrapping_mul(high.into()));
-                    }
-                    let dot = (low_dot + high_dot) as f32 - LEVEL_CENTER * self.fine_sum as f32;
-                    let (scale, offset) =
-                        (f32::from_le_bytes(*scale), self.offset_weight * vector.offset);
-                    let estimate = self.constant + offset - scale * self.fine_step * dot;
-                    let deviation = FINE_DEVIATION * self.norm * scale
-                        + ROUNDING_ERROR * (self.constant.abs() + offset.abs());
-                    let candidate = Candidate {
-                        ordinal: vector.ordinal,
-                        key: self.key_base + self.key_unit * f64::from(estimate),
-                        deviation: self.key_unit * f64::from(deviation),
-                        ..template
-                    };
-                    if shortlist.offer_candidate(candidate) {
+                    let code =
+                        get_code(vector).ok_or(DecodeError("fine vector codes are truncated"))?;
+                    let template = Candidate { ordinal: vector.ordinal, ..template };
+                    if shortlist.offer_candidate(self.estimate_key(code, vector.offset, template)) {
                         threshold = self.convert_threshold(shortlist);
                     }
                 }
                 Ok(())
             },
         )
+    }
+
+    /// Offers rows that are in no run to `shortlist`, given their ordinals and codes.
+    pub fn scan_row_codes(
+        &self,
+        rows: &[(u32, &RowCode)],
+        template: Candidate,
+        shortlist: &mut Shortlist,
+    ) {
+        dispatch(
+            #[inline(always)]
+            || {
+                for (index, &(ordinal, row)) in rows.iter().enumerate() {
+                    rows.get(index + PREFETCH_DISTANCE).inspect(|(_, row)| prefetch(&*row.code));
+                    let template = Candidate { ordinal, ..template };
+                    shortlist.offer_candidate(self.estimate_key(&row.code, row.offset, template));
+                }
+            },
+        );
+    }
+
+    /// Returns `template` with the key and the deviation that a fine `code` gives.
+    #[inline(always)]
+    fn estimate_key(&self, code: &[u8], offset: f32, template: Candidate) -> Candidate {
+        let (scale, levels) = code.split_first_chunk().unwrap_or((&[0; 4], &[]));
+        let (low_values, high_values) = self.fine_values.split_at(self.fine_values.len() / 2);
+        let (mut low_dot, mut high_dot) = (0i32, 0i32);
+        for ((&level, &low), &high) in levels.iter().zip(low_values).zip(high_values) {
+            low_dot = low_dot.wrapping_add(i32::from(level & 15).wrapping_mul(low.into()));
+            high_dot = high_dot.wrapping_add(i32::from(level >> 4).wrapping_mul(high.into()));
+        }
+        let dot = (low_dot + high_dot) as f32 - LEVEL_CENTER * self.fine_sum as f32;
+        let (scale, offset) = (f32::from_le_bytes(*scale), self.offset_weight * offset);
+        let estimate = self.constant + offset - scale * self.fine_step * dot;
+        let deviation = FINE_DEVIATION * self.norm * scale
+            + ROUNDING_ERROR * (self.constant.abs() + offset.abs())
+            + UNDERFLOW_ERROR;
+        let key = self.key_base + self.key_unit * f64::from(estimate);
+        Candidate { key, deviation: self.key_unit * f64::from(deviation), ..template }
     }
 }

@@ -48,10 +48,6 @@ impl Shortlist {
         }
     }
 
-    pub fn get_capacity(&self) -> usize {
-        self.capacity
-    }
-
     /// Returns the candidates in no particular order, including some that are too far by now.
     pub fn get_candidates(&self) -> &[Candidate] {
         &self.candidates
@@ -83,10 +79,16 @@ impl Shortlist {
         is_full
     }
 
+    /// Adopts the threshold of a shortlist of other rows, whose capacity must not be smaller.
+    pub fn share_threshold(&mut self, other: &Self) {
+        self.threshold = self.threshold.min(other.threshold);
+    }
+
     fn lower_threshold(&mut self) {
         if self.upper_bounds.len() >= self.capacity {
-            self.threshold =
-                *self.upper_bounds.select_nth_unstable_by(self.capacity - 1, f64::total_cmp).1;
+            let (_, last, _) =
+                self.upper_bounds.select_nth_unstable_by(self.capacity - 1, f64::total_cmp);
+            self.threshold = self.threshold.min(*last);
             self.upper_bounds.truncate(self.capacity);
         }
     }

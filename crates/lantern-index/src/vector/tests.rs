@@ -136,6 +136,32 @@ fn a_vector_whose_code_overflows_stays_a_candidate() {
 }
 
 #[test]
+fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
+    for metric in METRICS {
+        for scale in [1.0, 1e-21, 1e-30, 1e30] {
+            let vectors = generate_vectors(301, 100, 0.2, scale);
+            let query = QueryVector::new(metric, vectors[300].clone());
+            let codes: Vec<_> =
+                vectors[..300].iter().map(|vector| RowCode::new(metric, vector)).collect();
+            let mut shortlist = Shortlist::new(5);
+            let list_query =
+                RunQuery::new(&Quantizer::for_row_codes(metric, 100), &query).prepare_list(0);
+            list_query.scan_row_codes(
+                &(0..).zip(&codes).collect::<Vec<_>>(),
+                Candidate::default(),
+                &mut shortlist,
+            );
+            let found: Vec<u32> = shortlist.sort_candidates().iter().map(|c| c.ordinal).collect();
+            let mut expected: Vec<u32> = (0..300).collect();
+            let get_key = |ordinal: &u32| query.compute_key(&vectors[*ordinal as usize]);
+            expected.sort_by(|left, right| get_key(left).total_cmp(&get_key(right)));
+            assert!(expected[..5].iter().all(|row| found.contains(row)), "{metric:?}, {scale}");
+            assert!(scale != 1.0 || found.len() < 50, "{metric:?}: {} candidates", found.len());
+        }
+    }
+}
+
+#[test]
 fn all_instruction_sets_give_identical_results() {
     let vectors = generate_vectors(16_500, 70, 0.2, 1.0);
     let search = |instruction_set| {

@@ -63,6 +63,12 @@ impl RotationBuffer {
     }
 }
 
+/// Returns the factor that makes `vector` a unit vector under the cosine metric, and 1 otherwise.
+#[inline(always)]
+pub(super) fn get_normalization(metric: Metric, vector: &[u8]) -> f64 {
+    if metric == Metric::Cosine { 1.0 / compute_squared_norm(vector).sqrt() } else { 1.0 }
+}
+
 /// Maps `x` to `rotate((x - origin) * scale)`, after normalizing it under the cosine metric.
 /// Centring shrinks the quantization error, and scaling keeps `f32` arithmetic in range.
 #[derive(Clone, Debug, PartialEq)]
@@ -80,7 +86,7 @@ impl Transform {
         let (mut mean, mut mean_square) = (vec![0.0; dimension_count], 0.0);
         let weight = 1.0 / sample.len().max(1) as f64;
         for vector in sample {
-            let factor = transform.get_normalization(vector);
+            let factor = get_normalization(metric, vector);
             for (mean, value) in mean.iter_mut().zip(decode_values(vector)) {
                 *mean += f64::from(value) * (factor * weight);
             }
@@ -98,13 +104,8 @@ impl Transform {
     }
 
     #[inline(always)]
-    fn get_normalization(&self, vector: &[u8]) -> f64 {
-        if self.metric == Metric::Cosine { 1.0 / compute_squared_norm(vector).sqrt() } else { 1.0 }
-    }
-
-    #[inline(always)]
     pub fn apply(&self, vector: &[u8], output: &mut RotationBuffer) {
-        let (factor, scale) = (self.get_normalization(vector), self.scale);
+        let (factor, scale) = (get_normalization(self.metric, vector), self.scale);
         output.rotate(decode_values(vector).zip(&self.origin).map(|(value, &origin)| {
             ((f64::from(value) * factor - f64::from(origin)) * scale) as f32
         }));

@@ -5,10 +5,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
+use futures::FutureExt;
 use futures::future::try_join_all;
-use lantern_index::vector::{Candidate, CoarseChunk, ProbePlan, QueryVector, RunQuery, Shortlist};
+use lantern_index::vector::{
+    Candidate, CoarseChunk, MIN_OBSERVED_ROW_COUNT, ProbePlan, QueryVector, RunQuery, Shortlist,
+};
 use lantern_run::vector::VectorIndex;
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
+
+use crate::prefetch::overlap_prefetch;
 
 /// The codes that one step downloads from one run, which it holds until they are scanned.
 const MAX_DOWNLOAD_BYTES: usize = 48 << 20;
@@ -34,37 +39,87 @@ struct Downloads {
     blocks: BTreeMap<BlockAddress, Bytes>,
 }
 
-/// Offers the allowed rows of `scans` that may be among the nearest to `shortlist`.
+/// Returns a shortlist of the allowed rows of `scans` that may be among the nearest `limit`.
 pub(super) async fn scan_codes(
     mut scans: Vec<RunScan<'_>>,
-    shortlist: &mut Shortlist,
-) -> Result<(), RunError> {
-    let row_count = shortlist.get_capacity();
+    limit: usize,
+) -> Result<Shortlist, RunError> {
+    let row_count = limit.max(MIN_OBSERVED_ROW_COUNT);
+    // The rows of runs with several lists, which decide how many lists are scanned, and the others.
+    let (mut observed, mut nearest) = (Shortlist::new(row_count), Shortlist::new(limit));
     // The nearest lists of the largest run give the tightest threshold for all the rest.
-    scans.sort_by_key(|scan| std::cmp::Reverse(scan.allowed_count));
+    scans.sort_by_key(|scan| std::cmp::Reverse((scan.has_several_lists(), scan.allowed_count)));
     let total_count: usize = scans.iter().map(|scan| scan.allowed_count).sum();
+    let get_share = |scan: &RunScan| scan.allowed_count as f64 / total_count as f64;
     for scan in &mut scans {
-        scan.pending_ranks =
-            scan.plan.plan_first_round(row_count, scan.allowed_count as f64 / total_count as f64);
+        scan.pending_ranks = scan.plan.plan_first_round(row_count, get_share(scan));
     }
     while scans.iter().any(|scan| !scan.pending_ranks.is_empty()) {
         let downloads = try_join_all(scans.iter().map(RunScan::download_lists)).await?;
         for (scan, downloads) in scans.iter_mut().zip(downloads) {
+            nearest.share_threshold(&observed);
+            let shortlist = if scan.has_several_lists() { &mut observed } else { &mut nearest };
             scan.scan_lists(&downloads, shortlist).await?;
         }
-        if scans.iter().any(RunScan::has_several_lists)
-            && scans.iter().all(|scan| scan.pending_ranks.is_empty())
-        {
-            let candidates = shortlist.sort_candidates();
+        if scans.iter().all(|scan| scan.pending_ranks.is_empty()) {
+            let best = observed.sort_candidates().iter().take(row_count);
+            let count_late_rows = |scan: &RunScan| {
+                scan.plan
+                    .count_late_rows(best.clone().filter(|row| row.part_index == scan.part_index))
+            };
+            let late_count = scans.iter().map(count_late_rows).sum();
             for scan in &mut scans {
-                let nearest =
-                    candidates.iter().take(row_count).filter(|c| c.part_index == scan.part_index);
-                let run_share = scan.allowed_count as f64 / total_count as f64;
-                scan.pending_ranks = scan.plan.plan_next_round(nearest, row_count, run_share);
+                scan.pending_ranks =
+                    scan.plan.plan_next_round(late_count, row_count, get_share(scan));
             }
         }
     }
-    Ok(())
+    for &candidate in observed.get_candidates() {
+        nearest.offer_candidate(candidate);
+    }
+    Ok(nearest)
+}
+
+/// Starts to download the lists of the first round of a search without a filter.
+pub(super) fn prefetch_nearest_lists(
+    run: &Run,
+    index: &VectorIndex,
+    query: &QueryVector,
+    limit: usize,
+) {
+    let lists = RunQuery::new(index.get_quantizer(), query).rank_lists();
+    let ranks =
+        ProbePlan::new(lists.len(), run.get_row_count() as usize).plan_first_round(limit, 1.0);
+    start_downloads(run, index, &lists[ranks]);
+}
+
+/// Starts to download `lists` into the cache, without waiting for them.
+fn start_downloads(run: &Run, index: &VectorIndex, lists: &[u32]) {
+    let (addresses, _) = find_missing_blocks(run, index, lists);
+    let _ = run.read_blocks(&addresses, QUERY_READ_OPTIONS).now_or_never();
+}
+
+/// Returns the blocks of the first of `lists` that are not cached, and how many lists it covered.
+/// Fine codes come in the same GET as coarse ones, since reading only those that turn out to be
+/// needed would take another round trip.
+fn find_missing_blocks(
+    run: &Run,
+    index: &VectorIndex,
+    lists: &[u32],
+) -> (Vec<BlockAddress>, usize) {
+    let (mut addresses, mut byte_count, mut list_count) = (Vec::new(), 0, 0);
+    while list_count < lists.len() && byte_count < MAX_DOWNLOAD_BYTES {
+        for chunk in index
+            .get_chunks(lists[list_count])
+            .iter()
+            .filter(|chunk| !run.is_block_cached(chunk.fine))
+        {
+            addresses.extend([chunk.coarse, chunk.fine]);
+            byte_count += chunk.coarse.length as usize + chunk.fine.length as usize;
+        }
+        list_count += 1;
+    }
+    (addresses, list_count)
 }
 
 impl<'a> RunScan<'a> {
@@ -93,26 +148,26 @@ impl<'a> RunScan<'a> {
         }
     }
 
-    pub fn has_several_lists(&self) -> bool {
+    fn has_several_lists(&self) -> bool {
         self.lists.len() > 1
     }
 
-    /// Downloads the pending lists that are not cached. Fine codes come in the same GET as coarse
-    /// ones, since reading only those that turn out to be needed would take another round trip.
+    /// Downloads the pending lists that are not cached. If there are any, it also starts on the
+    /// lists of a possible next round, which would otherwise cost another round trip.
     async fn download_lists(&self) -> Result<Downloads, RunError> {
-        let (mut addresses, mut byte_count) = (Vec::new(), 0);
-        let mut end_rank = self.pending_ranks.start;
-        while end_rank < self.pending_ranks.end && byte_count < MAX_DOWNLOAD_BYTES {
-            for chunk in self.index.get_chunks(self.lists[end_rank]) {
-                if !self.run.is_block_cached(chunk.fine) {
-                    addresses.extend([chunk.coarse, chunk.fine]);
-                    byte_count += chunk.coarse.length as usize + chunk.fine.length as usize;
-                }
-            }
-            end_rank += 1;
-        }
-        let payloads = self.run.read_blocks(&addresses, QUERY_READ_OPTIONS).await?;
-        Ok(Downloads { end_rank, blocks: addresses.into_iter().zip(payloads).collect() })
+        let Range { start, end } = self.pending_ranks;
+        let (addresses, list_count) =
+            find_missing_blocks(self.run, self.index, &self.lists[start..end]);
+        let speculative_end = if start == 0 { 2 * end } else { 4 * end };
+        let later_lists = &self.lists[start + list_count..speculative_end.min(self.lists.len())];
+        let prefetch = || async { start_downloads(self.run, self.index, later_lists) };
+        let payloads =
+            overlap_prefetch(self.run.read_blocks(&addresses, QUERY_READ_OPTIONS), prefetch)
+                .await?;
+        Ok(Downloads {
+            end_rank: start + list_count,
+            blocks: addresses.into_iter().zip(payloads).collect(),
+        })
     }
 
     async fn read_block(

@@ -9,23 +9,21 @@ mod exact;
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::{ApiError, VectorQuery};
-use lantern_index::vector::{Candidate, MIN_OBSERVED_ROW_COUNT, Shortlist, sort_candidates};
+use lantern_index::vector::{Candidate, MIN_OBSERVED_ROW_COUNT, ProbePlan, sort_candidates};
 use lantern_run::RunError;
+use lantern_run::vector::VectorIndex;
 use lantern_snapshot::{RowLocation, Snapshot};
 
 use self::codes::scan_codes;
 use self::exact::VectorSearch;
 pub(crate) use self::exact::parse_query_vector;
+use crate::prefetch::{overlap_prefetch, prefetch_rows};
 use crate::search::{Hit, keep_best_hits};
 
 /// A search whose allowed vectors are at most this large is exact: it takes about 30 microseconds.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
-/// A run with at most this many allowed rows is compared exactly, without reading its codes.
-const MAX_EXACT_RUN_ROW_COUNT: usize = 8;
 /// The vectors that a fused search downloads, one GET each, before it settles for estimates.
 const MAX_RANKING_DOWNLOAD_COUNT: usize = 16;
-/// The rows that are downloaded beside their vectors, before it is known which are in the result.
-const MAX_PREFETCHED_ROW_COUNT: usize = 32;
 
 /// What the caller does with the hits.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,12 +55,28 @@ pub(crate) async fn search_vector(
     Ok(hits)
 }
 
-/// Saves a cold search the round trip for its rows.
-async fn prefetch_rows(snapshot: &Snapshot, locations: &[RowLocation]) -> Result<(), RunError> {
-    if (1..=MAX_PREFETCHED_ROW_COUNT).contains(&locations.len()) {
-        Box::pin(snapshot.read_rows(locations, &[])).await?;
+/// Starts the downloads that [`search_vector`] would make first without a filter.
+pub(crate) async fn prefetch_lists(
+    snapshot: &Snapshot,
+    query: &VectorQuery,
+    limit: usize,
+) -> Result<(), ApiError> {
+    let search = VectorSearch::open(snapshot, query).await?;
+    let parts = snapshot.load_parts().await?.iter().enumerate().filter(|_| !query.exact);
+    for (run, index) in parts.filter_map(|(part_index, _)| search.get_index(part_index)) {
+        codes::prefetch_nearest_lists(run, index, &search.query, limit);
     }
     Ok(())
+}
+
+/// Whether reading the `row_count` allowed vectors of a run costs less than finding them in its
+/// lists. A stored vector costs about half as much as a chunk of codes, warm or cold.
+fn is_exact_scan_cheaper(index: &VectorIndex, row_count: usize, limit: usize) -> bool {
+    let list_count = index.get_quantizer().get_list_count();
+    let scanned_count = ProbePlan::new(list_count, row_count)
+        .plan_first_round(limit.max(MIN_OBSERVED_ROW_COUNT), 1.0)
+        .len();
+    row_count <= 4 + 2 * index.get_chunk_count() * scanned_count / list_count
 }
 
 /// Returns the rows that may be among the nearest `limit`, by ascending key.
@@ -76,11 +90,11 @@ async fn find_candidates(
         (0..allowed.len()).map(|i| search.count_rows(i, &allowed[i])).collect();
     let is_exact = is_exact
         || row_counts.iter().sum::<usize>()
-            <= (MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes()).max(limit);
-    let (mut exact_parts, mut coded_runs) = (Vec::new(), Vec::new());
+            <= (MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes()).max(2 * limit);
+    let (mut exact_parts, mut coded_runs, mut memory_parts) = (Vec::new(), Vec::new(), Vec::new());
     for (part_index, &row_count) in row_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
         match search.get_index(part_index) {
-            Some((run, index)) if !is_exact && row_count > MAX_EXACT_RUN_ROW_COUNT => {
+            Some((run, index)) if !is_exact && !is_exact_scan_cheaper(index, row_count, limit) => {
                 let allowed = &allowed[part_index];
                 coded_runs.push(codes::RunScan::new(
                     part_index,
@@ -91,21 +105,17 @@ async fn find_candidates(
                     row_count,
                 ));
             }
+            None if !is_exact => memory_parts.push(part_index),
             _ => exact_parts.push(part_index),
         }
     }
-    let has_lists = coded_runs.iter().any(codes::RunScan::has_several_lists);
-    let mut shortlist =
-        Shortlist::new(if has_lists { limit.max(MIN_OBSERVED_ROW_COUNT) } else { limit });
-    let (exact_candidates, ()) = try_join(
-        search.scan_exactly(&exact_parts, allowed, limit),
-        scan_codes(coded_runs, &mut shortlist),
-    )
-    .await?;
-    let mut nearest = Shortlist::new(limit);
-    for &candidate in exact_candidates.iter().chain(shortlist.get_candidates()) {
+    let exact_scan = search.scan_exactly(&exact_parts, allowed, limit);
+    let (exact_candidates, mut nearest) =
+        try_join(exact_scan, scan_codes(coded_runs, limit)).await?;
+    for candidate in exact_candidates {
         nearest.offer_candidate(candidate);
     }
+    search.scan_row_codes(&memory_parts, allowed, &mut nearest).await;
     Ok(std::mem::take(nearest.sort_candidates()))
 }
 
@@ -127,22 +137,18 @@ async fn rerank_candidates(
             ordinal: candidate.ordinal,
         };
         let locations: Vec<RowLocation> = pending.iter().map(get_location).collect();
-        // A few vectors tell whether the search is cold, and each test costs a lookup.
-        let step = (locations.len() / 8).max(1);
-        let download_count =
-            step * locations.iter().step_by(step).filter(|&&row| !search.is_cached(row)).count();
-        let accepts_estimates = hit_use == HitUse::Ranks
-            && download_count > MAX_RANKING_DOWNLOAD_COUNT
-            && pending.iter().all(|candidate| candidate.key.is_finite());
-        if pending.is_empty() || accepts_estimates {
+        let is_estimated = |candidate: &&mut Candidate| candidate.key.is_finite();
+        if pending.is_empty()
+            || (hit_use == HitUse::Ranks
+                && search.estimate_download_count(&locations) > MAX_RANKING_DOWNLOAD_COUNT
+                && pending.iter().all(is_estimated))
+        {
             return Ok(());
         }
-        let prefetched_count = match hit_use {
-            HitUse::Results if download_count > 0 => locations.len().min(2 * limit),
-            _ => 0,
-        };
-        let prefetch = prefetch_rows(search.snapshot, &locations[..prefetched_count]);
-        let (keys, ()) = try_join(search.compute_keys(&locations), prefetch).await?;
+        let likely_count =
+            if hit_use == HitUse::Results { locations.len().min(2 * limit) } else { 0 };
+        let prefetch = || prefetch_rows(search.snapshot, &locations[..likely_count], &[]);
+        let keys = overlap_prefetch(search.compute_keys(&locations), prefetch).await?;
         for (candidate, key) in pending.iter_mut().zip(keys) {
             (candidate.key, candidate.deviation, candidate.is_exact) = (key, 0.0, true);
         }

@@ -8,6 +8,7 @@
 //! There is a chunk count for each list. Each chunk is a coarse block followed by a fine block.
 
 mod build;
+mod row_codes;
 mod values;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use lantern_index::codec::{DecodeError, Reader, write_varint};
 use lantern_index::vector::Quantizer;
 
 pub(crate) use build::build_section;
+pub use row_codes::RowCache;
 use values::ValueDirectory;
 
 use crate::field_section::{FieldIndex, load_field_index};
@@ -65,6 +67,11 @@ impl VectorIndex {
     /// Counts the `rows` that have a vector.
     pub fn count_rows(&self, rows: &FixedBitSet) -> usize {
         lantern_index::vector::count_common_rows(self.values.get_rows(), rows)
+    }
+
+    /// Returns the number of chunks in all lists.
+    pub fn get_chunk_count(&self) -> usize {
+        self.lists.iter().map(Vec::len).sum()
     }
 
     /// `list_index` must be below the quantizer's list count.

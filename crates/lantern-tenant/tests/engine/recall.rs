@@ -138,6 +138,14 @@ async fn recall_holds_under_filters_for_every_metric_and_distribution() {
     }
 }
 
+/// Rows that are all scanned, here the overwritten ones, must not end the scan of lists early.
+#[tokio::test(start_paused = true)]
+async fn recall_holds_when_most_rows_of_a_large_run_have_moved() {
+    let mut collection = Collection::create(Distribution { separation: 0.0, ..CLUSTERED }).await;
+    collection.write_rows((0..ROW_COUNT).filter(|row| row % 5 < 3).map(|row| (row, 0))).await;
+    collection.check_recall(json!(null), |_, _| true).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn recall_holds_after_overwrites_deletions_and_a_takeover() {
     let mut collection = Collection::create(CLUSTERED).await;

@@ -1,0 +1,39 @@
+//! Starts the downloads of a cold search's next step during the current one, to save a round trip.
+//!
+//! A download goes on into the cache when its reader is dropped, and a later read of the same
+//! blocks joins it. So a prefetch is never waited for, and its errors are left to the real read.
+
+use std::pin::pin;
+
+use futures::FutureExt;
+use futures::future::{Either, select};
+use lantern_run::VectorField;
+use lantern_snapshot::{RowLocation, Snapshot};
+
+/// A search that may return more rows than this does not guess which of them it will need.
+const MAX_PREFETCHED_ROW_COUNT: usize = 48;
+
+/// Returns the output of `step`. If that has to wait, the prefetch runs until it is done.
+pub(crate) async fn overlap_prefetch<T, F: Future<Output = ()>>(
+    step: impl Future<Output = T>,
+    create_prefetch: impl FnOnce() -> F,
+) -> T {
+    let mut step = pin!(step);
+    if let Some(output) = step.as_mut().now_or_never() {
+        return output;
+    }
+    match select(step, Box::pin(create_prefetch())).await {
+        Either::Left((output, _)) => output,
+        Either::Right(((), step)) => step.await,
+    }
+}
+
+pub(crate) async fn prefetch_rows(
+    snapshot: &Snapshot,
+    locations: &[RowLocation],
+    vector_fields: &[VectorField],
+) {
+    if locations.len() <= MAX_PREFETCHED_ROW_COUNT {
+        let _ = snapshot.read_rows(locations, vector_fields).await;
+    }
+}
