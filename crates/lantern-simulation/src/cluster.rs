@@ -3,7 +3,7 @@
 use std::{fs, ops::Deref, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lantern_api::{TenantName, TenantOperation};
+use lantern_api::{PositionResponse, TenantName, TenantOperation};
 use lantern_bucket::{Bucket, MemoryBucket};
 use lantern_log::{Manifest, get_manifest_key};
 use lantern_node::{MemoryNetwork, Node, NodeOptions, NodeReply, NodeRequest};
@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::{
     Configuration, Step, Trap, TrapAction, faults::FaultState, interceptor::Interceptor,
-    recorder::Recorder, trap::parse_manifest,
+    invariants::DurablePositions, recorder::Recorder, trap::parse_manifest,
 };
 
 /// The state of the cache directory with which a node restarts.
@@ -78,6 +78,7 @@ pub struct ClusterState {
     pub(crate) store: MemoryBucket,
     pub(crate) network: MemoryNetwork,
     pub(crate) faults: FaultState,
+    pub(crate) durable_positions: DurablePositions,
     traps: Mutex<Vec<Trap>>,
     hosts: Mutex<Vec<Host>>,
 }
@@ -102,6 +103,7 @@ impl SimulatedCluster {
             store: MemoryBucket::new(configuration.bucket_profile, recorder.draw_seed()),
             network: MemoryNetwork::new(recorder.draw_seed()),
             faults: FaultState::default(),
+            durable_positions: Mutex::default(),
             traps: Mutex::default(),
             hosts: Mutex::default(),
             configuration,
@@ -347,6 +349,9 @@ impl SimulatedCluster {
         // No fault damages the bucket, so neither `corruption` nor `internal` is ever justified.
         if *status == 500 {
             self.recorder.record_failure(format!("{operation:?} on {tenant} failed: {text}"));
+        }
+        if let Ok(PositionResponse { position }) = serde_json::from_slice(body) {
+            self.check_reported_position(&tenant, position, "a reply");
         }
         Ok(reply)
     }

@@ -68,19 +68,33 @@ impl Interceptor {
                 if *other == node && steps.contains(&step) && *holds_responses == is_response)
             })
         });
-        let network = cluster.clone();
+        let cluster_handle = cluster.clone();
         let request = async move {
-            network.wait_for_fault_end(request_stall).await;
+            cluster_handle.wait_for_fault_end(request_stall).await;
             if let Some((TrapAction::DelayRequests(_), end_time)) = key_trap {
                 sleep(end_time.saturating_sub(recorder.now())).await;
             }
+            let can_lose_records = matches!(
+                step,
+                Step::Claim
+                    | Step::Open
+                    | Step::Checkpoint
+                    | Step::Release
+                    | Step::Tombstone
+                    | Step::WriteTrim
+                    | Step::Delete
+            );
+            let check_invariants =
+                || can_lose_records.then(|| cluster_handle.check_durable_positions());
+            check_invariants();
             let (send_time, result) = (recorder.now(), request.await);
+            check_invariants();
             let (outcome, send_ms) = (result.as_ref().map(describe_result), send_time.as_millis());
             let outcome = outcome.map_err(|error| error.kind);
             recorder.record_event(format_args!(
                 "node{node} {step:?} {key} sent at {send_ms}: {outcome:?}"
             ));
-            network.wait_for_fault_end(response_stall).await;
+            cluster_handle.wait_for_fault_end(response_stall).await;
             match key_trap {
                 Some((TrapAction::LoseResponses(_), _)) => Err(ErrorKind::Unavailable.into()),
                 _ => result,
@@ -132,8 +146,12 @@ impl Backend for Interceptor {
             recorder.record_failure(format!("unconditional PUT of {key}"));
         }
         if let Some(mut manifest) = parse_manifest(key, &content) {
+            self.cluster.check_manifest_write(&manifest);
             manifest.checkpoint_state.clear();
             tracing::info!(target: "simulation", "node{} sends {manifest:?}", self.node_index);
+        }
+        if key == MEMBER_LIST_KEY {
+            tracing::debug!(target: "simulation", "node{} sends {content:?}", self.node_index);
         }
         let step = Step::classify_write(key, &content, self.store.inspect_object(key));
         let counter_name = match step {
@@ -181,6 +199,7 @@ impl Backend for Interceptor {
     }
 
     async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
+        keys.iter().for_each(|key| self.cluster.check_delete(key));
         let owned_keys = keys.to_vec();
         let start = |store: MemoryBucket, _| async move { store.delete_many(&owned_keys).await };
         let describe =

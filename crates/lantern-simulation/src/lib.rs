@@ -12,6 +12,7 @@ mod cluster;
 mod configuration;
 mod faults;
 mod interceptor;
+mod invariants;
 mod lifecycle;
 mod maintenance;
 mod recorder;

@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use lantern_api::TenantOperation;
-use lantern_log::{
-    STREAM_PREFIX, Slot, StreamId,
-    format::{HEADER_BYTES, decode_trim},
-};
+use lantern_log::{STREAM_PREFIX, StreamId};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -114,11 +111,8 @@ impl Simulation {
         let streams: BTreeSet<StreamId> =
             keys.iter().filter_map(|key| key.split('/').nth(1)?.parse().ok()).collect();
         streams.into_iter().find_map(|stream| {
-            let trim = store.inspect_object(&stream.get_trim_key());
-            let trim = trim
-                .map_or(Slot(0), |content| decode_trim(stream, &content).expect("a trim is valid"));
-            let key = stream.get_slot_key(trim);
-            store.inspect_object(&key).filter(|content| content.len() > HEADER_BYTES).map(|_| key)
+            let trim = self.cluster.read_trim(stream);
+            self.cluster.read_segment(stream, trim).map(|_| stream.get_slot_key(trim))
         })
     }
 

@@ -1,0 +1,140 @@
+//! Invariants of the bucket, checked at each reply and at each write that could break them.
+//!
+//! A client notices a broken protocol rule only if a crash follows at the wrong moment. These
+//! checks ask at once what a successor would recover, with a reader that shares no logic with the
+//! real one, so one run covers a crash at every moment.
+
+use std::collections::BTreeMap;
+
+use lantern_api::{Position, TenantName};
+use lantern_log::{
+    Manifest, STREAM_PREFIX, Slot, StreamId,
+    format::{Segment, SlotObject, StoredRecord, decode_trim},
+    get_blob_key,
+};
+use parking_lot::Mutex;
+
+use crate::SimulatedCluster;
+
+/// The highest position of each tenant that the bucket has ever been able to recover.
+pub(crate) type DurablePositions = Mutex<BTreeMap<TenantName, Position>>;
+
+impl SimulatedCluster {
+    /// A position may be reported only if the bucket holds every record up to it.
+    pub(crate) fn check_reported_position(
+        &self,
+        tenant: &TenantName,
+        position: Position,
+        reporter: &str,
+    ) {
+        let is_known =
+            self.durable_positions.lock().get(tenant).is_some_and(|known| position <= *known);
+        if !is_known && position > self.check_durable_position(tenant) {
+            self.report_violation(format!(
+                "{reporter} has position {position} of {tenant}, which is not durable"
+            ));
+        }
+    }
+
+    /// No write and no delete may lower the position that a successor would recover.
+    pub(crate) fn check_durable_positions(&self) {
+        let tenants: Vec<_> = self.durable_positions.lock().keys().cloned().collect();
+        tenants.iter().for_each(|tenant| _ = self.check_durable_position(tenant));
+    }
+
+    /// A manifest may cover only durable records, and may not bind beyond an empty or sealed slot.
+    pub(crate) fn check_manifest_write(&self, manifest: &Manifest) {
+        self.check_reported_position(&manifest.tenant, manifest.checkpoint_position, "a manifest");
+        let Some(binding) = manifest.binding else { return };
+        let mut skipped_slots = self.read_trim(binding.stream).iterate_until(binding.first_slot);
+        if let Some(slot) =
+            skipped_slots.find(|slot| self.read_segment(binding.stream, *slot).is_none())
+        {
+            self.report_violation(format!("{binding:?} skips slot {slot}, which holds no segment"));
+        }
+    }
+
+    /// A slot may be deleted only below the trim, or after a seal that the trim has reached.
+    pub(crate) fn check_delete(&self, key: &str) {
+        let parse_slot_key = || {
+            let (stream, slot) = key.strip_prefix(STREAM_PREFIX)?.split_once('/')?;
+            Some((stream.parse().ok()?, Slot(slot.parse().ok()?)))
+        };
+        let is_allowed = match parse_slot_key() {
+            Some((stream, slot)) => {
+                let trim = self.read_trim(stream);
+                slot < trim
+                    || (slot > trim
+                        && matches!(self.read_slot(stream, trim), Some(SlotObject::Seal)))
+            }
+            None => crate::trap::is_data_key(key) || key.starts_with("probes/"),
+        };
+        if !is_allowed {
+            self.report_violation(format!("{key} is deleted although it may be needed"));
+        }
+    }
+
+    pub(crate) fn read_trim(&self, stream: StreamId) -> Slot {
+        let content = self.store.inspect_object(&stream.get_trim_key());
+        content.map_or(Slot(0), |content| decode_trim(stream, &content).expect("a trim is valid"))
+    }
+
+    pub(crate) fn read_segment(&self, stream: StreamId, slot: Slot) -> Option<Segment> {
+        match self.read_slot(stream, slot)? {
+            SlotObject::Segment(segment) => Some(segment),
+            SlotObject::Seal => None,
+        }
+    }
+
+    fn read_slot(&self, stream: StreamId, slot: Slot) -> Option<SlotObject> {
+        let content = self.store.inspect_object(&stream.get_slot_key(slot))?;
+        Some(SlotObject::decode(stream, slot, &content).expect("a slot object is valid"))
+    }
+
+    fn check_durable_position(&self, tenant: &TenantName) -> Position {
+        let position = self
+            .inspect_manifest(tenant)
+            .map_or(Position(0), |manifest| self.replay_log(&manifest));
+        let previous = self.durable_positions.lock().insert(tenant.clone(), position);
+        if let Some(previous) = previous.filter(|previous| *previous > position) {
+            self.report_violation(format!(
+                "the durable position of {tenant} fell from {previous} to {position}"
+            ));
+        }
+        position
+    }
+
+    /// Returns the last position that follows the checkpoint without a gap.
+    fn replay_log(&self, manifest: &Manifest) -> Position {
+        let mut position = manifest.checkpoint_position;
+        let closed_extents =
+            manifest.closed_extents.iter().map(|extent| (extent.binding, extent.end_slot));
+        for (binding, end_slot) in
+            closed_extents.chain(manifest.binding.map(|binding| (binding, Slot(u64::MAX))))
+        {
+            let slots =
+                binding.first_slot.max(self.read_trim(binding.stream)).iterate_until(end_slot);
+            let segments = slots.map_while(|slot| self.read_segment(binding.stream, slot));
+            let batches = segments.flat_map(|segment| segment.batches);
+            for batch in batches
+                .filter(|batch| batch.tenant == manifest.tenant && batch.epoch == binding.epoch)
+            {
+                for (record_position, record) in batch.decode_records().expect("a batch is valid") {
+                    let is_stored = || {
+                        let blob_key = || get_blob_key(&batch.tenant, batch.epoch, record_position);
+                        !matches!(record, StoredRecord::Blob(_))
+                            || self.store.inspect_object(&blob_key()).is_some()
+                    };
+                    if record_position.0 == position.0 + 1 && is_stored() {
+                        position = record_position;
+                    }
+                }
+            }
+        }
+        position
+    }
+
+    fn report_violation(&self, message: String) {
+        self.recorder.record_failure(format!("invariant: {message}"));
+    }
+}
