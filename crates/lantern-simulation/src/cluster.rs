@@ -1,9 +1,9 @@
 //! The simulated hosts, each with a node process, and the delivery of client requests to them.
 
-use std::{fs, ops::Deref, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fs, ops::Deref, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lantern_api::{PositionResponse, TenantName, TenantOperation};
+use lantern_api::{Epoch, ErrorCode, PositionResponse, TenantName, TenantOperation};
 use lantern_bucket::{Bucket, MemoryBucket};
 use lantern_log::{Manifest, get_manifest_key};
 use lantern_node::{MemoryNetwork, Node, NodeOptions, NodeReply, NodeRequest};
@@ -16,8 +16,9 @@ use tokio::{
 };
 
 use crate::{
-    Configuration, Step, Trap, TrapAction, faults::FaultState, interceptor::Interceptor,
-    invariants::DurablePositions, recorder::Recorder, trap::parse_manifest,
+    Configuration, Step, Trap, TrapAction, clients::parse_error_code, faults::FaultState,
+    interceptor::Interceptor, invariants::DurablePositions, recorder::Recorder,
+    trap::parse_manifest,
 };
 
 /// The state of the cache directory with which a node restarts.
@@ -79,6 +80,8 @@ pub struct ClusterState {
     pub(crate) network: MemoryNetwork,
     pub(crate) faults: FaultState,
     pub(crate) durable_positions: DurablePositions,
+    /// Every tenant and epoch for which a node has sent a claim.
+    pub(crate) claimed_epochs: Mutex<BTreeSet<(TenantName, Epoch)>>,
     traps: Mutex<Vec<Trap>>,
     hosts: Mutex<Vec<Host>>,
 }
@@ -104,6 +107,7 @@ impl SimulatedCluster {
             network: MemoryNetwork::new(recorder.draw_seed()),
             faults: FaultState::default(),
             durable_positions: Mutex::default(),
+            claimed_epochs: Mutex::default(),
             traps: Mutex::default(),
             hosts: Mutex::default(),
             configuration,
@@ -346,7 +350,10 @@ impl SimulatedCluster {
         self.recorder.record_event(format_args!(
             "reply {trace_id} from {owner:?}: {status} {text} #{body_hash:x}"
         ));
-        // No fault damages the bucket, so neither `corruption` nor `internal` is ever justified.
+        if self.is_bucket_damaged() && parse_error_code(&reply) == Some(ErrorCode::Corruption) {
+            self.recorder.add_count("corruption replies", 1);
+            return Err(SendError::Unanswered);
+        }
         if *status == 500 {
             self.recorder.record_failure(format!("{operation:?} on {tenant} failed: {text}"));
         }

@@ -125,6 +125,19 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
     lower(random, &mut options.max_tail_segment_count, random.draw(8..60));
     lower(random, &mut options.log.min_blob_bytes, random.draw(300..1500));
     lower(random, &mut options.log.trim_interval, random.draw_duration(20..2000));
+    for policy in [&mut options.log.shared_policy, &mut options.log.dedicated_policy] {
+        lower(random, &mut policy.max_segment_bytes, random.draw(500..5000));
+        lower(random, &mut policy.max_pipeline_depth, random.draw(1..8));
+    }
+    if random.draw_flag(0.25) {
+        // Limits that a backlog exceeds, so that requests are refused at each of these points.
+        lower(random, &mut options.max_open_tenant_count, random.draw(1..3));
+        lower(random, &mut options.hold_timeout, random.draw_duration(500..8000));
+        lower(random, &mut options.commit_timeout, random.draw_duration(1000..20_000));
+        lower(random, &mut options.log.max_tenant_unconfirmed_bytes, random.draw(4..16) << 10);
+        lower(random, &mut options.log.max_stream_unconfirmed_bytes, random.draw(16..32) << 10);
+        lower(random, &mut options.log.max_tail_read_count, random.draw(8..32));
+    }
     let tenant = &mut options.tenant;
     lower(random, &mut tenant.checkpoint_bytes, random.draw(1..20) << 10);
     lower(random, &mut tenant.checkpoint_run_bytes, random.draw(1..8) << 10);

@@ -1,6 +1,10 @@
 //! Faults of processes, clocks, disks, the network and the bucket.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_node::NetworkConditions;
@@ -8,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{DiskState, SimulatedCluster, Step, cluster::format_address};
+use crate::{DiskState, SimulatedCluster, Step, cluster::format_address, trap::is_data_key};
 
 /// `lantern serve` exits this long after SIGTERM, whether or not it has drained.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -61,6 +65,8 @@ pub(crate) struct FaultState {
     /// The faults in effect, by their start time.
     active_faults: Mutex<BTreeMap<Duration, Fault>>,
     fault_end: Notify,
+    /// Set once stored objects have been damaged, which suspends the checks that read the bucket.
+    pub(crate) is_bucket_damaged: AtomicBool,
     /// What the clocks have done, which limits what the checks may demand.
     pub(crate) clock_history: Mutex<ClockHistory>,
 }
@@ -90,6 +96,30 @@ impl SimulatedCluster {
         for instance in self.list_nodes().into_iter().filter_map(|node| self.get_instance(node)) {
             instance.process.set_scheduling_jitter(0.0, Duration::ZERO);
         }
+    }
+
+    pub(crate) fn is_bucket_damaged(&self) -> bool {
+        self.faults.is_bucket_damaged.load(Relaxed)
+    }
+
+    /// Changes or truncates a random object, or deletes it if it holds data. The loss of a stream's
+    /// last segment would look like the end of the stream, so no other object is deleted.
+    pub(crate) fn damage_random_object(&self) {
+        let (random, mut keys) = (&self.recorder, self.store.inspect_keys(""));
+        let prefix = random
+            .choose(&["runs/", "runs/", "blobs/", "streams/", "streams/", "tenants/", "cluster/"]);
+        keys.retain(|key| key.starts_with(prefix));
+        let Some(key) = keys.get(random.draw(0..keys.len().max(1))) else { return };
+        let mut content = self.store.inspect_object(key).unwrap_or_default().to_vec();
+        let (offset, mode) = (random.draw(0..content.len().max(1)), random.draw(0..4));
+        match content.get_mut(offset) {
+            Some(byte) if mode > 1 => *byte ^= 1 << random.draw(0..8),
+            _ => content.truncate(offset),
+        }
+        random.record_event(format_args!("{key} is damaged at offset {offset} in mode {mode}"));
+        random.add_count("damaged objects", 1);
+        self.faults.is_bucket_damaged.store(true, Relaxed);
+        self.store.overwrite_object(key, (mode > 0 || !is_data_key(key)).then(|| content.into()));
     }
 
     pub(crate) fn is_healed(&self) -> bool {

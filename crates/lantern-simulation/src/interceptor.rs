@@ -7,6 +7,7 @@ use lantern_bucket::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, MemoryBucket, Object,
     ObjectMetadata, Payload,
 };
+use lantern_log::ManifestState;
 use lantern_runtime::SimulatedProcess;
 use parking_lot::Mutex;
 use tokio::{task::yield_now, time::sleep};
@@ -147,6 +148,12 @@ impl Backend for Interceptor {
         }
         if let Some(mut manifest) = parse_manifest(key, &content) {
             self.cluster.check_manifest_write(&manifest);
+            if manifest.state == ManifestState::Recovering {
+                self.cluster
+                    .claimed_epochs
+                    .lock()
+                    .insert((manifest.tenant.clone(), manifest.epoch));
+            }
             manifest.checkpoint_state.clear();
             tracing::info!(target: "simulation", "node{} sends {manifest:?}", self.node_index);
         }

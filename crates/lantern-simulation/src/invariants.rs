@@ -19,6 +19,11 @@ use crate::SimulatedCluster;
 /// The highest position of each tenant that the bucket has ever been able to recover.
 pub(crate) type DurablePositions = Mutex<BTreeMap<TenantName, Position>>;
 
+pub(crate) fn parse_slot_key(key: &str) -> Option<(StreamId, Slot)> {
+    let (stream, slot) = key.strip_prefix(STREAM_PREFIX)?.split_once('/')?;
+    Some((stream.parse().ok()?, Slot(slot.parse().ok()?)))
+}
+
 impl SimulatedCluster {
     /// A position may be reported only if the bucket holds every record up to it.
     pub(crate) fn check_reported_position(
@@ -56,11 +61,7 @@ impl SimulatedCluster {
 
     /// A slot may be deleted only below the trim, or after a seal that the trim has reached.
     pub(crate) fn check_delete(&self, key: &str) {
-        let parse_slot_key = || {
-            let (stream, slot) = key.strip_prefix(STREAM_PREFIX)?.split_once('/')?;
-            Some((stream.parse().ok()?, Slot(slot.parse().ok()?)))
-        };
-        let is_allowed = match parse_slot_key() {
+        let is_allowed = match parse_slot_key(key) {
             Some((stream, slot)) => {
                 let trim = self.read_trim(stream);
                 slot < trim
@@ -76,7 +77,7 @@ impl SimulatedCluster {
 
     pub(crate) fn read_trim(&self, stream: StreamId) -> Slot {
         let content = self.store.inspect_object(&stream.get_trim_key());
-        content.map_or(Slot(0), |content| decode_trim(stream, &content).expect("a trim is valid"))
+        content.and_then(|content| decode_trim(stream, &content).ok()).unwrap_or(Slot(0))
     }
 
     pub(crate) fn read_segment(&self, stream: StreamId, slot: Slot) -> Option<Segment> {
@@ -88,7 +89,7 @@ impl SimulatedCluster {
 
     fn read_slot(&self, stream: StreamId, slot: Slot) -> Option<SlotObject> {
         let content = self.store.inspect_object(&stream.get_slot_key(slot))?;
-        Some(SlotObject::decode(stream, slot, &content).expect("a slot object is valid"))
+        SlotObject::decode(stream, slot, &content).ok()
     }
 
     fn check_durable_position(&self, tenant: &TenantName) -> Position {
@@ -119,7 +120,7 @@ impl SimulatedCluster {
             for batch in batches
                 .filter(|batch| batch.tenant == manifest.tenant && batch.epoch == binding.epoch)
             {
-                for (record_position, record) in batch.decode_records().expect("a batch is valid") {
+                for (record_position, record) in batch.decode_records().unwrap_or_default() {
                     let is_stored = || {
                         let blob_key = || get_blob_key(&batch.tenant, batch.epoch, record_position);
                         !matches!(record, StoredRecord::Blob(_))
@@ -135,6 +136,8 @@ impl SimulatedCluster {
     }
 
     fn report_violation(&self, message: String) {
-        self.recorder.record_failure(format!("invariant: {message}"));
+        if !self.is_bucket_damaged() {
+            self.recorder.record_failure(format!("invariant: {message}"));
+        }
     }
 }

@@ -30,6 +30,11 @@ pub fn run_seed(seed: u64) -> Report {
         simulation.cluster.heal();
         simulation.check_liveness("the end of the faults", &simulation.cluster.list_nodes()).await;
         simulation.check_single_failure().await;
+        match simulation.cluster.recorder.draw(0..10) {
+            0 => simulation.check_stability().await,
+            1 => simulation.run_on_damaged_bucket().await,
+            _ => {}
+        }
     })
 }
 
@@ -149,6 +154,33 @@ impl Simulation {
             outage
         };
         join_all(self.clients.iter().map(probe)).await.into_iter().max().unwrap_or_default()
+    }
+
+    /// Checks that takeovers stop once the cluster is healthy. A claim that the bucket has held
+    /// may still land and cost its tenant one more.
+    async fn check_stability(&self) {
+        let recorder = &self.cluster.recorder;
+        let count_claims = || self.cluster.claimed_epochs.lock().len();
+        sleep(MAX_OUTAGE).await;
+        let initial_count = count_claims();
+        sleep(3 * MAX_OUTAGE).await;
+        let claim_count = count_claims() - initial_count;
+        if claim_count > self.clients.len() + usize::from(self.lifecycle_client.is_some()) {
+            recorder
+                .record_failure(format!("liveness: {claim_count} takeovers in a healthy cluster"));
+        }
+    }
+
+    /// Keeps the load on damaged objects and empty caches. A request may then fail with
+    /// `corruption`, but every answer must still be right.
+    async fn run_on_damaged_bucket(&self) {
+        let (cluster, random) = (&self.cluster, &self.cluster.recorder);
+        (0..random.draw(1..6)).for_each(|_| cluster.damage_random_object());
+        for node in cluster.list_nodes().into_iter().filter(|_| random.draw_flag(0.7)) {
+            cluster.kill_node(node);
+            cluster.start_node(node, DiskState::Empty);
+        }
+        sleep(2 * MAX_OUTAGE).await;
     }
 
     /// Fails one node of a healthy cluster, and checks liveness through the others meanwhile.

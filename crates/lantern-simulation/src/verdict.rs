@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Simulation,
     clients::{RETRY_DELAY, TenantClient},
+    invariants::parse_slot_key,
     maintenance::MaintenanceClient,
     trap::is_data_key,
 };
@@ -20,6 +21,9 @@ const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time in which an idle cluster must collect its tails, or a deleted tenant's objects.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
+/// A PUT that the bucket holds for longer may land after the last sweep, and remain as garbage.
+const MAX_SWEPT_HOLD: Duration = Duration::from_secs(60);
+
 /// The number of committed transactions of each tenant whose retry an audit checks.
 const REPLAY_COUNT: usize = 12;
 
@@ -29,21 +33,22 @@ impl Simulation {
         let (cluster, random) = (self.cluster.clone(), self.cluster.recorder.clone());
         self.stop.cancel();
         let mut maintenance_clients = join_all(std::mem::take(&mut self.maintenance_tasks)).await;
-        // Whether the tails are replayed by a new node or collected by the old ones varies.
-        if random.draw_flag(0.5) {
-            self.replace_all_nodes();
+        let is_intact = !cluster.is_bucket_damaged();
+        if is_intact {
+            // Whether the tails are replayed by a new node or collected by the old ones varies.
+            if random.draw_flag(0.5) {
+                self.replace_all_nodes();
+            }
+            self.audit_tenants(&mut maintenance_clients).await;
         }
-        self.audit_tenants(&mut maintenance_clients).await;
-        if !random.has_failures() {
+        if is_intact && !random.has_failures() {
             self.wait_for_collection("trimmed", || self.find_untrimmed_segment()).await;
-        }
-        if !random.has_failures() {
             self.replace_all_nodes();
             self.audit_tenants(&mut maintenance_clients).await;
         }
         self.clients.iter().for_each(TenantClient::check_history);
         self.lifecycle_client.iter().for_each(|client| client.check_history());
-        if !random.has_failures() && random.draw_flag(0.25) {
+        if is_intact && !random.has_failures() && random.draw_flag(0.25) {
             self.check_deletion().await;
         }
         let stored_keys = cluster.store.inspect_keys("");
@@ -112,16 +117,23 @@ impl Simulation {
             keys.iter().filter_map(|key| key.split('/').nth(1)?.parse().ok()).collect();
         streams.into_iter().find_map(|stream| {
             let trim = self.cluster.read_trim(stream);
-            self.cluster.read_segment(stream, trim).map(|_| stream.get_slot_key(trim))
+            let segment = self.cluster.read_segment(stream, trim)?;
+            // An empty lease segment can land in a released stream after the last sweep.
+            let is_late_garbage = self.get_max_hold() > MAX_SWEPT_HOLD
+                && stream.is_dedicated()
+                && segment.batches.is_empty();
+            (!is_late_garbage).then(|| stream.get_slot_key(trim))
         })
     }
 
-    /// Deletes every tenant, after which no run and no blob may remain.
+    fn get_max_hold(&self) -> Duration {
+        Duration::from_secs_f64(self.cluster.configuration.bucket_profile.max_hold_ms / 1000.0)
+    }
+
+    /// Deletes every tenant, after which no run, no blob and no segment with records may remain.
     async fn check_deletion(&self) {
         // An object that lands after the last listing of its tenant is outside the promise.
-        let max_hold =
-            Duration::from_secs_f64(self.cluster.configuration.bucket_profile.max_hold_ms / 1000.0);
-        sleep(max_hold.max(Duration::from_secs(60))).await;
+        sleep(self.get_max_hold().max(MAX_SWEPT_HOLD)).await;
         let delete_tenant = |client: &TenantClient| {
             let client = client.clone();
             async move { client.repeat_operation(TenantOperation::Delete, b"").await }
@@ -132,8 +144,19 @@ impl Simulation {
         {
             sleep(RETRY_DELAY).await;
         }
-        let find_data_key =
-            || self.cluster.store.inspect_keys("").into_iter().find(|key| is_data_key(key));
+        let holds_records = |key: &str| {
+            let segment = parse_slot_key(key)
+                .and_then(|(stream, slot)| self.cluster.read_segment(stream, slot));
+            segment.is_some_and(|segment| !segment.batches.is_empty())
+                && self.get_max_hold() <= MAX_SWEPT_HOLD
+        };
+        let find_data_key = || {
+            self.cluster
+                .store
+                .inspect_keys("")
+                .into_iter()
+                .find(|key| is_data_key(key) || holds_records(key))
+        };
         self.wait_for_collection("deleted", find_data_key).await;
     }
 }
