@@ -33,8 +33,9 @@ const CORRUPTION_RETRY_DELAY: Duration = Duration::from_secs(10);
 const SETTLE_CONCURRENCY: usize = 32;
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A sweep starts this long after an eviction, so that the listing shows that node's tenants.
-const SWEEP_DELAY: Duration = Duration::from_secs(40);
+/// The time in which a failed node's last PUTs land (60 s) and appear in listings (30 s). A sweep
+/// starts this long after an eviction, and a trimmed stream gets its final pass this much later.
+const SWEEP_DELAY: Duration = Duration::from_secs(100);
 const SWEEP_PAGE_SIZE: usize = 1000;
 
 /// When to try again, with exponential backoff.
@@ -164,6 +165,7 @@ impl Node {
     /// Retries this node's unsettled tenants, and collects the orphaned streams whose home it is.
     pub(crate) async fn run_collection(self) {
         let mut backoffs = BTreeMap::<String, Backoff>::new();
+        let mut trimmed_streams = BTreeSet::<String>::new();
         loop {
             sleep(COLLECTION_INTERVAL).await;
             if !self.is_ready() {
@@ -176,16 +178,26 @@ impl Node {
             }
             let (now, view) = (self.0.runtime.now(), self.0.cluster.get_view());
             backoffs.retain(|stream, _| view.orphaned_streams.contains(stream));
+            trimmed_streams.retain(|stream| view.orphaned_streams.contains(stream));
             let due_streams = view.orphaned_streams.iter().filter(|stream| {
                 view.choose_home(stream) == Some(self.get_local())
                     && (backoffs.entry(stream.to_string()).or_insert(Backoff::new(now)))
                         .start_attempt(now)
             });
-            let collections = join_all(due_streams.map(|stream| self.collect_stream(stream)));
+            let collections = join_all(due_streams.map(|stream| {
+                let is_final_pass = trimmed_streams.contains(stream);
+                self.collect_stream(stream, is_final_pass)
+                    .map(move |is_trimmed| (stream, is_trimmed))
+            }));
             let retries = stream::iter(self.0.unsettled.start_due_attempts(now))
                 .for_each_concurrent(SETTLE_CONCURRENCY, |tenant| self.retry_acquisition(tenant))
                 .boxed();
-            tokio::join!(collections, retries);
+            for (stream, is_trimmed) in tokio::join!(collections, retries).0 {
+                if is_trimmed && trimmed_streams.insert(stream.clone()) {
+                    backoffs
+                        .insert(stream.clone(), Backoff::new(self.0.runtime.now() + SWEEP_DELAY));
+                }
+            }
         }
     }
 
@@ -199,20 +211,24 @@ impl Node {
         }
     }
 
-    async fn collect_stream(&self, stream: &str) {
+    /// Returns whether the trim has reached the end. The stream stays in the member list until its
+    /// final pass, so that another node deletes the segments that land late if this one exits.
+    async fn collect_stream(&self, stream: &str, is_final_pass: bool) -> bool {
         let collection = match stream.parse() {
             Ok(id) => self.0.log.collect_stream(id).await,
             Err(_) => Ok(Collection::Finished),
         };
+        let is_trimmed = matches!(collection, Ok(Collection::Finished));
         match collection {
             Ok(Collection::Pinned(tenants)) => drop(self.settle_tenants(tenants).await),
             Ok(Collection::Finished) => {
-                if let Err(error) = self.0.cluster.forget_stream(stream).await {
+                if is_final_pass && let Err(error) = self.0.cluster.forget_stream(stream).await {
                     tracing::warn!(stream, %error, "cannot remove a collected stream");
                 }
             }
             Err(error) => tracing::warn!(stream, %error, "cannot collect a stream"),
         }
+        is_trimmed
     }
 
     /// Routes a checkpoint request for each tenant, which gives it an owner and covers its batches.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
+use indicatif::ProgressBar;
 use lantern_api::TenantOperation;
 use lantern_log::{STREAM_PREFIX, StreamId};
 use tokio::time::{sleep, timeout};
@@ -40,6 +41,7 @@ impl Simulation {
                 self.replace_all_nodes();
             }
             self.audit_tenants(&mut maintenance_clients).await;
+            self.verify_bucket().await;
         }
         if is_intact && !random.has_failures() {
             self.wait_for_collection("trimmed", || self.find_untrimmed_segment()).await;
@@ -90,6 +92,17 @@ impl Simulation {
             recorder.record_failure(format!(
                 "liveness: the audit did not end within {AUDIT_TIMEOUT:?}"
             ));
+        }
+    }
+
+    /// Runs `lantern verify` beside the live cluster. It reads every object that a manifest needs.
+    async fn verify_bucket(&self) {
+        let bucket = self.cluster.store.create_client("verify").open_bucket(&self.cluster.runtime);
+        let result =
+            lantern_verify::verify_bucket(&bucket, self.list_tenants(), &ProgressBar::hidden())
+                .await;
+        if !result.as_ref().is_ok_and(|report| report.damaged_objects.is_empty()) {
+            self.cluster.recorder.record_failure(format!("verify: {result:?}"));
         }
     }
 

@@ -185,6 +185,8 @@ impl TestCluster {
 
     /// Checks that nothing is left to take over or collect, and that no task has panicked.
     pub async fn assert_settled(&self) {
+        // A trimmed stream stays in the member list until its final pass.
+        sleep_seconds(110).await;
         let indexes = self.list_running_nodes();
         for index in &indexes {
             let TestNode { node, process, .. } = self.get_node(*index);
