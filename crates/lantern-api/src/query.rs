@@ -122,6 +122,7 @@ pub struct SearchQuery {
 pub struct VectorQuery {
     pub field: String,
     /// An array of numbers, or a base64 string of little-endian f32 values.
+    #[schema(schema_with = describe_vector)]
     pub value: Value,
     /// Whether every vector is compared, instead of using the index.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -130,6 +131,13 @@ pub struct VectorQuery {
     pub weight: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub candidates: Option<usize>,
+}
+
+fn describe_vector() -> OneOfBuilder {
+    OneOfBuilder::new()
+        .description(Some("An array of numbers, or a base64 string of little-endian f32 values."))
+        .item(ArrayBuilder::new().items(ObjectBuilder::new().schema_type(Type::Number)))
+        .item(ObjectBuilder::new().schema_type(Type::String))
 }
 
 /// The full-text side of a search. It has either `field` or `fields`.

@@ -5,6 +5,7 @@
 
 use serde::de::{Error, MapAccess};
 use serde_json::Value;
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 
 use crate::Fields;
 
@@ -30,10 +31,26 @@ pub(crate) fn read_tag<'de, M: MapAccess<'de>>(
     }
 }
 
+/// Adds the tag to the schema of a variant's body. It cannot be a separate member of an `allOf`,
+/// since the body allows no additional properties.
+pub(crate) fn add_tag_to_schema(
+    mut schema: RefOr<Schema>,
+    tag_key: &str,
+    tag: &str,
+) -> RefOr<Schema> {
+    if let RefOr::T(Schema::Object(object)) = &mut schema {
+        let tag_schema = ObjectBuilder::new().schema_type(Type::String).enum_values(Some([tag]));
+        object.properties.insert(tag_key.to_owned(), tag_schema.into());
+        object.required.push(tag_key.to_owned());
+        object.title = Some(tag.to_owned());
+    }
+    schema
+}
+
 macro_rules! define_tagged_enum {
     ($(#[$attribute:meta])* $name:ident, $tag_key:literal, { $($tag:literal => $variant:ident($body:ty),)* }) => {
         $(#[$attribute])*
-        #[derive(Clone, Debug, PartialEq, serde::Serialize, utoipa::ToSchema)]
+        #[derive(Clone, Debug, PartialEq, serde::Serialize)]
         #[serde(tag = $tag_key)]
         #[allow(clippy::large_enum_variant)]
         pub enum $name {
@@ -45,6 +62,21 @@ macro_rules! define_tagged_enum {
                 Self::$variant(body)
             }
         })*
+
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                use $crate::tagged::add_tag_to_schema;
+                utoipa::openapi::OneOfBuilder::new()
+                    $(.item(add_tag_to_schema(<$body>::schema(), $tag_key, $tag)))*
+                    .into()
+            }
+        }
+
+        impl utoipa::ToSchema for $name {
+            fn schemas(schemas: &mut Vec<(String, utoipa::openapi::RefOr<utoipa::openapi::Schema>)>) {
+                $(<$body>::schemas(schemas);)*
+            }
+        }
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -120,6 +120,14 @@ pub fn create_openapi_document() -> Value {
 #[cfg(test)]
 mod tests {
     #[test]
+    fn variants_hold_their_tag_as_a_property() {
+        let upsert =
+            &super::create_openapi_document()["components"]["schemas"]["Operation"]["oneOf"][0];
+        assert_eq!(upsert["properties"]["op"]["enum"][0], "upsert");
+        assert_eq!(upsert["required"], serde_json::json!(["id", "op"]));
+    }
+
+    #[test]
     fn every_reference_resolves() {
         let document = super::create_openapi_document();
         let text = document.to_string();
