@@ -165,7 +165,8 @@ impl Node {
     /// Retries this node's unsettled tenants, and collects the orphaned streams whose home it is.
     pub(crate) async fn run_collection(self) {
         let mut backoffs = BTreeMap::<String, Backoff>::new();
-        let mut trimmed_streams = BTreeSet::<String>::new();
+        // The intervals left until each final pass. A clock that jumps must not shorten the delay.
+        let mut trimmed_streams = BTreeMap::<String, u32>::new();
         loop {
             sleep(COLLECTION_INTERVAL).await;
             if !self.is_ready() {
@@ -178,14 +179,16 @@ impl Node {
             }
             let (now, view) = (self.0.runtime.now(), self.0.cluster.get_view());
             backoffs.retain(|stream, _| view.orphaned_streams.contains(stream));
-            trimmed_streams.retain(|stream| view.orphaned_streams.contains(stream));
+            trimmed_streams.retain(|stream, _| view.orphaned_streams.contains(stream));
+            trimmed_streams.values_mut().for_each(|count| *count = count.saturating_sub(1));
             let due_streams = view.orphaned_streams.iter().filter(|stream| {
                 view.choose_home(stream) == Some(self.get_local())
+                    && trimmed_streams.get(*stream).is_none_or(|count| *count == 0)
                     && (backoffs.entry(stream.to_string()).or_insert(Backoff::new(now)))
                         .start_attempt(now)
             });
             let collections = join_all(due_streams.map(|stream| {
-                let is_final_pass = trimmed_streams.contains(stream);
+                let is_final_pass = trimmed_streams.contains_key(stream);
                 self.collect_stream(stream, is_final_pass)
                     .map(move |is_trimmed| (stream, is_trimmed))
             }));
@@ -193,9 +196,9 @@ impl Node {
                 .for_each_concurrent(SETTLE_CONCURRENCY, |tenant| self.retry_acquisition(tenant))
                 .boxed();
             for (stream, is_trimmed) in tokio::join!(collections, retries).0 {
-                if is_trimmed && trimmed_streams.insert(stream.clone()) {
-                    backoffs
-                        .insert(stream.clone(), Backoff::new(self.0.runtime.now() + SWEEP_DELAY));
+                if is_trimmed {
+                    let interval_count = SWEEP_DELAY.div_duration_f64(COLLECTION_INTERVAL) as u32;
+                    trimmed_streams.entry(stream.clone()).or_insert(interval_count);
                 }
             }
         }

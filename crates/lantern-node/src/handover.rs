@@ -104,7 +104,8 @@ impl Node {
         let (tenants, view) = (self.0.table.list_open(), self.0.cluster.get_view());
         let mut targets = vec![None; tenants.len()];
         for (index, id) in plan_drain(&list_loads(&tenants), &self.list_peer_loads(&view)) {
-            let idle_time = self.0.runtime.now() - tenants[index].activity.lock().last_use_time;
+            let idle_time =
+                self.0.runtime.now().saturating_sub(tenants[index].activity.lock().last_use_time);
             let target = view.find_member(id).filter(|_| idle_time < DRAIN_IDLE_TIME);
             targets[index] = target.map(|member| member.peer.clone());
         }

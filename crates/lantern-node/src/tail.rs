@@ -73,14 +73,7 @@ impl Node {
         let tail = stream.get_tail();
         let fills: Vec<f64> = tail.tenants.iter().map(|tail| self.get_fill(tail, 1.0)).collect();
         for (pin, fill) in tail.tenants.iter().zip(&fills).take(count_due_tenants(&fills)) {
-            let Some(open) = self.0.table.find_open(&pin.tenant) else {
-                // The tenant was taken over. An idle writer never finds the successor's seal, and
-                // the stream is collected only once it has been replaced.
-                if pin.age > MAX_TAIL_AGE {
-                    stream.abandon();
-                }
-                continue;
-            };
+            let Some(open) = self.0.table.find_open(&pin.tenant) else { continue };
             open.tenant.request_checkpoint();
             if *fill > THROTTLE_START_FILL
                 && let Some(failure) = open.tenant.get_statistics().failure

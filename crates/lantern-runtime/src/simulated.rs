@@ -38,6 +38,8 @@ struct ProcessState {
     is_paused: bool,
     is_killed: bool,
     polls_until_pause: Option<u64>,
+    /// When the monotonic clock was stopped, until the end of the pause.
+    clock_stop_instant: Option<Instant>,
     paused_wakers: Vec<Waker>,
     /// The probability that a poll is delayed, and the longest delay.
     scheduling_jitter: (f64, Duration),
@@ -57,6 +59,7 @@ impl SimulatedProcess {
             is_paused: false,
             is_killed: false,
             polls_until_pause: None,
+            clock_stop_instant: None,
             paused_wakers: Vec::new(),
             scheduling_jitter: (0.0, Duration::ZERO),
             tasks: BTreeMap::new(),
@@ -75,6 +78,13 @@ impl SimulatedProcess {
         self.0.lock().is_paused = true;
     }
 
+    /// Pauses and also stops the monotonic clock, as in a frozen virtual machine.
+    pub fn pause_with_stopped_clock(&self) {
+        let mut state = self.0.lock();
+        state.is_paused = true;
+        state.clock_stop_instant.get_or_insert_with(Instant::now);
+    }
+
     /// Pauses after `poll_count` more task polls, which can be between any two awaits.
     pub fn pause_after_polls(&self, poll_count: u64) {
         self.0.lock().polls_until_pause = Some(poll_count);
@@ -91,6 +101,9 @@ impl SimulatedProcess {
         let mut state = self.0.lock();
         state.is_paused = false;
         state.polls_until_pause = None;
+        if let Some(stop_instant) = state.clock_stop_instant.take() {
+            state.boot_time_at_start -= stop_instant.elapsed();
+        }
         let wakers = std::mem::take(&mut state.paused_wakers);
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
@@ -126,12 +139,6 @@ impl SimulatedProcess {
         self.0.lock().boot_time_at_start += jump;
     }
 
-    /// Makes the monotonic clock miss `duration` of a pause, as in a frozen virtual machine. The
-    /// process must have been paused for that long, or its clock would run backwards.
-    pub fn discard_boot_time(&self, duration: Duration) {
-        self.0.lock().boot_time_at_start -= duration;
-    }
-
     /// Returns the messages of the panics in this process, including those of detached tasks.
     pub fn get_panic_messages(&self) -> Vec<String> {
         self.0.lock().panic_messages.clone()
@@ -139,7 +146,8 @@ impl SimulatedProcess {
 
     pub(crate) fn get_boot_time(&self) -> Duration {
         let state = self.0.lock();
-        state.boot_time_at_start + state.start_instant.elapsed()
+        state.boot_time_at_start
+            + (state.clock_stop_instant.unwrap_or_else(Instant::now) - state.start_instant)
     }
 
     pub(crate) fn get_unix_time(&self) -> Duration {

@@ -17,9 +17,6 @@ use crate::{DiskState, SimulatedCluster, Step, cluster::format_address, trap::is
 /// `lantern serve` exits this long after SIGTERM, whether or not it has drained.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The resolution with which a monotonic clock is stopped.
-const STOPPED_CLOCK_STEP: Duration = Duration::from_millis(100);
-
 /// A fault that lasts for a duration, or until the cluster is healed.
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -184,23 +181,12 @@ impl SimulatedCluster {
         end: impl Future<Output = ()>,
     ) {
         let Some(instance) = self.get_instance(node) else { return };
-        let stops_clock = stops_clock && !instance.process.is_paused();
         match stops_clock {
-            true => instance.process.pause(),
+            true => instance.process.pause_with_stopped_clock(),
             false => instance.process.pause_after_polls(poll_count),
         }
         self.faults.clock_history.lock().has_stopped |= stops_clock;
-        let mut end = std::pin::pin!(end);
-        // The clock is set back in steps, since another pause of this node may end earlier.
-        while stops_clock && timeout(STOPPED_CLOCK_STEP, &mut end).await.is_err() {
-            if !instance.process.is_paused() {
-                return;
-            }
-            instance.process.discard_boot_time(STOPPED_CLOCK_STEP);
-        }
-        if !stops_clock {
-            end.await;
-        }
+        end.await;
         instance.process.resume();
     }
 

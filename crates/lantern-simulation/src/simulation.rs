@@ -145,6 +145,7 @@ impl Simulation {
             let call = client.workload.lock().generate_chunk_commit(recorder.now());
             let _ = timeout(6 * MAX_OUTAGE, client.complete_call(call, choose_node)).await;
             let outage = recorder.now() - start_time;
+            recorder.add_count("outages above 8 s", (outage > Duration::from_secs(8)).into());
             if outage > MAX_OUTAGE {
                 let name = &client.name;
                 recorder.record_failure(format!(
