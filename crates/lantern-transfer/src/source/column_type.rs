@@ -115,6 +115,10 @@ pub(super) struct TypeInference {
     has_value: bool,
     /// The first cell on which the candidates disagree, with its line.
     ambiguous_cell: Option<(u64, String)>,
+    /// The cell that left no candidate, with its line.
+    untyped_cell: Option<(u64, String)>,
+    /// The count of cells with digits and no letters, minus the count of the others.
+    numeric_surplus: i64,
 }
 
 impl TypeInference {
@@ -126,11 +130,13 @@ impl TypeInference {
             is_fixed: known_type.is_some(),
             has_value: known_type.is_some(),
             ambiguous_cell: None,
+            untyped_cell: None,
+            numeric_surplus: 0,
         }
     }
 
     pub(super) fn observe_cell(&mut self, line: u64, cell: &[u8]) {
-        if self.is_fixed || self.candidates.is_empty() {
+        if self.is_fixed {
             return;
         }
         let text = String::from_utf8_lossy(cell);
@@ -138,13 +144,27 @@ impl TypeInference {
             return;
         }
         self.has_value = true;
+        let is_numeric = !text.contains(char::is_alphabetic) && text.contains(char::is_numeric);
+        self.numeric_surplus += if is_numeric { 1 } else { -1 };
         let mut values = Vec::new();
         self.candidates.retain(|candidate| {
             candidate.parse_value(&text).map(|value| values.push(value)).is_some()
         });
         if self.ambiguous_cell.is_none() && values.iter().any(|value| *value != values[0]) {
             self.ambiguous_cell = Some((line, text.into_owned()));
+        } else if self.candidates.is_empty() && self.untyped_cell.is_none() {
+            self.untyped_cell = Some((line, text.into_owned()));
         }
+    }
+
+    /// Explains why a column that mostly holds numbers or dates is stored as strings.
+    pub(super) fn create_warning(&self, name: &str) -> Option<String> {
+        let (line, text) = self.untyped_cell.as_ref().filter(|_| self.numeric_surplus > 0)?;
+        Some(format!(
+            "line {line}: {:?} is not a plain number or date, so the column {name:?} is stored as \
+             strings; correct the file, or confirm with --column-type \"{name}=string\"",
+            abbreviate_text(text)
+        ))
     }
 
     pub(super) fn resolve_type(self, name: &str, delimiter: u8) -> Result<ColumnType> {
@@ -206,6 +226,18 @@ mod tests {
             (&["[\"a\"]", "{}"], b',', json!([["a"], {}])),
         ] {
             assert_eq!(parse_column(cells, delimiter).unwrap(), expected, "{cells:?}");
+        }
+    }
+
+    #[test]
+    fn numbers_that_become_strings_give_a_warning() {
+        for (cells, expects_warning) in
+            [(["1", "#DIV/0!", "3"], true), (["1", "$2", "$3"], true), (["1", "a", "b"], false)]
+        {
+            let mut inference = TypeInference::new(None);
+            (1..).zip(cells).for_each(|(line, cell)| inference.observe_cell(line, cell.as_bytes()));
+            let warning = inference.create_warning("c");
+            assert_eq!(warning.is_some_and(|text| text.starts_with("line 2")), expects_warning);
         }
     }
 

@@ -188,13 +188,21 @@ fn infer_columns(
         bail!("--column-type names {name:?}, but the columns are {names:?}");
     }
 
+    let mut total_line = None;
     visit_records(path, arguments, header, |line, record| {
+        total_line = record[0].eq_ignore_ascii_case(b"total").then_some(line);
         for (inference, cell) in inferences.iter_mut().zip(record) {
             inference.observe_cell(line, cell);
         }
         Ok(())
     })?;
+    if let Some(line) = total_line {
+        eprintln!("warning: line {line}: the last row looks like a total, but is read as a record");
+    }
     let create_column = |(name, inference): (String, TypeInference)| {
+        if let Some(warning) = inference.create_warning(&name) {
+            eprintln!("warning: {warning}");
+        }
         Ok(Column { column_type: inference.resolve_type(&name, header.delimiter)?, name })
     };
     names.into_iter().zip(inferences).map(create_column).collect()
