@@ -17,7 +17,7 @@ from pathlib import Path
 import matplotlib
 
 matplotlib.use("Agg")
-from matplotlib import pyplot, ticker  # noqa: E402
+from matplotlib import pyplot, ticker
 
 QUANTILES = [("p50_ms", "p50", ":"), ("p99_ms", "p99", "-")]
 TARGET_P99_MS = 140

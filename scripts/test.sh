@@ -6,3 +6,5 @@ cd "$(dirname "$0")/.."
 cargo fmt --all --check
 cargo clippy --locked --workspace --all-targets -- -D warnings
 scripts/with-external-s3 cargo test --locked --workspace --features lantern-s3sim/external-s3,lantern/external-s3
+# `cargo test` has built target/debug/lantern.
+scripts/test-clients.sh

@@ -1,0 +1,61 @@
+"""The asyncio client."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from typing import Self, TypeVar, Unpack
+
+from ._calls import AsyncInterface, BaseClient, BaseTenant
+from ._routing import AttemptError, Call, RetryState, TransportError
+from .types import EdgesQuery, QueryOptions, QueryResult, ScanQuery
+
+T = TypeVar("T")
+
+
+class AsyncTenant(BaseTenant, AsyncInterface):
+    """The handle of one tenant. It has the methods of `Tenant`, and they return coroutines."""
+
+    async def query_pages(
+        self, query: ScanQuery | EdgesQuery, **options: Unpack[QueryOptions]
+    ) -> AsyncIterator[QueryResult]:
+        """Yields the pages of `query`, all at the position of the first."""
+        query = query.copy()
+        while True:
+            page = (await self.query(query, **options))["results"][0]
+            cursor = page.get("next_cursor")
+            yield page
+            if not cursor:
+                return
+            query["cursor"] = cursor
+
+
+class AsyncClient(BaseClient, AsyncInterface):
+    """An asyncio client for one cluster, for use on one event loop. A cancelled commit has an unknown outcome."""
+
+    def get_tenant(self, name: str) -> AsyncTenant:
+        """Returns the handle of a tenant, without a request."""
+        return AsyncTenant(self, name)
+
+    async def close(self) -> None:
+        """Closes the connections."""
+        await self._pool.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    def _create_transport(self) -> None:
+        # Importing aiohttp is slow, and users of the blocking client do not need it.
+        from ._async_connections import AsyncConnectionPool
+
+        self._pool = AsyncConnectionPool(self._tls_context)
+
+    async def _send(self, call: Call[T]) -> T:
+        state = RetryState(self._router, call)
+        while True:
+            try:
+                reply = await self._pool.send_request(state.select_url(), call, self._headers, state.deadline)
+                return state.decode_reply(reply)
+            except (AttemptError, TransportError) as failure:
+                await asyncio.sleep(state.get_retry_delay(failure))

@@ -1,0 +1,57 @@
+"""The blocking client."""
+
+import time
+from collections.abc import Iterator
+from typing import Self, TypeVar, Unpack
+
+from ._calls import BaseClient, BaseTenant, BlockingInterface
+from ._connections import ConnectionPool
+from ._routing import AttemptError, Call, RetryState, TransportError
+from .types import EdgesQuery, QueryOptions, QueryResult, ScanQuery
+
+T = TypeVar("T")
+
+
+class Tenant(BaseTenant, BlockingInterface):
+    """The handle of one tenant. All handles of a client for one name share a position."""
+
+    def query_pages(self, query: ScanQuery | EdgesQuery, **options: Unpack[QueryOptions]) -> Iterator[QueryResult]:
+        """Yields the pages of `query`, all at the position of the first."""
+        query = query.copy()
+        while True:
+            page = self.query(query, **options)["results"][0]
+            cursor = page.get("next_cursor")
+            yield page
+            if not cursor:
+                return
+            query["cursor"] = cursor
+
+
+class Client(BaseClient, BlockingInterface):
+    """A blocking client for one cluster. Threads can share it."""
+
+    def get_tenant(self, name: str) -> Tenant:
+        """Returns the handle of a tenant, without a request."""
+        return Tenant(self, name)
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._pool.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _create_transport(self) -> None:
+        self._pool = ConnectionPool(self._tls_context)
+
+    def _send(self, call: Call[T]) -> T:
+        state = RetryState(self._router, call)
+        while True:
+            try:
+                reply = self._pool.send_request(state.select_url(), call, self._headers, state.deadline)
+                return state.decode_reply(reply)
+            except (AttemptError, TransportError) as failure:
+                time.sleep(state.get_retry_delay(failure))

@@ -1,0 +1,232 @@
+"""Every API call, defined once for the blocking and the asyncio client."""
+
+import functools
+import os
+import ssl
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, Concatenate, Literal, ParamSpec, Protocol, TypeVar, Unpack, cast, overload
+from urllib.parse import quote, urlencode
+
+from ._encoding import encode_json
+from ._routing import Call, Router, TenantSession
+from ._transaction import Transaction
+from .types import (
+    CommitResponse,
+    PinnedSnapshot,
+    PositionResponse,
+    Query,
+    QueryOptions,
+    QueryResponse,
+    RequestStatus,
+    Schema,
+    SnapshotList,
+    TenantDescription,
+    TenantList,
+)
+
+P = ParamSpec("P")
+T = TypeVar("T")
+T_co = TypeVar("T_co", covariant=True)
+
+
+class BlockingInterface:
+    """Marks a class whose API methods return their results."""
+
+
+class AsyncInterface:
+    """Marks a class whose API methods return coroutines."""
+
+
+class ApiMethod(Protocol[P, T_co]):
+    """The type of a method whose return type depends on the marker class of its instance."""
+
+    @overload
+    def __get__(self, instance: BlockingInterface, owner: type) -> Callable[P, T_co]: ...
+    @overload
+    def __get__(self, instance: AsyncInterface, owner: type) -> Callable[P, Coroutine[Any, Any, T_co]]: ...
+
+
+def define_method(create_call: Callable[Concatenate[Any, P], Call[T]]) -> ApiMethod[P, T]:
+    """Turns a method that describes a call into one that sends it."""
+
+    @functools.wraps(create_call)
+    def send_call(self: "BaseClient | BaseTenant", /, *args: P.args, **kwargs: P.kwargs) -> Any:
+        return self._send(create_call(self, *args, **kwargs))
+
+    return cast(ApiMethod[P, T], send_call)
+
+
+def encode_path_segment(parameter_name: str, value: str) -> str:
+    # URL normalization removes these segments, which would address another route.
+    if value in ("", ".", ".."):
+        raise ValueError(f"{parameter_name} {value!r} cannot be in a URL")
+    return quote(value, safe="")
+
+
+class BaseClient(ABC):
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = 30.0,
+        maintenance_timeout: float = 3600.0,
+        follow_owner: bool = False,
+    ) -> None:
+        """Creates a client, which connects on first use.
+
+        Args:
+            urls: Base URLs of nodes or load balancers. A failed attempt moves on to the next one.
+            token: The bearer token.
+            ca_file: PEM certificates to trust in addition to the system's.
+            timeout: The seconds for a call and its retries.
+            maintenance_timeout: The same for `checkpoint`, `compact`, `warm` and `pin_snapshot`.
+            follow_owner: Sends a tenant's requests to the node named by `Lantern-Owner`, which saves a hop. It is off
+                by default because the nodes' own URLs can be unreachable behind a load balancer.
+        """
+        self.timeout = timeout
+        self.maintenance_timeout = maintenance_timeout
+        self._router = Router(urls, follow_owner)
+        self._sessions: dict[str, TenantSession] = {}
+        self._headers = {"Content-Type": "application/json"}
+        if token is not None:
+            self.set_token(token)
+        self._tls_context = None
+        if any(url.lower().startswith("https:") for url in self._router.urls):
+            self._tls_context = ssl.create_default_context()
+            if ca_file is not None:
+                self._tls_context.load_verify_locations(ca_file)
+        self._create_transport()
+
+    def set_token(self, token: str) -> None:
+        """Replaces the bearer token, for example before it expires."""
+        token = token.strip()
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("token has a character that is not printable ASCII")
+        self._headers = {**self._headers, "Authorization": f"Bearer {token}"}
+
+    @define_method
+    def list_tenants(self, cursor: str | None = None) -> Call[TenantList]:
+        """Returns one page of the tenant names that the token covers."""
+        return Call("GET", "/v1/tenants" + (f"?{urlencode({'cursor': cursor})}" if cursor else ""), self.timeout)
+
+    @define_method
+    def get_cluster_status(self) -> Call[dict[str, Any]]:
+        """Returns the nodes, the busiest tenants and the recent takeovers."""
+        return Call("GET", "/v1/cluster", self.timeout)
+
+    @abstractmethod
+    def _create_transport(self) -> None: ...
+
+    @abstractmethod
+    def _send(self, call: Call[Any]) -> Any: ...
+
+
+class BaseTenant:
+    def __init__(self, client: BaseClient, name: str) -> None:
+        self.name = name
+        self._path = f"/v1/tenants/{encode_path_segment('name', name)}"
+        self._client = client
+        self._send = client._send
+        self._session = client._sessions.setdefault(name, TenantSession())
+
+    @property
+    def position(self) -> int:
+        """The highest position that the client has seen for this tenant."""
+        return self._session.position
+
+    def observe_position(self, position: int) -> None:
+        """Makes later queries read at `position` or later, for example after another process's commit."""
+        self._session.observe_position(position)
+
+    @define_method
+    def put_schema(self, schema: Schema | None = None) -> Call[TenantDescription]:
+        """Creates the tenant, or adds the fields of `schema` to it."""
+        return self._create_call("PUT", "", encode_json(schema or {}))
+
+    @define_method
+    def describe(self) -> Call[TenantDescription]:
+        """Returns the tenant's schema, position, epoch, owner and row count."""
+        return self._create_call("GET", "")
+
+    @define_method
+    def delete(self) -> Call[PositionResponse]:
+        """Deletes the tenant and all of its data."""
+        return self._create_call("DELETE", "")
+
+    @define_method
+    def drop_field(self, field_name: str) -> Call[PositionResponse]:
+        """Drops a field and its values."""
+        return self._create_call("DELETE", f"/fields/{encode_path_segment('field_name', field_name)}")
+
+    @define_method
+    def commit(self, transaction: Transaction) -> Call[CommitResponse]:
+        """Commits `transaction`. After an `UnknownOutcomeError`, commit it again or call `resolve`."""
+        call = self._create_call("POST", "/commit", transaction.encode())
+        call.request_id = transaction.request_id
+        return call
+
+    @define_method
+    def resolve(self, request_id: str) -> Call[RequestStatus]:
+        """Decides `request_id`: unless it has committed, it is aborted and can never commit."""
+        return self._create_call("POST", "/resolve", encode_json({"request_id": request_id}))
+
+    @define_method
+    def get_request_status(self, request_id: str) -> Call[RequestStatus]:
+        """Looks up `request_id` without deciding it."""
+        return self._create_call("GET", f"/requests/{encode_path_segment('request_id', request_id)}")
+
+    @define_method
+    def query(self, *queries: Query, **options: Unpack[QueryOptions]) -> Call[QueryResponse]:
+        """Runs `queries` at one position: the tracked one or a later one, unless `options` say otherwise."""
+        request: dict[str, Any] = {**self._add_min_position(options), "queries": queries}
+        request.pop("linearizable", None)
+        call = self._create_call("POST", "/query", encode_json(request))
+        call.timeout = max(call.timeout, (options.get("timeout_ms") or 0) / 1000)
+        return call
+
+    @define_method
+    def checkpoint(self) -> Call[PositionResponse]:
+        """Writes the memtable to the bucket."""
+        return self._create_maintenance_call("/checkpoint")
+
+    @define_method
+    def compact(self) -> Call[PositionResponse]:
+        """Merges all runs, which removes deleted and overwritten data from the bucket."""
+        return self._create_maintenance_call("/compact")
+
+    @define_method
+    def warm(self) -> Call[PositionResponse]:
+        """Loads the tenant into its owner's cache."""
+        return self._create_maintenance_call("/warm")
+
+    @define_method
+    def pin_snapshot(self, ttl_seconds: int = 3600) -> Call[PinnedSnapshot]:
+        """Pins the current position for `at_position` reads."""
+        return self._create_maintenance_call("/snapshots", encode_json({"ttl_seconds": ttl_seconds}))
+
+    @define_method
+    def list_snapshots(self) -> Call[SnapshotList]:
+        """Lists the pinned snapshots."""
+        return self._create_call("GET", "/snapshots")
+
+    @define_method
+    def unpin_snapshot(self, position: int) -> Call[PositionResponse]:
+        """Unpins the snapshot at `position`."""
+        call = self._create_call("DELETE", f"/snapshots/{position:d}")
+        # The reply repeats `position`, which the tenant may never have reached.
+        call.session = None
+        return call
+
+    def _add_min_position(self, options: QueryOptions) -> QueryOptions:
+        if options.get("at_position") is not None or options.get("linearizable"):
+            return options
+        return {**options, "min_position": max(options.get("min_position") or 0, self.position)}
+
+    def _create_call(self, method: Literal["GET", "PUT", "POST", "DELETE"], path: str, body: bytes = b"") -> Call[Any]:
+        return Call(method, self._path + path, self._client.timeout, body, self._session)
+
+    def _create_maintenance_call(self, path: str, body: bytes = b"") -> Call[Any]:
+        return Call("POST", self._path + path, self._client.maintenance_timeout, body, self._session)

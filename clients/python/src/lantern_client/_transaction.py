@@ -1,0 +1,83 @@
+"""A builder for commit requests."""
+
+import os
+import time
+import uuid
+from collections.abc import Sequence
+from typing import Self
+
+from ._encoding import encode_json
+from .types import EdgeDeletion, Fields, Filter
+
+
+def generate_request_id() -> str:
+    """Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours."""
+    uuid_bytes = bytearray((time.time_ns() // 1_000_000).to_bytes(6) + os.urandom(10))
+    uuid_bytes[6] = 0x70 | uuid_bytes[6] & 0x0F
+    uuid_bytes[8] = 0x80 | uuid_bytes[8] & 0x3F
+    return str(uuid.UUID(bytes=bytes(uuid_bytes)))
+
+
+class Transaction:
+    """Preconditions and operations that commit at one position, or not at all.
+
+    Each method encodes its arguments immediately, so later changes to them do not affect the transaction. Committing
+    the same transaction again returns its first outcome.
+    """
+
+    def __init__(self, request_id: str | None = None) -> None:
+        self.request_id = generate_request_id() if request_id is None else request_id
+        self._preconditions: list[bytes] = []
+        self._operations: list[bytes] = []
+
+    def require_version(self, id: str, version: int | None) -> Self:
+        """Requires that the row `id` has `version`, or is absent for `None`."""
+        self._preconditions.append(encode_json({"id": id, "version": version}))
+        return self
+
+    def require_position(self, position: int) -> Self:
+        """Requires that the tenant's data has not changed after `position`."""
+        self._preconditions.append(encode_json({"position": position}))
+        return self
+
+    def upsert(self, id: str, fields: Fields) -> Self:
+        """Replaces the row `id`. Its edges are kept."""
+        return self._add_operation(op="upsert", id=id, fields=fields)
+
+    def patch(self, id: str, set: Fields | None = None, *, unset: Sequence[str] = (), create: bool = False) -> Self:
+        """Sets and removes top-level fields. Without `create`, a missing row aborts the transaction."""
+        return self._add_operation(op="patch", id=id, set=set, unset=unset, create=create)
+
+    def delete(self, id: str, *, edges: EdgeDeletion = "all") -> Self:
+        """Deletes the row `id`, if it exists, and its `edges`."""
+        return self._add_operation(op="delete", id=id, edges=edges)
+
+    def patch_where(
+        self, filter: Filter, set: Fields | None = None, *, unset: Sequence[str] = (), max_rows: int | None = None
+    ) -> Self:
+        """Patches each matching row. More than `max_rows` matches abort the transaction."""
+        return self._add_operation(op="patch_where", filter=filter, set=set, unset=unset, max_rows=max_rows)
+
+    def delete_where(self, filter: Filter, *, edges: EdgeDeletion = "all", max_rows: int | None = None) -> Self:
+        """Deletes each matching row. More than `max_rows` matches abort the transaction."""
+        return self._add_operation(op="delete_where", filter=filter, edges=edges, max_rows=max_rows)
+
+    def upsert_edge(self, source: str, label: str, target: str, fields: Fields | None = None) -> Self:
+        """Creates or replaces the edge of this triple."""
+        return self._add_operation(op="upsert_edge", source=source, label=label, target=target, fields=fields)
+
+    def delete_edges(self, *, source: str | None = None, label: str | None = None, target: str | None = None) -> Self:
+        """Deletes the matching edges. At least one of `source` and `target` is required."""
+        return self._add_operation(op="delete_edges", source=source, label=label, target=target)
+
+    def encode(self) -> bytes:
+        """Returns the body of the commit request."""
+        return b'{"request_id":%b,"preconditions":[%b],"operations":[%b]}' % (
+            encode_json(self.request_id),
+            b",".join(self._preconditions),
+            b",".join(self._operations),
+        )
+
+    def _add_operation(self, **operation: object) -> Self:
+        self._operations.append(encode_json({key: value for key, value in operation.items() if value is not None}))
+        return self

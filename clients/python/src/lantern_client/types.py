@@ -1,0 +1,195 @@
+"""The JSON objects of the HTTP API, under the same keys."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, NotRequired, Required, TypeAlias, TypedDict
+
+import numpy as np
+from numpy.typing import NDArray
+
+Fields: TypeAlias = Mapping[str, Any]
+Filter: TypeAlias = Mapping[str, Any]
+Vector: TypeAlias = NDArray[np.floating[Any]] | Sequence[float] | str
+Nodes: TypeAlias = str | Sequence[str] | Mapping[Literal["ids"], Sequence[str]] | Mapping[Literal["query"], int]
+EdgeDeletion: TypeAlias = Literal["all", "out", "none"]
+Metric: TypeAlias = Literal["cosine", "dot", "euclidean"]
+
+
+class VectorField(TypedDict):
+    dimensions: int
+    metric: NotRequired[Metric]
+
+
+class TextField(TypedDict, total=False):
+    language: str
+
+
+class Schema(TypedDict, total=False):
+    vectors: Mapping[str, VectorField]
+    text: Mapping[str, TextField]
+
+
+class VectorQuery(TypedDict, total=False):
+    field: Required[str]
+    value: Required[Vector]
+    exact: bool
+    weight: float
+    candidates: int
+
+
+class TextQuery(TypedDict, total=False):
+    query: Required[str]
+    field: str
+    fields: Mapping[str, float]
+    match: Literal["any", "all", "phrase"]
+    weight: float
+    candidates: int
+
+
+class LimitPer(TypedDict):
+    field: str
+    limit: int
+
+
+class OrderBy(TypedDict):
+    field: str
+    direction: NotRequired[Literal["asc", "desc"]]
+
+
+class TraversalStep(TypedDict, total=False):
+    direction: Literal["out", "in", "both"]
+    label: str
+    filter: Filter
+    max_depth: int
+
+
+class RowSelection(TypedDict, total=False):
+    select: Sequence[str]
+    limit: int
+
+
+class GetQuery(RowSelection):
+    type: Literal["get"]
+    ids: Sequence[str]
+
+
+class SearchQuery(RowSelection, total=False):
+    type: Required[Literal["search"]]
+    vector: VectorQuery
+    text: TextQuery
+    filter: Filter | None
+    limit_per: LimitPer
+    highlight: Sequence[str]
+
+
+class ScanQuery(RowSelection, total=False):
+    type: Required[Literal["scan"]]
+    filter: Filter | None
+    order_by: OrderBy
+    cursor: str
+
+
+class CountQuery(TypedDict, total=False):
+    type: Required[Literal["count"]]
+    filter: Filter | None
+    group_by: str
+    limit: int
+
+
+class EdgesQuery(TypedDict, total=False):
+    type: Required[Literal["edges"]]
+    source: Nodes
+    target: Nodes
+    label: str
+    limit: int
+    cursor: str
+
+
+class TraverseQuery(RowSelection):
+    type: Literal["traverse"]
+    start: Nodes
+    steps: Sequence[TraversalStep]
+
+
+Query: TypeAlias = GetQuery | SearchQuery | ScanQuery | CountQuery | EdgesQuery | TraverseQuery
+
+
+class QueryOptions(TypedDict, total=False):
+    """The top-level keys of a query request. `linearizable` omits the tracked `min_position`."""
+
+    filter: Filter | None
+    min_position: int
+    at_position: int
+    linearizable: bool
+    vector_encoding: Literal["array", "base64"]
+    timeout_ms: int
+
+
+class Row(TypedDict):
+    id: str
+    version: int
+    fields: dict[str, Any]
+    score: NotRequired[float]
+    distance: NotRequired[float]
+    highlights: NotRequired[dict[str, list[list[int]]]]
+    path: NotRequired[list[str]]
+
+
+class Edge(TypedDict):
+    source: str
+    label: str
+    target: str
+    fields: dict[str, Any]
+
+
+class Group(TypedDict):
+    value: Any
+    count: int
+
+
+class QueryResult(TypedDict, total=False):
+    rows: list[Row]
+    edges: list[Edge]
+    count: int
+    groups: list[Group]
+    next_cursor: str
+    truncated: bool
+
+
+class PositionResponse(TypedDict):
+    position: int
+
+
+class QueryResponse(PositionResponse):
+    results: list[QueryResult]
+
+
+class CommitResponse(PositionResponse):
+    epoch: int
+    replayed: bool
+    affected: NotRequired[list[int]]
+
+
+class RequestStatus(TypedDict):
+    outcome: Literal["committed", "aborted", "not_seen"]
+    position: NotRequired[int]
+
+
+class TenantDescription(PositionResponse):
+    name: str
+    schema: Schema
+    epoch: int
+    owner: str
+    row_count: int
+
+
+class TenantList(TypedDict):
+    tenants: list[str]
+    next_cursor: NotRequired[str | None]
+
+
+class PinnedSnapshot(PositionResponse):
+    expires_at: int
+
+
+class SnapshotList(TypedDict):
+    snapshots: list[PinnedSnapshot]

@@ -1,0 +1,154 @@
+import pickle
+import subprocess
+import time
+import uuid
+
+import numpy as np
+import pytest
+
+from lantern_client import AbortedError, Client, RefusedError, Transaction, decode_vector, generate_request_id
+from local_cluster import create_credentials, run_lantern, start_cluster
+
+
+def read_rows(tenant, **options):
+    return {row["id"]: row["fields"] for row in tenant.query({"type": "scan"}, **options)["results"][0]["rows"]}
+
+
+def test_request_id_is_uuid_v7_with_the_current_time():
+    start_milliseconds = time.time_ns() // 10**6
+    request_id = uuid.UUID(generate_request_id())
+    assert request_id.version == 7
+    assert start_milliseconds <= request_id.int >> 80 <= time.time_ns() // 10**6
+
+
+def test_every_operation_takes_effect(notes):
+    transaction = Transaction().require_version("a", None).require_position(notes.position)
+    for row_id in "abcd":
+        transaction.upsert(row_id, {"name": row_id, "draft": True}).upsert_edge(row_id, "cites", "z", {"page": 4})
+    transaction.patch("a", {"year": 2020}, unset=["draft"]).patch("e", {"name": "e"}, create=True)
+    transaction.patch_where({"name": "b"}, {"draft": None}).delete_where({"name": "c"}, max_rows=1)
+    transaction.delete("d", edges="none").delete_edges(source="a", label="cites")
+    assert notes.commit(transaction)["affected"] == [1, 1]
+    assert read_rows(notes) == {"a": {"name": "a", "year": 2020}, "b": {"name": "b", "draft": None}, "e": {"name": "e"}}
+    edges = notes.query({"type": "edges", "target": "z"})["results"][0]["edges"]
+    assert [(edge["source"], edge["fields"]) for edge in edges] == [("b", {"page": 4}), ("d", {"page": 4})]
+
+
+def test_values_and_vectors_round_trip_exactly(notes):
+    values = {"largest": 2**64 - 1, "smallest": -(2**63), "odd": 2**53 + 1, "text": '灯 "\n😀', "float": 0.1}
+    vector = np.array([0.1, 9, -3e-20, 9, 7, 9])[::2]
+    fields = {**values, "embedding": vector, "pages": np.arange(2), "year": np.int64(2020)}
+    transaction = Transaction().upsert("a", fields)
+    fields.clear()
+    assert b'"embedding":"' in transaction.encode()
+    notes.commit(transaction)
+    assert read_rows(notes) == {"a": {**values, "pages": [0, 1], "year": 2020}}
+    for encoding in ("array", "base64"):
+        search = {"type": "search", "vector": {"field": "embedding", "value": vector}, "select": ["*"]}
+        [row] = notes.query(search, vector_encoding=encoding)["results"][0]["rows"]
+        assert decode_vector(row["fields"]["embedding"]).tobytes() == vector.astype("<f4").tobytes()
+
+
+@pytest.mark.parametrize("value", [float("nan"), [{"x": np.float32("inf")}], np.full((1, 1), np.nan), 2**64, {1, 2}])
+def test_value_outside_json_is_rejected(value):
+    with pytest.raises((ValueError, TypeError)):
+        Transaction().upsert("a", {"value": value})
+
+
+@pytest.mark.parametrize("urls", [[], "localhost:7700", "ftp://localhost", "http://localhost:port"])
+def test_invalid_urls_are_rejected(urls):
+    with pytest.raises(ValueError, match="urls"):
+        Client(urls)
+
+
+def test_errors_distinguish_aborted_from_refused(notes):
+    position = notes.commit(Transaction().upsert("a", {}))["position"]
+    transaction = Transaction().require_version("a", None).delete("a")
+    with pytest.raises(AbortedError) as caught:
+        notes.commit(transaction)
+    error = pickle.loads(pickle.dumps(caught.value))
+    assert (error.code, error.details["current_version"]) == ("precondition_failed", position)
+    assert error.request_id == transaction.request_id
+    assert error.trace_id
+    with pytest.raises(RefusedError, match="invalid_request"):
+        notes.commit(Transaction().delete_edges(label="cites"))
+    with pytest.raises(RefusedError, match="limit_exceeded"):
+        notes.commit(Transaction().upsert("a", {"body": "x" * 2**25}))
+    with pytest.raises(ValueError, match="field_name"):
+        notes.drop_field("..")
+
+
+def test_request_ids_replay_and_resolve(notes):
+    transaction = Transaction("a/b ?#%é").upsert("a", {})
+    assert notes.get_request_status(transaction.request_id) == {"outcome": "not_seen"}
+    first_reply = notes.commit(transaction)
+    assert notes.commit(transaction) == {**first_reply, "replayed": True}
+    expected = {"outcome": "committed", "position": first_reply["position"]}
+    assert notes.get_request_status(transaction.request_id) == notes.resolve(transaction.request_id) == expected
+    assert notes.resolve("late") == {"outcome": "aborted"}
+    with pytest.raises(AbortedError, match="request_aborted"):
+        notes.commit(Transaction("late").upsert("b", {}))
+
+
+def test_queries_send_the_tracked_position(notes):
+    assert notes.commit(Transaction().upsert("a", {}))["position"] == notes.position
+    notes.observe_position(notes.position + 1000)
+    with pytest.raises(RefusedError, match="position_not_reached"):
+        read_rows(notes)
+    assert read_rows(notes, linearizable=True) == {"a": {}}
+
+
+def test_pages_stay_at_the_first_position(notes):
+    expected_ids = [f"{index:04}" for index in range(2500)]
+    transaction = Transaction()
+    for row_id in expected_ids:
+        transaction.upsert(row_id, {"padding": "x" * 1000})
+    notes.commit(transaction)
+    row_ids = []
+    for page in notes.query_pages({"type": "scan", "limit": 1000}):
+        row_ids += [row["id"] for row in page["rows"]]
+        notes.commit(Transaction().delete(expected_ids[-1]).upsert("new", {}))
+    assert row_ids == expected_ids
+
+
+def test_snapshots_maintenance_and_deletion(notes, create_client, cluster):
+    notes.commit(Transaction().upsert("a", {"year": 2020}))
+    snapshot = notes.pin_snapshot()
+    assert notes.list_snapshots()["snapshots"] == [snapshot]
+    position = notes.drop_field("year")["position"]
+    assert all(run_call()["position"] >= position for run_call in (notes.checkpoint, notes.compact, notes.warm))
+    assert read_rows(notes) == {"a": {}}
+    assert read_rows(notes, at_position=snapshot["position"]) == {"a": {"year": 2020}}
+    notes.unpin_snapshot(snapshot["position"])
+    assert notes.list_snapshots()["snapshots"] == []
+    client = create_client(cluster.urls)
+    assert notes.name in client.list_tenants()["tenants"]
+    assert notes.describe()["owner"] in [node["url"] for node in client.get_cluster_status()["nodes"]]
+    notes.delete()
+    with pytest.raises(RefusedError, match="tenant_not_found"):
+        notes.describe()
+    notes.put_schema()
+    assert read_rows(notes) == {}
+
+
+def test_tokens_and_tls(create_client, tmp_path):
+    key_path, token = create_credentials(tmp_path)
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=lantern -keyout key.pem "
+    command += "-out cert.pem -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    flags = ["--auth-keys", key_path, "--tls-cert", tmp_path / "cert.pem", "--tls-key", tmp_path / "key.pem"]
+    with start_cluster(tmp_path / "cluster", 1, flags) as cluster:
+        with pytest.raises(RefusedError, match="transport"):
+            create_client(cluster.urls, token=token, timeout=0.5).get_tenant("notes").put_schema()
+        client = create_client(cluster.urls, ca_file=tmp_path / "cert.pem")
+        tenant = client.get_tenant("notes")
+        with pytest.raises(RefusedError, match="unauthenticated"):
+            tenant.put_schema()
+        client.set_token(token + "\n")
+        tenant.put_schema()
+        tenant.commit(Transaction().upsert("a", {}))
+        client.set_token(run_lantern("token", "create", "--auth-keys", key_path, "--tenants=notes", "--scopes=read"))
+        assert read_rows(tenant) == {"a": {}}
+        with pytest.raises(RefusedError, match="forbidden"):
+            tenant.commit(Transaction().delete("a"))
+        client.close()

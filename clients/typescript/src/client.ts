@@ -1,0 +1,67 @@
+/** The client of one cluster. */
+
+import { ConnectionPool } from "./connections.js";
+import { Router, type TenantSession } from "./routing.js";
+import { Tenant } from "./tenant.js";
+import type { TenantList } from "./types.js";
+
+export interface ClientOptions {
+  /** The bearer token. */
+  token?: string;
+  /** PEM certificates to trust in addition to those bundled with Node.js. */
+  caCertificates?: string;
+  /** The time for a call and its retries. The default is 30 s. */
+  timeoutMs?: number;
+  /** The same for `checkpoint`, `compact`, `warm` and `pinSnapshot`. The default is one hour. */
+  maintenanceTimeoutMs?: number;
+  /**
+   * Sends a tenant's requests to the node named by `Lantern-Owner`, which saves a hop. It is off by default because
+   * the nodes' own URLs can be unreachable behind a load balancer.
+   */
+  followOwner?: boolean;
+}
+
+export class Client {
+  timeoutMs: number;
+  maintenanceTimeoutMs: number;
+  readonly #router: Router;
+  readonly #sessions = new Map<string, TenantSession>();
+
+  /** `urls` are base URLs of nodes or load balancers. A failed attempt moves on to the next one. */
+  constructor(urls: string | readonly string[], options: ClientOptions = {}) {
+    this.timeoutMs = options.timeoutMs ?? 30_000;
+    this.maintenanceTimeoutMs = options.maintenanceTimeoutMs ?? 3_600_000;
+    const pool = new ConnectionPool(options.caCertificates);
+    this.#router = new Router(pool, [urls].flat(), options.followOwner ?? false);
+    if (options.token !== undefined) this.setToken(options.token);
+  }
+
+  /** Replaces the bearer token, for example before it expires. */
+  setToken(token: string): void {
+    if (/[^ -~]/.test(token.trim())) throw new TypeError("token has a character that is not printable ASCII");
+    this.#router.headers.authorization = `Bearer ${token.trim()}`;
+  }
+
+  /** Returns the handle of a tenant, without a request. */
+  getTenant(name: string): Tenant {
+    const session = this.#sessions.get(name) ?? { position: 0 };
+    this.#sessions.set(name, session);
+    return new Tenant(name, this, this.#router, session);
+  }
+
+  /** Returns one page of the tenant names that the token covers. */
+  listTenants(cursor?: string): Promise<TenantList> {
+    const path = cursor ? `/v1/tenants?cursor=${encodeURIComponent(cursor)}` : "/v1/tenants";
+    return this.#router.sendCall({ method: "GET", path, timeoutMs: this.timeoutMs });
+  }
+
+  /** Returns the nodes, the busiest tenants and the recent takeovers. */
+  getClusterStatus(): Promise<Record<string, unknown>> {
+    return this.#router.sendCall({ method: "GET", path: "/v1/cluster", timeoutMs: this.timeoutMs });
+  }
+
+  /** Closes the connections. Idle ones do not keep the process alive, so this call is optional. */
+  close(): void {
+    this.#router.pool.close();
+  }
+}

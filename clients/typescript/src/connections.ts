@@ -1,0 +1,137 @@
+/** HTTP/1.1 connections that detect an unresponsive node. */
+
+import http from "node:http";
+import https from "node:https";
+import tls from "node:tls";
+
+const CONNECT_TIMEOUT_MS = 2000;
+// A paused or partitioned node does not answer `/healthz`. Probing it while a reply is outstanding fails the request
+// over to another node without limiting how long a healthy node may take.
+const PROBE_INTERVAL_MS = 1000;
+const PROBE_TIMEOUT_MS = 4000;
+/** Further requests to a node wait for a connection. */
+const MAX_CONNECTION_COUNT = 256;
+
+export interface Request {
+  method: string;
+  path: string;
+  headers: Record<string, string>;
+  body?: Buffer;
+}
+
+export interface Reply {
+  status: number;
+  headers: http.IncomingHttpHeaders;
+  body: string;
+}
+
+/** An attempt got no valid reply. `wasSent` is false only if no byte of the request can have left. */
+export class TransportError extends Error {
+  constructor(
+    cause: Error,
+    readonly wasSent: boolean,
+  ) {
+    super(cause.message || String((cause as NodeJS.ErrnoException).code), { cause });
+  }
+}
+
+export class ConnectionPool {
+  readonly #tlsOptions: https.AgentOptions;
+  readonly #httpAgent: http.Agent;
+  readonly #httpsAgent: https.Agent;
+  readonly #probes = new Map<string, Promise<boolean>>();
+
+  constructor(caCertificates: string | undefined) {
+    const ca = caCertificates && [...tls.rootCertificates, caCertificates];
+    this.#tlsOptions = ca ? { secureContext: tls.createSecureContext({ ca }) } : {};
+    const options = { keepAlive: true, noDelay: true, maxSockets: MAX_CONNECTION_COUNT };
+    this.#httpAgent = new http.Agent(options);
+    this.#httpsAgent = new https.Agent({ ...options, ...this.#tlsOptions });
+  }
+
+  /** Makes one attempt. Rejects with a `TransportError` if it gets no reply. */
+  sendRequest(url: string, request: Request, timeoutMs: number): Promise<Reply> {
+    const agent = url.startsWith("https:") ? this.#httpsAgent : this.#httpAgent;
+    return exchangeMessages(url, request, { agent }, timeoutMs, () => this.#probeNode(url));
+  }
+
+  close(): void {
+    this.#httpAgent.destroy();
+    this.#httpsAgent.destroy();
+  }
+
+  /** Concurrent callers share one probe. It has its own connection, because all pooled ones may be blocked. */
+  #probeNode(url: string): Promise<boolean> {
+    let probe = this.#probes.get(url);
+    if (!probe) {
+      const request = { method: "GET", path: "/healthz", headers: {} };
+      probe = exchangeMessages(url, request, { ...this.#tlsOptions, agent: false }, PROBE_TIMEOUT_MS)
+        .then(
+          () => true,
+          () => false,
+        )
+        .finally(() => this.#probes.delete(url));
+      this.#probes.set(url, probe);
+    }
+    return probe;
+  }
+}
+
+function exchangeMessages(
+  url: string,
+  { method, path, headers, body }: Request,
+  options: https.RequestOptions,
+  timeoutMs: number,
+  probeNode?: () => Promise<boolean>,
+): Promise<Reply> {
+  return new Promise((resolve, reject) => {
+    const usesTls = url.startsWith("https:");
+    const request = (usesTls ? https : http).request(url + path, { ...options, method, headers });
+    const timers: NodeJS.Timeout[] = [];
+    let wasSent = false;
+    let isSettled = false;
+    const stopTimers = (): void => {
+      isSettled = true;
+      timers.forEach(clearTimeout);
+    };
+    const failAttempt = (error: Error): void => {
+      if (isSettled) return;
+      stopTimers();
+      request.destroy();
+      reject(new TransportError(error, wasSent));
+    };
+    const failWithMessage = (message: string): void => failAttempt(new Error(message));
+
+    timers.push(setTimeout(failWithMessage, timeoutMs, "the timeout has passed"));
+    if (probeNode) {
+      const checkNode = async (): Promise<void> => {
+        if (!(await probeNode())) failWithMessage("the node does not answer /healthz");
+        else if (!isSettled) probeTimer.refresh();
+      };
+      const probeTimer = setTimeout(() => void checkNode(), PROBE_INTERVAL_MS);
+      timers.push(probeTimer);
+    }
+    request.on("socket", (socket) => {
+      // A connection that passes directly from one request to a queued one does not set `reusedSocket`.
+      wasSent = !socket.connecting;
+      if (wasSent) return;
+      const connectTimer = setTimeout(failWithMessage, CONNECT_TIMEOUT_MS, "the connection timed out");
+      timers.push(connectTimer);
+      socket.once(usesTls ? "secureConnect" : "connect", () => {
+        wasSent = true;
+        clearTimeout(connectTimer);
+      });
+    });
+    request.on("error", failAttempt);
+    request.on("response", (response) => {
+      const chunks: Buffer[] = [];
+      response.on("data", (chunk: Buffer) => chunks.push(chunk));
+      response.on("error", failAttempt);
+      response.on("end", () => {
+        stopTimers();
+        resolve({ status: response.statusCode ?? 0, headers: response.headers, body: Buffer.concat(chunks).toString() });
+      });
+    });
+    request.end(body);
+  });
+}

@@ -1,0 +1,136 @@
+/** Routing, retries and error classification. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { type ConnectionPool, type Reply, TransportError } from "./connections.js";
+import { decodeJson } from "./encoding.js";
+import { AbortedError, type ErrorContext, type ErrorDetails, RefusedError, UnknownOutcomeError } from "./errors.js";
+
+const INITIAL_BACKOFF_MS = 25;
+const MAX_BACKOFF_MS = 1000;
+const MAX_REQUEST_BYTES = 32 << 20;
+const ERROR_CLASSES = { refused: RefusedError, aborted: AbortedError, unknown: UnknownOutcomeError };
+
+/** What a client has learned about one tenant. */
+export interface TenantSession {
+  position: number;
+  ownerUrl?: string;
+}
+
+/** One API call, which may take several attempts. */
+export interface Call {
+  method: "GET" | "PUT" | "POST" | "DELETE";
+  path: string;
+  timeoutMs: number;
+  body?: string;
+  session?: TenantSession;
+  requestId?: string;
+}
+
+interface AttemptFailure extends ErrorContext {
+  details: ErrorDetails;
+  retryAfterMs?: number;
+}
+
+/** Returns `text` without a trailing slash, or `undefined` if it is not an HTTP base URL. */
+function normalizeUrl(text: string): string | undefined {
+  const url = URL.canParse(text) ? new URL(text) : undefined;
+  if (!url || !["http:", "https:"].includes(url.protocol) || url.search || url.hash || url.username) return undefined;
+  return url.href.replace(/\/+$/, "");
+}
+
+/** Returns the body of `reply`. Throws a `TransportError` unless it is a result or an error of Lantern. */
+function decodeReply(reply: Reply): { error?: ErrorDetails; position?: number } {
+  let body: unknown;
+  try {
+    body = decodeJson(reply.body);
+  } catch {
+    body = undefined;
+  }
+  if (typeof body === "object" && body !== null) {
+    const { error } = body as { error?: ErrorDetails };
+    if (error ? Object.hasOwn(ERROR_CLASSES, error.outcome) : reply.status >= 200 && reply.status < 300) return body;
+  }
+  throw new TransportError(new Error(`status ${reply.status} with a body that is not Lantern's`), true);
+}
+
+export class Router {
+  readonly headers: Record<string, string> = { "content-type": "application/json" };
+  readonly #urls: string[];
+  #urlIndex: number;
+
+  constructor(
+    readonly pool: ConnectionPool,
+    urls: readonly string[],
+    readonly followsOwner: boolean,
+  ) {
+    if (urls.length === 0) throw new TypeError("urls is empty");
+    this.#urls = urls.map((text) => {
+      const url = normalizeUrl(text);
+      if (!url) throw new TypeError(`urls contains "${text}", expected http://HOST[:PORT] or https://HOST[:PORT]`);
+      return url;
+    });
+    this.#urlIndex = Math.floor(Math.random() * urls.length);
+  }
+
+  /** Sends the same bytes until a final reply arrives or `call.timeoutMs` has passed. */
+  async sendCall<T>(call: Call): Promise<T> {
+    const { session, requestId } = call;
+    const body = Buffer.from(call.body ?? "");
+    if (body.length > MAX_REQUEST_BYTES) {
+      const message = `the request body has ${body.length} bytes, and the limit is ${MAX_REQUEST_BYTES}`;
+      throw new RefusedError({ code: "limit_exceeded", message, outcome: "refused", retryable: false }, { requestId });
+    }
+    const deadline = performance.now() + call.timeoutMs;
+    let hasUnknownAttempt = false;
+    for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
+      const url = session?.ownerUrl ?? (this.#urls[this.#urlIndex] as string);
+      const attempt = await this.#sendAttempt(call, body, url, Math.max(1, deadline - performance.now()));
+      if ("result" in attempt) return attempt.result as T;
+
+      const { details } = attempt;
+      hasUnknownAttempt ||= details.outcome === "unknown";
+      // A refusal says nothing about an earlier attempt.
+      if (hasUnknownAttempt && details.outcome === "refused") details.outcome = "unknown";
+      if (details.retryable) {
+        if (session) session.ownerUrl = undefined;
+        // Concurrent failures on one URL advance the index once.
+        if (url === this.#urls[this.#urlIndex]) this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+      }
+      const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
+      if (!details.retryable || performance.now() + delayMs >= deadline) {
+        throw new ERROR_CLASSES[details.outcome](details, { ...attempt, requestId });
+      }
+      await sleep(delayMs);
+    }
+  }
+
+  async #sendAttempt(
+    { method, path, session }: Call,
+    body: Buffer,
+    url: string,
+    timeoutMs: number,
+  ): Promise<{ result: unknown } | AttemptFailure> {
+    try {
+      const reply = await this.pool.sendRequest(url, { method, path, body, headers: this.headers }, timeoutMs);
+      const result = decodeReply(reply);
+      if (result.error) {
+        const retryAfterMs = 1000 * (Number(reply.headers["retry-after"]) || 0);
+        return { details: result.error, traceId: reply.headers["lantern-trace-id"]?.toString(), retryAfterMs };
+      }
+      if (session) session.position = Math.max(session.position, result.position ?? 0);
+      const ownerHeader = reply.headers["lantern-owner"]?.toString() ?? "";
+      if (session && this.followsOwner && ownerHeader !== session.ownerUrl) {
+        // The token is never sent over a weaker scheme than the configured one.
+        const ownerUrl = normalizeUrl(ownerHeader);
+        session.ownerUrl = ownerUrl?.split(":")[0] === url.split(":")[0] ? ownerUrl : undefined;
+      }
+      return { result };
+    } catch (error) {
+      if (!(error instanceof TransportError)) throw error;
+      const message = `no valid reply from ${url}: ${error.message}`;
+      const outcome = error.wasSent ? "unknown" : "refused";
+      return { details: { code: "transport", message, outcome, retryable: true }, cause: error.cause };
+    }
+  }
+}

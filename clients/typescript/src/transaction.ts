@@ -1,0 +1,84 @@
+/** A builder for commit requests. */
+
+import { randomUUID } from "node:crypto";
+
+import { encodeJson } from "./encoding.js";
+import type { EdgeDeletion, Fields, Filter } from "./types.js";
+
+/** Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours. */
+export function generateRequestId(): string {
+  const timestamp = Date.now().toString(16).padStart(12, "0");
+  // After the version digit, a UUIDv4 has the same layout.
+  return `${timestamp.slice(0, 8)}-${timestamp.slice(8)}-7${randomUUID().slice(15)}`;
+}
+
+/**
+ * Preconditions and operations that commit at one position, or not at all.
+ *
+ * Each method encodes its arguments immediately, so later changes to them do not affect the transaction. Committing
+ * the same transaction again returns its first outcome.
+ */
+export class Transaction {
+  readonly #preconditions: string[] = [];
+  readonly #operations: string[] = [];
+
+  constructor(readonly requestId: string = generateRequestId()) {}
+
+  /** Requires that the row `id` has `version`, or is absent for `null`. */
+  requireVersion(id: string, version: number | null): this {
+    this.#preconditions.push(encodeJson({ id, version }));
+    return this;
+  }
+
+  /** Requires that the tenant's data has not changed after `position`. */
+  requirePosition(position: number): this {
+    this.#preconditions.push(encodeJson({ position }));
+    return this;
+  }
+
+  /** Replaces the row `id`. Its edges are kept. */
+  upsert(id: string, fields: Fields): this {
+    return this.#addOperation({ op: "upsert", id, fields });
+  }
+
+  /** Sets and removes top-level fields. Without `create`, a missing row aborts the transaction. */
+  patch(id: string, set: Fields, options: { unset?: readonly string[]; create?: boolean } = {}): this {
+    return this.#addOperation({ op: "patch", id, set, ...options });
+  }
+
+  /** Deletes the row `id`, if it exists, and its edges. */
+  delete(id: string, options: { edges?: EdgeDeletion } = {}): this {
+    return this.#addOperation({ op: "delete", id, ...options });
+  }
+
+  /** Patches each matching row. More than `max_rows` matches abort the transaction. */
+  patchWhere(filter: Filter, set: Fields, options: { unset?: readonly string[]; max_rows?: number } = {}): this {
+    return this.#addOperation({ op: "patch_where", filter, set, ...options });
+  }
+
+  /** Deletes each matching row. More than `max_rows` matches abort the transaction. */
+  deleteWhere(filter: Filter, options: { edges?: EdgeDeletion; max_rows?: number } = {}): this {
+    return this.#addOperation({ op: "delete_where", filter, ...options });
+  }
+
+  /** Creates or replaces the edge of this triple. */
+  upsertEdge(source: string, label: string, target: string, fields?: Fields): this {
+    return this.#addOperation({ op: "upsert_edge", source, label, target, fields });
+  }
+
+  /** Deletes the matching edges. At least one of `source` and `target` is required. */
+  deleteEdges(pattern: { source?: string; label?: string; target?: string }): this {
+    return this.#addOperation({ op: "delete_edges", ...pattern });
+  }
+
+  /** Returns the body of the commit request. */
+  encode(): string {
+    const [preconditions, operations] = [this.#preconditions.join(","), this.#operations.join(",")];
+    return `{"request_id":${encodeJson(this.requestId)},"preconditions":[${preconditions}],"operations":[${operations}]}`;
+  }
+
+  #addOperation(operation: object): this {
+    this.#operations.push(encodeJson(operation));
+    return this;
+  }
+}

@@ -1,0 +1,156 @@
+/** The JSON objects of the HTTP API, under the same keys. */
+
+/** Any JSON. A `bigint` is an exact integer, and a `Float32Array` or `Float64Array` is a vector. */
+export type Fields = Readonly<Record<string, unknown>>;
+export type Filter = Readonly<Record<string, unknown>>;
+export type Vector = Float32Array | Float64Array | readonly number[] | string;
+export type Nodes = string | readonly string[] | { ids: readonly string[] } | { query: number };
+export type EdgeDeletion = "all" | "out" | "none";
+
+export interface Schema {
+  vectors?: Record<string, { dimensions: number; metric?: "cosine" | "dot" | "euclidean" }>;
+  text?: Record<string, { language?: string }>;
+}
+
+export interface FusionOptions {
+  weight?: number;
+  candidates?: number;
+}
+
+export interface VectorQuery extends FusionOptions {
+  field: string;
+  value: Vector;
+  exact?: boolean;
+}
+
+export interface TextQuery extends FusionOptions {
+  query: string;
+  field?: string;
+  fields?: Record<string, number>;
+  match?: "any" | "all" | "phrase";
+}
+
+export interface RowSelection {
+  select?: readonly string[];
+  limit?: number;
+}
+
+export interface GetQuery extends RowSelection {
+  type: "get";
+  ids: readonly string[];
+}
+
+export interface SearchQuery extends RowSelection {
+  type: "search";
+  vector?: VectorQuery;
+  text?: TextQuery;
+  filter?: Filter;
+  limit_per?: { field: string; limit: number };
+  highlight?: readonly string[];
+}
+
+export interface ScanQuery extends RowSelection {
+  type: "scan";
+  filter?: Filter;
+  order_by?: { field: string; direction?: "asc" | "desc" };
+  cursor?: string;
+}
+
+export interface CountQuery {
+  type: "count";
+  filter?: Filter;
+  group_by?: string;
+  limit?: number;
+}
+
+export interface EdgesQuery {
+  type: "edges";
+  source?: Nodes;
+  target?: Nodes;
+  label?: string;
+  limit?: number;
+  cursor?: string;
+}
+
+export interface TraversalStep {
+  direction?: "out" | "in" | "both";
+  label?: string;
+  filter?: Filter;
+  max_depth?: number;
+}
+
+export interface TraverseQuery extends RowSelection {
+  type: "traverse";
+  start: Nodes;
+  steps: readonly TraversalStep[];
+}
+
+export type Query = GetQuery | SearchQuery | ScanQuery | CountQuery | EdgesQuery | TraverseQuery;
+
+/** The top-level keys of a query request. */
+export interface QueryOptions {
+  filter?: Filter;
+  min_position?: number;
+  at_position?: number;
+  /** Omits the tracked `min_position`, which costs a bucket round trip. */
+  linearizable?: boolean;
+  vector_encoding?: "array" | "base64";
+  timeout_ms?: number;
+}
+
+export interface Row {
+  id: string;
+  version: number;
+  /** An integer beyond `Number.MAX_SAFE_INTEGER` is a `bigint`. */
+  fields: Record<string, unknown>;
+  score?: number;
+  distance?: number;
+  highlights?: Record<string, [number, number][]>;
+  path?: string[];
+}
+
+export interface Edge {
+  source: string;
+  label: string;
+  target: string;
+  fields: Record<string, unknown>;
+}
+
+export type QueryResult<Q extends Query> = { truncated?: boolean; next_cursor?: string } & (Q extends CountQuery
+  ? { count: number; groups?: { value: unknown; count: number }[] }
+  : Q extends EdgesQuery
+    ? { edges: Edge[] }
+    : { rows: Row[] });
+
+export interface PositionResponse {
+  position: number;
+}
+
+export interface QueryResponse<Queries extends readonly Query[]> extends PositionResponse {
+  results: { [Index in keyof Queries]: QueryResult<Queries[Index]> };
+}
+
+export interface CommitResponse extends PositionResponse {
+  epoch: number;
+  replayed: boolean;
+  affected?: number[];
+}
+
+export type RequestStatus = { outcome: "committed"; position: number } | { outcome: "aborted" | "not_seen" };
+
+export interface TenantDescription extends PositionResponse {
+  name: string;
+  schema: Schema;
+  epoch: number;
+  owner: string;
+  row_count: number;
+}
+
+export interface TenantList {
+  tenants: string[];
+  next_cursor?: string | null;
+}
+
+export interface PinnedSnapshot extends PositionResponse {
+  expires_at: number;
+}

@@ -1,0 +1,153 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { Client, decodeVector, generateRequestId, Transaction } from "lantern-client";
+
+import { EXECUTABLE, startCluster, timeoutMs } from "./cluster.js";
+
+const cluster = await startCluster();
+const client = new Client(cluster.urls, { timeoutMs });
+after(() => cluster.stop());
+
+async function createTenant() {
+  const tenant = client.getTenant(randomUUID());
+  await tenant.putSchema({ vectors: { embedding: { dimensions: 3, metric: "cosine" } } });
+  return tenant;
+}
+
+async function readRows(tenant, options) {
+  const [{ rows }] = (await tenant.query([{ type: "scan" }], options)).results;
+  return Object.fromEntries(rows.map((row) => [row.id, row.fields]));
+}
+
+test("a request id is a UUIDv7 with the current time", () => {
+  const [startTime, requestId, endTime] = [Date.now(), generateRequestId(), Date.now()];
+  assert.match(requestId, /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/);
+  const timestamp = parseInt(requestId.replace("-", "").slice(0, 12), 16);
+  assert.ok(startTime <= timestamp && timestamp <= endTime);
+});
+
+test("every operation takes effect", async () => {
+  const tenant = await createTenant();
+  const transaction = new Transaction().requireVersion("a", null).requirePosition(tenant.position);
+  for (const id of "abcd") transaction.upsert(id, { name: id, draft: true }).upsertEdge(id, "cites", "z", { page: 4 });
+  transaction.patch("a", { year: 2020 }, { unset: ["draft"] }).patch("e", { name: "e" }, { create: true });
+  transaction.patchWhere({ name: "b" }, { draft: null }).deleteWhere({ name: "c" }, { max_rows: 1 });
+  transaction.delete("d", { edges: "none" }).deleteEdges({ source: "a", label: "cites" });
+  assert.deepEqual((await tenant.commit(transaction)).affected, [1, 1]);
+  const expected = { a: { name: "a", year: 2020 }, b: { name: "b", draft: null }, e: { name: "e" } };
+  assert.deepEqual(await readRows(tenant), expected);
+  const [{ edges }] = (await tenant.query([{ type: "edges", target: "z" }])).results;
+  assert.deepEqual(edges.map((edge) => edge.source + edge.fields.page), ["b4", "d4"]);
+});
+
+test("values and vectors round-trip exactly", async () => {
+  const tenant = await createTenant();
+  const values = {
+    integers: [2n ** 64n - 1n, -(2n ** 63n), 2n ** 53n + 1n, Number.MAX_SAFE_INTEGER],
+    floats: [0.12345678901234566, 1e300, -1.5e-7],
+    text: '灯 \\":12345678901234567890,😀\\',
+  };
+  const value = new Float32Array([9, 0.1, -3e-20, 7]).subarray(1);
+  await tenant.commit(new Transaction().upsert("a", { ...values, embedding: value, absent: undefined }));
+  assert.deepEqual(await readRows(tenant, { filter: { integers: 2n ** 53n + 1n } }), { a: values });
+  assert.deepEqual(await readRows(tenant, { filter: { integers: 2n ** 53n } }), {});
+  for (const vector_encoding of ["array", "base64"]) {
+    const search = { type: "search", vector: { field: "embedding", value }, select: ["*"] };
+    const [{ rows }] = (await tenant.query([search], { vector_encoding })).results;
+    assert.deepEqual(decodeVector(rows[0].fields.embedding), value);
+  }
+});
+
+test("invalid arguments are rejected before a request", async () => {
+  for (const value of [NaN, [Infinity], new Set([1]), () => 1]) {
+    assert.throws(() => new Transaction().upsert("a", { value }), TypeError);
+  }
+  for (const urls of [[], "localhost:7700", "ftp://localhost"]) assert.throws(() => new Client(urls), /urls/);
+  await assert.rejects(readRows(client.getTenant("notes"), { filter: { groups: undefined } }), /undefined in a filter/);
+  await assert.rejects(client.getTenant("notes").dropField(".."), /fieldName/);
+});
+
+test("errors distinguish aborted from refused", async () => {
+  const tenant = await createTenant();
+  const { position } = await tenant.commit(new Transaction().upsert("a", {}));
+  const transaction = new Transaction().requireVersion("a", null).delete("a");
+  const error = await tenant.commit(transaction).catch((error) => error);
+  assert.deepEqual(
+    [error.name, error.code, error.details.current_version, error.requestId, typeof error.traceId],
+    ["AbortedError", "precondition_failed", position, transaction.requestId, "string"],
+  );
+  await assert.rejects(tenant.commit(new Transaction().deleteEdges({})), /RefusedError: invalid_request/);
+  const oversizedTransaction = new Transaction().upsert("a", { body: "x".repeat(2 ** 25) });
+  await assert.rejects(tenant.commit(oversizedTransaction), /RefusedError: limit_exceeded/);
+});
+
+test("request ids replay and resolve", async () => {
+  const tenant = await createTenant();
+  const transaction = new Transaction("a/b ?#%é").upsert("a", {});
+  const firstReply = await tenant.commit(transaction);
+  assert.deepEqual(await tenant.commit(transaction), { ...firstReply, replayed: true });
+  const expected = { outcome: "committed", position: firstReply.position };
+  assert.deepEqual(await tenant.getRequestStatus(transaction.requestId), expected);
+  assert.deepEqual(await tenant.resolve("late"), { outcome: "aborted" });
+});
+
+test("queries send the tracked position", async () => {
+  const tenant = await createTenant();
+  const { position } = await tenant.commit(new Transaction().upsert("a", {}));
+  assert.equal(client.getTenant(tenant.name).position, position);
+  tenant.observePosition(position + 1000);
+  await assert.rejects(readRows(tenant), { code: "position_not_reached" });
+  assert.deepEqual(await readRows(tenant, { linearizable: true }), { a: {} });
+});
+
+test("pages stay at the first position", async () => {
+  const tenant = await createTenant();
+  await tenant.commit([..."abcde"].reduce((transaction, id) => transaction.upsert(id, {}), new Transaction()));
+  const pages = [];
+  for await (const { rows } of tenant.queryPages({ type: "scan", limit: 2 })) {
+    pages.push(rows.map((row) => row.id).join(""));
+    await tenant.commit(new Transaction().delete("e").upsert("f", {}));
+  }
+  assert.deepEqual(pages, ["ab", "cd", "e"]);
+});
+
+test("snapshots, maintenance and deletion", async () => {
+  const tenant = await createTenant();
+  await tenant.commit(new Transaction().upsert("a", { year: 2020 }));
+  const snapshot = await tenant.pinSnapshot();
+  assert.deepEqual(await tenant.listSnapshots(), { snapshots: [snapshot] });
+  const { position } = await tenant.dropField("year");
+  for (const method of ["checkpoint", "compact", "warm"]) assert.ok((await tenant[method]()).position >= position);
+  assert.deepEqual(await readRows(tenant, { at_position: snapshot.position }), { a: { year: 2020 } });
+  await tenant.unpinSnapshot(snapshot.position);
+  assert.deepEqual(await tenant.listSnapshots(), { snapshots: [] });
+  assert.ok((await client.listTenants()).tenants.includes(tenant.name));
+  assert.ok(cluster.urls.includes((await client.getClusterStatus()).reporter));
+  await tenant.delete();
+  await assert.rejects(tenant.describe(), { code: "tenant_not_found" });
+});
+
+test("tokens and TLS", async (context) => {
+  const runCommand = (program, text, cwd) => String(execFileSync(program, text.split(" "), { cwd, stdio: "pipe" }));
+  const { urls, directory, stop } = await startCluster(1, (directory) => {
+    runCommand(EXECUTABLE, "token add-key --auth-keys keys.json", directory);
+    const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=lantern -keyout key.pem";
+    const extensions = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE";
+    runCommand("openssl", `${request} -out cert.pem ${extensions}`, directory);
+    return [`--auth-keys=${directory}/keys.json`, `--tls-cert=${directory}/cert.pem`, `--tls-key=${directory}/key.pem`];
+  });
+  context.after(stop);
+  const token = runCommand(EXECUTABLE, "token create --auth-keys keys.json --tenants a --scopes admin", directory);
+  const untrustingClient = new Client(urls, { token, timeoutMs: 500 });
+  await assert.rejects(untrustingClient.getTenant("a").putSchema(), /RefusedError: transport/);
+  const client = new Client(urls, { timeoutMs, caCertificates: readFileSync(join(directory, "cert.pem"), "utf8") });
+  await assert.rejects(client.getTenant("a").putSchema(), { code: "unauthenticated" });
+  client.setToken(token);
+  assert.equal((await client.getTenant("a").putSchema()).name, "a");
+  await assert.rejects(client.getTenant("b").putSchema(), { code: "forbidden" });
+});

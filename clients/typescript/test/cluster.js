@@ -1,0 +1,43 @@
+// Runs `lantern dev` on free loopback ports.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+
+export const EXECUTABLE =
+  process.env.LANTERN_EXECUTABLE ?? fileURLToPath(new URL("../../../target/debug/lantern", import.meta.url));
+// Long enough that only a defect, never a slow machine, fails a test.
+export const timeoutMs = 120_000;
+
+/** Starts a cluster. `createServeFlags` gets a temporary directory that lasts as long as the cluster. */
+export async function startCluster(nodeCount = 3, createServeFlags = () => []) {
+  const directory = mkdtempSync(join(tmpdir(), "lantern-"));
+  const flags = ["--port=0", "--profile=none", `--nodes=${nodeCount}`, `--data-dir=${directory}`];
+  const child = spawn(EXECUTABLE, ["dev", ...flags, "--", ...createServeFlags(directory)], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exit = once(child, "exit");
+  await Promise.race([once(child.stdout, "data"), exit]);
+  assert.equal(child.exitCode, null, "lantern dev exited before the cluster was ready");
+  const { nodes } = JSON.parse(readFileSync(join(directory, "cluster.json")));
+  const pausedPids = [];
+  return {
+    directory,
+    urls: nodes.map((node) => node.url),
+    signalNode(url, signal) {
+      const { pid } = nodes.find((node) => node.url === url);
+      if (signal === "SIGSTOP") pausedPids.push(pid);
+      process.kill(pid, signal);
+    },
+    async stop() {
+      for (const pid of pausedPids) process.kill(pid, "SIGKILL");
+      child.kill();
+      await exit;
+      rmSync(directory, { recursive: true });
+    },
+  };
+}

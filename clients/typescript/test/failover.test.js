@@ -1,0 +1,86 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { AbortedError, Client, RefusedError, Transaction, UnknownOutcomeError } from "lantern-client";
+
+import { startCluster, timeoutMs } from "./cluster.js";
+
+const COMMITTED = [200, { position: 5, epoch: 1, replayed: false }];
+const DISCONNECT = null;
+
+function createError(status, outcome, retryable = false) {
+  return [status, { error: { code: "scripted", message: "", outcome, retryable } }];
+}
+
+/** Answers each POST with the next element of `replies`, which can be a promise. */
+async function serveReplies(context, replies, ownerUrl = "") {
+  const requestBodies = [];
+  const server = createServer(async (request, response) => {
+    const reply = request.method === "GET" ? [200, {}] : await replies[requestBodies.push(await text(request)) - 1];
+    if (reply) response.writeHead(reply[0], { "lantern-owner": ownerUrl }).end(JSON.stringify(reply[1]));
+    else request.socket.destroy();
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${server.address().port}`, requestBodies };
+}
+
+for (const [name, replies, expectedClass] of [
+  ["two refusals", [createError(503, "refused", true), createError(401, "refused")], RefusedError],
+  ["a refusal after a disconnection", [DISCONNECT, createError(401, "refused")], UnknownOutcomeError],
+  ["a refusal after a proxy's error", [[502, "Bad Gateway"], createError(401, "refused")], UnknownOutcomeError],
+  ["a refusal after a timeout", [createError(504, "unknown", true), createError(401, "refused")], UnknownOutcomeError],
+  ["an abort after a disconnection", [DISCONNECT, createError(412, "aborted")], AbortedError],
+]) {
+  test(`${name}: ${expectedClass.name}`, async (context) => {
+    const { url, requestBodies } = await serveReplies(context, replies);
+    const transaction = new Transaction().delete("a");
+    await assert.rejects(new Client(url, { timeoutMs }).getTenant("notes").commit(transaction), expectedClass);
+    assert.deepEqual(requestBodies, [transaction.encode(), transaction.encode()]);
+  });
+}
+
+test("a timeout is unknown", async (context) => {
+  const { url } = await serveReplies(context, [new Promise(() => {})]);
+  const tenant = new Client(url, { timeoutMs: 3000 }).getTenant("notes");
+  await assert.rejects(tenant.commit(new Transaction().delete("a")), UnknownOutcomeError);
+});
+
+test("a slow reply of a healthy node is awaited", async (context) => {
+  const { url } = await serveReplies(context, [sleep(2500, COMMITTED), createError(400, "refused")]);
+  const tenant = new Client(url, { timeoutMs }).getTenant("notes");
+  assert.deepEqual(await tenant.commit(new Transaction().delete("a")), COMMITTED[1]);
+});
+
+test("the owner is followed only on request and with the same scheme", async (context) => {
+  for (const [followOwner, scheme, expectedCount] of [[true, "http", 1], [false, "http", 0], [true, "https", 0]]) {
+    const owner = await serveReplies(context, [COMMITTED]);
+    const { url } = await serveReplies(context, [COMMITTED, COMMITTED], owner.url.replace("http", scheme));
+    const tenant = new Client(url, { timeoutMs, followOwner }).getTenant("notes");
+    for (const id of "ab") await tenant.commit(new Transaction().delete(id));
+    assert.equal(owner.requestBodies.length, expectedCount);
+  }
+});
+
+for (const signal of ["SIGKILL", "SIGSTOP"]) {
+  test(`concurrent commits land exactly once when the owner gets ${signal}`, async (context) => {
+    const cluster = await startCluster();
+    context.after(() => cluster.stop());
+    const tenant = new Client(cluster.urls, { timeoutMs, followOwner: true }).getTenant("notes");
+    const { owner } = await tenant.putSchema();
+    const insertRow = async (index) => {
+      const reply = await tenant.commit(new Transaction().requireVersion(`${index}`, null).upsert(`${index}`, {}));
+      if (index === 0) cluster.signalNode(owner, signal);
+      return reply;
+    };
+    const replies = await Promise.all(Array.from({ length: 1000 }, (_, index) => insertRow(index)));
+    replies.push(await insertRow(1000));
+    assert.equal(new Set(replies.map((reply) => reply.position)).size, 1001);
+    assert.ok(replies.at(-1).epoch > replies[0].epoch);
+    assert.equal((await tenant.describe()).row_count, 1001);
+  });
+}

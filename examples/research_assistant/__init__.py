@@ -1,0 +1,1 @@
+"""A research assistant on Lantern: ingestion, atomic replacement and permission-filtered hybrid search."""

@@ -1,0 +1,62 @@
+"""The command line: `python -m research_assistant ingest|search`."""
+
+import argparse
+import os
+import sys
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from lantern_client import Client, LanternError
+
+from .embedding import Embedder
+from .library import Library
+from .papers import read_papers
+
+# One paper is embedded while others wait for their commits.
+THREAD_COUNT = 4
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="research_assistant")
+    parser.add_argument("--url", default=os.environ.get("LANTERN_URL", "http://127.0.0.1:7700"), help="node URLs, A,B")
+    parser.add_argument("--tenant", default="research")
+    parser.add_argument("--model-directory", type=Path, help="a local copy of the embedding model")
+    commands = parser.add_subparsers(dest="command", required=True)
+    ingest = commands.add_parser("ingest", help="add papers, or replace those with the same ids")
+    ingest.add_argument("paths", type=Path, nargs="+", help="Markdown, text or JSONL files")
+    ingest.add_argument("--groups", default="public", help="the groups that may read them, A,B")
+    search = commands.add_parser("search", help="print the best passages and the papers that they cite")
+    search.add_argument("question")
+    search.add_argument("--groups", default="public", help="the reader's groups, A,B")
+    search.add_argument("--limit", type=int, default=3)
+    return parser.parse_args()
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    client = Client(arguments.url.split(","), token=os.environ.get("LANTERN_TOKEN"))
+    library = Library(client.get_tenant(arguments.tenant), Embedder(arguments.model_directory))
+    groups = arguments.groups.split(",")
+    if arguments.command == "ingest":
+        papers = {}
+        for path in arguments.paths:
+            for paper in read_papers(path):
+                if papers.setdefault(paper.id, paper) != paper:
+                    raise ValueError(f"{path}: two different papers have the id {paper.id!r}")
+        library.create_schema()
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            chunk_count = sum(executor.map(lambda paper: library.replace_paper(paper, groups), papers.values()))
+        print(f"ingested {len(papers)} papers as {chunk_count} chunks")
+        return
+    for hit in library.search_papers(arguments.question, groups, arguments.limit):
+        print(f"{hit.title} [{hit.paper_id}]")
+        print(textwrap.fill(hit.passage, 110, initial_indent="    ", subsequent_indent="    ", max_lines=4))
+        if hit.cited_titles:
+            print("    cites:", "; ".join(hit.cited_titles))
+
+
+if __name__ == "__main__":
+    try:
+        run_command(parse_arguments())
+    except (LanternError, OSError, ValueError) as error:
+        sys.exit(f"error: {error}")

@@ -1,0 +1,93 @@
+import json
+import os
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from local_cluster import REPOSITORY
+from research_assistant.embedding import Embedder
+from research_assistant.library import Library
+from research_assistant.papers import Paper, read_papers
+
+BREAD = Paper("bread", "Sourdough", "Yeast and lactobacilli ferment flour and water into dough.")
+WINGS = Paper("wings", "Lift", "Air flowing over a wing produces lift.", ("bread", "stealth", "missing"))
+STEALTH = Paper("stealth", "Radar", "A faceted aircraft fuselage scatters radar away from the receiver.")
+
+
+@pytest.fixture(scope="module")
+def embedder():
+    return Embedder()
+
+
+@pytest.fixture
+def library(tenant, embedder):
+    library = Library(tenant, embedder)
+    library.create_schema()
+    return library
+
+
+def test_search_matches_meaning_and_hides_forbidden_papers(library):
+    for paper, group in [(BREAD, "public"), (WINGS, "public"), (STEALTH, "staff")]:
+        library.replace_paper(paper, [group])
+    assert library.search_papers("baking loaves", ["public"])[0].paper_id == "bread"
+    hits = library.search_papers("why do planes fly", ["public"])
+    assert [(hit.paper_id, hit.cited_titles) for hit in hits] == [("wings", ["Sourdough"]), ("bread", [])]
+    hits = library.search_papers("why do planes fly", ["public", "staff"])
+    assert {hit.paper_id: hit.cited_titles for hit in hits} == {
+        "wings": ["Sourdough", "Radar"],
+        "stealth": [],
+        "bread": [],
+    }
+
+
+def test_replacement_is_atomic_and_keeps_incoming_citations(library, tenant):
+    revisions = [
+        Paper("wings", "first", "# A\nfirst wing\n# B\nfirst lift\n# C\nfirst drag", ("bread",)),
+        Paper("wings", "second", "second wing", ("stealth",)),
+    ]
+    for paper in [BREAD, Paper("stealth", "Radar", STEALTH.body, ("wings",)), revisions[1]]:
+        library.replace_paper(paper, ["public"])
+    with ThreadPoolExecutor(1) as executor:
+        replacements = [executor.submit(library.replace_paper, paper, ["public"]) for paper in revisions * 20]
+        for replacement in replacements:
+            [hit] = library.search_papers("wing", ["public"], limit=1)
+            assert hit.title in hit.passage
+            assert hit.cited_titles == {"first": ["Sourdough"], "second": ["Radar"]}[hit.title]
+            replacement.result()
+    assert tenant.query({"type": "count", "filter": {"paper": "wings"}})["results"][0]["count"] == 1
+    assert library.search_papers("radar", ["public"])[0].cited_titles == ["second"]
+
+
+def test_markdown_with_byte_order_mark_and_crlf(tmp_path):
+    (tmp_path / "a.md").write_bytes(b"\xef\xbb\xbf# Title\r\nSee [B](../b.md#part) and [C](https://c.example/c.md).")
+    assert list(read_papers(tmp_path / "a.md")) == [Paper("a", "Title", "# Title\nSee B and C.", ("b",))]
+
+
+def test_commands_of_the_readme(cluster):
+    [script] = re.findall(r"^```sh\n(.*?)^```", Path(__file__).with_name("README.md").read_text(), re.S | re.M)
+    path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    environment = {**os.environ, "LANTERN_URL": cluster.urls[0], "PATH": path}
+    output = subprocess.check_output(["bash", "-ec", script], cwd=REPOSITORY, env=environment, text=True)
+    paper_ids = re.findall(r"^\S.* \[(.*)\]$", output, re.M)
+    assert len(paper_ids) == 6
+    assert "access" in paper_ids[:3]
+    assert all((REPOSITORY / f"docs/{paper_id}.md").exists() for paper_id in paper_ids[:3])
+
+
+@pytest.mark.skipif("LANTERN_TEST_DATA" not in os.environ, reason="LANTERN_TEST_DATA does not name the Cranfield data")
+def test_cranfield_questions_find_relevant_abstracts(library):
+    directory = Path(os.environ["LANTERN_TEST_DATA"])
+    papers = [paper for paper in read_papers(directory / "cranfield_documents.jsonl") if int(paper.id) <= 200]
+    for paper in papers:
+        library.replace_paper(paper, ["public"])
+    outcomes = []
+    for question in map(json.loads, (directory / "cranfield_queries.jsonl").read_text().splitlines()):
+        if relevant_ids := {paper.id for paper in papers} & set(question["relevant"]):
+            hits = library.search_papers(question["query"], ["public"])
+            outcomes.append(any(hit.paper_id in relevant_ids for hit in hits))
+    print(f"{sum(outcomes)} of {len(outcomes)} questions have a relevant abstract in the top 5")
+    assert sum(outcomes) >= 0.7 * len(outcomes) > 0
