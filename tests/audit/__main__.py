@@ -1,0 +1,66 @@
+"""Runs LANTERN_EXECUTABLE under load and faults, prints a verdict for each promise, and exits 1 on a violation."""
+
+import argparse
+import os
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from .checks import check_record
+from .faults import FAULT_KINDS
+from .record import Record
+from .scenario import Options, run_scenario
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.audit", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1, help="selects the order of the faults and the requests")
+    parser.add_argument("--duration", type=float, default=0, help="seconds of load; each fault runs at least once")
+    parser.add_argument("--layout", choices=["shared", "dedicated"], default="shared")
+    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
+    parser.add_argument(
+        "--erasure-timeout", type=float, default=900, help="seconds to wait for deleted bytes to leave; 0 skips this"
+    )
+    parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket of a clean run too")
+    parser.add_argument("--record", type=Path, help="check this record.json instead of starting a cluster")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    directory = None
+    if arguments.record:
+        record = Record.load(arguments.record)
+    else:
+        directory = Path(tempfile.mkdtemp(prefix="lantern-audit-"))
+        print(f"Seed {arguments.seed}, layout {arguments.layout}, files in {directory}", flush=True)
+        options = Options(
+            os.environ.get("LANTERN_EXECUTABLE", "target/release/lantern"),
+            directory,
+            arguments.seed,
+            arguments.duration,
+            arguments.layout,
+            arguments.faults,
+            arguments.erasure_timeout,
+        )
+        record = run_scenario(options)
+        record.save(directory / "record.json")
+    report = check_record(record)
+    commits = [exchange for exchange in record.exchanges if exchange.route == "/commit"]
+    outcomes = Counter(
+        "committed" if commit.status == 200 else "refused" if commit.is_refused() else commit.get_error("outcome")
+        for commit in commits
+    )
+    outcomes["unanswered"] = outcomes.pop(None, 0)
+    print(f"{len(record.exchanges)} exchanges, {len(record.faults)} faults; commit attempts: {dict(outcomes)}")
+    print(f"Longest time without a commit, in seconds: {report.longest_gaps}")
+    print(report.format_verdicts())
+    if directory and not (arguments.keep or report.get_violated_promises()):
+        shutil.rmtree(directory)
+    return 1 if report.get_violated_promises() else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

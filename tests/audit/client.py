@@ -1,0 +1,88 @@
+"""The requests that the workload's clients have in common."""
+
+import random
+import threading
+import time
+import uuid
+from dataclasses import dataclass, field
+
+from .cluster import Cluster, Node, Recorder
+from .record import Exchange, Json
+
+# The node holds a request for 8 s and a commit for 20 s; the long timeout also outlasts a 30 s pause.
+SHORT_TIMEOUT = 3.0
+LONG_TIMEOUT = 45.0
+MAX_ATTEMPT_COUNT = 200
+
+
+@dataclass
+class SharedState:
+    cluster: Cluster
+    recorder: Recorder
+    stop_event: threading.Event = field(default_factory=threading.Event)
+    # The highest position that any client has seen, for each tenant.
+    positions: dict[str, int] = field(default_factory=dict)
+    # The index of the `note` field that writers set and that is dropped next.
+    note_index: int = 0
+    # The marker strings of the tenants whose deletion was acknowledged.
+    deleted_markers: list[str] = field(default_factory=list)
+
+
+class Client:
+    def __init__(self, state: SharedState, seed: str, timeout: float = LONG_TIMEOUT) -> None:
+        self.state = state
+        self.random = random.Random(seed)
+        self.timeout = timeout
+
+    def choose_node(self, impaired_probability: float = 0.03) -> Node:
+        include_impaired = self.random.random() < impaired_probability
+        for _ in range(6000):
+            nodes = [node for node in self.state.cluster.nodes if node.is_routable]
+            if nodes := [node for node in nodes if include_impaired or not node.is_impaired]:
+                return self.random.choice(nodes)
+            time.sleep(0.05)
+        raise TimeoutError("no node was routable for 300 s")
+
+    def send(
+        self, tenant: str, method: str, route: str, body: Json | None = None, label: str = "", node: Node | None = None
+    ) -> Exchange:
+        node = node or self.choose_node()
+        exchange = self.state.recorder.send(node, tenant, method, route, body or {}, self.timeout, label)
+        if exchange.status == 200 and "position" in exchange.reply:
+            self.state.positions[tenant] = max(self.state.positions.get(tenant, 0), exchange.reply["position"])
+        return exchange
+
+    def send_until_answered(
+        self, tenant: str, method: str, route: str, body: Json | None = None, label: str = ""
+    ) -> Exchange:
+        """Repeats an idempotent request while it gets no reply or a retryable error."""
+        for _ in range(MAX_ATTEMPT_COUNT):
+            exchange = self.send(tenant, method, route, body, label)
+            if exchange.status > 0 and not exchange.get_error("retryable"):
+                return exchange
+            time.sleep(0.2)
+        raise TimeoutError(f"no answer in {MAX_ATTEMPT_COUNT} attempts: {exchange.format_summary()}")
+
+    def create_request_id(self) -> str:
+        """Returns a UUIDv7 or an id without a timestamp, since the two are looked up differently."""
+        if self.random.random() < 0.5:
+            return f"request-{self.random.getrandbits(64):016x}"
+        value = int(time.time() * 1000) << 80 | 7 << 76 | self.random.getrandbits(12) << 64
+        return str(uuid.UUID(int=value | 2 << 62 | self.random.getrandbits(62)))
+
+    def build_commit(self, operations: list[Json], preconditions: list[Json] | None = None) -> Json:
+        """Adds a receipt row, which no later commit changes, so that the final state shows each commit."""
+        request_id = self.create_request_id()
+        receipt = {"op": "upsert", "id": f"receipt:{request_id}", "fields": {"kind": "receipt"}}
+        return {"request_id": request_id, "preconditions": preconditions or [], "operations": [*operations, receipt]}
+
+    def read_pages(self, tenant: str, query: Json, options: Json, page_interval: float) -> bool:
+        """Follows a cursor to its end, and returns whether every page was answered with 200."""
+        label = f"pages-{self.random.getrandbits(64):x}"
+        for _ in range(1000):
+            page = self.send_until_answered(tenant, "POST", "/query", options | {"queries": [query]}, label)
+            if page.status != 200 or not (cursor := page.reply["results"][0].get("next_cursor")):
+                break
+            query = query | {"cursor": cursor}
+            self.state.stop_event.wait(page_interval)
+        return page.status == 200

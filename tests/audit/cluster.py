@@ -1,0 +1,180 @@
+"""The processes under test, and an HTTP client that records every exchange."""
+
+import contextlib
+import http.client
+import json
+import os
+import select
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .record import NO_REPLY, NOT_DELIVERED, Exchange, Json, Record
+
+STARTUP_TIMEOUT = 120.0
+
+
+def wait_until(condition: Callable[[], bool], timeout: float, description: str) -> None:
+    deadline = time.monotonic() + timeout
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description} did not happen within {timeout} s")
+        time.sleep(0.02)
+
+
+def send_request(
+    connection: http.client.HTTPConnection, method: str, path: str, body: Json, timeout: float
+) -> tuple[int, Json]:
+    """Returns the status and body of the reply, and closes `connection` if there is none."""
+    try:
+        if connection.sock is None:
+            connection.timeout = timeout
+            connection.connect()
+    except OSError as error:
+        return NOT_DELIVERED, {"transport": repr(error)}
+    try:
+        assert connection.sock is not None
+        connection.sock.settimeout(timeout)
+        payload = json.dumps(body).encode() if method in ("POST", "PUT") else None
+        connection.request(method, path, payload, {"Content-Type": "application/json"})
+        response = connection.getresponse()
+        content = response.read()
+    except (OSError, http.client.HTTPException) as error:
+        connection.close()
+        return NO_REPLY, {"transport": repr(error)}
+    return response.status, json.loads(content) if content.startswith(b"{") else {}
+
+
+def send_single_request(url: str, method: str, path: str, body: Json, timeout: float = 30) -> tuple[int, Json]:
+    with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"))) as connection:
+        return send_request(connection, method, path, body, timeout)
+
+
+@dataclass
+class Node:
+    url: str
+    pid: int
+    cache_directory: Path
+    access_key: str
+    # None for the node that `lantern dev` started.
+    process: subprocess.Popen[str] | None = None
+    # Whether clients may send to it at all; false from before a kill, and once a drain fails /readyz.
+    is_routable: bool = True
+    # Whether it is paused or cut off. Clients send it only a small share of their requests.
+    is_impaired: bool = False
+
+    def has_exited(self) -> bool:
+        if self.process:
+            return self.process.poll() is not None
+        try:
+            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2].startswith("Z")
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    def send_signal(self, signal_number: int) -> None:
+        if not self.has_exited():
+            os.kill(self.pid, signal_number)
+
+
+class Cluster:
+    """`lantern dev` with one node, and more nodes from `lantern serve`, each with its own access key."""
+
+    def __init__(self, executable: str, directory: Path, layout: str) -> None:
+        self.executable = executable
+        self.directory = directory
+        self.serve_flags = ["--layout", layout, "--cores", "2", "--memory-limit", "1GiB"]
+        self.nodes: list[Node] = []
+        self.bucket: Json = {}
+        arguments = ["dev", "--nodes", "1", "--port", "0", "--data-dir", str(directory), "--", *self.serve_flags]
+        self.dev_process = subprocess.Popen([executable, *arguments], stdout=subprocess.DEVNULL)
+
+    def start_nodes(self, node_count: int) -> None:
+        description_path = self.directory / "cluster.json"
+        wait_until(description_path.exists, STARTUP_TIMEOUT, f"the creation of {description_path}")
+        description = json.loads(description_path.read_text())
+        self.bucket, node = description["bucket"], description["nodes"][0]
+        self.nodes.append(Node(node["url"], node["pid"], Path(node["cache_dir"]), self.bucket["access_key_id"]))
+        for index in range(1, node_count):
+            self.nodes.append(self.start_node(index, "127.0.0.1:0"))
+
+    def start_node(self, index: int, address: str) -> Node:
+        cache_directory = self.nodes[index].cache_directory if index < len(self.nodes) else None
+        cache_directory = cache_directory or self.directory / f"audit-node-{index}"
+        access_key = f"audit-{index}"
+        environment = {
+            "AWS_ACCESS_KEY_ID": access_key,
+            "AWS_SECRET_ACCESS_KEY": self.bucket["secret_access_key"],
+            "AWS_REGION": "us-east-1",
+        }
+        command = [self.executable, "serve", "--bucket", self.bucket["uri"], "--endpoint", self.bucket["url"]]
+        command += ["--listen", address, "--cache-dir", str(cache_directory), *self.serve_flags]
+        log_path = self.directory / f"audit-node-{index}.log"
+        with log_path.open("a") as log:
+            process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=log, text=True)
+        assert process.stdout is not None
+        with process.stdout as output:
+            line = output.readline() if select.select([output], [], [], STARTUP_TIMEOUT)[0] else ""
+        if not line.startswith("listening on "):
+            process.kill()
+            process.wait()
+            raise ChildProcessError(f"node {index} did not start on {address}; see {log_path}")
+        return Node(line.split()[-1], process.pid, cache_directory, access_key, process)
+
+    def restart_node(self, index: int, keep_address: bool) -> None:
+        if keep_address:
+            # Another process may have been given the port meanwhile.
+            with contextlib.suppress(ChildProcessError):
+                self.nodes[index] = self.start_node(index, self.nodes[index].url.removeprefix("http://"))
+                return
+        self.nodes[index] = self.start_node(index, "127.0.0.1:0")
+
+    def kill_nodes(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            node.is_routable = False
+            node.send_signal(signal.SIGKILL)
+        wait_until(lambda: all(node.has_exited() for node in nodes), 60, "the exit of the killed nodes")
+
+    def change_profile(self, settings: Json) -> None:
+        status, reply = send_single_request(self.bucket["url"], "PUT", "/_admin/profile", settings)
+        if status != 200:
+            raise RuntimeError(f"the simulator answered {settings} with {status} {reply}")
+
+    def close(self) -> None:
+        self.kill_nodes(self.nodes)
+        self.dev_process.terminate()
+        self.dev_process.wait()
+
+
+class Recorder:
+    """Sends requests on one keep-alive connection for each thread and node, and appends them to `record`."""
+
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.origin_time = time.monotonic()
+        self.thread_state = threading.local()
+
+    def get_time(self) -> float:
+        return time.monotonic() - self.origin_time
+
+    def send(
+        self, node: Node, tenant: str, method: str, route: str, body: Json, timeout: float, label: str = ""
+    ) -> Exchange:
+        connections = vars(self.thread_state).setdefault("connections", {})
+        if node.pid not in connections:
+            connections[node.pid] = http.client.HTTPConnection(node.url.removeprefix("http://"))
+        connection = connections[node.pid]
+        if connection.sock is not None:
+            poller = select.poll()
+            poller.register(connection.sock, select.POLLIN)
+            # An idle connection is readable only if the server has closed it.
+            if poller.poll(0):
+                connection.close()
+        start_time = self.get_time()
+        status, reply = send_request(connection, method, f"/v1/tenants/{tenant}{route}", body, timeout)
+        exchange = Exchange(tenant, method, route, body, node.url, start_time, self.get_time(), status, reply, label)
+        self.record.exchanges.append(exchange)
+        return exchange

@@ -1,0 +1,171 @@
+"""The faults. Each `inject_*` method impairs the cluster, waits, and returns with every node running."""
+
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .cluster import Node, send_single_request, wait_until
+from .record import Fault
+from .workload import Workload
+
+FAULT_KINDS = [
+    "sigterm",
+    "kill",
+    "pause",
+    "kill_all",
+    "stale_cache",
+    "corrupt_cache",
+    "bucket_partition",
+    "lost_responses",
+    "short_pauses",
+    "kill_successor",
+    "hostile",
+]
+PAUSE_SECONDS = 30
+
+
+class Injector(Workload):
+    def inject_fault(self, kind: str) -> None:
+        recorder = self.state.recorder
+        for node in self.state.cluster.nodes:
+            if node.has_exited():
+                recorder.record.unexpected_exits.append(f"{node.url} exited before {recorder.get_time():.1f} s")
+        index = self.choose_owner_index()
+        fault = Fault(kind, recorder.get_time(), 0.0)
+        getattr(self, f"inject_{kind}")(index, fault)
+        fault.end_time = recorder.get_time()
+        recorder.record.faults.append(fault)
+
+    def choose_owner_index(self) -> int:
+        """Returns the owner of a tenant, with a preference for the busy tenants."""
+        owner = self.send_until_answered(self.choose_tenant(), "GET", "").reply.get("owner")
+        urls = [node.url for node in self.state.cluster.nodes]
+        return urls.index(owner) if owner in urls else self.random.randrange(len(urls))
+
+    def get_node(self, index: int) -> Node:
+        return self.state.cluster.nodes[index]
+
+    def restart_node(self, index: int) -> None:
+        self.state.cluster.restart_node(index, keep_address=self.random.random() < 0.5)
+
+    def kill_node(self, index: int) -> None:
+        threads = self.start_burst(self.get_node(index))
+        self.state.cluster.kill_nodes([self.get_node(index)])
+        for thread in threads:
+            thread.join()
+
+    def pause_node(self, index: int, seconds: float) -> None:
+        """Pauses a node with commits in flight, and queues more requests for the moment when it resumes."""
+        node = self.get_node(index)
+        threads = self.start_burst(node)
+        node.is_impaired = True
+        node.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        threads += self.start_burst(node)
+        node.send_signal(signal.SIGCONT)
+        for thread in threads:
+            thread.join()
+        node.is_impaired = False
+
+    def partition_node(self, index: int, setting: str) -> None:
+        node = self.get_node(index)
+        node.is_impaired = True
+        self.state.cluster.change_profile({"access_key": node.access_key, setting: True})
+        threads = []
+        for _ in range(7):
+            threads += self.start_burst(node)
+            time.sleep(2)
+        self.state.cluster.change_profile({"access_key": node.access_key, "reset": True})
+        for thread in threads:
+            thread.join()
+        node.is_impaired = False
+
+    def inject_kill(self, index: int, _: Fault) -> None:
+        self.kill_node(index)
+        time.sleep(self.random.choice([0, 4, 12]))
+        self.restart_node(index)
+
+    def inject_kill_successor(self, index: int, _: Fault) -> None:
+        """Kills a second node while it is probably recovering the first one's tenants."""
+        other_index = self.random.choice([other for other in range(len(self.state.cluster.nodes)) if other != index])
+        self.kill_node(index)
+        time.sleep(1.5 * self.random.random())
+        self.kill_node(other_index)
+        time.sleep(11)
+        self.restart_node(index)
+        self.restart_node(other_index)
+
+    def inject_pause(self, index: int, _: Fault) -> None:
+        self.pause_node(index, PAUSE_SECONDS)
+
+    def inject_short_pauses(self, index: int, _: Fault) -> None:
+        """Resumes nodes around the time of their failure detection, claim, seal and lease expiry."""
+        for _pause_index in range(3):
+            self.pause_node(index, self.random.uniform(1.2, 3.5))
+            time.sleep(2)
+            index = self.choose_owner_index()
+
+    def inject_sigterm(self, index: int, fault: Fault) -> None:
+        node = self.get_node(index)
+        threads = self.start_burst(node)
+        node.send_signal(signal.SIGTERM)
+        wait_until(lambda: send_single_request(node.url, "GET", "/readyz", {})[0] != 200, 60, "a failure of /readyz")
+        node.is_routable = False
+        wait_until(node.has_exited, 120, "the exit after SIGTERM")
+        fault.exit_seconds = self.state.recorder.get_time() - fault.start_time
+        for thread in threads:
+            thread.join()
+        time.sleep(1)
+        self.restart_node(index)
+
+    def inject_kill_all(self, _: int, fault: Fault) -> None:
+        """Kills every node at once, and restarts them all with empty caches."""
+        nodes = self.state.cluster.nodes
+        self.state.cluster.kill_nodes(nodes)
+        for node in nodes:
+            shutil.rmtree(node.cache_directory)
+        with ThreadPoolExecutor(len(nodes)) as executor:
+            list(executor.map(self.restart_node, range(len(nodes))))
+        fault.outage_end_time = self.state.recorder.get_time()
+
+    def inject_stale_cache(self, index: int, _: Fault) -> None:
+        """Restarts a node with a copy of its cache from before its last few seconds of work."""
+        directory = self.get_node(index).cache_directory
+        backup = directory.with_name("cache-backup")
+        self.kill_node(index)
+        shutil.copytree(directory, backup)
+        self.state.cluster.restart_node(index, keep_address=True)
+        time.sleep(6)
+        self.kill_node(index)
+        shutil.rmtree(directory)
+        backup.rename(directory)
+        self.state.cluster.restart_node(index, keep_address=True)
+
+    def inject_corrupt_cache(self, index: int, _: Fault) -> None:
+        """Restarts a node at its address after truncating its cache files or flipping bits in them."""
+        self.kill_node(index)
+        for path in sorted(self.get_node(index).cache_directory.rglob("*")):
+            if path.is_file() and (content := bytearray(path.read_bytes())):
+                if self.random.random() < 0.3:
+                    del content[self.random.randrange(len(content)) :]
+                for _flip_index in range(min(len(content), self.random.choice([1, 50]))):
+                    content[self.random.randrange(len(content))] ^= 1 << self.random.randrange(8)
+                path.write_bytes(content)
+        self.state.cluster.restart_node(index, keep_address=True)
+
+    def inject_bucket_partition(self, index: int, _: Fault) -> None:
+        self.partition_node(index, "unreachable")
+
+    def inject_lost_responses(self, index: int, _: Fault) -> None:
+        self.partition_node(index, "loses_responses")
+
+    def inject_hostile(self, index: int, fault: Fault) -> None:
+        """Kills one owner and pauses another while the bucket fails in every ambiguous way."""
+        self.state.cluster.change_profile({"name": "hostile"})
+        time.sleep(3)
+        self.inject_kill(index, fault)
+        self.pause_node(self.choose_owner_index(), 6)
+        time.sleep(3)
+        self.state.cluster.change_profile({"name": "standard"})
+        fault.outage_end_time = self.state.recorder.get_time()

@@ -1,0 +1,137 @@
+"""The record of a run: every HTTP exchange and every fault, on one monotonic clock."""
+
+import dataclasses
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+# Values of `Exchange.status` for an exchange without an HTTP reply.
+NOT_DELIVERED = -1
+NO_REPLY = 0
+
+
+@dataclass
+class Exchange:
+    """One HTTP request and its reply. `route` is the path after `/v1/tenants/{tenant}`."""
+
+    tenant: str
+    method: str
+    route: str
+    request: Json
+    node_url: str
+    start_time: float
+    end_time: float
+    status: int
+    reply: Json
+    # Groups the pages of one cursor, or names a step of the tenant lifecycle.
+    label: str = ""
+
+    def get_error(self, key: str) -> Any:
+        return self.reply.get("error", {}).get(key)
+
+    def is_refused(self) -> bool:
+        """Whether this attempt is known to have written nothing."""
+        return self.status == NOT_DELIVERED or self.get_error("outcome") == "refused"
+
+    def format_summary(self) -> str:
+        return (
+            f"[{self.start_time:.2f}-{self.end_time:.2f} s] {self.method} {self.node_url} {self.tenant}{self.route} "
+            f"{self.request.get('request_id', self.label)} -> {self.status} {json.dumps(self.reply)[:240]}"
+        )
+
+
+@dataclass
+class Fault:
+    kind: str
+    start_time: float
+    end_time: float
+    # Until this time the cluster had no live node or no healthy bucket, so the 10 s bound does not apply.
+    outage_end_time: float = 0.0
+    # For SIGTERM: the time from the signal to the exit.
+    exit_seconds: float = 0.0
+
+
+@dataclass
+class Record:
+    tenants: list[str] = field(default_factory=list)
+    exchanges: list[Exchange] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    load_start_time: float = 0.0
+    load_end_time: float = 0.0
+    # The files that still held each deleted tenant's marker string at the erasure deadline.
+    marker_files: dict[str, list[str]] = field(default_factory=dict)
+    unexpected_exits: list[str] = field(default_factory=list)
+
+    def save(self, path: Path) -> None:
+        path.write_text(json.dumps(self, default=vars))
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        record = Record(**json.loads(path.read_text()))
+        exchanges: list[Any] = record.exchanges
+        faults: list[Any] = record.faults
+        return dataclasses.replace(
+            record,
+            exchanges=[Exchange(**exchange) for exchange in exchanges],
+            faults=[Fault(**fault) for fault in faults],
+        )
+
+
+@dataclass
+class Verdict:
+    check_count: int = 0
+    violations: list[str] = field(default_factory=list)
+
+
+PROMISES = {
+    "P1": "an acknowledged commit survives every fault and the loss of all caches",
+    "P2": "one request at each position, epochs never decrease, and only committed writes are visible",
+    "P3": "rows, vectors, postings and edges of a reply all match the model at its position",
+    "P4": "a read without min_position sees every earlier acknowledgement and read",
+    "P4-lease": "a read with min_position sees that position and every earlier acknowledgement",
+    "P5": "all attempts, lookups and resolves of a request id agree on one outcome",
+    "P5-refused": "a request whose attempts were all refused is not saved",
+    "P5-10s": "no tenant is unable to commit for more than 10 s",
+    "resolve": "an id never commits after resolve aborted it, and a settled id is never not_seen",
+    "reuse": "an id with other content gets request_id_reused",
+    "real-time": "a commit gets a higher position than everything acknowledged before it was sent",
+    "serializable": "preconditions, patches and _where counts agree with the model at the commit's position",
+    "abort-cause": "the reason for an abort held at some position during the request",
+    "invariants": "transfers conserve the total, and the counter equals its committed increments",
+    "cursor": "the pages of a cursor are one position's rows, each once",
+    "snapshot": "a pinned snapshot stays readable and unchanged across takeovers",
+    "schema": "declared and dropped fields take effect, and dropped values never return",
+    "deletion": "a deleted tenant is gone at once, and is empty at later positions when recreated",
+    "erasure": "a deleted tenant's bytes leave the bucket and the caches",
+    "sigterm": "no commit fails during a drain, and the node exits within 30 s",
+    "errors": "no crash, internal error or corruption, and every commit error has an outcome",
+}
+
+
+class Report:
+    """A verdict for each of `PROMISES`."""
+
+    def __init__(self) -> None:
+        self.verdicts = {promise: Verdict() for promise in PROMISES}
+        self.longest_gaps: dict[str, float] = {}
+
+    def check(self, promise: str, holds: bool, message: str, exchange: Exchange | None = None) -> None:
+        verdict = self.verdicts[promise]
+        verdict.check_count += 1
+        if not holds:
+            verdict.violations.append(f"{message}: {exchange.format_summary()}" if exchange else message)
+
+    def get_violated_promises(self) -> set[str]:
+        return {promise for promise, verdict in self.verdicts.items() if verdict.violations}
+
+    def format_verdicts(self) -> str:
+        lines = []
+        for promise, verdict in self.verdicts.items():
+            state = "VIOLATED" if verdict.violations else "held" if verdict.check_count else "untested"
+            counts = f"{len(verdict.violations)}/{verdict.check_count}"
+            lines.append(f"{state:8} {promise:12} {counts:>9}  {PROMISES[promise]}")
+            lines += [f"    {violation[:700]}" for violation in verdict.violations[:3]]
+        return "\n".join(lines)

@@ -1,0 +1,154 @@
+"""One run: start a cluster, apply load and faults, settle every request, and read the state from empty caches."""
+
+import contextlib
+import functools
+import random
+import re
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from .checks import get_outcome
+from .client import LONG_TIMEOUT, SHORT_TIMEOUT, SharedState
+from .cluster import Cluster, Recorder
+from .faults import Injector
+from .lifecycle import MARKER_PATTERN, Lifecycle
+from .record import Record
+from .workload import RECEIPT_SCAN, Workload
+
+NODE_COUNT = 4
+TENANT_COUNT = 6
+MAX_ITERATION_COUNT = 1_000_000
+SETTLE_SECONDS = 4
+FINAL_LOOKUP_COUNT = 500
+
+
+@dataclass
+class Options:
+    executable: str
+    directory: Path
+    seed: int
+    # The faults repeat, in a new order each time, until this many seconds have passed; each runs at least once.
+    duration: float
+    layout: str
+    fault_kinds: list[str]
+    # 0 skips the erasure check.
+    erasure_timeout: float
+
+
+def build_client_loops(state: SharedState, seed: int) -> list[tuple[Callable[[], None], float]]:
+    """Returns each client's iteration and the mean interval between iterations in seconds."""
+    loops: list[tuple[Callable[[], None], float]] = []
+    for method, client_count, interval in [
+        (Workload.run_writer, 16, 0.04),
+        (Workload.run_transaction, 6, 0.04),
+        (Workload.run_reader, 6, 0.08),
+        (Workload.run_cursor, 2, 0.1),
+        (Workload.run_snapshot, 3, 0.1),
+        (Workload.run_maintenance, 2, 0.5),
+    ]:
+        for index in range(client_count):
+            client = Workload(state, f"{seed}-{method.__name__}-{index}", [LONG_TIMEOUT, SHORT_TIMEOUT][index % 2])
+            loops.append((functools.partial(method, client), interval))
+    for index in range(4):
+        loops.append((Lifecycle(state, f"{seed}-lifecycle-{index}").run_lifecycle, 0.1))
+    for tenant in state.recorder.record.tenants:
+        loops.append((functools.partial(Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT).send_probe, tenant), 0.2))
+    return loops
+
+
+def run_client_loop(state: SharedState, run_iteration: Callable[[], None], interval: float) -> None:
+    for _ in range(MAX_ITERATION_COUNT):
+        run_iteration()
+        if state.stop_event.wait(random.uniform(0, 2 * interval)):
+            return
+
+
+def apply_load_and_faults(state: SharedState, injector: Injector, options: Options) -> None:
+    recorder, loops = state.recorder, build_client_loops(state, options.seed)
+    schedule_random = random.Random(options.seed)
+    recorder.record.load_start_time = recorder.get_time()
+    with ThreadPoolExecutor(len(loops)) as executor:
+        futures = [executor.submit(run_client_loop, state, *loop) for loop in loops]
+        try:
+            pending_kinds = schedule_random.sample(options.fault_kinds, len(options.fault_kinds))
+            time.sleep(SETTLE_SECONDS)
+            while pending_kinds:
+                kind = pending_kinds.pop()
+                print(f"{recorder.get_time():6.1f} s  {kind}", flush=True)
+                injector.inject_fault(kind)
+                time.sleep(SETTLE_SECONDS)
+                if not pending_kinds and recorder.get_time() < options.duration:
+                    pending_kinds = [schedule_random.choice(options.fault_kinds)]
+        finally:
+            recorder.record.load_end_time = recorder.get_time()
+            state.stop_event.set()
+    for future in futures:
+        future.result()
+
+
+def find_markers(directory: Path, markers: list[str]) -> dict[str, list[str]]:
+    marker_files: dict[str, list[str]] = {marker: [] for marker in markers}
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            for marker in set(re.findall(MARKER_PATTERN, path.read_bytes())):
+                marker_files.get(marker.decode(), []).append(str(path.relative_to(directory)))
+    return marker_files
+
+
+def wait_for_erasure(state: SharedState, client: Workload, options: Options) -> None:
+    """Searches the files of the bucket and the caches. The marker of a live tenant shows that the search works."""
+    control_marker = "ERASE" + "0" * 16
+    operation = {"op": "upsert", "id": "a", "fields": {"marker": control_marker}}
+    client.send_until_answered("control", "PUT", "")
+    client.send_until_answered("control", "POST", "/commit", client.build_commit([operation]))
+    client.send_until_answered("control", "POST", "/checkpoint")
+    if not find_markers(options.directory, [control_marker])[control_marker]:
+        raise RuntimeError(f"the search does not find a live tenant's marker in {options.directory}")
+    start_time = time.monotonic()
+    while True:
+        marker_files = state.recorder.record.marker_files = find_markers(options.directory, state.deleted_markers)
+        elapsed_seconds = time.monotonic() - start_time
+        if not any(marker_files.values()) or elapsed_seconds > options.erasure_timeout:
+            print(f"The erasure check ended {elapsed_seconds:.0f} s after the load.", flush=True)
+            return
+        time.sleep(10)
+
+
+def read_final_state(state: SharedState, client: Workload) -> None:
+    """Resolves every id without an outcome, looks up a sample of the others, and reads all data."""
+    record = state.recorder.record
+    attempts = [exchange for exchange in record.exchanges if exchange.route == "/commit"]
+    attempts = [attempt for attempt in attempts if attempt.tenant in record.tenants and attempt.label != "reuse"]
+    all_ids = {(attempt.tenant, attempt.request["request_id"]) for attempt in attempts}
+    settled_ids = {(attempt.tenant, attempt.request["request_id"]) for attempt in attempts if get_outcome(attempt)}
+    sample = client.random.sample(sorted(settled_ids), min(len(settled_ids), FINAL_LOOKUP_COUNT))
+    with ThreadPoolExecutor(32) as executor:
+        futures = [
+            executor.submit(client.send_until_answered, tenant, "POST", "/resolve", {"request_id": request_id})
+            for tenant, request_id in [*(all_ids - settled_ids), *sample]
+        ]
+    for future in futures:
+        future.result()
+    for tenant in record.tenants:
+        client.send_until_answered(tenant, "POST", "/query", client.generate_query(tenant))
+        if not any(client.read_pages(tenant, RECEIPT_SCAN, {}, 0) for _ in range(3)):
+            raise RuntimeError(f"the final scan of {tenant} failed: {record.exchanges[-1].format_summary()}")
+
+
+def run_scenario(options: Options) -> Record:
+    record = Record(tenants=[f"tenant-{index}" for index in range(TENANT_COUNT)])
+    with contextlib.closing(Cluster(options.executable, options.directory, options.layout)) as cluster:
+        cluster.start_nodes(NODE_COUNT)
+        state = SharedState(cluster, Recorder(record))
+        injector = Injector(state, f"{options.seed}-injector", LONG_TIMEOUT)
+        for tenant in record.tenants:
+            injector.create_tenant(tenant)
+        apply_load_and_faults(state, injector, options)
+        if options.erasure_timeout:
+            wait_for_erasure(state, injector, options)
+        injector.inject_fault("kill_all")
+        read_final_state(state, injector)
+    return record

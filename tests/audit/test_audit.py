@@ -1,0 +1,226 @@
+"""A short audit, and for each promise a falsified copy of its record that the checker must reject."""
+
+import copy
+import dataclasses
+import os
+from collections.abc import Callable
+
+import pytest
+
+from .checks import check_record
+from .record import PROMISES, Exchange, Json, Record
+from .scenario import Options, run_scenario
+from .workload import RECEIPT_SCAN
+
+# These depend on the speed of the machine, so only `python3 -m tests.audit` enforces them.
+TIMED_PROMISES = {"P5-10s", "sigterm"}
+UNUSED_POSITION = 10**6
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory: pytest.TempPathFactory) -> Record:
+    executable = os.environ.get("LANTERN_EXECUTABLE", "target/debug/lantern")
+    fault_kinds = ["corrupt_cache", "sigterm"]
+    return run_scenario(Options(executable, tmp_path_factory.mktemp("audit"), 1, 0, "shared", fault_kinds, 0))
+
+
+def test_promises_hold_through_a_kill_a_drain_and_the_loss_of_all_nodes(record: Record) -> None:
+    report = check_record(record)
+    assert not report.get_violated_promises() - TIMED_PROMISES, report.format_verdicts()
+
+
+def edit_last(record: Record, predicate: Callable[[Exchange], object]) -> Exchange:
+    """Replaces the last matching exchange of the busiest tenant with a deep copy, and returns the copy."""
+    index = max(
+        index
+        for index, exchange in enumerate(record.exchanges)
+        if exchange.tenant == record.tenants[0] and predicate(exchange)
+    )
+    record.exchanges[index] = copy.deepcopy(record.exchanges[index])
+    return record.exchanges[index]
+
+
+def edit_commit(record: Record) -> Exchange:
+    return edit_last(record, lambda exchange: exchange.reply.get("replayed") is False)
+
+
+def edit_read(record: Record) -> Exchange:
+    """Returns the final read of all four models."""
+    return edit_last(record, lambda exchange: len(exchange.reply.get("results", [])) > 1)
+
+
+def edit_receipts(record: Record) -> list[Json]:
+    scan = edit_last(
+        record, lambda exchange: exchange.status == 200 and RECEIPT_SCAN in exchange.request.get("queries", [])
+    )
+    receipts: list[Json] = scan.reply["results"][0]["rows"]
+    return receipts
+
+
+def append_copy(record: Record, exchange: Exchange, changes: Json) -> None:
+    record.exchanges.append(Exchange(**vars(exchange) | changes))
+
+
+def append_failure(record: Record, exchange: Exchange, status: int, error: Json, changes: Json) -> None:
+    append_copy(record, exchange, {"status": status, "reply": {"error": error}} | changes)
+
+
+def lose_commit(record: Record) -> None:
+    edit_receipts(record).pop()
+
+
+def expose_uncommitted_write(record: Record) -> None:
+    edit_receipts(record).append({"id": "receipt:never-committed", "version": 1})
+
+
+def acknowledge_in_old_epoch(record: Record) -> None:
+    edit_commit(record).reply["epoch"] = 0
+
+
+def expose_extra_edge(record: Record) -> None:
+    edit_read(record).reply["results"][2]["edges"].append({"source": "a", "label": "b", "target": "c"})
+
+
+def expose_extra_posting(record: Record) -> None:
+    edit_read(record).reply["results"][6]["rows"].append({"id": "a", "score": 0.0})
+
+
+def expose_extra_vector(record: Record) -> None:
+    edit_read(record).reply["results"][7]["rows"].append({"id": "a", "score": -1000.0})
+
+
+def serve_stale_read(record: Record) -> None:
+    read = edit_read(record)
+    read.request.pop("min_position", None)
+    read.reply["position"] = 0
+
+
+def serve_stale_lease_read(record: Record) -> None:
+    read = edit_read(record)
+    read.request["min_position"] = read.reply["position"] = 0
+
+
+def commit_twice(record: Record) -> None:
+    commit = edit_commit(record)
+    append_copy(record, commit, {"reply": commit.reply | {"position": commit.reply["position"] + 1}})
+
+
+def save_refused_commit(record: Record) -> None:
+    commit = edit_commit(record)
+    request = commit.request | {"request_id": "refused"}
+    append_failure(record, commit, 503, {"code": "unavailable", "outcome": "refused"}, {"request": request})
+    append_copy(record, commit, {"route": "/resolve", "request": {"request_id": "refused"}})
+
+
+def extend_outage(record: Record) -> None:
+    record.load_end_time += 60
+    record.faults = []
+
+
+def resolve_committed_id_as_aborted(record: Record) -> None:
+    append_copy(record, edit_commit(record), {"route": "/resolve", "reply": {"outcome": "aborted"}})
+
+
+def accept_reused_id(record: Record) -> None:
+    append_copy(record, edit_commit(record), {"label": "reuse"})
+
+
+def commit_in_the_past(record: Record) -> None:
+    commit = edit_commit(record)
+    record.exchanges = [exchange for exchange in record.exchanges if exchange.request != commit.request]
+    append_copy(record, commit, {"start_time": 1e6, "end_time": 1e6})
+
+
+def ignore_precondition(record: Record) -> None:
+    commit = edit_commit(record)
+    for index, exchange in enumerate(record.exchanges):
+        if exchange.request == commit.request:
+            request = commit.request | {"preconditions": [{"id": "counter", "version": UNUSED_POSITION}]}
+            record.exchanges[index] = dataclasses.replace(exchange, request=request)
+
+
+def abort_without_cause(record: Record) -> None:
+    commit = edit_commit(record)
+    error = {"code": "precondition_failed", "outcome": "aborted", "id": "counter", "current_version": UNUSED_POSITION}
+    request = commit.request | {"request_id": "aborted", "preconditions": []}
+    append_failure(record, commit, 412, error, {"request": request})
+
+
+def create_money(record: Record) -> None:
+    edit_read(record).reply["results"][1]["rows"][0]["fields"]["balance"] += 1
+
+
+def mix_page_positions(record: Record) -> None:
+    page = edit_last(record, lambda exchange: exchange.status == 200 and exchange.label.startswith("pages-"))
+    append_copy(record, page, {"reply": page.reply | {"position": 0}})
+
+
+def expire_pinned_snapshot(record: Record) -> None:
+    request = {"at_position": UNUSED_POSITION}
+    append_failure(record, edit_read(record), 410, {"code": "snapshot_expired"}, {"request": request})
+
+
+def append_lifecycle_read(record: Record, label: str) -> None:
+    reply = {"results": [{"rows": [{"id": "a", "fields": {"shape": [1, 2]}}]}]}
+    append_copy(record, edit_read(record), {"tenant": "lifecycle", "label": label, "reply": reply})
+
+
+def restore_dropped_field(record: Record) -> None:
+    append_lifecycle_read(record, "read-dropped")
+
+
+def restore_deleted_rows(record: Record) -> None:
+    append_lifecycle_read(record, "read-created")
+
+
+def retain_deleted_bytes(record: Record) -> None:
+    record.marker_files = {"marker": ["bucket/objects/1"]}
+
+
+def fail_commit_during_drain(record: Record) -> None:
+    drain = next(fault for fault in record.faults if fault.kind == "sigterm")
+    error = {"code": "unavailable", "outcome": "refused"}
+    append_failure(record, edit_commit(record), 503, error, {"start_time": drain.start_time})
+
+
+def fail_internally(record: Record) -> None:
+    append_failure(record, edit_read(record), 500, {"code": "internal"}, {})
+
+
+FALSIFICATIONS: dict[Callable[[Record], None], str] = {
+    lose_commit: "P1",
+    expose_uncommitted_write: "P2",
+    acknowledge_in_old_epoch: "P2",
+    expose_extra_edge: "P3",
+    expose_extra_posting: "P3",
+    expose_extra_vector: "P3",
+    serve_stale_read: "P4",
+    serve_stale_lease_read: "P4-lease",
+    commit_twice: "P5",
+    save_refused_commit: "P5-refused",
+    extend_outage: "P5-10s",
+    resolve_committed_id_as_aborted: "resolve",
+    accept_reused_id: "reuse",
+    commit_in_the_past: "real-time",
+    ignore_precondition: "serializable",
+    abort_without_cause: "abort-cause",
+    create_money: "invariants",
+    mix_page_positions: "cursor",
+    expire_pinned_snapshot: "snapshot",
+    restore_dropped_field: "schema",
+    restore_deleted_rows: "deletion",
+    retain_deleted_bytes: "erasure",
+    fail_commit_during_drain: "sigterm",
+    fail_internally: "errors",
+}
+
+
+def test_every_promise_has_a_falsification() -> None:
+    assert set(FALSIFICATIONS.values()) == set(PROMISES)
+
+
+@pytest.mark.parametrize("falsify", FALSIFICATIONS, ids=lambda function: function.__name__)
+def test_checker_rejects_falsified_record(record: Record, falsify: Callable[[Record], None]) -> None:
+    falsified = dataclasses.replace(record, exchanges=list(record.exchanges))
+    falsify(falsified)
+    assert FALSIFICATIONS[falsify] in check_record(falsified).get_violated_promises()
