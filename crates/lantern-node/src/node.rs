@@ -14,7 +14,7 @@ use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{Cluster, ClusterError, Health, NodeId, Peer, PeerTransport};
 use lantern_log::{Log, NodeIdentity};
-use lantern_runtime::{Pool, Runtime};
+use lantern_runtime::Runtime;
 use lantern_tenant::TenantContext;
 use parking_lot::Mutex;
 
@@ -117,8 +117,7 @@ impl Node {
         if node.0.options.is_rebalancing_enabled {
             runtime.spawn(node.clone().run_rebalancing());
         }
-        runtime.spawn(node.clone().run_commit_throttle());
-        runtime.spawn_on(Pool::Query, node.clone().run_query_throttle());
+        runtime.spawn(node.clone().run_throttle());
         Ok(node)
     }
 

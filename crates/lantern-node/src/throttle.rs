@@ -15,6 +15,7 @@ use lantern_runtime::{Pool, Runtime};
 use crate::{
     Node, NodeRequest,
     memory::{TENANT_SLOT_COUNT, get_tenant_slot},
+    node::Shared,
     table::OpenTenant,
 };
 
@@ -33,16 +34,14 @@ const MIN_QUERY_LIMIT: u32 = 2;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A pool is saturated when this many timers in a row ran late. One late timer is a burst or a
-/// pause; several are a standing queue.
-const SATURATED_SAMPLE_COUNT: u32 = 3;
-const MAX_IO_DELAY: Duration = Duration::from_millis(15);
-const MAX_QUERY_DELAY: Duration = Duration::from_millis(50);
+/// A pool is saturated when no thread ran out of work in this many intervals. Timer delays do not
+/// show that: a timer's task overtakes the requests that wait in sockets and in the global queue.
+const SATURATED_SAMPLE_COUNT: u32 = 2;
 
-/// With less work than this (1,000 requests a second; 4 running queries for each thread), late
-/// timers come from other processes on the machine, and refusing requests would not help.
-const MIN_SATURATING_REQUEST_COUNT: u64 = 50;
-const MIN_SATURATING_QUERIES_PER_THREAD: u32 = 4;
+/// With less work than this, a pool is busy because other processes hold the cores or because of a
+/// short burst, and refusing requests would not help.
+const MIN_SATURATING_REQUEST_RATE: f64 = 1000.0;
+const MIN_SATURATING_QUERIES_PER_THREAD: u32 = 32;
 
 pub(crate) struct Throttle {
     /// For each tenant slot, the time in nanoseconds up to which its rate is used up.
@@ -121,22 +120,19 @@ impl Drop for QueryPermit<'_> {
     }
 }
 
-/// Measures how long a runnable task waits for a thread of the pool on which it runs.
+/// Detects a standing queue in a thread pool.
 #[derive(Default)]
-struct DelaySampler {
-    delay: Duration,
-    late_sample_count: u32,
+struct SaturationSampler {
+    park_count: Option<u64>,
+    busy_sample_count: u32,
 }
 
-impl DelaySampler {
-    /// Waits for one interval, and returns whether the pool is saturated.
-    async fn sample_saturation(&mut self, runtime: &Runtime, max_delay: Duration) -> bool {
-        let due_time = runtime.now() + SAMPLE_INTERVAL;
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
-        self.delay = runtime.now().saturating_sub(due_time);
-        self.late_sample_count =
-            if self.delay > max_delay { self.late_sample_count + 1 } else { 0 };
-        self.late_sample_count >= SATURATED_SAMPLE_COUNT
+impl SaturationSampler {
+    fn sample_saturation(&mut self, runtime: &Runtime, pool: Pool) -> bool {
+        let previous = std::mem::replace(&mut self.park_count, runtime.get_park_count(pool));
+        let is_busy = previous.is_some() && previous == self.park_count;
+        self.busy_sample_count = if is_busy { self.busy_sample_count + 1 } else { 0 };
+        self.busy_sample_count >= SATURATED_SAMPLE_COUNT
     }
 }
 
@@ -194,35 +190,36 @@ impl Node {
         Ok(permit)
     }
 
-    pub(crate) async fn run_commit_throttle(self) {
-        let (mut sampler, throttle) = (DelaySampler::default(), &self.0.throttle);
-        let mut previous_count = 0;
+    pub(crate) async fn run_throttle(self) {
+        let Shared { runtime, throttle, counters, .. } = &*self.0;
+        let [mut io_sampler, mut query_sampler]: [SaturationSampler; 2] = Default::default();
+        let mut request_count = 0;
         loop {
-            let is_late = sampler.sample_saturation(&self.0.runtime, MAX_IO_DELAY).await;
-            let count = self.0.counters.commits.get_value() + self.0.counters.forwards.get_value();
-            let min_count = MIN_SATURATING_REQUEST_COUNT as f64
-                * (SAMPLE_INTERVAL + sampler.delay).div_duration_f64(SAMPLE_INTERVAL);
-            let is_saturated = is_late && (count - previous_count) as f64 >= min_count;
-            previous_count = count;
-            throttle.scheduling_delay_micros.store(sampler.delay.as_micros() as u64, Relaxed);
-            throttle.adjust_cpu_commit_rate(is_saturated);
+            let start_time = runtime.now();
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let duration = runtime.now().saturating_sub(start_time);
+            let delay = duration.saturating_sub(SAMPLE_INTERVAL);
+            throttle.scheduling_delay_micros.store(delay.as_micros() as u64, Relaxed);
+
+            let count = counters.commits.get_value() + counters.forwards.get_value();
+            let rate = (count - std::mem::replace(&mut request_count, count)) as f64
+                / duration.as_secs_f64();
+            let is_saturated = io_sampler.sample_saturation(runtime, Pool::Io);
+            throttle.adjust_cpu_commit_rate(is_saturated && rate >= MIN_SATURATING_REQUEST_RATE);
+            self.adjust_query_limit(query_sampler.sample_saturation(runtime, Pool::Query));
         }
     }
 
-    pub(crate) async fn run_query_throttle(self) {
-        let (mut sampler, query_limit) = (DelaySampler::default(), &self.0.throttle.query_limit);
+    fn adjust_query_limit(&self, is_saturated: bool) {
+        let tenants = if is_saturated { self.0.table.list_open() } else { Vec::new() };
+        let counts = tenants.iter().map(|open| open.running_query_count.load(Relaxed));
         let thread_count = self.0.runtime.get_thread_count(Pool::Query) as u32;
-        loop {
-            let is_late = sampler.sample_saturation(&self.0.runtime, MAX_QUERY_DELAY).await;
-            let tenants = if is_late { self.0.table.list_open() } else { Vec::new() };
-            let counts = tenants.iter().map(|open| open.running_query_count.load(Relaxed));
-            let limit = query_limit.load(Relaxed);
-            let limit = match counts.clone().sum::<u32>() / thread_count {
-                ..MIN_SATURATING_QUERIES_PER_THREAD => limit + limit / 16 + 1,
-                _ => counts.max().unwrap_or(limit).min(limit) * 3 / 4,
-            };
-            query_limit.store(limit.clamp(MIN_QUERY_LIMIT, MAX_QUERY_LIMIT), Relaxed);
-        }
+        let limit = self.0.throttle.query_limit.load(Relaxed);
+        let limit = match counts.clone().sum::<u32>() / thread_count {
+            ..MIN_SATURATING_QUERIES_PER_THREAD => limit + limit / 16 + 1,
+            _ => counts.max().unwrap_or(limit).min(limit) * 3 / 4,
+        };
+        self.0.throttle.query_limit.store(limit.clamp(MIN_QUERY_LIMIT, MAX_QUERY_LIMIT), Relaxed);
     }
 }
 

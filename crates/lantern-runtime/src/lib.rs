@@ -92,6 +92,16 @@ impl Runtime {
         }
     }
 
+    /// Returns how often the threads of `pool` have run out of work, or `None` while one has none.
+    /// Two equal counts mean that tasks were queued the whole time. A simulated pool is always idle.
+    pub fn get_park_count(&self, pool: Pool) -> Option<u64> {
+        let Backend::Real(handles) = &self.0 else { return None };
+        let metrics = handles.get_handle(pool).metrics();
+        let counts =
+            (0..metrics.num_workers()).map(|index| metrics.worker_park_unpark_count(index));
+        counts.map(|count| (count % 2 == 0).then_some(count / 2)).sum()
+    }
+
     /// Runs `future` on [`Pool::Io`].
     pub fn spawn<F>(&self, future: F) -> Task<F::Output>
     where

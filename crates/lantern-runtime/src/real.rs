@@ -30,8 +30,10 @@ impl ThreadPools {
             builder.enable_all().thread_name(name).worker_threads(thread_count.max(1));
             builder
         };
+        // Under overload, refusals need I/O time too, so a two-core node may use both for it.
+        let io_thread_count = core_count.div_ceil(2).clamp(core_count.min(2), MAX_IO_THREAD_COUNT);
         Ok(Self {
-            io: create_builder("io", core_count.div_ceil(2).min(MAX_IO_THREAD_COUNT)).build()?,
+            io: create_builder("io", io_thread_count).build()?,
             query: create_builder("query", core_count).build()?,
             background: create_builder("background", core_count)
                 .on_thread_start(lower_thread_priority)
