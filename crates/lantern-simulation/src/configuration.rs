@@ -141,6 +141,7 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
     let tenant = &mut options.tenant;
     lower(random, &mut tenant.checkpoint_bytes, random.draw(1..20) << 10);
     lower(random, &mut tenant.checkpoint_run_bytes, random.draw(1..8) << 10);
+    lower(random, &mut tenant.build_bytes_per_second, random.draw(0..4) << 10);
     lower(random, &mut tenant.max_inline_merge_bytes, random.draw(0..8) << 10);
     lower(random, &mut tenant.apply_record_count, random.draw(1..10));
     lower(random, &mut tenant.freeze_row_count, random.draw(2..20));

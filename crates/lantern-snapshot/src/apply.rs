@@ -12,6 +12,9 @@ use crate::edge_marks::DeletionBatch;
 use crate::snapshot::SnapshotState;
 use crate::{Change, Part, PartKind, Snapshot};
 
+/// Larger memory parts stay apart, so that a checkpoint can divide them among parallel builds.
+const MAX_SMALL_PART_BYTES: u64 = 4 << 20;
+
 impl Snapshot {
     /// Returns the snapshot after `changes`, whose positions must not descend or lie below this
     /// snapshot's. Request ids must be new.
@@ -82,10 +85,11 @@ impl SnapshotState {
         Ok(())
     }
 
-    /// Keeps the number of memory parts logarithmic in their total size.
+    /// Keeps the number of small memory parts logarithmic in their total size.
     async fn merge_small_memory_parts(&mut self) -> Result<(), RunError> {
         let mut candidates: Vec<&Part> = (self.parts.iter())
             .filter(|part| part.get_kind() == PartKind::Memory && !part.is_reserved())
+            .filter(|part| part.data.get_summary().byte_count < MAX_SMALL_PART_BYTES)
             .collect();
         candidates.sort_by_key(|part| count_entries(part));
         // A part is merged only with smaller ones of twice its size in total, so each merge

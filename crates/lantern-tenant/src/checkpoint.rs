@@ -41,6 +41,8 @@ pub(crate) struct Checkpoint {
     pub unmergeable_parts: BTreeSet<PartId>,
     /// The number of background merges that are running.
     pub merge_count: usize,
+    /// When the present memtable began to fill.
+    memtable_start_time: Duration,
 }
 
 impl Checkpoint {
@@ -53,6 +55,7 @@ impl Checkpoint {
         Self {
             linked_objects: hold_manifest_objects(registry, &view.objects, pins),
             encoded: Some((encoded_snapshot, view.objects.clone())),
+            memtable_start_time: view.snapshot.get_store().runtime.now(),
             view,
             is_published: true,
             new_objects: Vec::new(),
@@ -115,10 +118,22 @@ impl Engine {
 
     /// Publishes a checkpoint of every confirmed record, and returns its position.
     pub async fn write_checkpoint(self: &Arc<Self>) -> Result<Position> {
+        let mut step_start_time = self.get_runtime().now();
+        let mut finish_step = || {
+            let start_time = std::mem::replace(&mut step_start_time, self.get_runtime().now());
+            step_start_time.saturating_sub(start_time).as_millis() as u64
+        };
         let mut checkpoint = self.checkpoint.lock().await;
+        let wait_ms = finish_step();
         self.flush_memtable(&mut checkpoint).await?;
         if !checkpoint.is_published {
+            let build_ms = finish_step();
+            self.encode_checkpoint(&mut checkpoint).await?;
+            let marks_ms = finish_step();
             self.publish_checkpoint(&mut checkpoint, self.get_unexpired_pins()).await?;
+            let (tenant, position) = (self.log.get_tenant(), checkpoint.view.get_position());
+            let (manifest_ms, run_count) = (finish_step(), self.state.lock().run_count);
+            tracing::debug!(%tenant, %position, run_count, wait_ms, build_ms, marks_ms, manifest_ms, "checkpoint");
         }
         self.start_merges(&mut checkpoint);
         Ok(checkpoint.view.get_position())
@@ -134,7 +149,11 @@ impl Engine {
             }
             let parts = view.snapshot.get_part_statistics();
             let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
-            let mut groups = group_parts(memory_parts, self.context.options.checkpoint_run_bytes);
+            let (options, now) = (&self.context.options, self.get_runtime().now());
+            let build_time = now.saturating_sub(checkpoint.memtable_start_time) / 2;
+            let run_bytes =
+                (build_time.as_secs_f64() * options.build_bytes_per_second as f64) as u64;
+            let mut groups = group_parts(memory_parts, run_bytes.max(options.checkpoint_run_bytes));
             let mut merged_runs = Vec::new();
             if let [group] = &mut groups[..] {
                 merged_runs = self.select_inline_runs(&parts, checkpoint);
@@ -151,6 +170,7 @@ impl Engine {
                     let view = self.replace_parts(view, &merges)?;
                     self.install_merges(&merges).await?;
                     checkpoint.set_view(view);
+                    checkpoint.memtable_start_time = now;
                     return Ok(());
                 }
                 // A corrupt run that only a merge reads must not stop checkpoints.
@@ -198,6 +218,8 @@ impl Engine {
         let position = self.log.close_admission();
         self.log.wait_confirmed(position).await?;
         let mut checkpoint = self.checkpoint.lock().await;
+        // Commits are waiting for the next owner, so the builds are as parallel as they can be.
+        checkpoint.memtable_start_time = self.get_runtime().now();
         self.flush_memtable(&mut checkpoint).await?;
         let pins = self.get_unexpired_pins();
         let state = self.encode_manifest_state(&mut checkpoint, &pins).await?;

@@ -185,7 +185,7 @@ impl Engine {
         }
     }
 
-    /// Merges the reserved runs `part_ids` of a checkpoint's `view`, and publishes the result.
+    /// Merges the reserved runs `part_ids` of a checkpoint's `view`, and installs the result.
     async fn merge_runs(self: &Arc<Self>, view: View, part_ids: Vec<PartId>) -> Result<()> {
         let destination = self.create_destination(Priority::Background);
         let merges = [self.merge_parts(&view, part_ids, destination).await?];
@@ -196,7 +196,12 @@ impl Engine {
         checkpoint.set_view(view);
         drop(merges);
         self.context.counters.merge_count.fetch_add(1, Relaxed);
-        self.publish_checkpoint(&mut checkpoint, self.get_unexpired_pins()).await
+        // A tenant this busy is about to checkpoint, which a manifest write here would only delay.
+        let memtable_bytes = self.state.lock().memtable.get_bytes();
+        if memtable_bytes < self.context.options.checkpoint_bytes / 4 {
+            self.publish_checkpoint(&mut checkpoint, self.get_unexpired_pins()).await?;
+        }
+        Ok(())
     }
 
     /// Rewrites all runs and confirmed records without their dead data, and returns the position.
@@ -224,6 +229,10 @@ impl Engine {
             let _gate_guard = gate_guard.downgrade();
             drop(checkpoint);
             self.merge_runs(view, part_ids).await?;
+            let mut checkpoint = self.checkpoint.lock().await;
+            if !checkpoint.is_published {
+                self.publish_checkpoint(&mut checkpoint, self.get_unexpired_pins()).await?;
+            }
         }
         self.start_orphan_collection();
         Ok(position)

@@ -12,8 +12,11 @@ pub struct TenantOptions {
     /// Commits are refused while the memtable, including the part being checkpointed, exceeds
     /// this size. 20,000 commits/s of 4.7 kB fill 256 MiB in 2.8 s; a checkpoint takes under 1 s.
     pub max_memtable_bytes: u64,
-    /// A checkpoint writes one run for about this many bytes, and builds the runs in parallel.
+    /// A checkpoint that must be quick builds several runs in parallel, of at least this size.
     pub checkpoint_run_bytes: u64,
+    /// The speed of one build and its upload, in memtable bytes a second. A checkpoint is divided
+    /// so that it takes at most half as long as its memtable took to fill.
+    pub build_bytes_per_second: u64,
     /// A merge that rewrites at most this many bytes of runs is done by a checkpoint, which saves
     /// a run PUT and a manifest write. Larger ones would delay the trimming of the log.
     pub max_inline_merge_bytes: u64,
@@ -51,10 +54,11 @@ impl Default for TenantOptions {
         Self {
             checkpoint_bytes: 64 << 20,
             max_memtable_bytes: 256 << 20,
-            checkpoint_run_bytes: 32 << 20,
+            checkpoint_run_bytes: 16 << 20,
+            build_bytes_per_second: 40 << 20,
             max_inline_merge_bytes: 16 << 20,
             max_run_count: 128,
-            max_merge_count: 4,
+            max_merge_count: 6,
             apply_record_count: 512,
             freeze_row_count: 1024,
             compaction: CompactionPolicy::default(),

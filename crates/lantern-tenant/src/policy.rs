@@ -92,7 +92,7 @@ impl Default for CompactionPolicy {
             growth_factor: 4.0,
             min_run_bytes: 32 << 10,
             max_run_bytes: 4 << 30,
-            max_dead_fraction: 0.22,
+            max_dead_fraction: 0.18,
         }
     }
 }

@@ -37,7 +37,7 @@ impl Engine {
     /// Returns the head position, and the schema with `additions` or their conflict at that
     /// position. The schema is `None` if it has all of them already.
     async fn derive_schema(
-        &self,
+        self: &Arc<Self>,
         additions: &Schema,
     ) -> Result<(Position, Result<Option<TenantSchema>, ApiError>)> {
         let (position, schema) = {

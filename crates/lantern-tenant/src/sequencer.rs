@@ -256,7 +256,7 @@ impl Engine {
 
     /// Reads what `request` depends on, as of the head. The caller holds `base` until it appends.
     async fn collect_reads<'a>(
-        &self,
+        self: &Arc<Self>,
         request: &'a CommitRequest,
         base: &Base,
         conflict_count: u32,
@@ -283,7 +283,7 @@ impl Engine {
 
     /// Reads the rows `ids` from `snapshot`, whose later records are guarded, and from those.
     async fn read_rows<'a>(
-        &self,
+        self: &Arc<Self>,
         ids: Vec<&'a str>,
         needs_snapshot: bool,
         snapshot: &Snapshot,
@@ -331,8 +331,8 @@ impl Engine {
     }
 
     /// Returns a private view that includes the unconfirmed records, and the schema of the head.
-    pub async fn fork_head(&self) -> Result<(View, Arc<TenantSchema>)> {
-        self.apply_confirmed().await?;
+    pub async fn fork_head(self: &Arc<Self>) -> Result<(View, Arc<TenantSchema>)> {
+        self.start_freeze_if_due(&self.apply_confirmed().await?);
         let (view, schema, records) = {
             let state = self.state.lock();
             let (start, end) = (state.view.get_position(), state.recent.get_head_position());

@@ -4,7 +4,8 @@
 //! gets one node's share of `peak`: every fifteenth of 3,000 Zipf tenants. Answers are checked only
 //! by their status and the final row counts; `lantern bench` checks everything.
 //!
-//! `cargo run --release -p lantern-bench --example engine -- --help`
+//! `cargo run --release -p lantern-bench --example engine -- --help`. With
+//! `RUST_LOG=lantern_tenant=debug` it prints the steps of each checkpoint.
 
 #![allow(clippy::disallowed_methods)]
 
@@ -72,6 +73,7 @@ struct Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    tracing_subscriber::fmt::init();
     if arguments.simulated_clock {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let executor = builder.enable_time().start_paused(true).build()?;

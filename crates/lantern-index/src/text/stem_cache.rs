@@ -4,6 +4,7 @@
 //! The key is the word itself and not a hash, so no text can change the term of another word, and
 //! the contents of the cache never affect a result.
 
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, fence};
 
@@ -26,7 +27,9 @@ struct Entry {
 #[repr(align(64))]
 struct Set([Entry; 2]);
 
-static SETS: [Set; 1 << SET_BITS] = [const { Set([Entry::new(), Entry::new()]) }; 1 << SET_BITS];
+/// On the heap, where it gets huge pages. In a static array, nearly every lookup misses the TLB.
+static SETS: LazyLock<Box<[Set]>> =
+    LazyLock::new(|| (0..1 << SET_BITS).map(|_| Set([Entry::new(), Entry::new()])).collect());
 
 impl Entry {
     const fn new() -> Self {

@@ -16,10 +16,10 @@ use super::{
 use crate::{PartSummary, RunError};
 
 /// Only an object with a single, larger block exceeds this size.
-const MAX_OBJECT_BYTES: usize = 32 << 20;
-/// With the object being filled, a build buffers at most four objects. Three uploads at 90 MB/s
+const MAX_OBJECT_BYTES: usize = 16 << 20;
+/// With the object being filled, a build buffers at most five objects. Four uploads at 90 MB/s
 /// keep up with a merge on one core.
-const MAX_CONCURRENT_UPLOADS: usize = 3;
+const MAX_CONCURRENT_UPLOADS: usize = 4;
 /// A build yields about every 3 ms, so that a long merge shares its thread with checkpoints.
 const YIELD_INTERVAL_BYTES: u64 = 1 << 20;
 const MAX_INLINE_HEADER_BYTES: usize = 32 << 10;
@@ -185,8 +185,8 @@ impl RunStore {
         object: Bytes,
         priority: Priority,
     ) -> Result<(), BucketError> {
-        self.cache.get_bucket().create_unique(handle.get_key(), object.clone(), priority).await?;
-        self.cache.insert_object(handle, object).await;
-        Ok(())
+        let upload =
+            self.cache.get_bucket().create_unique(handle.get_key(), object.clone(), priority);
+        futures::join!(upload, self.cache.insert_object(handle, object)).0
     }
 }

@@ -14,6 +14,7 @@ fn create_small_options() -> TenantOptions {
         checkpoint_bytes: 30_000,
         max_memtable_bytes: 150_000,
         checkpoint_run_bytes: 30_000,
+        build_bytes_per_second: 0,
         max_inline_merge_bytes: 40_000,
         apply_record_count: 8,
         freeze_row_count: 10,
