@@ -23,6 +23,7 @@ pub struct MemoryPart {
     incoming_edges: Bytes,
     requests: Bytes,
     summary: PartSummary,
+    pub(crate) attribute_cache: crate::attribute::PartCache,
 }
 
 impl MemoryPart {
@@ -36,7 +37,9 @@ impl MemoryPart {
         edges.iter().for_each(|edge| summary.add_edge(&edge.fields));
         let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
         let requests = requests::encode_table(records, &mut summary);
-        Self { rows, keys, outgoing_edges, incoming_edges, requests, summary }.update_sizes()
+        let attribute_cache = Default::default();
+        Self { rows, keys, outgoing_edges, incoming_edges, requests, summary, attribute_cache }
+            .update_sizes()
     }
 
     /// Merges the live contents of `inputs`, which must be memory parts. Rows are shared, along
@@ -67,13 +70,15 @@ impl MemoryPart {
         let mut table = TableWriter::new(SectionId::Requests, None);
         requests::merge_requests(inputs, 0, &mut summary, &mut table, options).await?;
         let requests = table.finish_block();
-        Ok(Self { rows, keys, outgoing_edges, incoming_edges, requests, summary }.update_sizes())
+        let attribute_cache = Default::default();
+        Ok(Self { rows, keys, outgoing_edges, incoming_edges, requests, summary, attribute_cache }
+            .update_sizes())
     }
 
     /// Returns a copy without the fields `names` and without vectors that `schema` does not
     /// declare. Ordinals do not change.
     pub fn remove_fields(&self, names: &[&str], schema: &TenantSchema) -> Result<Self, RunError> {
-        let mut part = self.clone();
+        let mut part = Self { attribute_cache: Default::default(), ..self.clone() };
         for row in &mut part.rows {
             let fields =
                 remove_fields(&row.fields, names).map_err(RunError::from_memory_corruption)?;

@@ -3,13 +3,11 @@
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::Fields;
-use lantern_index::attribute::{
-    Condition, KeyRanges, MAX_PATH_BYTES, collect_path_values, encode_path, encode_vector_path,
-};
+use lantern_index::attribute::{Condition, collect_path_values, encode_vector_path};
 
 use super::PathIndex;
 use super::path_index::visit_fields;
-use crate::{FieldId, MemoryPart, PartData, ReadOptions, RunError, TenantSchema};
+use crate::{FieldId, PartData, ReadOptions, RunError, TenantSchema};
 
 /// Returns the rows, dead ones included, for which each of `conditions` holds at `path`.
 pub async fn find_rows(
@@ -19,22 +17,16 @@ pub async fn find_rows(
     conditions: &[Condition],
     options: ReadOptions,
 ) -> Result<FixedBitSet, RunError> {
-    let candidates = match part {
-        PartData::Memory(part) if path.len() <= MAX_PATH_BYTES => {
-            Some(scan_memory_part(part, &encode_path(path), conditions)?)
+    let index = PathIndex::open_complete(part, schema, path, options).await?;
+    let Candidates { mut certain, mut possible } = match index {
+        Some(index) => search_index(&index, conditions).await?,
+        None => {
+            let certain = FixedBitSet::with_capacity(part.get_summary().row_count as usize);
+            let mut possible = certain.clone();
+            possible.insert_range(..);
+            Candidates { certain, possible }
         }
-        PartData::Memory(_) => None,
-        PartData::Run(run) => match PathIndex::open_stored(run, part, schema, path, options).await?
-        {
-            Some(index) => Some(search_index(&index, conditions).await?),
-            None => None,
-        },
     };
-    let Candidates { mut certain, mut possible } = candidates.unwrap_or_else(|| {
-        let mut candidates = Candidates::new(part.get_summary().row_count as usize);
-        candidates.possible.insert_range(..);
-        candidates
-    });
     possible.difference_with(&certain);
     if !possible.is_clear() {
         let verify_row = |ordinal: u32, fields: &Fields| {
@@ -53,14 +45,8 @@ pub async fn find_rows_with_vector(
     field_id: FieldId,
     options: ReadOptions,
 ) -> Result<FixedBitSet, RunError> {
-    let (path, condition) = (encode_vector_path(field_id.0), Condition::for_presence());
-    match part {
-        PartData::Memory(part) => Ok(scan_memory_part(part, &path, &[condition])?.certain),
-        PartData::Run(run) => {
-            let index = PathIndex::open_encoded(run, path, options).await?;
-            index.find_rows(condition.certain.as_slice()).await
-        }
-    }
+    let index = PathIndex::open_encoded(part, encode_vector_path(field_id.0), options).await?;
+    index.find_rows(Condition::for_presence().certain.as_slice()).await
 }
 
 /// What the keys say about each row.
@@ -68,34 +54,6 @@ struct Candidates {
     certain: FixedBitSet,
     /// These rows have to be read, unless they are also in `certain`. It may be empty.
     possible: FixedBitSet,
-}
-
-impl Candidates {
-    fn new(row_count: usize) -> Self {
-        let rows = FixedBitSet::with_capacity(row_count);
-        Self { certain: rows.clone(), possible: rows }
-    }
-}
-
-fn scan_memory_part(
-    part: &MemoryPart,
-    path: &[u8],
-    conditions: &[Condition],
-) -> Result<Candidates, RunError> {
-    let mut candidates = Candidates::new(part.get_rows().len());
-    for (ordinal, row) in part.get_rows().iter().enumerate() {
-        let keys = row.get_attribute_keys()?;
-        let has_value_in = |ranges: &KeyRanges| {
-            !ranges.as_slice().is_empty()
-                && keys.get_values(path).any(|value| ranges.contains(value))
-        };
-        if conditions.iter().all(|condition| has_value_in(&condition.certain)) {
-            candidates.certain.insert(ordinal);
-        } else if conditions.iter().any(|condition| has_value_in(&condition.uncertain)) {
-            candidates.possible.insert(ordinal);
-        }
-    }
-    Ok(candidates)
 }
 
 async fn search_index(

@@ -6,6 +6,7 @@
 
 mod build;
 mod find;
+mod memory;
 mod path_index;
 
 use std::sync::OnceLock;
@@ -17,6 +18,7 @@ use lantern_index::codec::{DecodeError, Reader, write_bytes};
 
 pub(crate) use build::build_section;
 pub use find::{find_rows, find_rows_with_vector};
+pub(crate) use memory::PartCache;
 pub use path_index::{PathIndex, ValueWalk};
 
 use crate::{BlockList, Row, RunError, Section};

@@ -14,6 +14,7 @@ use lantern_index::attribute::{
 use lantern_index::codec::DecodeError;
 
 use super::Directory;
+use super::memory::PathDictionary;
 use crate::{PartData, ReadOptions, Row, Run, RunError, SectionId, TenantSchema};
 
 /// The blocks of one read: up to about 8 MiB.
@@ -34,7 +35,7 @@ pub struct PathIndex<'a> {
 
 enum Blocks<'a> {
     Stored(&'a Run, ReadOptions),
-    Temporary(Vec<Bytes>),
+    Temporary(Arc<[Bytes]>),
 }
 
 impl<'a> PathIndex<'a> {
@@ -49,44 +50,24 @@ impl<'a> PathIndex<'a> {
         let selected_count = rows.count_ones(..);
         let has_few_rows =
             selected_count <= ROW_BATCH_SIZE && selected_count * ENTRIES_PER_ROW_READ < rows.len();
-        if let Some(run) = part.get_run().filter(|_| !has_few_rows)
-            && let Some(index) = Self::open_stored(run, part, schema, path, options).await?
+        if !has_few_rows
+            && let Some(index) = Self::open_complete(part, schema, path, options).await?
         {
             return Ok(index);
         }
-        let mut builder = DictionaryBuilder::default();
         let mut row_keys = Vec::new();
-        let encoded_path = encode_path(path);
-        if let PartData::Memory(part) = part
-            && path.len() <= MAX_PATH_BYTES
-        {
-            for (ordinal, row) in part.get_rows().iter().enumerate().filter(|(i, _)| rows[*i]) {
-                let values = row.get_attribute_keys()?.get_values(&encoded_path);
-                values.for_each(|value| builder.add_value(ordinal as u32, &[], value));
-            }
-        } else {
-            let extract = |ordinal, fields: &Fields| {
-                row_keys.push((ordinal, RowKeys::extract_path(fields, path)));
-            };
-            visit_fields(part, schema, rows, options, extract).await?;
-            row_keys.iter().for_each(|(ordinal, keys)| builder.add_row(*ordinal, keys));
-        }
-        let blocks = builder.finish(rows.len()).into_iter();
-        let (separators, blocks) =
-            blocks.map(|block| (block.separator, block.bytes.into())).unzip();
-        let directory = Arc::new(Directory { separators, ..Directory::default() });
-        Ok(Self {
-            path: Vec::new(),
-            row_count: rows.len(),
-            directory,
-            blocks: Blocks::Temporary(blocks),
-        })
+        let extract = |ordinal, fields: &Fields| {
+            row_keys.push((ordinal, RowKeys::extract_path(fields, path)));
+        };
+        visit_fields(part, schema, rows, options, extract).await?;
+        let mut builder = DictionaryBuilder::default();
+        row_keys.iter().for_each(|(ordinal, keys)| builder.add_row(*ordinal, keys));
+        Ok(Self::from_dictionary(PathDictionary::new(builder, rows.len()), rows.len()))
     }
 
-    /// Returns `None` if the dictionary of `run`, which is `part`, cannot answer for `path`.
-    pub(super) async fn open_stored(
-        run: &'a Run,
-        part: &PartData,
+    /// Opens an index of all rows of `part`, or returns `None` if its keys cannot answer for `path`.
+    pub(super) async fn open_complete(
+        part: &'a PartData,
         schema: &TenantSchema,
         path: &str,
         options: ReadOptions,
@@ -94,7 +75,7 @@ impl<'a> PathIndex<'a> {
         if path.len() > MAX_PATH_BYTES {
             return Ok(None);
         }
-        let mut index = Self::open_encoded(run, encode_path(path), options).await?;
+        let mut index = Self::open_encoded(part, encode_path(path), options).await?;
         let mut masked_fields = part.get_masked_fields(schema);
         masked_fields.retain(|name| is_under_field(&index.path, name));
         let Some(masked_prefixes) = index.directory.get_masked_prefixes(masked_fields) else {
@@ -107,16 +88,26 @@ impl<'a> PathIndex<'a> {
     }
 
     pub(super) async fn open_encoded(
-        run: &'a Run,
+        part: &'a PartData,
         path: Vec<u8>,
         options: ReadOptions,
     ) -> Result<Self, RunError> {
-        let row_count = run.get_row_count() as usize;
-        let directory = match row_count {
-            0 => Arc::default(),
-            _ => run.get_section(SectionId::Attribute, options).await?,
+        let row_count = part.get_summary().row_count as usize;
+        let (run, directory) = match part {
+            PartData::Memory(part) => {
+                return Ok(Self::from_dictionary(part.get_path_dictionary(&path)?, row_count));
+            }
+            PartData::Run(run) if row_count == 0 => (run, Arc::default()),
+            PartData::Run(run) => (run, run.get_section(SectionId::Attribute, options).await?),
         };
         Ok(Self { path, row_count, directory, blocks: Blocks::Stored(run, options) })
+    }
+
+    fn from_dictionary(
+        PathDictionary { directory, blocks }: PathDictionary,
+        row_count: usize,
+    ) -> Self {
+        Self { path: Vec::new(), row_count, directory, blocks: Blocks::Temporary(blocks) }
     }
 
     /// Returns the rows that have a value in one of the sorted, disjoint `value_ranges`.
@@ -183,9 +174,9 @@ impl<'a> PathIndex<'a> {
         Ok(rows)
     }
 
-    /// The blocks of a group take about four times the bytes of the group's summary.
+    /// The blocks of a group take about twice the bytes of the group's summary.
     fn get_group_length(&self) -> usize {
-        (self.row_count >> 16).max(8)
+        (self.row_count >> 17).max(4)
     }
 
     fn get_summaries(&self) -> &[OnceLock<FixedBitSet>] {

@@ -1,0 +1,57 @@
+//! Dictionaries of single paths, built in memory for parts that have no stored one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_index::attribute::DictionaryBuilder;
+use parking_lot::Mutex;
+
+use super::Directory;
+use crate::{MemoryPart, RunError};
+
+/// Bounds the memory that queries on ever new paths can add to a part.
+const MAX_CACHED_PATHS: usize = 16;
+
+/// The dictionary of one path. Its keys are bare values.
+#[derive(Clone)]
+pub(super) struct PathDictionary {
+    pub directory: Arc<Directory>,
+    pub blocks: Arc<[Bytes]>,
+}
+
+impl PathDictionary {
+    pub fn new(builder: DictionaryBuilder, row_count: usize) -> Self {
+        // Copying drops the spare capacity of a block.
+        let blocks = builder.finish(row_count).into_iter();
+        let (separators, blocks): (_, Vec<_>) =
+            blocks.map(|block| (block.separator, Bytes::copy_from_slice(&block.bytes))).unzip();
+        let directory = Arc::new(Directory { separators, ..Directory::default() });
+        Self { directory, blocks: blocks.into() }
+    }
+}
+
+/// The dictionaries of the encoded paths that queries have used in one memory part. Building one
+/// follows a pointer to every row, which is most of the cost of a scan, and happens once.
+#[derive(Clone, Default)]
+pub(crate) struct PartCache(Arc<Mutex<BTreeMap<Vec<u8>, PathDictionary>>>);
+
+impl MemoryPart {
+    pub(super) fn get_path_dictionary(&self, path: &[u8]) -> Result<PathDictionary, RunError> {
+        let cache = &self.attribute_cache.0;
+        if let Some(dictionary) = cache.lock().get(path) {
+            return Ok(dictionary.clone());
+        }
+        let mut builder = DictionaryBuilder::default();
+        for (ordinal, row) in (0..).zip(self.get_rows()) {
+            let values = row.get_attribute_keys()?.get_values(path);
+            values.for_each(|value| builder.add_value(ordinal, &[], value));
+        }
+        let dictionary = PathDictionary::new(builder, self.get_rows().len());
+        let mut cache = cache.lock();
+        if cache.len() < MAX_CACHED_PATHS {
+            cache.insert(path.to_vec(), dictionary.clone());
+        }
+        Ok(dictionary)
+    }
+}
