@@ -13,6 +13,11 @@ from .record import Exchange, Json
 SHORT_TIMEOUT = 3.0
 LONG_TIMEOUT = 45.0
 MAX_ATTEMPT_COUNT = 200
+# These make a log record so large that it is stored as a separate object, outside its segment.
+PADDING_OPERATIONS: list[Json] = [
+    {"op": "upsert", "id": f"padding:{index}", "fields": {"kind": "padding", "content": "x" * 600_000}}
+    for index in range(2)
+]
 
 
 @dataclass

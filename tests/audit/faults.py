@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node, send_single_request, wait_until
-from .record import Fault
+from .record import Fault, Json
 from .workload import Workload
 
 FAULT_KINDS = [
@@ -21,6 +21,10 @@ FAULT_KINDS = [
     "short_pauses",
     "kill_successor",
     "hostile",
+    "bucket_outage",
+    "killed_drain",
+    "failed_uploads",
+    "pause_majority",
 ]
 PAUSE_SECONDS = 30
 
@@ -68,10 +72,10 @@ class Injector(Workload):
             thread.join()
         node.is_impaired = False
 
-    def partition_node(self, index: int, setting: str) -> None:
+    def partition_node(self, index: int, settings: Json) -> None:
         node = self.get_node(index)
         node.is_impaired = True
-        self.state.cluster.change_profile({"access_key": node.access_key, setting: True})
+        self.state.cluster.change_profile({"access_key": node.access_key} | settings)
         threads = []
         for _ in range(7):
             threads += self.start_burst(node)
@@ -106,6 +110,13 @@ class Injector(Workload):
             time.sleep(2)
             index = self.choose_owner_index()
 
+    def inject_pause_majority(self, index: int, _: Fault) -> None:
+        """Pauses an owner and all other nodes but one."""
+        node_count = len(self.state.cluster.nodes)
+        indexes = [(index + offset) % node_count for offset in range(node_count - 1)]
+        with ThreadPoolExecutor(node_count) as executor:
+            list(executor.map(lambda paused_index: self.pause_node(paused_index, 14), indexes))
+
     def inject_sigterm(self, index: int, fault: Fault) -> None:
         node = self.get_node(index)
         threads = self.start_burst(node)
@@ -117,6 +128,15 @@ class Injector(Workload):
         for thread in threads:
             thread.join()
         time.sleep(1)
+        self.restart_node(index)
+
+    def inject_killed_drain(self, index: int, _: Fault) -> None:
+        """Kills a node in the middle of handing its tenants over."""
+        self.get_node(index).is_routable = False
+        self.get_node(index).send_signal(signal.SIGTERM)
+        time.sleep(0.5 * self.random.random())
+        self.state.cluster.kill_nodes([self.get_node(index)])
+        time.sleep(3)
         self.restart_node(index)
 
     def inject_kill_all(self, _: int, fault: Fault) -> None:
@@ -155,10 +175,22 @@ class Injector(Workload):
         self.state.cluster.restart_node(index, keep_address=True)
 
     def inject_bucket_partition(self, index: int, _: Fault) -> None:
-        self.partition_node(index, "unreachable")
+        self.partition_node(index, {"unreachable": True})
 
     def inject_lost_responses(self, index: int, _: Fault) -> None:
-        self.partition_node(index, "loses_responses")
+        self.partition_node(index, {"loses_responses": True})
+
+    def inject_failed_uploads(self, index: int, _: Fault) -> None:
+        """Fails every PUT of one node, while its reads and its probes go on working."""
+        self.partition_node(index, {"cut_upload_probability": 1})
+
+    def inject_bucket_outage(self, _: int, fault: Fault) -> None:
+        """Cuts every node off from the bucket, at times for longer than the commit timeout."""
+        self.state.cluster.change_profile({"unreachable": True})
+        time.sleep(self.random.choice([6, 23]))
+        self.state.cluster.change_profile({"unreachable": False})
+        fault.outage_end_time = self.state.recorder.get_time()
+        time.sleep(3)
 
     def inject_hostile(self, index: int, fault: Fault) -> None:
         """Kills one owner and pauses another while the bucket fails in every ambiguous way."""

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from typing import Any
 
-from .client import MAX_ATTEMPT_COUNT, Client
+from .client import MAX_ATTEMPT_COUNT, PADDING_OPERATIONS, Client
 from .record import Exchange, Json, Record, Report
 
 MARKER_PATTERN = rb"ERASE[0-9a-f]{16}"
@@ -21,6 +21,8 @@ def build_upsert(request_id: str, row_id: str, fields: Json) -> Json:
 
 def build_steps(marker: str) -> list[tuple[str, str, str, Json]]:
     """Returns the label, method, route and body of each step. Request ids repeat in each incarnation."""
+    bulk_commit = build_upsert("bulk", "a", {"marker": marker})
+    bulk_commit["operations"] += PADDING_OPERATIONS
     return [
         ("create", "PUT", "", TEXT_SCHEMA),
         ("read-created", "POST", "/query", SCAN),
@@ -34,6 +36,7 @@ def build_steps(marker: str) -> list[tuple[str, str, str, Json]]:
         ("declare", "PUT", "", build_vector_schema(3)),
         ("write", "POST", "/commit", build_upsert("third", "c", {"shape": [5, 6, 7], "marker": marker})),
         ("read-dropped", "POST", "/query", SCAN),
+        ("write", "POST", "/commit", bulk_commit),
         ("delete", "DELETE", "", {}),
         ("read-deleted", "POST", "/query", SCAN | {"min_position": 0}),
     ]

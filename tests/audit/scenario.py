@@ -43,6 +43,7 @@ def build_client_loops(state: SharedState, seed: int) -> list[tuple[Callable[[],
     loops: list[tuple[Callable[[], None], float]] = []
     for method, client_count, interval in [
         (Workload.run_writer, 16, 0.04),
+        (Workload.run_bulk_writer, 1, 1.0),
         (Workload.run_transaction, 6, 0.04),
         (Workload.run_reader, 6, 0.08),
         (Workload.run_cursor, 2, 0.1),

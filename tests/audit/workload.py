@@ -4,7 +4,7 @@ import threading
 import time
 from collections import deque
 
-from .client import Client, SharedState
+from .client import PADDING_OPERATIONS, Client, SharedState
 from .cluster import Node
 from .record import Json
 
@@ -120,6 +120,9 @@ class Workload(Client):
                 case _:
                     other_content = self.generate_commit() | {"request_id": request["request_id"]}
                     self.send(tenant, "POST", "/commit", other_content, label="reuse")
+
+    def run_bulk_writer(self) -> None:
+        self.submit_commit(self.choose_tenant(), self.build_commit(self.generate_operations() + PADDING_OPERATIONS))
 
     def run_transaction(self) -> None:
         """Reads, then transfers between accounts or increments the counter on condition that nothing changed."""
