@@ -11,13 +11,14 @@ const MAX_ROW_COUNT = 10;
 const PHASES = ["claim", "recover", "lease_wait", "open"];
 
 const rateChart = new Chart("rate-chart", ["commits", "queries"]);
-const latencyChart = new Chart("latency-chart", ["p99", "p50"]);
+const latencyChart = new Chart("latency-chart", ["p99", "p50"], "No client has sent a commit to this node.");
 const billChart = new Chart("bill-chart", ["bill"]);
 let previousSample;
 
 export async function refreshCluster() {
   const [status, metrics] = await Promise.all([fetchJson("/v1/cluster"), fetchText("/metrics")]);
-  const sample = { seconds: performance.now() / 1000, nodes: status.nodes, buckets: parseBuckets(metrics) };
+  const takeoverKeys = status.recent_takeovers.map(({ tenant, epoch }) => `${tenant} ${epoch}`);
+  const sample = { seconds: performance.now() / 1000, nodes: status.nodes, buckets: parseBuckets(metrics), takeoverKeys };
   if (previousSample) updateCharts(previousSample, sample);
   previousSample = sample;
 
@@ -58,12 +59,14 @@ function updateCharts(previous, current) {
       const previousDetails = previous.nodes.find((node) => node.id === id)?.details;
       return details && previousDetails ? sum + details[counter] - previousDetails[counter] : sum;
     }, 0) / (current.seconds - previous.seconds);
-  rateChart.addSample(current.seconds, [getRate("commit_count"), getRate("query_count")]);
+  const hasTakeover = current.takeoverKeys.some((key) => !previous.takeoverKeys.includes(key));
+  const addSample = (chart, values) => chart.addSample(current.seconds, values, hasTakeover);
+  addSample(rateChart, [getRate("commit_count"), getRate("query_count")]);
   const dollarsPerSecond =
     DOLLARS_PER_WRITE * getRate("bucket_write_count") + DOLLARS_PER_READ * getRate("bucket_read_count");
-  billChart.addSample(current.seconds, [3600 * dollarsPerSecond]);
+  addSample(billChart, [3600 * dollarsPerSecond]);
   const buckets = current.buckets.map(([bound, count], index) => [bound, count - (previous.buckets[index]?.[1] ?? 0)]);
-  latencyChart.addSample(current.seconds, [0.99, 0.5].map((quantile) => estimateQuantile(buckets, quantile)));
+  addSample(latencyChart, [0.99, 0.5].map((quantile) => estimateQuantile(buckets, quantile)));
 }
 
 function createNodeTable(nodes) {
