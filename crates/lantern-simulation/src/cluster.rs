@@ -242,6 +242,11 @@ impl SimulatedCluster {
         self.inspect_manifest(tenant)?.owner?.address.strip_prefix("node")?.parse().ok()
     }
 
+    /// Returns the keys in the bucket that start with `prefix`.
+    pub fn inspect_keys(&self, prefix: &str) -> Vec<String> {
+        self.store.inspect_keys(prefix)
+    }
+
     /// Arms a trap until it springs or the faults end.
     pub fn arm_trap(&self, trap: Trap) {
         self.recorder.record_event(format_args!("armed {trap:?}"));

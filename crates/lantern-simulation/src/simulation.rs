@@ -128,6 +128,11 @@ impl Simulation {
         Self { cluster, clients, lifecycle_client, maintenance_tasks, stop }
     }
 
+    /// Stops the clients from starting new calls.
+    pub fn stop_load(&self) {
+        self.stop.cancel();
+    }
+
     /// Returns the tenants of the checked workload; the first is the one that can be hot.
     pub fn list_tenants(&self) -> Vec<TenantName> {
         self.clients.iter().map(|client| client.name.clone()).collect()

@@ -159,7 +159,7 @@ const STANDARD_LATENCY: Latency =
 pub enum Connectivity {
     #[default]
     Connected,
-    /// Requests hang before they reach the store. When the partition heals, half of them are
+    /// Requests and responses hang on their way. When the partition heals, half of them are
     /// delivered late, as TCP retransmission would do, and the others are never answered.
     Unreachable,
     /// Requests take effect, but their responses hang in the same way.

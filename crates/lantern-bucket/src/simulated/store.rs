@@ -172,7 +172,7 @@ impl<P: Persistence> SimulatedStore<P> {
         kind: RequestKind,
         upload_size: u64,
     ) -> Result<Request, StoreError> {
-        self.wait_for_connectivity(client, Connectivity::Unreachable).await?;
+        self.wait_for_connectivity(client, &[Connectivity::Unreachable]).await?;
         let state = &mut *self.state.lock();
         let profile = *state.client_profiles.get(client).unwrap_or(&state.profile);
         let plan = state.injector.plan_request(kind, &profile);
@@ -333,17 +333,19 @@ impl<P: Persistence> SimulatedStore<P> {
         }
         let delay = request.plan.response_delay + request.get_transfer_time(download_size);
         wait_until(request.effect_time + delay).await;
-        self.wait_for_connectivity(&request.client, Connectivity::ResponsesLost).await
+        let blocking = [Connectivity::Unreachable, Connectivity::ResponsesLost];
+        self.wait_for_connectivity(&request.client, &blocking).await
     }
 
-    /// Waits while `client` is in the state `blocking`.
+    /// Waits while `client` is in one of the states `blocking`.
     async fn wait_for_connectivity(
         &self,
         client: &str,
-        blocking: Connectivity,
+        blocking: &[Connectivity],
     ) -> Result<(), StoreError> {
         let is_open = |partitions: &BTreeMap<_, _>| {
-            partitions.get(client).or(partitions.get(ALL_CLIENTS)) != Some(&blocking)
+            let state = partitions.get(client).or(partitions.get(ALL_CLIENTS));
+            state.is_none_or(|state| !blocking.contains(state))
         };
         if is_open(&self.partitions.borrow()) {
             return Ok(());

@@ -83,7 +83,7 @@ fn make_first_tenant_hot(configuration: &mut Configuration) {
     (configuration.tenant_count, configuration.first_tenant_client_count) = (4, 12);
 }
 
-fn create_crash(node: usize) -> Fault {
+pub fn create_crash(node: usize) -> Fault {
     Fault::Crash { node, disk: DiskState::Empty, loses_power: false }
 }
 

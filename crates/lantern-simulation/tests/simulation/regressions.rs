@@ -1,0 +1,77 @@
+//! Bugs that random seeds have found. A seed leads elsewhere after any change of the code, so each
+//! bug has a scenario instead. `journal/simulation-findings.md` describes them.
+
+use std::time::Duration;
+
+use lantern_simulation::{Configuration, Fault, Simulation, Step, Trap, TrapAction};
+
+use crate::scenarios::{check_scenario, create_crash, sleep_seconds, split_nodes};
+
+fn use_one_tenant(configuration: &mut Configuration) {
+    (configuration.node_count, configuration.tenant_count) = (3, 1);
+}
+
+/// Fails if the bucket holds more of the stream under `prefix` than its trim and one seal.
+fn assert_collected(simulation: &Simulation, prefix: &str) {
+    let keys = simulation.cluster.inspect_keys(prefix);
+    assert!(keys.len() <= 2, "{keys:#?}");
+}
+
+fn get_stream_prefix(simulation: &Simulation) -> String {
+    let manifest = simulation.cluster.inspect_manifest(&simulation.list_tenants()[0]).unwrap();
+    manifest.binding.unwrap().stream.get_prefix()
+}
+
+#[test]
+fn stream_is_collected_when_the_successor_dies_after_its_checkpoint() {
+    check_scenario(use_one_tenant, async |simulation| {
+        let (prefix, (owner, _)) = (get_stream_prefix(simulation), split_nodes(simulation));
+        simulation.cluster.inject_fault(create_crash(owner), Duration::from_secs(5));
+        let action = TrapAction::CrashDuring(Duration::from_secs(5));
+        simulation.cluster.arm_trap(Trap { step: Step::Checkpoint, skip_count: 0, action });
+        sleep_seconds(10).await;
+        assert_eq!(simulation.cluster.count_armed_traps(), 0);
+        simulation.stop_load();
+        sleep_seconds(300).await;
+        assert_collected(simulation, &prefix);
+    });
+}
+
+#[test]
+fn stream_is_collected_when_its_idle_writer_never_sees_the_seal() {
+    check_scenario(use_one_tenant, async |simulation| {
+        let (prefix, (owner, others)) = (get_stream_prefix(simulation), split_nodes(simulation));
+        simulation.stop_load();
+        sleep_seconds(3).await;
+        // The partition ends before the owner is evicted or learns that it has failed.
+        simulation
+            .cluster
+            .inject_fault(Fault::partition(&[owner], &others, true), Duration::from_secs(3));
+        simulation.check_liveness("the partition", &others).await;
+        assert_ne!(get_stream_prefix(simulation), prefix);
+        sleep_seconds(600).await;
+        assert_collected(simulation, &prefix);
+    });
+}
+
+#[test]
+fn late_segment_is_deleted_when_the_collector_exits() {
+    check_scenario(use_one_tenant, async |simulation| {
+        let (prefix, (owner, others)) = (get_stream_prefix(simulation), split_nodes(simulation));
+        let stall =
+            Fault::Stall { node: owner, steps: vec![Step::WriteSegment], holds_responses: false };
+        simulation.cluster.inject_fault(stall, Duration::from_secs(50));
+        sleep_seconds(3).await;
+        simulation.cluster.inject_fault(create_crash(owner), Duration::from_secs(1));
+        simulation.stop_load();
+        sleep_seconds(30).await;
+        assert_collected(simulation, &prefix);
+        for node in others.into_iter().chain([owner]) {
+            simulation.cluster.inject_fault(create_crash(node), Duration::from_secs(1));
+        }
+        sleep_seconds(25).await;
+        assert!(simulation.cluster.inspect_keys(&prefix).len() > 2, "no segment has landed late");
+        sleep_seconds(300).await;
+        assert_collected(simulation, &prefix);
+    });
+}
