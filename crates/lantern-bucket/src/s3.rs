@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use lantern_runtime::Runtime;
 use object_store::{
-    ClientOptions, GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, RetryError,
+    ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, RetryError,
     UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
@@ -19,7 +19,7 @@ use tokio::{sync::oneshot, time::sleep};
 
 use crate::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
-    ObjectMetadata, Payload,
+    ObjectMetadata, Payload, RequestKind,
 };
 
 /// An abandoned request may finish for this long. Cancelling it would close its HTTP/1
@@ -27,7 +27,10 @@ use crate::{
 const ABANDONED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// S3 closes a connection that has been idle for about 20 s.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
+const IDLE_CONNECTION_TIMEOUT: &str = "15s";
+
+/// Out of the way of the timeouts of `Bucket`, which depend on the size of each request.
+const CLIENT_TIMEOUT: &str = "1h";
 
 /// Where the credentials come from.
 #[derive(Clone)]
@@ -97,14 +100,22 @@ impl S3Backend {
             }
             builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         }
-        // `Bucket` applies timeouts that depend on the size of each request.
-        let client_options = ClientOptions::new()
-            .with_allow_http(true)
-            .with_timeout_disabled()
-            .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+        Self::from_builder(builder.with_bucket_name(bucket_name), prefix, runtime)
+    }
+
+    fn from_builder(
+        builder: AmazonS3Builder,
+        prefix: String,
+        runtime: Runtime,
+    ) -> Result<Self, S3ConfigurationError> {
+        // Single settings keep the others that the environment has set, such as a proxy.
         let store = builder
-            .with_bucket_name(bucket_name)
-            .with_client_options(client_options)
+            .with_allow_http(true)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT)
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout),
+                IDLE_CONNECTION_TIMEOUT,
+            )
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_unsigned_payload(true)
             .with_checksum_algorithm(Checksum::CRC64NVME)
@@ -133,7 +144,13 @@ impl S3Backend {
         start_request: impl FnOnce(Arc<AmazonS3>) -> F,
     ) -> Result<T, BackendError> {
         let (mut sender, receiver) = oneshot::channel();
-        let request = Box::pin(start_request(self.store.clone()));
+        let (store, request) = (self.store.clone(), Box::pin(start_request(self.store.clone())));
+        let request = async move {
+            // The provider caches its result. Its failure says nothing about any key.
+            let credential = store.credentials().get_credential().await;
+            credential.map_err(|error| BackendError::new(ErrorKind::Unavailable, error))?;
+            Ok(request.await)
+        };
         self.runtime.spawn(async move {
             let abandonment = async {
                 sender.closed().await;
@@ -144,7 +161,7 @@ impl S3Backend {
                 () = abandonment => {}
             }
         });
-        receiver.await.map_err(|error| BackendError::new(ErrorKind::Unavailable, error))
+        receiver.await.map_err(|error| BackendError::new(ErrorKind::Unavailable, error))?
     }
 }
 
@@ -170,7 +187,7 @@ impl Backend for S3Backend {
             .run_request(|store| async move { store.put_opts(&path, payload, mode.into()).await });
         match request.await? {
             Ok(result) => require_etag(result.e_tag),
-            Err(error) if is_update && is_missing_key(&error) => {
+            Err(error) if is_update && is_missing_key(&error, RequestKind::Put) => {
                 Err(BackendError::new(ErrorKind::PreconditionFailed, error))
             }
             Err(error) => Err(classify_error(error)),
@@ -193,7 +210,9 @@ impl Backend for S3Backend {
                 store.get_opts(&path, GetOptions { range, ..GetOptions::default() }).await?;
             Ok((result.meta.e_tag.clone(), result.meta.size, result.bytes().await?))
         });
-        let Some((etag, size, bytes)) = allow_missing_key(request.await?)? else { return Ok(None) };
+        let Some((etag, size, bytes)) = allow_missing_key(request.await?, RequestKind::Get)? else {
+            return Ok(None);
+        };
         Ok(Some(Object { bytes, etag: require_etag(etag)?, size }))
     }
 
@@ -201,7 +220,7 @@ impl Backend for S3Backend {
         let path = self.resolve_key(key)?;
         let options = GetOptions { head: true, ..GetOptions::default() };
         let request = self.run_request(|store| async move { store.get_opts(&path, options).await });
-        allow_missing_key(request.await?)?
+        allow_missing_key(request.await?, RequestKind::Head)?
             .map(|result| self.describe_object(result.meta))
             .transpose()
     }
@@ -236,12 +255,13 @@ impl Backend for S3Backend {
         });
         // There is one result for each key in order, or one error for the whole request.
         let results = request.await?;
-        let is_partial = results.len() == keys.len();
+        // If no key was deleted, the error has to name the cause.
+        let is_partial = results.len() == keys.len() && results.iter().any(Result::is_ok);
         let mut failed_keys = Vec::new();
         for (key, result) in keys.iter().zip(results) {
             match result {
                 Ok(_) => {}
-                Err(error) if is_partial && find_response(&error).is_none() => {
+                Err(_) if is_partial => {
                     failed_keys.push(key.clone());
                 }
                 Err(error) => return Err(classify_error(error)),
@@ -278,16 +298,24 @@ fn require_etag(etag: Option<String>) -> Result<Etag, BackendError> {
     etag.map(Etag::new).ok_or_else(report_absence)
 }
 
-fn allow_missing_key<T>(result: object_store::Result<T>) -> Result<Option<T>, BackendError> {
+fn allow_missing_key<T>(
+    result: object_store::Result<T>,
+    kind: RequestKind,
+) -> Result<Option<T>, BackendError> {
     match result {
-        Err(error) if is_missing_key(&error) => Ok(None),
+        Err(error) if is_missing_key(&error, kind) => Ok(None),
         result => result.map(Some).map_err(classify_error),
     }
 }
 
-fn is_missing_key(error: &object_store::Error) -> bool {
-    find_response(error)
-        .is_some_and(|(status, body)| status == 404 && !body.contains("NoSuchBucket"))
+/// A missing key is evidence in the fencing protocol, so a 404 from a proxy or for the bucket must
+/// not pass for one. Only a HEAD response has no body that tells them apart.
+fn is_missing_key(error: &object_store::Error, kind: RequestKind) -> bool {
+    // `object_store` reports the 404 of a PUT with `If-Match` as a failed precondition.
+    matches!(error, object_store::Error::NotFound { .. } | object_store::Error::Precondition { .. })
+        && find_response(error).is_some_and(|(status, body)| {
+            status == 404 && (kind == RequestKind::Head || body.contains("NoSuchKey"))
+        })
 }
 
 /// Returns the status and the body of the error response, if one was received.
@@ -299,14 +327,19 @@ fn find_response(error: &object_store::Error) -> Option<(u16, &str)> {
 
 fn classify_error(error: object_store::Error) -> BackendError {
     // A damaged or stalled upload, and credentials that are about to be refreshed, come as 400.
-    const TRANSIENT_CODES: [&str; 4] =
-        ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken"];
+    const TRANSIENT_CODES: [&str; 5] =
+        ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "TokenRefreshRequired"];
+    // The response of a credential endpoint is always wrapped in this variant.
+    let is_generic = matches!(error, object_store::Error::Generic { .. });
     let kind = match find_response(&error) {
+        Some((304 | 404 | 409 | 412, _)) if is_generic => ErrorKind::Unavailable,
         Some((304 | 412, _)) => ErrorKind::PreconditionFailed,
         Some((409, _)) => ErrorKind::Conflict,
         Some((416, _)) => ErrorKind::InvalidRange,
         Some((429 | 503, _)) => ErrorKind::Throttled,
-        Some((400, body)) if TRANSIENT_CODES.iter().any(|code| body.contains(code)) => {
+        Some((400, body))
+            if body.is_empty() || TRANSIENT_CODES.iter().any(|code| body.contains(code)) =>
+        {
             ErrorKind::Unavailable
         }
         // A 200 can carry an error document.
@@ -317,24 +350,4 @@ fn classify_error(error: object_store::Error) -> BackendError {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn uri_gives_bucket_name_and_prefix() {
-        assert_eq!(parse_uri("s3://name"), Some(("name", String::new())));
-        assert_eq!(parse_uri("s3://name/"), Some(("name", String::new())));
-        assert_eq!(parse_uri("s3://name/a/b/"), Some(("name", "a/b/".into())));
-        for uri in ["name/a", "s3:///a", "s3://na me", "s3://name/a//b", "s3://name/../b"] {
-            assert_eq!(parse_uri(uri), None, "{uri}");
-        }
-    }
-
-    #[test]
-    fn incomplete_settings_are_not_explicit_credentials() {
-        let configure = |key| AmazonS3Builder::new().with_config(key, "value");
-        assert!(!has_explicit_credentials(&AmazonS3Builder::new()));
-        assert!(!has_explicit_credentials(&configure(AmazonS3ConfigKey::RoleArn)));
-        assert!(has_explicit_credentials(&configure(AmazonS3ConfigKey::AccessKeyId)));
-    }
-}
+mod tests;
