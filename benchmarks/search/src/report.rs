@@ -18,6 +18,17 @@ pub const FILTERS: [Filter; 6] = [
 ];
 /// Recall is computed for this many of the queries.
 const MAX_CHECKED_QUERY_COUNT: usize = 256;
+const MAX_EXACT_QUERY_COUNT: usize = 40;
+
+/// Takes pairs of found and expected rows, and rounds down to three digits.
+fn compute_recall<'a>(results: impl Iterator<Item = (&'a Vec<usize>, &'a Vec<usize>)>) -> f64 {
+    let (mut found_count, mut expected_count) = (0, 0);
+    for (rows, expected) in results {
+        found_count += expected.iter().filter(|row| rows.contains(row)).count();
+        expected_count += expected.len();
+    }
+    (found_count * 1000 / expected_count.max(1)) as f64 / 1000.0
+}
 
 pub fn get_own_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
@@ -84,6 +95,21 @@ impl Reporter<'_> {
         Ok(())
     }
 
+    /// Prints the recall of the first result that `search` returns against the second.
+    pub fn measure_agreement(
+        &self,
+        case: &str,
+        search: impl Fn(&Query) -> anyhow::Result<[Vec<usize>; 2]>,
+    ) -> anyhow::Result<()> {
+        if case.contains(&self.case_pattern) {
+            let results = self.dataset.queries.iter().take(MAX_EXACT_QUERY_COUNT).map(search);
+            let results: Vec<_> = results.collect::<Result<_, _>>()?;
+            let recall = compute_recall(results.iter().map(|[rows, expected]| (rows, expected)));
+            self.print_line(case, json!({"recall": recall}));
+        }
+        Ok(())
+    }
+
     pub fn print_samples(
         &self,
         case: &str,
@@ -101,13 +127,8 @@ impl Reporter<'_> {
                 &self.dataset.queries[..self.dataset.queries.len().min(MAX_CHECKED_QUERY_COUNT)];
             let neighbours =
                 self.neighbours.get_or_init(|| self.dataset.find_neighbours(queries, &FILTERS));
-            let (mut found_count, mut expected_count) = (0, 0);
-            for (rows, expected) in samples.results.iter().zip(neighbours) {
-                found_count +=
-                    expected[filter_index].iter().filter(|row| rows.contains(row)).count();
-                expected_count += expected[filter_index].len();
-            }
-            line["recall"] = json!((found_count * 1000 / expected_count.max(1)) as f64 / 1000.0);
+            let expected = neighbours.iter().map(|rows| &rows[filter_index]);
+            line["recall"] = json!(compute_recall(samples.results.iter().zip(expected)));
         }
         self.print_line(case, line);
     }

@@ -15,6 +15,8 @@ pub enum Kind {
     AllTerms,
     Phrase,
     Hybrid,
+    /// The reference for `Hybrid`.
+    ExactHybrid,
 }
 
 pub fn create_schema() -> Value {
@@ -46,9 +48,10 @@ pub fn create_query(query: &Query, kind: Kind, filter: Filter) -> String {
     if kind != Kind::Hybrid {
         search["select"] = json!([]);
     }
-    if matches!(kind, Kind::Vector | Kind::Hybrid) {
+    if matches!(kind, Kind::Vector | Kind::Hybrid | Kind::ExactHybrid) {
         let value = BASE64_STANDARD.encode(encode_vector(&query.vector));
-        search["vector"] = json!({"field": "embedding", "value": value});
+        search["vector"] =
+            json!({"field": "embedding", "value": value, "exact": kind == Kind::ExactHybrid});
     }
     if kind != Kind::Vector {
         let mode = match kind {
@@ -89,5 +92,8 @@ pub fn measure_warm_queries(
             }
         }
     }
-    Ok(())
+    reporter.measure_agreement("Hybrid against exact", |query| {
+        let search = |kind| send(create_query(query, kind, Filter::None));
+        Ok([search(Kind::Hybrid)?, search(Kind::ExactHybrid)?])
+    })
 }

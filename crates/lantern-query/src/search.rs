@@ -183,7 +183,13 @@ async fn find_candidates(
     let [vector_count, text_count] =
         [vector.candidates, text.candidates].map(|count| get_side_limit(query, count, limit));
     let (vector_hits, text_hits) = try_join(
-        search_vector(snapshot, vector, allowed, vector_count, HitUse::Ranks),
+        search_vector(
+            snapshot,
+            vector,
+            allowed,
+            vector_count,
+            HitUse::Ranks { result_count: limit },
+        ),
         search_text(snapshot, text, allowed, text_count),
     )
     .await?;

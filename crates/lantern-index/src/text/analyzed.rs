@@ -24,7 +24,7 @@ fn get_filter_bits(term: Term) -> (usize, u64) {
 
 impl AnalyzedText {
     /// `occurrences` are (term, position) pairs in order of position.
-    pub(super) fn from_occurrences(occurrences: &[(Term, u32)], length: u32) -> Self {
+    pub(super) fn from_occurrences(occurrences: Vec<(Term, u32)>, length: u32) -> Self {
         let sorted = sort_by_term(occurrences, |occurrence| occurrence.0);
         let mut filter = [0; FILTER_WORD_COUNT];
         for (index, bits) in sorted.iter().map(|occurrence| get_filter_bits(occurrence.0)) {
@@ -77,13 +77,9 @@ impl AnalyzedText {
         &self.positions[start..start + count]
     }
 
-    /// Each distinct term with its positions, in ascending order of term.
-    pub fn iterate_terms(&self) -> impl Iterator<Item = (Term, &[u32])> {
-        let mut end = 0;
-        self.terms.chunk_by(|left, right| left == right).map(move |repeats| {
-            end += repeats.len();
-            (repeats[0], &self.positions[end - repeats.len()..end])
-        })
+    /// Each occurrence as its term and position, sorted by both.
+    pub(super) fn iterate_occurrences(&self) -> impl ExactSizeIterator<Item = (Term, u32)> {
+        self.terms.iter().copied().zip(self.positions.iter().copied())
     }
 }
 
@@ -107,24 +103,31 @@ pub(super) fn find_first_term(
     index
 }
 
-/// A stable sort of items whose terms are uniform over all 64-bit values. One counting pass on the
+/// A stable sort of items whose terms are uniform over all 64-bit values. A radix sort on the
 /// leading bits leaves so few inversions that an insertion sort finishes in linear time.
-pub(super) fn sort_by_term<T: Copy>(items: &[T], get_term: impl Fn(&T) -> Term) -> Vec<T> {
-    let bucket_bits = (items.len().max(1).ilog2() + 2).min(18);
-    let get_bucket = |item: &T| (get_term(item) >> (64 - bucket_bits)) as usize;
-    let mut starts = vec![0u32; 1 << bucket_bits];
-    for item in items {
-        starts[get_bucket(item)] += 1;
-    }
-    let mut total = 0;
-    for start in &mut starts {
-        total += std::mem::replace(start, total);
-    }
-    let mut sorted = items.to_vec();
-    for item in items {
-        let start = &mut starts[get_bucket(item)];
-        sorted[*start as usize] = *item;
-        *start += 1;
+pub(super) fn sort_by_term<T: Copy>(mut sorted: Vec<T>, get_term: impl Fn(&T) -> Term) -> Vec<T> {
+    const MAX_DIGIT_BITS: u32 = 11;
+    let sorted_bits = sorted.len().max(1).ilog2() + 2;
+    let pass_count = sorted_bits.div_ceil(MAX_DIGIT_BITS);
+    let digit_bits = (sorted_bits.div_ceil(pass_count) + pass_count - 1).min(MAX_DIGIT_BITS);
+    let mut source = sorted.clone();
+    for pass in (1..=pass_count).rev() {
+        let get_digit =
+            |item: &T| (get_term(item) >> (64 - pass * digit_bits)) as usize % (1 << digit_bits);
+        let mut starts = vec![0u32; 1 << digit_bits];
+        source.iter().for_each(|item| starts[get_digit(item)] += 1);
+        let mut total = 0;
+        for start in &mut starts {
+            total += std::mem::replace(start, total);
+        }
+        for item in &source {
+            let start = &mut starts[get_digit(item)];
+            sorted[*start as usize] = *item;
+            *start += 1;
+        }
+        if pass > 1 {
+            std::mem::swap(&mut source, &mut sorted);
+        }
     }
     // Two frequent terms in one bucket would make the insertion sort quadratic.
     let mut remaining_moves = 4 * sorted.len();
@@ -155,7 +158,7 @@ mod tests {
             absent: u64,
         ) {
             let occurrences: Vec<_> = terms.iter().copied().zip(0..).collect();
-            let text = AnalyzedText::from_occurrences(&occurrences, 0);
+            let text = AnalyzedText::from_occurrences(occurrences.clone(), 0);
             for &term in terms.iter().chain([&absent]) {
                 let expected: Vec<u32> =
                     occurrences.iter().filter(|pair| pair.0 == term).map(|pair| pair.1).collect();

@@ -107,7 +107,7 @@ impl Analyzer {
             length += u32::from(token.kind != TokenKind::Bigram);
             occurrences.push((token.term, token.position));
         });
-        AnalyzedText::from_occurrences(&occurrences, length)
+        AnalyzedText::from_occurrences(occurrences, length)
     }
 
     /// Analyzes a query. The tokens have distinct, ascending positions.

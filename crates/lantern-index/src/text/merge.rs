@@ -4,13 +4,11 @@
 
 use std::ops::RangeInclusive;
 
-use foldhash::HashMap;
-
 use super::analyzed::sort_by_term;
-use super::postings::{BLOCK_LENGTH, Posting, encode_positions, split_positions};
+use super::postings::{BLOCK_LENGTH, Posting, split_positions};
 use super::term_block::TermBlockWriter;
 use super::{AnalyzedText, EncodedTermBlock, PostingList, RowLengths, Term, TermBlock};
-use crate::codec::DecodeError;
+use crate::codec::{DecodeError, write_varint};
 
 /// The terms that share their leading bits.
 #[derive(Clone, Copy)]
@@ -36,13 +34,14 @@ impl TermRange {
 struct RowPosting {
     ordinal: u32,
     frequency: u32,
-    positions: (u32, u32),
+    positions_start: u32,
 }
 
-/// The postings of analyzed rows, grouped by term.
+/// The postings of analyzed rows, grouped by term. Both lists end with an entry that only marks
+/// the end of the one before.
 pub struct InvertedRows {
-    /// Each term with the start and end of its postings.
-    terms: Vec<(Term, u32, u32)>,
+    /// Each term with the index of its first posting.
+    terms: Vec<(Term, u32)>,
     postings: Vec<RowPosting>,
     positions: Vec<u8>,
 }
@@ -50,46 +49,54 @@ pub struct InvertedRows {
 impl InvertedRows {
     /// `rows` are new ordinals with their text, in ascending order of ordinal.
     pub fn new(rows: &[(u32, &AnalyzedText)]) -> Self {
-        let capacity: usize = rows.iter().map(|(_, text)| text.get_length() as usize).sum();
-        let mut term_indexes =
-            HashMap::with_capacity_and_hasher((capacity / 2).min(1 << 15), Default::default());
-        let mut terms: Vec<(Term, u32, u32)> = Vec::new();
-        let mut unsorted = Vec::with_capacity(capacity);
-        let mut positions = Vec::with_capacity(capacity * 2);
+        let count = rows.iter().map(|(_, text)| text.iterate_occurrences().len()).sum();
+        let mut occurrences = Vec::with_capacity(count);
         for &(ordinal, text) in rows {
-            for (term, term_positions) in text.iterate_terms() {
-                let term_index = *term_indexes.entry(term).or_insert_with(|| {
-                    terms.push((term, 0, 0));
-                    terms.len() as u32 - 1
-                });
-                terms[term_index as usize].2 += 1;
-                let start = positions.len() as u32;
-                encode_positions(term_positions, &mut positions);
-                let (frequency, positions) =
-                    (term_positions.len() as u32, (start, positions.len() as u32));
-                unsorted.push((term_index, RowPosting { ordinal, frequency, positions }));
+            occurrences.extend(
+                text.iterate_occurrences().map(|(term, position)| (term, ordinal, position)),
+            );
+        }
+        let mut terms = Vec::with_capacity(count / 2);
+        let mut postings: Vec<RowPosting> = Vec::with_capacity(count + 1);
+        let mut positions = Vec::with_capacity(count * 2);
+        let (mut last_term, mut last_ordinal, mut last_position) = (None, 0, 0);
+        for (term, ordinal, position) in sort_by_term(occurrences, |occurrence| occurrence.0) {
+            let is_new_term = last_term != Some(term);
+            if is_new_term {
+                terms.push((term, postings.len() as u32));
             }
+            match postings.last_mut() {
+                Some(posting) if !is_new_term && ordinal == last_ordinal => posting.frequency += 1,
+                _ => {
+                    postings.push(RowPosting {
+                        ordinal,
+                        frequency: 1,
+                        positions_start: positions.len() as u32,
+                    });
+                    last_position = 0;
+                }
+            }
+            write_varint(&mut positions, (position - last_position).into());
+            (last_term, last_ordinal, last_position) = (Some(term), ordinal, position);
         }
-        let mut total = 0;
-        for (_, start, end) in &mut terms {
-            *start = total;
-            total += std::mem::replace(end, total);
-        }
-        let mut postings = vec![RowPosting::default(); unsorted.len()];
-        for (term_index, posting) in unsorted {
-            let end = &mut terms[term_index as usize].2;
-            postings[*end as usize] = posting;
-            *end += 1;
-        }
+        terms.push((Term::MAX, postings.len() as u32));
+        postings
+            .push(RowPosting { positions_start: positions.len() as u32, ..RowPosting::default() });
         Self { terms, postings, positions }
     }
 
+    fn iterate_terms(&self) -> impl Iterator<Item = Term> {
+        self.terms[..self.terms.len() - 1].iter().map(|entry| entry.0)
+    }
+
     fn append_postings<'a>(&'a self, term_index: usize, output: &mut Vec<Posting<'a>>) {
-        let (_, start, end) = self.terms[term_index];
-        output.extend(self.postings[start as usize..end as usize].iter().map(|posting| Posting {
+        let (start, end) =
+            (self.terms[term_index].1 as usize, self.terms[term_index + 1].1 as usize);
+        output.extend(self.postings[start..=end].array_windows().map(|[posting, next]| Posting {
             ordinal: posting.ordinal,
             frequency: posting.frequency,
-            positions: &self.positions[posting.positions.0 as usize..posting.positions.1 as usize],
+            positions: &self.positions
+                [posting.positions_start as usize..next.positions_start as usize],
         }));
     }
 }
@@ -118,10 +125,10 @@ pub fn merge_terms(
         sources
             .extend(input.block.iterate_terms().zip(0..).map(|(term, i)| (term, input_index, i)));
     }
-    sources.extend(rows.terms.iter().zip(0..).map(|(entry, i)| (entry.0, inputs.len() as u32, i)));
+    sources.extend(rows.iterate_terms().zip(0..).map(|(term, i)| (term, inputs.len() as u32, i)));
     let terms = range.get_terms();
     sources.retain(|source| terms.contains(&source.0));
-    let sources = sort_by_term(&sources, |source| source.0 << range.prefix_bits);
+    let sources = sort_by_term(sources, |source| source.0 << range.prefix_bits);
 
     let mut writer = TermBlockWriter::default();
     let mut decoder = ListDecoder { ordinals: [0; BLOCK_LENGTH], frequencies: [0; BLOCK_LENGTH] };

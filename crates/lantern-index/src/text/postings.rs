@@ -18,7 +18,7 @@ const SKIP_ENTRY_BYTES: usize = 10;
 pub(super) struct Posting<'a> {
     pub ordinal: u32,
     pub frequency: u32,
-    /// As [`encode_positions`] wrote them.
+    /// The gaps between ascending positions, as varints.
     pub positions: &'a [u8],
 }
 
@@ -91,15 +91,6 @@ impl SkipEntry {
 
 fn get_packed_bytes(bits: u8) -> usize {
     usize::from(bits) * BLOCK_LENGTH / 8
-}
-
-/// Appends the ascending `positions` of one posting.
-pub(super) fn encode_positions(positions: &[u32], output: &mut Vec<u8>) {
-    let mut previous = 0;
-    for &position in positions {
-        write_varint(output, u64::from(position - previous));
-        previous = position;
-    }
 }
 
 /// Splits the encoded positions of one posting off the front of `bytes`.

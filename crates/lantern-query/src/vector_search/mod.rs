@@ -22,6 +22,9 @@ use crate::search::{Hit, keep_best_hits};
 
 /// A search whose allowed vectors are at most this large is exact: it takes about 30 microseconds.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
+/// With more allowed rows than this, a fused search reranks only twice as many rows as it returns.
+/// An estimate moves a lower row by a few ranks, which hardly changes its share of a fused score.
+const MAX_FULLY_RERANKED_ROW_COUNT: usize = 4096;
 /// The vectors that a fused search downloads, one GET each, before it settles for estimates.
 const MAX_RANKING_DOWNLOAD_COUNT: usize = 16;
 
@@ -30,8 +33,8 @@ const MAX_RANKING_DOWNLOAD_COUNT: usize = 16;
 pub(crate) enum HitUse {
     /// It returns them, so every distance must be exact.
     Results,
-    /// It fuses their ranks and returns a few. Distances may be estimates.
-    Ranks,
+    /// It fuses their ranks and returns this many rows. Distances may be estimates.
+    Ranks { result_count: usize },
 }
 
 /// Returns the nearest `limit` rows in `allowed` and their ties, at most `limit` from each part.
@@ -44,8 +47,19 @@ pub(crate) async fn search_vector(
     hit_use: HitUse,
 ) -> Result<Vec<Hit>, ApiError> {
     let search = VectorSearch::open(snapshot, query).await?;
-    let mut candidates = find_candidates(&search, allowed, limit, query.exact).await?;
-    rerank_candidates(&search, &mut candidates, limit, hit_use).await?;
+    let row_counts: Vec<usize> =
+        (0..allowed.len()).map(|i| search.count_rows(i, &allowed[i])).collect();
+    let row_count: usize = row_counts.iter().sum();
+    let is_exact = query.exact
+        || row_count <= (MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes()).max(2 * limit);
+    let mut candidates = find_candidates(&search, allowed, &row_counts, limit, is_exact).await?;
+    let exact_count = match hit_use {
+        HitUse::Ranks { result_count } if row_count > MAX_FULLY_RERANKED_ROW_COUNT => {
+            limit.min(2 * result_count)
+        }
+        _ => limit,
+    };
+    rerank_candidates(&search, &mut candidates, exact_count, hit_use).await?;
     let create_hit = |candidate: &Candidate| {
         let score = -search.query.convert_to_distance(candidate.key);
         Hit::new(candidate.part_index as usize, candidate.ordinal, score)
@@ -83,14 +97,10 @@ fn is_exact_scan_cheaper(index: &VectorIndex, row_count: usize, limit: usize) ->
 async fn find_candidates(
     search: &VectorSearch<'_>,
     allowed: &[FixedBitSet],
+    row_counts: &[usize],
     limit: usize,
     is_exact: bool,
 ) -> Result<Vec<Candidate>, RunError> {
-    let row_counts: Vec<usize> =
-        (0..allowed.len()).map(|i| search.count_rows(i, &allowed[i])).collect();
-    let is_exact = is_exact
-        || row_counts.iter().sum::<usize>()
-            <= (MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes()).max(2 * limit);
     let (mut exact_parts, mut coded_runs, mut memory_parts) = (Vec::new(), Vec::new(), Vec::new());
     for (part_index, &row_count) in row_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
         match search.get_index(part_index) {
@@ -139,7 +149,7 @@ async fn rerank_candidates(
         let locations: Vec<RowLocation> = pending.iter().map(get_location).collect();
         let is_estimated = |candidate: &&mut Candidate| candidate.key.is_finite();
         if pending.is_empty()
-            || (hit_use == HitUse::Ranks
+            || (hit_use != HitUse::Results
                 && search.estimate_download_count(&locations) > MAX_RANKING_DOWNLOAD_COUNT
                 && pending.iter().all(is_estimated))
         {
