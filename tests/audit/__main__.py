@@ -48,7 +48,7 @@ def main() -> int:
         record = run_scenario(options)
         record.save(directory / "record.json")
     report = check_record(record)
-    commits = [exchange for exchange in record.exchanges if exchange.route == "/commit"]
+    commits = [exchange for exchange in record.exchanges if exchange.route == "/commit" and exchange.label != "reuse"]
     outcomes = Counter(
         "committed" if commit.status == 200 else "refused" if commit.is_refused() else commit.get_error("outcome")
         for commit in commits

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node, send_single_request, wait_until
+from .lifecycle import build_upsert
 from .record import Fault, Json
 from .workload import Workload
 
@@ -25,6 +26,8 @@ FAULT_KINDS = [
     "killed_drain",
     "failed_uploads",
     "pause_majority",
+    "kill_in_outage",
+    "deletion_in_drain",
 ]
 PAUSE_SECONDS = 30
 
@@ -191,6 +194,41 @@ class Injector(Workload):
         self.state.cluster.change_profile({"unreachable": False})
         fault.outage_end_time = self.state.recorder.get_time()
         time.sleep(3)
+
+    def inject_kill_in_outage(self, index: int, fault: Fault) -> None:
+        """Kills an owner while no node can take over, so that commits are refused. They are never retried."""
+        self.state.cluster.change_profile({"unreachable": True})
+        self.state.cluster.kill_nodes([self.get_node(index)])
+        time.sleep(1)
+        nodes = [node for node in self.state.cluster.nodes if node.is_routable]
+        threads = [thread for node in nodes for thread in self.start_burst(node)]
+        time.sleep(12)
+        self.state.cluster.change_profile({"unreachable": False})
+        fault.outage_end_time = self.state.recorder.get_time()
+        self.restart_node(index)
+        for thread in threads:
+            thread.join()
+
+    def inject_deletion_in_drain(self, index: int, fault: Fault) -> None:
+        """Deletes one tenant just before its owner drains, and another once it has left that node's cache behind."""
+        markers = [self.create_marked_tenant(self.get_node(index)) for _ in range(2)]
+        self.delete_marked_tenant(markers[0])
+        self.inject_sigterm(index, fault)
+        self.delete_marked_tenant(markers[1])
+
+    def create_marked_tenant(self, owner: Node) -> str:
+        """Creates a checkpointed tenant on `owner`, and returns its marker, whose lower case is its name."""
+        for _ in range(100):
+            marker = f"ERASE{self.random.getrandbits(64):016x}"
+            if self.send_until_answered(marker.lower(), "PUT", "").reply["owner"] == owner.url:
+                break
+        self.send_until_answered(marker.lower(), "POST", "/commit", build_upsert("first", "a", {"marker": marker}))
+        self.send_until_answered(marker.lower(), "POST", "/checkpoint")
+        return marker
+
+    def delete_marked_tenant(self, marker: str) -> None:
+        self.send_until_answered(marker.lower(), "DELETE", "")
+        self.state.deleted_markers.append(marker)
 
     def inject_hostile(self, index: int, fault: Fault) -> None:
         """Kills one owner and pauses another while the bucket fails in every ambiguous way."""
