@@ -27,7 +27,7 @@ DIMENSIONS = 768
 ROW_COUNT = 1000
 BODY = "A seal fences the old writer of a log, and a lease bounds its reads. " * 15
 VECTORS = np.random.default_rng(1).standard_normal((ROW_COUNT, DIMENSIONS), dtype=np.float32)
-CALL_COUNTS = {"Commit 1 row": 100, "Commit 1,000 rows": 10, "Search, 10 rows": 300, "Scan, 1,000 rows": 10}
+CALL_COUNTS = {"Commit 1 row": 50, "Commit 1,000 rows": 10, "Search, 10 rows": 300, "Scan, 1,000 rows": 10}
 
 Measurements = dict[str, tuple[float, float]]
 

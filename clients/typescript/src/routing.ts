@@ -22,7 +22,7 @@ export interface Call {
   method: "GET" | "PUT" | "POST" | "DELETE";
   path: string;
   timeoutMs: number;
-  body?: string;
+  body?: string | Buffer;
   session?: TenantSession;
   requestId?: string;
 }
@@ -76,7 +76,7 @@ export class Router {
   /** Sends the same bytes until a final reply arrives or `call.timeoutMs` has passed. */
   async sendCall<T>(call: Call): Promise<T> {
     const { session, requestId } = call;
-    const body = Buffer.from(call.body ?? "");
+    const body = Buffer.isBuffer(call.body) ? call.body : Buffer.from(call.body ?? "");
     if (body.length > MAX_REQUEST_BYTES) {
       const message = `the request body has ${body.length} bytes, and the limit is ${MAX_REQUEST_BYTES}`;
       throw new RefusedError({ code: "limit_exceeded", message, outcome: "refused", retryable: false }, { requestId });

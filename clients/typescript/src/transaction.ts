@@ -20,7 +20,7 @@ export function generateRequestId(): string {
  */
 export class Transaction {
   readonly #preconditions: string[] = [];
-  readonly #operations: string[] = [];
+  readonly #operations: Buffer[] = [];
 
   constructor(readonly requestId: string = generateRequestId()) {}
 
@@ -72,13 +72,13 @@ export class Transaction {
   }
 
   /** Returns the body of the commit request. */
-  encode(): string {
-    const [preconditions, operations] = [this.#preconditions.join(","), this.#operations.join(",")];
-    return `{"request_id":${encodeJson(this.requestId)},"preconditions":[${preconditions}],"operations":[${operations}]}`;
+  encode(): Buffer {
+    const header = `{"request_id":${encodeJson(this.requestId)},"preconditions":[${this.#preconditions.join(",")}]`;
+    return Buffer.concat([Buffer.from(`${header},"operations":[`), ...this.#operations, Buffer.from("]}")]);
   }
 
   #addOperation(operation: object): this {
-    this.#operations.push(encodeJson(operation));
+    this.#operations.push(Buffer.from((this.#operations.length > 0 ? "," : "") + encodeJson(operation)));
     return this;
   }
 }

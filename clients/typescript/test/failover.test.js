@@ -40,7 +40,7 @@ for (const [name, replies, expectedClass] of [
     const { url, requestBodies } = await serveReplies(context, replies);
     const transaction = new Transaction().delete("a");
     await assert.rejects(new Client(url, { timeoutMs }).getTenant("notes").commit(transaction), expectedClass);
-    assert.deepEqual(requestBodies, [transaction.encode(), transaction.encode()]);
+    assert.deepEqual(requestBodies, Array(2).fill(String(transaction.encode())));
   });
 }
 

@@ -28,7 +28,7 @@ class Transaction:
     def __init__(self, request_id: str | None = None) -> None:
         self.request_id = generate_request_id() if request_id is None else request_id
         self._preconditions: list[bytes] = []
-        self._operations: list[bytes] = []
+        self._operations = bytearray()
 
     def require_version(self, id: str, version: int | None) -> Self:
         """Requires that the row `id` has `version`, or is absent for `None`."""
@@ -72,12 +72,12 @@ class Transaction:
 
     def encode(self) -> bytes:
         """Returns the body of the commit request."""
-        return b'{"request_id":%b,"preconditions":[%b],"operations":[%b]}' % (
-            encode_json(self.request_id),
-            b",".join(self._preconditions),
-            b",".join(self._operations),
-        )
+        header = (encode_json(self.request_id), b",".join(self._preconditions))
+        return b"".join((b'{"request_id":%b,"preconditions":[%b],"operations":[' % header, self._operations, b"]}"))
 
     def _add_operation(self, **operation: object) -> Self:
-        self._operations.append(encode_json({key: value for key, value in operation.items() if value is not None}))
+        encoded = encode_json({key: value for key, value in operation.items() if value is not None})
+        if self._operations:
+            self._operations += b","
+        self._operations += encoded
         return self
