@@ -39,6 +39,7 @@ impl Server {
             .arg(directory.path())
             .args(["--listen", "127.0.0.1:0"])
             .envs([("AWS_ACCESS_KEY_ID", "benchmark"), ("AWS_SECRET_ACCESS_KEY", "benchmark")])
+            .env("LANTERN_S3SIM_SECRET_KEY", "benchmark")
             .envs([("AWS_REGION", "us-east-1"), ("RUST_LOG", "warn")])
             .stdout(Stdio::piped())
             .spawn()?;
@@ -132,6 +133,7 @@ pub fn run_benchmark(
     rows.chunks(COMMIT_ROW_COUNT)
         .par_bridge()
         .try_for_each(|rows| node.commit_rows(reporter.dataset, rows))?;
+    node.send("POST", &format!("{TENANT_PATH}/checkpoint"), "")?;
     node.wait_until_idle();
     let get_cpu_time = || get_process_cpu_time(node.child.id());
     reporter
