@@ -166,12 +166,14 @@ class Injector(Workload):
         self.state.cluster.restart_node(index, keep_address=True)
 
     def inject_corrupt_cache(self, index: int, _: Fault) -> None:
-        """Restarts a node at its address after truncating its cache files or flipping bits in them."""
+        """Restarts a node after truncating its cache files, zeroing pages or flipping bits in them."""
         self.kill_node(index)
         for path in sorted(self.get_node(index).cache_directory.rglob("*")):
             if path.is_file() and (content := bytearray(path.read_bytes())):
                 if self.random.random() < 0.3:
                     del content[self.random.randrange(len(content)) :]
+                if self.random.random() < 0.3:
+                    content[:4096] = bytes(min(len(content), 4096))
                 for _flip_index in range(min(len(content), self.random.choice([1, 50]))):
                     content[self.random.randrange(len(content))] ^= 1 << self.random.randrange(8)
                 path.write_bytes(content)
