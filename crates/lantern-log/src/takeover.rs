@@ -63,7 +63,8 @@ impl Log {
             return Err(LogError::InvalidArgument { tenant: tenant.clone(), reason });
         }
         let epoch = Epoch(tombstone.map_or(0, |old| old.epoch.0) + 1);
-        let position = tombstone.map_or(Position(0), |old| old.checkpoint_position);
+        // The deletion takes a position, so that none names a state of both incarnations.
+        let position = tombstone.map_or(Position(0), |old| old.checkpoint_position.next());
         let manifest = Manifest {
             tenant: tenant.clone(),
             counter: 0,

@@ -116,6 +116,11 @@ impl Engine {
         });
     }
 
+    /// Returns whether the memtable is half way to the size at which commits are refused.
+    pub fn is_checkpoint_lagging(&self) -> bool {
+        self.state.lock().memtable.get_bytes() > self.context.options.max_memtable_bytes / 2
+    }
+
     /// Publishes a checkpoint of every confirmed record, and returns its position.
     pub async fn write_checkpoint(self: &Arc<Self>) -> Result<Position> {
         let mut step_start_time = self.get_runtime().now();
@@ -150,7 +155,11 @@ impl Engine {
             let parts = view.snapshot.get_part_statistics();
             let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
             let (options, now) = (&self.context.options, self.get_runtime().now());
-            let build_time = now.saturating_sub(checkpoint.memtable_start_time) / 2;
+            // A memtable that filled slowly because commits were refused must not build slowly.
+            let build_time = match self.is_checkpoint_lagging() {
+                true => Duration::ZERO,
+                false => now.saturating_sub(checkpoint.memtable_start_time) / 2,
+            };
             let run_bytes =
                 (build_time.as_secs_f64() * options.build_bytes_per_second as f64) as u64;
             let mut groups = group_parts(memory_parts, run_bytes.max(options.checkpoint_run_bytes));

@@ -157,7 +157,11 @@ impl Engine {
         checkpoint_state: Bytes,
         records: Vec<(Position, Bytes)>,
     ) -> Result<Self, ApiError> {
-        let stored = CheckpointState::decode(&checkpoint_state)?;
+        let mut stored = CheckpointState::decode(&checkpoint_state)?;
+        if log.get_incarnation().0 > 1 && stored.last_write_position == Position::default() {
+            // This is the initial state of a recreated tenant, whose deletion was a write.
+            stored.last_write_position = checkpoint_position;
+        }
         let objects = ObjectRegistry::new(context.deletion_queue.clone());
         let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
         view.last_write_position = stored.last_write_position;
@@ -243,8 +247,8 @@ impl Engine {
 
     /// Starts `run` unless a task of `job` is running.
     ///
-    /// Jobs take locks that readers wait for, so they run on the query pool and move only their
-    /// builds to the background pool, where a task can wait long for a thread.
+    /// Jobs take locks that readers wait for, so they move only their builds to the background
+    /// pool, where a task can wait long for a thread.
     pub fn start_job<F>(
         self: &Arc<Self>,
         state: &mut State,
@@ -256,9 +260,11 @@ impl Engine {
         if std::mem::replace(&mut state.is_job_running[job as usize], true) {
             return;
         }
-        let task = self.spawn_task(Pool::Query, run(self.clone()));
+        // A freeze is the remedy for slow queries, so it must not queue behind them.
+        let pool = if matches!(job, Job::Freeze) { Pool::Io } else { Pool::Query };
+        let task = self.spawn_task(pool, run(self.clone()));
         let engine = self.clone();
-        self.get_runtime().spawn_on(Pool::Query, async move {
+        self.get_runtime().spawn(async move {
             if let Err(error) = task.await {
                 engine.report_failure(&format!("{job:?}"), &error);
             }

@@ -145,10 +145,11 @@ impl Evaluation<'_, '_> {
             }
             Precondition::Position { position } => {
                 let last_write_position = self.reads.last_write_position;
-                if last_write_position > *position {
-                    let message = format!(
-                        "the tenant was written at position {last_write_position}, after {position}"
-                    );
+                if !(last_write_position..=self.reads.position).contains(position) {
+                    let message = match last_write_position > *position {
+                        true => format!("position {last_write_position} wrote after {position}"),
+                        false => format!("the tenant has not reached position {position}"),
+                    };
                     return Err(ApiError::new(ErrorCode::PreconditionFailed, message)
                         .with_detail("current_position", last_write_position.0));
                 }

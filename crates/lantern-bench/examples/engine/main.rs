@@ -67,6 +67,9 @@ struct Arguments {
     /// The compaction policy's `max_dead_fraction`.
     #[arg(long)]
     max_dead_fraction: Option<f64>,
+    /// The tenants' `freeze_row_count`.
+    #[arg(long)]
+    freeze_rows: Option<u64>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -114,6 +117,8 @@ async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
         cache_directory: Some(cache_directory.path().to_owned()),
         ..Default::default()
     };
+    options.tenant.freeze_row_count =
+        arguments.freeze_rows.unwrap_or(options.tenant.freeze_row_count);
     let policy = &mut options.tenant.compaction;
     policy.growth_factor = arguments.growth_factor.unwrap_or(policy.growth_factor);
     policy.max_dead_fraction = arguments.max_dead_fraction.unwrap_or(policy.max_dead_fraction);

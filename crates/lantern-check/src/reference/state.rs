@@ -62,6 +62,10 @@ impl State {
                     let message = format!("the data changed at position {changed_at}");
                     return Err(ApiError::new(ErrorCode::PreconditionFailed, message));
                 }
+                Precondition::Position { position: required } if *required >= position => {
+                    let message = format!("position {required} has not been reached");
+                    return Err(ApiError::new(ErrorCode::PreconditionFailed, message));
+                }
                 Precondition::Position { .. } => {}
             }
         }

@@ -213,7 +213,7 @@ async fn recreated_tenant_continues_the_epochs_and_positions_but_not_the_records
     assert!(matches!(node.log.claim(tombstone).await, Err(LogError::InvalidArgument { .. })));
     let log = node.create_tenant("t").await;
     assert_eq!(log.get_incarnation(), Epoch(2));
-    assert_eq!(commit_text(&log, "new").await.unwrap(), Position(2));
+    assert_eq!(commit_text(&log, "new").await.unwrap(), Position(3));
     assert_eq!(successor.take_over("t").await.1, ["new"]);
 }
 

@@ -163,7 +163,7 @@ async fn deletion_removes_every_run_but_none_of_a_recreated_tenant() {
 
     let recreated = owner.take_over().await;
     assert_eq!(recreated.tenant.get_request("id").await.unwrap(), RequestStatus::NotSeen);
-    assert_eq!(recreated.write_rows(1, 1).await, Position(2));
+    assert_eq!(recreated.write_rows(1, 1).await, Position(3));
     recreated.tenant.checkpoint().await.unwrap();
     sleep_seconds(900).await;
     assert!(matches!(&owner.list_run_keys()[..], [key] if key.starts_with("runs/lab/2-")));

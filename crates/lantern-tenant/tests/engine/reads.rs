@@ -93,6 +93,23 @@ async fn cursor_keeps_its_runs_until_ten_minutes_after_its_last_use() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn position_of_a_deleted_tenant_is_stale_for_its_successor() {
+    let owner = Owner::create().await;
+    let old_position = owner.write_rows(6, 1).await;
+    let cursor = read_page(&owner, None).await.unwrap().next_cursor;
+    owner.tenant.delete().await.unwrap();
+    let owner = owner.take_over().await.take_over().await;
+    let error = get_api_error(read_page(&owner, cursor.as_deref()).await);
+    assert_eq!(error.code, ErrorCode::SnapshotExpired);
+
+    let new_position = owner.tenant.describe("node").await.unwrap().position;
+    let send =
+        |position| owner.send(json!({"preconditions": [{"position": position}], "operations": []}));
+    assert_eq!(get_api_error(send(old_position).await).code, ErrorCode::PreconditionFailed);
+    send(new_position).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn cursors_beyond_the_memory_limit_expire_oldest_first() {
     let options = TenantOptions { max_cursor_memory_bytes: 100_000, ..Default::default() };
     let owner = Owner::create_with(options).await;

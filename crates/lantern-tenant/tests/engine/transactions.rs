@@ -82,7 +82,7 @@ async fn resolved_effects_are_limited() {
 #[tokio::test(start_paused = true)]
 async fn preconditions_see_unconfirmed_writes() {
     let owner = Owner::create().await;
-    for precondition in [json!({"id": "a", "version": null}), json!({"position": 1})] {
+    for precondition in [json!({"id": "a", "version": null}), json!({"position": 2})] {
         let request =
             json!({"preconditions": [precondition], "operations": [upsert("a", json!({}))]});
         let results = join_all([owner.send(request.clone()), owner.send(request)]).await;
@@ -106,7 +106,8 @@ async fn position_precondition_ignores_aborts_and_survives_a_takeover() {
     let send =
         |position| owner.send(json!({"preconditions": [{"position": position}], "operations": []}));
     assert_eq!(get_api_error(send(1).await).code, ErrorCode::PreconditionFailed);
-    assert_eq!(send(2).await.unwrap().position, Position(5));
+    assert_eq!(get_api_error(send(5).await).code, ErrorCode::PreconditionFailed);
+    assert_eq!(send(2).await.unwrap().position, Position(6));
 }
 
 /// The patches read the row from the bucket while other writes of it are appended and applied.
