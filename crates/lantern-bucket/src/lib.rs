@@ -16,6 +16,7 @@ mod monitor;
 mod retry;
 mod s3;
 pub mod simulated;
+mod window;
 
 pub use backend::{
     Backend, Condition, Etag, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata,

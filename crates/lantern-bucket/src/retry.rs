@@ -7,7 +7,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{BackendError, Bucket, BucketError, ErrorKind, Priority, RequestKind};
+use crate::{
+    BackendError, Bucket, BucketError, ErrorKind, Priority, RequestKind, window::TransferWindow,
+};
 
 /// The timeout of a hedge. It bounds how long an operation stays stuck after a partition heals.
 const HEDGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,6 +34,8 @@ struct Policy {
     /// It holds its permit meanwhile, so the request rate of the priority falls.
     throttle_threshold: f64,
     throttle_delay: Duration,
+    /// The setting of the priority's [`TransferWindow`]; the log has none.
+    tolerated_latency: Option<Duration>,
 }
 
 impl Priority {
@@ -44,7 +48,13 @@ impl Priority {
         };
         let [hedge_delay, min_backoff, max_backoff, throttle_delay] =
             delays_ms.map(Duration::from_millis);
+        let tolerated_latency_ms = match self {
+            Self::Log => None,
+            Self::Query | Self::Checkpoint => Some(150),
+            Self::Background => Some(75),
+        };
         Policy {
+            tolerated_latency: tolerated_latency_ms.map(Duration::from_millis),
             max_concurrency,
             hedge_delay,
             min_backoff,
@@ -55,16 +65,25 @@ impl Priority {
     }
 }
 
-/// The permits of each priority, indexed by [`RequestKind::is_write`].
-pub(crate) struct Permits([[Semaphore; 2]; 4]);
+/// The limits of each priority, each indexed by [`RequestKind::is_write`].
+pub(crate) struct Permits {
+    requests: [[Semaphore; 2]; 4],
+    windows: [Option<[TransferWindow; 2]>; 4],
+}
 
 impl Permits {
     pub(crate) fn new() -> Self {
         let priorities =
             [Priority::Log, Priority::Query, Priority::Checkpoint, Priority::Background];
-        Self(priorities.map(|priority| {
-            std::array::from_fn(|_| Semaphore::new(priority.get_policy().max_concurrency))
-        }))
+        let policies = priorities.map(Priority::get_policy);
+        Self {
+            requests: (policies.each_ref())
+                .map(|policy| std::array::from_fn(|_| Semaphore::new(policy.max_concurrency))),
+            windows: policies.each_ref().map(|policy| {
+                let latency = policy.tolerated_latency?;
+                Some(std::array::from_fn(|_| TransferWindow::new(latency)))
+            }),
+        }
     }
 }
 
@@ -93,7 +112,8 @@ impl Bucket {
     ) -> Result<T, BucketError> {
         let _permit = self.get_semaphore(operation).acquire().await;
         self.wait_while_throttled(operation).await;
-        self.run_with_timeout(operation, SINGLE_ATTEMPT_TIMEOUT, attempt)
+        let attempt = self.run_with_timeout(operation, SINGLE_ATTEMPT_TIMEOUT, attempt);
+        self.run_in_window(operation, std::pin::pin!(attempt))
             .await
             .map_err(|cause| BucketError::new(operation.kind, operation.key, cause))
     }
@@ -107,17 +127,24 @@ impl Bucket {
     ) -> Result<T, BucketError> {
         let _permit = self.get_semaphore(operation).acquire().await;
         let retry_timeout = self.0.options.retry_timeout;
-        let deadline = self.0.runtime.now() + retry_timeout;
+        // The time that the first attempt waits for the window does not count.
+        let mut deadline = None;
         let mut failure_count = 0;
         loop {
             self.wait_while_throttled(operation).await;
-            let result = tokio::select! {
-                biased;
-                result = self.run_with_timeout(operation, retry_timeout, start_attempt()) => result,
-                result = self.run_hedges(operation, &start_attempt) => result,
+            let hedged_attempt = async {
+                deadline.get_or_insert_with(|| self.0.runtime.now() + retry_timeout);
+                tokio::select! {
+                    biased;
+                    result = self.run_with_timeout(operation, retry_timeout, start_attempt()) => result,
+                    result = self.run_hedges(operation, &start_attempt) => result,
+                }
             };
+            let result = self.run_in_window(operation, std::pin::pin!(hedged_attempt)).await;
             match result {
-                Err(cause) if cause.kind.is_retryable() && self.0.runtime.now() < deadline => {
+                Err(cause)
+                    if cause.kind.is_retryable() && Some(self.0.runtime.now()) < deadline =>
+                {
                     tracing::debug!(request = %operation.kind, key = ?operation.key, %cause, "retrying");
                     self.back_off(operation.priority, failure_count).await;
                     failure_count += 1;
@@ -128,6 +155,18 @@ impl Bucket {
                 }
             }
         }
+    }
+
+    async fn run_in_window<T>(
+        &self,
+        operation: Operation<'_>,
+        attempt: impl Future<Output = Result<T, BackendError>> + Unpin,
+    ) -> Result<T, BackendError> {
+        let Some(windows) = &self.0.permits.windows[operation.priority as usize] else {
+            return attempt.await;
+        };
+        let window = &windows[usize::from(operation.kind.is_write())];
+        window.run_transfer(&self.0.runtime, operation.size, attempt).await
     }
 
     /// Sends one hedge after another until one has a final result.
@@ -182,6 +221,7 @@ impl Bucket {
     }
 
     fn get_semaphore(&self, operation: Operation<'_>) -> &Semaphore {
-        &self.0.permits.0[operation.priority as usize][usize::from(operation.kind.is_write())]
+        &self.0.permits.requests[operation.priority as usize]
+            [usize::from(operation.kind.is_write())]
     }
 }

@@ -1,6 +1,6 @@
 //! Downloads: ranges are widened and coalesced, and concurrent misses share one GET.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
@@ -17,6 +17,10 @@ const MAX_GAP: u64 = 256 << 10;
 
 /// Coalescing stops at this size, since parallel GETs transfer faster than one.
 pub(crate) const MAX_COALESCED_SIZE: u64 = 4 << 20;
+
+/// A download that nobody waits for after this long is cancelled. Otherwise queries that have timed
+/// out would keep the queue of downloads ahead of the queries that can still be answered.
+const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A GET in flight, or one whose result is still being written to the disk tier.
 #[derive(Clone)]
@@ -89,8 +93,26 @@ impl Cache {
         download: Download,
         sender: oneshot::Sender<Result<Bytes, CacheError>>,
     ) {
-        let Download { range, priority, .. } = download;
-        let result = self.get_exact_range(&object, range.clone(), priority).await;
+        let Download { range, priority, result: shared_result } = download;
+        let remove_download = |all_downloads: &mut Downloads| {
+            let downloads = all_downloads.entry(object.id).or_default();
+            downloads.retain(|other| !other.result.ptr_eq(&shared_result));
+            if downloads.is_empty() {
+                all_downloads.remove(&object.id);
+            }
+        };
+        let mut request = std::pin::pin!(self.get_exact_range(&object, range.clone(), priority));
+        let result = loop {
+            if let Ok(result) = tokio::time::timeout(ABANDONMENT_CHECK_INTERVAL, &mut request).await
+            {
+                break result;
+            }
+            // This task and the table hold one handle each, and waiters get theirs under the lock.
+            let mut all_downloads = self.0.downloads.lock();
+            if shared_result.strong_count() == Some(2) {
+                return remove_download(&mut all_downloads);
+            }
+        };
         match result {
             Ok(bytes) => {
                 let _ = sender.send(Ok(bytes.clone()));
@@ -98,12 +120,7 @@ impl Cache {
             }
             Err(error) => drop(sender.send(Err(error))),
         }
-        let mut all_downloads = self.0.downloads.lock();
-        let downloads = all_downloads.entry(object.id).or_default();
-        downloads.retain(|other| (&other.range, other.priority) != (&range, priority));
-        if downloads.is_empty() {
-            all_downloads.remove(&object.id);
-        }
+        remove_download(&mut self.0.downloads.lock());
     }
 
     /// Reads `range` from the bucket, and checks that the object has the expected size.

@@ -29,7 +29,10 @@ pub(crate) async fn read_body<R>(
         let mut buffer = Vec::new();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {
-                ApiError::invalid_request(format!("cannot read the request body: {error}"))
+                ApiError::new(
+                    ErrorCode::Unavailable,
+                    format!("cannot read the request body: {error}"),
+                )
             })?;
             let Ok(chunk) = frame.into_data() else { continue };
             let size = buffer.len() + chunk.len();
