@@ -37,6 +37,11 @@ three of four nodes losing power, the worst tenant commits after 6.6 s.
   treats itself as failed at that point and refuses at once. That alone was not enough, because a node
   whose clients all wait on forwards writes nothing and never meets the seal. So eviction now follows
   a failure after 0.5 s instead of 5 s, and a node with unreachable peers reads the list more often.
+- **A node whose writes failed while its reads worked stayed healthy for ever**, because the read of the
+  member list was the only health check. "Time since the last successful PUT" alone would fail a node
+  that uploads large runs over a slow link. So unanswered PUTs trigger a small test write, and only its
+  delay counts. Peers that hear of a stall test a write too, or idle ones would vouch for a bucket that
+  accepts nobody's writes.
 - **Five nodes took over instead of three.** Between a router's own suspicion and the majority, it asks
   another node to relay. That node saw the majority a moment later and took the tenant itself. A
   forwarded request now says whether its receiver is a relay or a successor.

@@ -57,6 +57,9 @@ pub struct BucketHealth {
     pub time_since_success: Duration,
     /// Attempts that were started since the last success, whether failed or still unanswered.
     pub attempts_since_success: u64,
+    /// The same two for PUTs alone, which can fail while reads work.
+    pub time_since_put_success: Duration,
+    pub puts_since_success: u64,
     /// The recent fraction of writes that were throttled.
     pub write_throttle_ratio: f64,
     /// The recent fraction of reads that were throttled.
@@ -87,6 +90,8 @@ pub(crate) struct Monitor {
     pub(crate) metrics: BucketMetrics,
     last_success_time: Duration,
     attempts_since_success: u64,
+    last_put_success_time: Duration,
+    puts_since_success: u64,
     /// Indexed by [`RequestKind::is_write`], because the store limits the two separately.
     throttle_ratios: [ThrottleRatio; 2],
 }
@@ -97,6 +102,8 @@ impl Monitor {
             metrics: BucketMetrics::default(),
             last_success_time: now,
             attempts_since_success: 0,
+            last_put_success_time: now,
+            puts_since_success: 0,
             throttle_ratios: Default::default(),
         }
     }
@@ -104,6 +111,7 @@ impl Monitor {
     pub(crate) fn record_start(&mut self, kind: RequestKind) {
         self.metrics.requests.increment(kind);
         self.attempts_since_success += 1;
+        self.puts_since_success += u64::from(kind == RequestKind::Put);
     }
 
     pub(crate) fn record_end(
@@ -119,7 +127,12 @@ impl Monitor {
             Some(ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Rejected) => {
                 self.metrics.failure_count += 1;
             }
-            _ => (self.last_success_time, self.attempts_since_success) = (now, 0),
+            _ => {
+                (self.last_success_time, self.attempts_since_success) = (now, 0);
+                if kind == RequestKind::Put {
+                    (self.last_put_success_time, self.puts_since_success) = (now, 0);
+                }
+            }
         }
     }
 
@@ -131,6 +144,8 @@ impl Monitor {
         BucketHealth {
             time_since_success: now.saturating_sub(self.last_success_time),
             attempts_since_success: self.attempts_since_success,
+            time_since_put_success: now.saturating_sub(self.last_put_success_time),
+            puts_since_success: self.puts_since_success,
             write_throttle_ratio: self.get_throttle_ratio(RequestKind::Put, now),
             read_throttle_ratio: self.get_throttle_ratio(RequestKind::Get, now),
         }

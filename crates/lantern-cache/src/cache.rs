@@ -1,6 +1,7 @@
 //! The cache handle: creation, write-through, prefetch and removal.
 
 use std::{
+    collections::BTreeSet,
     io,
     ops::Range,
     path::PathBuf,
@@ -184,6 +185,18 @@ impl Cache {
             cache.0.memory.remove_matching(|key| key.starts_with(&prefix));
         };
         self.0.runtime.run_blocking(remove).await;
+    }
+
+    /// Returns the key of every object of which either tier holds a part. Scans all entries.
+    pub fn list_keys(&self) -> BTreeSet<Arc<str>> {
+        let disk_keys = self.0.disk.iter().flat_map(DiskTier::list_keys);
+        disk_keys.chain(self.0.memory.iterate_keys()).collect()
+    }
+
+    /// Removes all blocks of the objects with `keys` from both tiers. Scans all entries.
+    pub async fn remove_objects(&self, keys: BTreeSet<Arc<str>>) {
+        self.0.memory.remove_matching(|key| keys.contains(key));
+        self.run_on_disk(move |disk| keys.iter().for_each(|key| disk.remove_object(key))).await;
     }
 
     /// Returns the counters and the present size.

@@ -176,6 +176,10 @@ impl DiskTier {
         self.delete_files(removed_files);
     }
 
+    pub(crate) fn list_keys(&self) -> Vec<Arc<str>> {
+        self.usage.lock().charges.keys().cloned().collect()
+    }
+
     pub(crate) fn get_size(&self) -> u64 {
         self.usage.lock().size
     }

@@ -82,6 +82,11 @@ impl MemoryTier {
         self.0.retain(|_, entry| !is_removed(&entry.object_key));
     }
 
+    /// Yields the object key of every entry.
+    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = Arc<str>> {
+        self.0.iter().map(|(_, entry)| entry.object_key)
+    }
+
     pub(crate) fn get_size(&self) -> u64 {
         self.0.weight()
     }

@@ -80,6 +80,8 @@ pub(crate) struct State {
     pub report_count: u64,
     /// The start of the read of the member list that has not been answered yet.
     pub pending_poll_start: Option<Duration>,
+    /// Whether that read comes with a write, which must be answered too.
+    pub is_polling_write: bool,
     pub has_left: bool,
     deposition_expiry: Duration,
     last_bucket_trouble: Duration,
@@ -206,8 +208,19 @@ impl Cluster {
 
     fn measure_bucket_stall(&self, state: &State) -> Duration {
         let Some(poll_start) = state.pending_poll_start else { return Duration::ZERO };
-        let time_since_success = self.0.bucket.get_health().time_since_success;
+        let health = self.0.bucket.get_health();
+        let time_since_success = if state.is_polling_write {
+            health.time_since_put_success
+        } else {
+            health.time_since_success
+        };
         self.0.runtime.now().saturating_sub(poll_start).min(time_since_success)
+    }
+
+    pub(crate) fn has_unanswered_puts(&self) -> bool {
+        let health = self.0.bucket.get_health();
+        health.puts_since_success >= MIN_SUSPICIOUS_ATTEMPT_COUNT
+            && health.time_since_put_success > self.0.options.probe_interval
     }
 
     /// Adopts `list` if it is newer, and starts or stops a prober for each changed member.
@@ -238,6 +251,9 @@ impl Cluster {
         let Some(peer) = state.peers.get_mut(&sender) else { return };
         if report.sequence_number <= peer.observation.report.sequence_number {
             return;
+        }
+        if report.has_bucket_stall() && !peer.observation.report.has_bucket_stall() {
+            self.0.poll_request.notify_one();
         }
         let (suspects, is_draining) = (report.suspects.clone(), report.is_draining);
         let previous = std::mem::replace(&mut peer.observation.report, report);
@@ -286,7 +302,7 @@ impl Cluster {
         const TICKS_PER_NOMINATION: u64 = 8;
         let mut previous_counts = (0, 0);
         for tick in 0u64.. {
-            let (metrics, health) = (self.0.bucket.get_metrics(), self.0.bucket.get_health());
+            let metrics = self.0.bucket.get_metrics();
             let RequestCounts { put, get, head, list, delete } = metrics.requests;
             let counts =
                 (put + get + head + list + delete, metrics.throttled_count + metrics.failure_count);
@@ -303,11 +319,8 @@ impl Cluster {
                 {
                     state.last_bucket_trouble = now;
                 }
-                // When other requests go unanswered, an early poll starts the stall's clock sooner.
-                if state.pending_poll_start.is_none()
-                    && health.attempts_since_success >= MIN_SUSPICIOUS_ATTEMPT_COUNT
-                    && health.time_since_success > self.0.options.probe_interval / 2
-                {
+                // When writes go unanswered, an early poll starts the stall's clock sooner.
+                if state.pending_poll_start.is_none() && self.has_unanswered_puts() {
                     self.0.poll_request.notify_one();
                 }
                 state.counted_bucket_stall = (self.measure_bucket_stall(&state))

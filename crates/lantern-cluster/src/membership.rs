@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use futures::future::OptionFuture;
 use lantern_bucket::{CasOutcome, Etag, Priority};
 use tokio::time::{sleep, timeout};
 
@@ -147,14 +148,33 @@ impl Cluster {
     pub(crate) async fn run_poller(self) {
         loop {
             let _ = timeout(POLL_INTERVAL, self.0.poll_request.notified()).await;
-            self.0.state.lock().pending_poll_start.get_or_insert(self.0.runtime.now());
             // A new request finds the end of an outage sooner than the backoff of an old one.
-            match timeout(2 * POLL_INTERVAL, self.read_list()).await {
-                Ok(Ok(_)) => self.0.state.lock().pending_poll_start = None,
-                Ok(Err(error)) => tracing::warn!(%error, "cannot read the member list"),
+            match timeout(2 * POLL_INTERVAL, self.poll_bucket()).await {
+                Ok(Ok(())) => self.0.state.lock().pending_poll_start = None,
+                Ok(Err(error)) => tracing::warn!(%error, "cannot poll the member list"),
                 Err(_elapsed) => self.0.poll_request.notify_one(),
             }
         }
+    }
+
+    /// Reads the member list. While this node's writes go unanswered, or another node's do and this
+    /// one may be a witness, it also tests a small write: a create of the list, which exists.
+    async fn poll_bucket(&self) -> Result<(), ClusterError> {
+        let body = {
+            let mut state = self.0.state.lock();
+            state.pending_poll_start.get_or_insert(self.0.runtime.now());
+            state.is_polling_write = self.has_unanswered_puts()
+                || state.peers.values().any(|peer| {
+                    !peer.observation.is_unreachable && peer.observation.report.has_bucket_stall()
+                });
+            state.is_polling_write.then(|| state.list.encode())
+        };
+        let write = OptionFuture::from(
+            body.map(|body| self.0.bucket.create(MEMBER_LIST_KEY, body, Priority::Log)),
+        );
+        let (read, write) = tokio::join!(self.read_list(), write);
+        write.transpose()?;
+        read.map(drop)
     }
 
     pub(crate) async fn run_membership(self) {

@@ -35,6 +35,13 @@ pub struct PeerReport {
     pub load: u64,
 }
 
+impl PeerReport {
+    /// Returns whether the sender has waited longer than a bucket request normally takes.
+    pub(crate) fn has_bucket_stall(&self) -> bool {
+        self.bucket_stall > Duration::from_millis(300)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct ProbeMessage {
     sender: NodeId,

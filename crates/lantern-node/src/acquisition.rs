@@ -225,7 +225,7 @@ impl Node {
             name,
             tenant,
             is_used: true.into(),
-            running_query_count: 0.into(),
+            query_queue: self.0.query_gate.create_tenant_queue(),
             activity: Mutex::new(activity),
         }))
     }
@@ -257,7 +257,7 @@ impl Node {
     pub(crate) fn collect_tombstone(&self, tombstone: &StoredManifest) {
         let (tenant, epoch) = (&tombstone.tenant, tombstone.epoch);
         if self.0.collected_tombstones.find_value(tenant) != Some(epoch) {
-            self.0.collected_tombstones.insert_value(tenant, epoch);
+            self.record_tombstone(tenant, epoch);
             self.0.tenant_context.collect_deleted_tenant(tenant, epoch);
             self.0.log.schedule_blob_sweep(tenant);
         }

@@ -81,7 +81,9 @@ impl Node {
                     return self.execute_commit(open, request).await;
                 }
             }
-            TenantOperation::Query => _query_permit = Some(self.admit_query(open)?),
+            TenantOperation::Query => {
+                _query_permit = Box::pin(self.0.query_gate.admit_query(&open.query_queue)).await?
+            }
             _ => {}
         }
         let is_bulk = request.body.len() > MAX_INTERACTIVE_BODY_BYTES;
@@ -112,6 +114,7 @@ impl Node {
             TenantOperation::Commit => self.execute_commit(open, request).await,
             TenantOperation::Query => {
                 let (query, _reservation) = self.parse_body::<QueryRequest>(request)?;
+                self.0.has_leased_read.fetch_or(query.min_position.is_some(), Relaxed);
                 let response = tenant.query(query).await?;
                 self.0.counters.queries.increment();
                 encode_response(&response)
@@ -169,7 +172,7 @@ impl Node {
             match &result {
                 Ok(_) => {
                     let epoch = open.tenant.get_log().get_epoch();
-                    node.0.collected_tombstones.insert_value(&open.name, epoch);
+                    node.record_tombstone(&open.name, epoch);
                 }
                 Err(error) => node.abandon_tenant(&open, &format!("its deletion failed: {error}")),
             }

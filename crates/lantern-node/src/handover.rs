@@ -93,9 +93,14 @@ impl Node {
         };
         let is_complete = timeout(DRAIN_TIMEOUT, hand_over_all).await.is_ok()
             && self.0.unsettled.list_tenants().is_empty();
-        // The process exits before its dedicated streams have been collected.
-        let needs_sweep = !is_complete || self.0.log.get_counters().dedicated_stream_count > 0;
-        let has_left = timeout(LEAVE_TIMEOUT, self.0.cluster.leave(needs_sweep)).await;
+        // The process exits before its dedicated streams and deleted tenants have been collected.
+        let needs_sweep = !is_complete
+            || self.is_collecting_tombstones()
+            || self.0.log.get_counters().dedicated_stream_count > 0;
+        let (has_left, _) = tokio::join!(
+            timeout(LEAVE_TIMEOUT, self.0.cluster.leave(needs_sweep)),
+            timeout(LEAVE_TIMEOUT, self.0.tenant_context.flush_deletions()),
+        );
         let has_left = matches!(has_left, Ok(Ok(())));
         tracing::info!(is_complete, has_left, "the drain has ended");
     }

@@ -6,16 +6,18 @@
 //!    loop between nodes, and it remembers whether any attempt has an unknown outcome.
 //! 2. `serving` runs on the picked node. It finds the tenant in the `table`, or has `acquisition`
 //!    read the manifest and open, take over or create the tenant, or names the real owner.
-//! 3. `execution` passes admission (`memory`, `throttle`), parses the body and calls the tenant.
+//! 3. `execution` passes admission (`memory`, `throttle`, `query_gate`) and calls the tenant.
 //!
 //! Background tasks bound the tail (`tail`), sample loads and release idle tenants (`maintenance`),
-//! move tenants (`handover`), and take over and collect what failed nodes leave (`collection`).
+//! move tenants (`handover`), take over and collect what failed nodes leave (`collection`),
+//! and remove deleted data from the cache (`erasure`).
 //!
 //! No decision in this crate affects safety: a wrong one costs a redirect or a needless takeover,
 //! and the log decides who owns a tenant.
 
 mod acquisition;
 mod collection;
+mod erasure;
 mod execution;
 mod handover;
 mod listing;
@@ -25,6 +27,7 @@ mod message;
 mod metrics;
 mod node;
 mod options;
+mod query_gate;
 mod request;
 mod routing;
 mod serving;

@@ -13,6 +13,10 @@ use crate::{Node, table::OpenTenant, throttle::COMMIT_UNIT_BYTES};
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_SAMPLE: u64 = 10;
 
+/// The read lease of the shared stream is renewed for 10 s after a query that can use it, so that
+/// sparse queries on a quiet node need no barrier. That costs at most 25 PUTs.
+const LEASE_RENEWAL_TICK_COUNT: u64 = 100;
+
 /// Rates are averaged over about this many one-second samples.
 const AVERAGED_SAMPLE_COUNT: u32 = 15;
 
@@ -96,6 +100,7 @@ fn get_totals(tenant: &Tenant) -> [u64; 3] {
 
 impl Node {
     pub(crate) async fn run_maintenance(self) {
+        let mut last_renewal_tick = 0;
         for tick in 1u64.. {
             tokio::time::sleep(TICK_INTERVAL).await;
             if self.has_failed() {
@@ -104,6 +109,15 @@ impl Node {
             let tenants = self.0.table.list_open();
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
             self.bound_tails(&tenants);
+            if self.0.has_leased_read.swap(false, Relaxed) {
+                last_renewal_tick = tick + LEASE_RENEWAL_TICK_COUNT;
+            }
+            if tick <= last_renewal_tick {
+                let mut logs = tenants.iter().map(|open| open.tenant.get_log());
+                // Checking the lease is what renews it.
+                logs.find(|log| !log.get_stream().get_id().is_dedicated())
+                    .map(|log| log.holds_read_lease());
+            }
             if tick % TICKS_PER_SAMPLE == 0 {
                 tenants.iter().for_each(|open| self.sample_tenant(open));
                 self.publish_load();

@@ -35,20 +35,33 @@ pub(crate) struct Directive {
     pub fence: Fence,
 }
 
-/// Ties a forwarded request without a request id to one epoch. A copy that arrives late, after a
-/// takeover or after the tenant was deleted and recreated, then has no effect.
+/// Keeps a copy of a request that arrives late from taking effect. A fence without a value admits
+/// nothing, and the reply is [`Step::Fenced`] with the present one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Fence {
     #[default]
-    AnyEpoch,
-    /// The epoch is not known yet: reply with [`Step::Fenced`].
-    UnknownEpoch,
-    Epoch(Epoch),
+    Absent,
+    /// For a change without a request id, which must not cross a takeover.
+    Epoch(Option<Epoch>),
+    /// For a change with a request id, which must not reach a recreated tenant: that has no record
+    /// of the id, and would commit it a second time.
+    Incarnation(Option<Epoch>),
 }
 
 impl Fence {
-    pub fn admits_epoch(self, epoch: Epoch) -> bool {
-        self == Self::AnyEpoch || self == Self::Epoch(epoch)
+    /// Returns the value that this fence would have to name, if it names another.
+    pub fn find_mismatch(self, epoch: Epoch, incarnation: Epoch) -> Option<Epoch> {
+        match self {
+            Self::Absent => None,
+            Self::Epoch(expected) => Some(epoch).filter(|_| expected != Some(epoch)),
+            Self::Incarnation(expected) => {
+                Some(incarnation).filter(|_| expected != Some(incarnation))
+            }
+        }
+    }
+
+    pub fn admits_nothing(self) -> bool {
+        matches!(self, Self::Epoch(None) | Self::Incarnation(None))
     }
 }
 
@@ -61,7 +74,7 @@ pub(crate) enum Step {
     Redirect(Peer),
     /// The tenant needs a new owner, and the serving node cannot become that.
     Declined,
-    /// The tenant is in this epoch, which the fence does not name.
+    /// The fence must name this epoch or incarnation.
     Fenced(Epoch),
     /// Try again shortly.
     Retry {
@@ -149,7 +162,7 @@ mod tests {
                 tenant: TenantName::new("tenant").unwrap(),
                 operation: TenantOperation::GetRequest { request_id },
                 trace_id,
-                directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::UnknownEpoch },
+                directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None) },
             };
             let message = encode_message(&header, &body);
             prop_assert_eq!(decode_message(&message), Some((header, Bytes::from(body.clone()))));

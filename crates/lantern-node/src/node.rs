@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::TakeoverStatus;
+use lantern_api::{Epoch, TakeoverStatus};
 use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{Cluster, ClusterError, Health, NodeId, Peer, PeerTransport};
 use lantern_log::{Log, NodeIdentity};
-use lantern_runtime::Runtime;
+use lantern_runtime::{Pool, Runtime};
 use lantern_tenant::TenantContext;
 use parking_lot::Mutex;
 
@@ -25,6 +25,7 @@ use crate::{
     handover::IncomingTenants,
     memory::MemoryBudget,
     metrics::Counters,
+    query_gate::QueryGate,
     table::{BoundedMap, Route, TenantTable},
     throttle::Throttle,
 };
@@ -47,13 +48,20 @@ pub(crate) struct Shared {
     pub table: TenantTable,
     /// The last known owners of other nodes' tenants. A wrong entry costs one redirect.
     pub routes: BoundedMap<Route>,
+    /// The last known incarnations of those tenants. A wrong entry costs one round trip.
+    pub incarnations: BoundedMap<Epoch>,
     /// The epochs of the tombstones for which this process has started a collection.
-    pub collected_tombstones: BoundedMap<lantern_api::Epoch>,
+    pub collected_tombstones: BoundedMap<Epoch>,
+    /// When the latest of those collections started.
+    pub last_tombstone_time: Mutex<Option<Duration>>,
     pub shared_stream: SharedStream,
     pub unsettled: UnsettledTenants,
     pub incoming: IncomingTenants,
     pub memory: MemoryBudget,
     pub throttle: Throttle,
+    pub query_gate: QueryGate,
+    /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
+    pub has_leased_read: AtomicBool,
     pub counters: Counters,
     pub takeovers: Mutex<VecDeque<TakeoverStatus>>,
     pub is_draining: AtomicBool,
@@ -96,12 +104,16 @@ impl Node {
             cache,
             table: TenantTable::default(),
             routes: BoundedMap::default(),
+            incarnations: BoundedMap::default(),
+            last_tombstone_time: Mutex::default(),
             collected_tombstones: BoundedMap::default(),
             shared_stream: SharedStream::default(),
             unsettled: UnsettledTenants::default(),
             incoming: IncomingTenants::default(),
             memory,
             throttle: Throttle::new(),
+            query_gate: QueryGate::new(runtime.clone()),
+            has_leased_read: AtomicBool::new(false),
             counters: Counters::default(),
             takeovers: Mutex::default(),
             is_draining: AtomicBool::new(false),
@@ -118,6 +130,7 @@ impl Node {
             runtime.spawn(node.clone().run_rebalancing());
         }
         runtime.spawn(node.clone().run_throttle());
+        runtime.spawn_on(Pool::Background, node.clone().run_cache_purges());
         Ok(node)
     }
 

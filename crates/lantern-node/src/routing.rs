@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use lantern_api::{ApiError, ErrorCode, ErrorResponse, Outcome, TenantName, TenantOperation};
+use lantern_api::{
+    ApiError, Epoch, ErrorCode, ErrorResponse, Outcome, TenantName, TenantOperation,
+};
 use lantern_cluster::{ClusterView, Health, Peer, TransportError};
 use tokio::time::timeout;
 
@@ -13,8 +15,8 @@ use crate::{
     table::Route,
 };
 
-/// This many attempts follow each other at once: home node, owner, fence and successor.
-const IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
+/// This many attempts follow each other at once: home, owner, fence, relay and successor.
+const IMMEDIATE_ATTEMPT_COUNT: u32 = 5;
 
 /// Later attempts wait this long, or until the health of a member changes.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -25,21 +27,28 @@ const FORWARD_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
 impl Node {
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
-        let mut first_step = None;
+        let (mut first_step, mut incarnation) = (None, None);
         if let Some(open) = self.0.table.find_open(&request.tenant) {
             match self.execute_request(&open, &request).await {
                 Some(Step::Reply(reply)) => return reply,
                 step => first_step = step,
             }
+            incarnation = Some(open.tenant.get_log().get_incarnation());
         }
+        let incarnation = incarnation.or_else(|| self.0.incarnations.find_value(&request.tenant));
+        let fence = create_fence(&request.operation, incarnation);
         // Boxing the rest keeps the future of the owner's path small.
-        Box::pin(self.route_request(request, first_step)).await
+        Box::pin(self.route_request(request, fence, first_step)).await
     }
 
-    async fn route_request(&self, request: NodeRequest, mut step: Option<Step>) -> NodeReply {
+    async fn route_request(
+        &self,
+        request: NodeRequest,
+        mut fence: Fence,
+        mut step: Option<Step>,
+    ) -> NodeReply {
         let mut views = self.0.cluster.subscribe_view();
         let mut owner = self.0.routes.find_value(&request.tenant).map(|route| route.owner);
-        let mut fence = get_initial_fence(&request.operation);
         let mut is_outcome_unknown = false;
         let mut hold_start = None;
         let mut attempt_count = 0;
@@ -57,8 +66,17 @@ impl Node {
                     owner = None;
                     Some("no node can take it".to_owned())
                 }
-                Some(Step::Fenced(epoch)) => {
-                    fence = Fence::Epoch(epoch);
+                Some(Step::Fenced(value)) => {
+                    if let Fence::Incarnation(_) = fence {
+                        self.0.incarnations.insert_value(&request.tenant, value);
+                        if is_outcome_unknown {
+                            let reason = "it was deleted and recreated during the request";
+                            break create_unavailable_error(&request.tenant, reason).into();
+                        }
+                        fence = Fence::Incarnation(Some(value));
+                    } else {
+                        fence = Fence::Epoch(Some(value));
+                    }
                     Some("its epoch keeps changing".to_owned())
                 }
                 Some(Step::Retry { reason }) => Some(reason),
@@ -87,12 +105,13 @@ impl Node {
             else {
                 break create_unavailable_error(&request.tenant, "no node can take it").into();
             };
+            let directive = Directive { fence, ..directive };
             let result = if target.id == self.get_local().id {
                 Box::pin(self.serve_request(&request, directive)).await
             } else if let Err(error) = self.admit_forward(&request) {
                 break error.into();
             } else {
-                self.forward_request(target, &request, Directive { fence, ..directive }).await
+                self.forward_request(target, &request, directive).await
             };
             if let Step::Reply(reply) = &result
                 && reply.owner.as_ref() == Some(&target.address)
@@ -146,8 +165,8 @@ impl Node {
         };
         match timeout(max_wait, self.call_peer::<Step>(target, &message, &request.body)).await {
             Ok(Ok((step, body))) => step.attach_body(body),
-            // An attempt that only asks for the epoch has no effect, whatever happened to it.
-            Ok(Err(TransportError::Unknown(reason))) if directive.fence != Fence::UnknownEpoch => {
+            // An attempt that only asks for the fence's value has no effect, whatever happened to it.
+            Ok(Err(TransportError::Unknown(reason))) if !directive.fence.admits_nothing() => {
                 Step::Interrupted { reason }
             }
             Ok(Err(error)) => Step::Retry { reason: error.to_string() },
@@ -190,9 +209,10 @@ fn is_repeatable(operation: &TenantOperation) -> bool {
     !matches!(operation, Delete | DropField { .. } | PinSnapshot | UnpinSnapshot { .. })
 }
 
-fn get_initial_fence(operation: &TenantOperation) -> Fence {
-    match *operation == TenantOperation::PutSchema || !is_repeatable(operation) {
-        true => Fence::UnknownEpoch,
-        false => Fence::AnyEpoch,
+fn create_fence(operation: &TenantOperation, incarnation: Option<Epoch>) -> Fence {
+    match operation {
+        TenantOperation::Commit | TenantOperation::Resolve => Fence::Incarnation(incarnation),
+        operation if has_effect(operation) => Fence::Epoch(None),
+        _ => Fence::Absent,
     }
 }

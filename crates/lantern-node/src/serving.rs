@@ -69,9 +69,13 @@ impl Node {
                     }
                 }
             };
-            let epoch = open.tenant.get_log().get_epoch();
-            if !directive.fence.admits_epoch(epoch) {
-                return Step::Fenced(epoch);
+            let log = open.tenant.get_log();
+            if let Some(value) =
+                directive.fence.find_mismatch(log.get_epoch(), log.get_incarnation())
+            {
+                // A deposed tenant must not go on answering with its old epoch.
+                self.remove_deposed_tenant(&open);
+                return Step::Fenced(value);
             }
             if let Some(step) = self.execute_request(&open, request).await {
                 return step;
@@ -163,7 +167,7 @@ impl Node {
             Err(error) => return Some(Step::Reply(error.into())),
         };
         let epoch = tombstone.as_ref().map(|manifest| manifest.epoch).unwrap_or_default();
-        if !directive.fence.admits_epoch(epoch) {
+        if let Some(epoch) = directive.fence.find_mismatch(epoch, epoch) {
             return Some(Step::Fenced(epoch));
         }
         let intent = Intent { creation: Some((schema, tombstone)), ..Intent::default() };

@@ -2,10 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU32},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -15,7 +12,7 @@ use lantern_tenant::Tenant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
-use crate::{acquisition::Acquisition, maintenance::Activity};
+use crate::{acquisition::Acquisition, maintenance::Activity, query_gate::TenantQueries};
 
 /// The entries of one generation of a [`BoundedMap`]: about 4 MB.
 const GENERATION_SIZE: usize = 32_768;
@@ -26,7 +23,7 @@ pub(crate) struct OpenTenant {
     pub tenant: Tenant,
     /// Set by every request and cleared by the sampler, which keeps clock reads off the hot path.
     pub is_used: AtomicBool,
-    pub running_query_count: AtomicU32,
+    pub query_queue: TenantQueries,
     pub activity: Mutex<Activity>,
 }
 

@@ -1,11 +1,12 @@
-//! Refuses work past the node's capacity, before it is parsed and from the busiest tenants first.
+//! Refuses commits past the node's capacity, before they are parsed and from the busiest tenants
+//! first.
 //!
-//! There is one limit for all tenants: a commit rate, and a number of running queries. It is
-//! infinite until a resource is saturated, and then falls until the resource recovers. A tenant
-//! below the limit is never refused, which is max-min fairness.
+//! There is one rate limit for all tenants. It is infinite until a resource is saturated, and then
+//! falls until the resource recovers. A tenant below the limit is never refused, which is max-min
+//! fairness.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -16,7 +17,6 @@ use crate::{
     Node, NodeRequest,
     memory::{TENANT_SLOT_COUNT, get_tenant_slot},
     node::Shared,
-    table::OpenTenant,
 };
 
 /// The body of a commit of one chunk, which is the unit of cost.
@@ -29,19 +29,15 @@ const MIN_COMMIT_RATE: f64 = 1.0;
 /// A throttled tenant may be this far ahead of its rate, which absorbs Poisson bursts.
 const BURST_DURATION: Duration = Duration::from_millis(250);
 
-const MAX_QUERY_LIMIT: u32 = 1024;
-const MIN_QUERY_LIMIT: u32 = 2;
-
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A pool is saturated when no thread ran out of work in this many intervals. Timer delays do not
 /// show that: a timer's task overtakes the requests that wait in sockets and in the global queue.
 const SATURATED_SAMPLE_COUNT: u32 = 2;
 
-/// With less work than this, a pool is busy because other processes hold the cores or because of a
+/// With fewer requests a second, the I/O pool is busy because other processes hold the cores or because of a
 /// short burst, and refusing requests would not help.
 const MIN_SATURATING_REQUEST_RATE: f64 = 1000.0;
-const MIN_SATURATING_QUERIES_PER_THREAD: u32 = 32;
 
 pub(crate) struct Throttle {
     /// For each tenant slot, the time in nanoseconds up to which its rate is used up.
@@ -51,7 +47,6 @@ pub(crate) struct Throttle {
     /// The `f64` bits of the commit rate that the backlog of checkpoints allows each tenant.
     backlog_commit_rate: AtomicU64,
     has_refused_commit: AtomicBool,
-    query_limit: AtomicU32,
     scheduling_delay_micros: AtomicU64,
 }
 
@@ -62,7 +57,6 @@ impl Throttle {
             cpu_commit_rate: MAX_COMMIT_RATE.to_bits().into(),
             backlog_commit_rate: MAX_COMMIT_RATE.to_bits().into(),
             has_refused_commit: false.into(),
-            query_limit: MAX_QUERY_LIMIT.into(),
             scheduling_delay_micros: 0.into(),
         }
     }
@@ -108,15 +102,6 @@ impl Throttle {
             self.has_refused_commit.store(true, Relaxed);
         }
         is_admitted
-    }
-}
-
-/// Counts a running query of a tenant.
-pub(crate) struct QueryPermit<'a>(&'a AtomicU32);
-
-impl Drop for QueryPermit<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -175,21 +160,6 @@ impl Node {
         Err(ApiError::new(ErrorCode::Overloaded, message))
     }
 
-    /// Limits running queries and not their rate, so a slow query counts for as long as it runs.
-    pub(crate) fn admit_query<'a>(
-        &self,
-        open: &'a OpenTenant,
-    ) -> Result<QueryPermit<'a>, ApiError> {
-        let limit = self.0.throttle.query_limit.load(Relaxed);
-        let running_count = open.running_query_count.fetch_add(1, Relaxed);
-        let permit = QueryPermit(&open.running_query_count);
-        if running_count >= limit {
-            let message = format!("tenant {} already has {limit} running queries", open.name);
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        }
-        Ok(permit)
-    }
-
     pub(crate) async fn run_throttle(self) {
         let Shared { runtime, throttle, counters, .. } = &*self.0;
         let [mut io_sampler, mut query_sampler]: [SaturationSampler; 2] = Default::default();
@@ -206,20 +176,8 @@ impl Node {
                 / duration.as_secs_f64();
             let is_saturated = io_sampler.sample_saturation(runtime, Pool::Io);
             throttle.adjust_cpu_commit_rate(is_saturated && rate >= MIN_SATURATING_REQUEST_RATE);
-            self.adjust_query_limit(query_sampler.sample_saturation(runtime, Pool::Query));
+            self.0.query_gate.set_saturated(query_sampler.sample_saturation(runtime, Pool::Query));
         }
-    }
-
-    fn adjust_query_limit(&self, is_saturated: bool) {
-        let tenants = if is_saturated { self.0.table.list_open() } else { Vec::new() };
-        let counts = tenants.iter().map(|open| open.running_query_count.load(Relaxed));
-        let thread_count = self.0.runtime.get_thread_count(Pool::Query) as u32;
-        let limit = self.0.throttle.query_limit.load(Relaxed);
-        let limit = match counts.clone().sum::<u32>() / thread_count {
-            ..MIN_SATURATING_QUERIES_PER_THREAD => limit + limit / 16 + 1,
-            _ => counts.max().unwrap_or(limit).min(limit) * 3 / 4,
-        };
-        self.0.throttle.query_limit.store(limit.clamp(MIN_QUERY_LIMIT, MAX_QUERY_LIMIT), Relaxed);
     }
 }
 

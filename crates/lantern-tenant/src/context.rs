@@ -10,6 +10,7 @@ use lantern_cache::Cache;
 use lantern_run::RunStore;
 use lantern_runtime::Runtime;
 use lantern_snapshot::Snapshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     TenantOptions,
@@ -87,17 +88,32 @@ pub struct TenantContext {
     pub(crate) options: Arc<TenantOptions>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) deletion_queue: DeletionQueue,
+    flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
 }
 
 impl TenantContext {
     /// Starts the node's deletion task, which ends with the last context and tenant.
     pub fn new(runtime: Runtime, cache: Cache, options: TenantOptions) -> Self {
         let counters = Arc::<Counters>::default();
-        let (deletion_queue, receiver) = tokio::sync::mpsc::unbounded_channel();
+        let (deletion_queue, receiver) = mpsc::unbounded_channel();
+        let (flush_requests, flush_receiver) = mpsc::unbounded_channel();
         let interval = options.deletion_interval;
-        runtime.spawn(delete_queued_objects(receiver, cache.clone(), interval, counters.clone()));
+        runtime.spawn(delete_queued_objects(
+            receiver,
+            flush_receiver,
+            cache.clone(),
+            interval,
+            counters.clone(),
+        ));
         let store = RunStore { cache, runtime };
-        Self { store, options: Arc::new(options), counters, deletion_queue }
+        Self { store, options: Arc::new(options), counters, deletion_queue, flush_requests }
+    }
+
+    /// Makes one attempt to delete the queued objects now, before the process exits.
+    pub async fn flush_deletions(&self) {
+        let (request, completion) = oneshot::channel();
+        drop(self.flush_requests.send(request));
+        let _ = completion.await;
     }
 
     /// Returns an estimate of the memory that all tenants hold outside the cache.

@@ -16,7 +16,7 @@ use std::{
 use lantern_bucket::Priority;
 use lantern_cache::Cache;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::context::Counters;
 
@@ -24,15 +24,26 @@ use crate::context::Counters;
 pub(crate) type DeletionQueue = mpsc::UnboundedSender<String>;
 
 /// Deletes queued keys in bulk, `interval` after the first of them arrives, until the queue closes.
+/// A flush request ends the wait, and is dropped after the attempt.
 pub(crate) async fn delete_queued_objects(
     mut queue: mpsc::UnboundedReceiver<String>,
+    mut flush_requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
     cache: Cache,
     interval: Duration,
     counters: Arc<Counters>,
 ) {
     let mut keys = Vec::new();
-    while !keys.is_empty() || queue.recv_many(&mut keys, usize::MAX).await > 0 {
-        tokio::time::sleep(interval).await;
+    loop {
+        let wait_for_keys = async {
+            let is_open = !keys.is_empty() || queue.recv_many(&mut keys, usize::MAX).await > 0;
+            tokio::time::sleep(interval).await;
+            is_open
+        };
+        let _flush_request = tokio::select! {
+            biased;
+            Some(request) = flush_requests.recv() => Some(request),
+            is_open = wait_for_keys => if is_open { None } else { return },
+        };
         keys.extend(std::iter::from_fn(|| queue.try_recv().ok()));
         for key in &keys {
             cache.remove_object(key).await;
@@ -96,6 +107,15 @@ pub(crate) struct ObjectRegistry {
 impl ObjectRegistry {
     pub fn new(deletion_queue: DeletionQueue) -> Self {
         Self { objects: Mutex::default(), deletion_queue }
+    }
+
+    pub fn list_keys(&self) -> Vec<String> {
+        let objects = self.objects.lock();
+        objects
+            .iter()
+            .filter(|(_, object)| object.strong_count() > 0)
+            .map(|(key, _)| key.clone())
+            .collect()
     }
 
     pub fn hold_objects(&self, keys: impl IntoIterator<Item = impl Into<String>>) -> ObjectSet {

@@ -260,6 +260,11 @@ impl Tenant {
         self.engine.state.lock().charge_indexes(snapshot.get_memory_usage());
     }
 
+    /// Returns the keys of the objects that the manifest, a pin or a reader of this tenant holds.
+    pub fn list_object_keys(&self) -> Vec<String> {
+        self.engine.objects.list_keys()
+    }
+
     /// Abandons the log and cancels background work, without any request.
     pub fn stop(&self) {
         self.engine.stop();

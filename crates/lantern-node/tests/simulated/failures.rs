@@ -241,3 +241,21 @@ async fn hostile_bucket_and_connection_resets_lose_and_repeat_nothing() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn failing_writes_replace_one_node_but_not_all() {
+    let profile = FaultProfile { cut_upload_probability: 1.0, ..FaultProfile::STANDARD };
+    let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
+    cluster.store.set_profile(profile);
+    sleep_seconds(15).await;
+    cluster.store.set_profile(FaultProfile::STANDARD);
+    finish_traffic(&cluster, traffic).await.assert_no_moves();
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+
+    let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
+    cluster.get_node(0).store.set_client_profile(Some(profile));
+    sleep_seconds(30).await;
+    assert!(!cluster.get_node(0).node.is_ready());
+    cluster.get_node(0).store.set_client_profile(None);
+    finish_traffic(&cluster, traffic).await.assert_taken_over(&[0], 6.0);
+}

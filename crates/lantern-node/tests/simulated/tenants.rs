@@ -2,7 +2,7 @@
 
 use lantern_api::{
     TenantName,
-    TenantOperation::{Commit, Delete, Describe, PutSchema},
+    TenantOperation::{Checkpoint, Commit, Delete, Describe, PutSchema, Query},
 };
 use lantern_log::get_manifest_key;
 use lantern_node::{Layout, NodeOptions};
@@ -83,7 +83,7 @@ async fn unanswered_forward_is_unknown_and_an_unsent_one_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn delayed_delete_does_not_reach_a_recreated_tenant() {
+async fn delayed_delete_and_commit_do_not_reach_a_recreated_tenant() {
     let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;
     let other = 1 - owner;
@@ -96,16 +96,63 @@ async fn delayed_delete_does_not_reach_a_recreated_tenant() {
         reset_probability: 0.0,
     };
     cluster.network.set_conditions(conditions);
-    let (reply, ()) = tokio::join!(cluster.call_operation(other, "lab", Delete), async {
+    let (reply, commit_reply) = tokio::join!(cluster.call_operation(other, "lab", Delete), async {
         tokio::time::sleep(delay * 5 / 2).await;
         cluster.network.block_link(&get_address(other), &get_address(owner));
+        cluster.commit_row(other, "lab", "delayed").await
     });
+    assert_eq!(commit_reply.body["error"]["outcome"], "unknown");
     assert_eq!(reply.body["error"]["outcome"], "unknown");
     assert_eq!(cluster.call_operation(owner, "lab", Delete).await.status, 200);
     assert_eq!(cluster.create_tenant(owner, "lab").await, owner);
     cluster.network.heal_partitions();
     sleep_seconds(5).await;
-    assert_eq!(cluster.call_operation(other, "lab", Describe).await.status, 200);
+    assert_eq!(cluster.call_operation(other, "lab", Describe).await.body["row_count"], 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_tenant_leaves_the_bucket_although_its_owner_exits() {
+    let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
+    let owner = cluster.create_tenant(0, "lab").await;
+    cluster.commit_row(owner, "lab", "first").await;
+    cluster.call_operation(owner, "lab", Checkpoint).await;
+    cluster.call_operation(owner, "lab", Delete).await;
+    cluster.drain_and_stop_node(owner).await;
+    assert!(!cluster.store.inspect_keys("runs/").is_empty(), "the listing should have lagged");
+    sleep_seconds(200).await;
+    assert_eq!(cluster.store.inspect_keys("runs/"), Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_keeps_the_runs_of_an_open_tenant_and_drops_those_of_a_former_one() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    cluster.commit_row(0, "lab", "first").await;
+    cluster.call_operation(0, "lab", Checkpoint).await;
+    for _ in 0..15 {
+        sleep_seconds(60).await;
+        cluster.call_operation(0, "lab", Describe).await;
+        assert!(cluster.get_metrics(0).cache.memory_bytes > 0);
+    }
+    sleep_seconds(15 * 60).await;
+    assert_eq!(cluster.get_metrics(0).cache.memory_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sparse_queries_on_a_quiet_node_keep_the_read_lease() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    let query = json!({"min_position": 0, "queries": [{"type": "count"}]});
+    for index in 0..5 {
+        let start_time = cluster.runtime.now();
+        assert_eq!(cluster.send_request(0, "lab", Query, &query).await.unwrap().status, 200);
+        assert_eq!(cluster.runtime.now() == start_time, index > 0);
+        sleep_seconds(5).await;
+    }
+    sleep_seconds(10).await;
+    let put_count = cluster.get_metrics(0).bucket.requests.put;
+    sleep_seconds(30).await;
+    assert_eq!(cluster.get_metrics(0).bucket.requests.put, put_count);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,46 @@
+# Detecting overload and refusing fairly
+
+One limit for all tenants, lowered until the saturated resource recovers, gives max-min fairness without
+knowing the node's capacity. The hard part was the signal.
+
+## The signal for CPU saturation
+
+The first signal was the delay of a timer on the I/O threads. It never fired: a task that a timer wakes
+overtakes the requests that wait in socket buffers and in Tokio's global queue. The delay stayed at 1 to
+40 ms while commits took 1 to 2 s. The second signal is that no thread of the pool has parked for 100 ms.
+
+One node, `--cores 1`, pinned to a core that two busy loops share (it gets about 0.35 of it), offered
+5,000 commits/s with one attempt each. One run of each on a shared machine, so only the large
+differences mean anything.
+
+| Signal | Refusal p50 / p99 | Goodput | Peak memory | What refused |
+|---|---|---|---|---|
+| Timer delay | 1,501 / 3,957 ms | 1,430/s | 412 MB | The request memory |
+| No thread parks | 29 / 388 ms | 1,179/s | 272 MB | The CPU limit |
+
+Goodput is low in both because a refusal is not free. From these runs, receiving a 5.5 kB request over
+HTTP/2 and answering 429 costs roughly 40 µs, against about 170 µs for a commit with its background
+work. At twice the capacity that would allow about 70% of the capacity as goodput; 85% needs a refusal
+under about 22 µs, nearly all of which is spent before admission sees the request.
+
+The signal has a blind spot: with more I/O threads than cores (8 on one core), some thread always parks,
+and latency rose to 2 s with no refusal. `--cores` must not exceed the cores that the node really has.
+
+Busy threads alone are not enough either. On a machine that other processes saturate, a node with five
+commits a second would throttle itself to no purpose, so the limit falls only above 1,000 requests a
+second.
+
+## Queries
+
+The first design lowered a limit on each tenant's running queries while the pool was saturated, and
+refused at the limit. With a low threshold it refused the burst of held queries after a takeover (588
+refusals in one run of three faults, even at 32 running queries for each thread), and with a high one it
+let hundreds of queries queue ahead of neighbours and checkpoints. A burst and a standing queue look the
+same by count and differ in time. So queries now wait for a permit outside the pool: up to 1 s normally,
+and 25 ms once any has timed out.
+
+## Large commits and a hot tenant
+
+One node with `--cores 4`, 1,000 commits/s on 200 tenants, 3,800 more on one of them, and eight 31 MiB
+commits (0.7 to 1.3 s each) on another tenant: the other tenants had p99 134 ms and a maximum of 174 ms.
+One run, on a shared machine.
