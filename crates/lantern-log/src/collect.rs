@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use lantern_api::TenantName;
 use lantern_bucket::Priority;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Log, LogError, Manifest, ManifestState, STREAM_PREFIX, Slot, StreamId,
@@ -99,7 +100,8 @@ impl Log {
         stream.record_trim(version.slot);
         if version.slot == end {
             self.sweep_stream(id, Some(end)).await?;
-            self.schedule_stream_sweep(id, Some(end), SWEEP_DELAY);
+            let sweep = move |log: Log| async move { log.sweep_stream(id, Some(end)).await };
+            self.run_in_background(SWEEP_DELAY, sweep);
             return Ok(Collection::Finished);
         }
         pinning_tenants.sort();
@@ -151,8 +153,18 @@ impl Log {
         self.0.store.delete_keys(&keys).await
     }
 
-    pub(crate) fn schedule_stream_sweep(&self, id: StreamId, end: Option<Slot>, delay: Duration) {
-        self.run_in_background(delay, move |log| async move { log.sweep_stream(id, end).await });
+    /// Later deletes what the abandoned PUTs of a stream's own writer have created. If a dedicated
+    /// stream has stopped by then, one of them can lie at its trim, which only a collection raises.
+    pub(crate) fn schedule_writer_sweep(&self, id: StreamId, stopped: CancellationToken) {
+        self.run_in_background(2 * SWEEP_DELAY, move |log| {
+            let has_ended = id.is_dedicated() && stopped.is_cancelled();
+            async move {
+                match has_ended {
+                    true => log.collect_stream(id).await.map(drop),
+                    false => log.sweep_stream(id, None).await,
+                }
+            }
+        });
     }
 
     /// Collects the dedicated streams that `old` refers to and `new` does not.

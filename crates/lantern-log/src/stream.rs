@@ -214,7 +214,7 @@ impl StreamWriter {
         if state.next_sweep_time < now + SWEEP_DELAY {
             state.next_sweep_time = now + 2 * SWEEP_DELAY;
             drop(state);
-            self.log.schedule_stream_sweep(self.id, None, 2 * SWEEP_DELAY);
+            self.log.schedule_writer_sweep(self.id, self.stopped.clone());
         }
     }
 

@@ -351,6 +351,7 @@ impl SimulatedCluster {
         } else {
             body
         });
+        tracing::trace!(target: "simulation", "body of reply {trace_id}: {}", String::from_utf8_lossy(body));
         let body_hash = twox_hash::XxHash3_64::oneshot(body);
         self.recorder.record_event(format_args!(
             "reply {trace_id} from {owner:?}: {status} {text} #{body_hash:x}"

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     SimulatedCluster,
-    clients::{draw_client_timeout, parse_error_code},
+    clients::{RETRY_DELAY, draw_client_timeout, parse_error_code},
     cluster::SendError,
 };
 
@@ -73,8 +73,15 @@ impl LifecycleClient {
         }
     }
 
+    /// Repeats an operation until it has a definite outcome.
+    pub(crate) async fn repeat_operation(&self, operation: TenantOperation) {
+        while !self.send_operation(operation.clone()).await {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
     /// Makes one attempt, records it, and returns whether it has a definite outcome.
-    pub(crate) async fn send_operation(&self, operation: TenantOperation) -> bool {
+    async fn send_operation(&self, operation: TenantOperation) -> bool {
         let (cluster, recorder) = (&self.cluster, &self.cluster.recorder);
         let send_time = recorder.now();
         let row_id = format!("row{}", send_time.as_nanos());

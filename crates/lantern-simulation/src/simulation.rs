@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lantern_api::TenantName;
+use lantern_api::{TenantName, TenantOperation};
 use lantern_bucket::Connectivity;
 use lantern_runtime::Task;
 use tokio::{
@@ -136,6 +136,16 @@ impl Simulation {
     /// Returns the tenants of the checked workload; the first is the one that can be hot.
     pub fn list_tenants(&self) -> Vec<TenantName> {
         self.clients.iter().map(|client| client.name.clone()).collect()
+    }
+
+    /// Sends one query for the first tenant to `node`, outside the checked history.
+    pub async fn send_query(&self, node: usize, body: &str) {
+        let (tenant, operation) = (&self.clients[0].name, &TenantOperation::Query);
+        let result =
+            self.cluster.send_request(node, tenant, operation, body.as_bytes(), MAX_OUTAGE).await;
+        if !result.as_ref().is_ok_and(|reply| reply.status == 200) {
+            self.cluster.recorder.record_failure(format!("query {body} failed: {result:?}"));
+        }
     }
 
     /// Commits to every tenant through `nodes` and returns the time that the slowest one took.

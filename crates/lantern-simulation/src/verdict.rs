@@ -6,13 +6,11 @@ use futures::future::join_all;
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation;
 use lantern_log::{STREAM_PREFIX, StreamId};
+use lantern_node::TenantOptions;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Simulation,
-    clients::{RETRY_DELAY, TenantClient},
-    invariants::parse_slot_key,
-    maintenance::MaintenanceClient,
+    Simulation, clients::TenantClient, invariants::parse_slot_key, maintenance::MaintenanceClient,
     trap::is_data_key,
 };
 
@@ -82,10 +80,8 @@ impl Simulation {
         let audit = async {
             join_all(self.clients.iter().map(audit_tenant)).await;
             join_all(maintenance_clients.iter_mut().map(MaintenanceClient::audit_snapshot)).await;
-            while let Some(client) = &self.lifecycle_client
-                && !client.send_operation(TenantOperation::Query).await
-            {
-                sleep(RETRY_DELAY).await;
+            if let Some(client) = &self.lifecycle_client {
+                client.repeat_operation(TenantOperation::Query).await;
             }
         };
         if timeout(AUDIT_TIMEOUT, audit).await.is_err() {
@@ -152,10 +148,16 @@ impl Simulation {
             async move { client.repeat_operation(TenantOperation::Delete, b"").await }
         };
         join_all(self.clients.iter().map(delete_tenant)).await;
-        while let Some(client) = &self.lifecycle_client
-            && !client.send_operation(TenantOperation::Delete).await
-        {
-            sleep(RETRY_DELAY).await;
+        if let Some(client) = &self.lifecycle_client {
+            // A lowered delay lets the listings after an earlier delete precede a late PUT, so the
+            // tenant is created and deleted once more.
+            let options = &self.cluster.configuration.node_options.tenant;
+            let is_delay_lowered =
+                options.orphan_collection_delay < TenantOptions::default().orphan_collection_delay;
+            if is_delay_lowered {
+                client.repeat_operation(TenantOperation::PutSchema).await;
+            }
+            client.repeat_operation(TenantOperation::Delete).await;
         }
         let holds_records = |key: &str| {
             let segment = parse_slot_key(key)

@@ -110,7 +110,11 @@ impl Snapshot {
         state.request_horizon_ms = state.request_horizon_ms.max(merge.request_horizon_ms);
         if let Some(mut part) = merge.part.clone() {
             transfer_row_marks(merge, &inputs, &mut part);
-            part.edge_marks = transfer_edge_marks(merge, &inputs);
+            // `apply` adds no batches to a part without edges. A chain there would fall behind, and a
+            // later merge could take it for the one that has all pending deletions.
+            if part.data.get_summary().edge_count > 0 {
+                part.edge_marks = transfer_edge_marks(merge, &inputs);
+            }
             state.parts.push(part);
         }
         state.parts.extend(merge.request_part.clone());

@@ -75,3 +75,26 @@ fn late_segment_is_deleted_when_the_collector_exits() {
         assert_collected(simulation, &prefix);
     });
 }
+
+#[test]
+fn lease_segment_that_lands_after_a_release_is_collected() {
+    let configure = |configuration: &mut Configuration| {
+        use_one_tenant(configuration);
+        configuration.node_options.idle_timeout = Duration::from_secs(3);
+    };
+    check_scenario(configure, async |simulation| {
+        let (prefix, (owner, _)) = (get_stream_prefix(simulation), split_nodes(simulation));
+        simulation.stop_load();
+        sleep_seconds(2).await;
+        let query = r#"{"min_position": 0, "queries": [{"type": "count"}]}"#;
+        simulation.send_query(owner, query).await;
+        tokio::time::sleep(Duration::from_millis(450)).await;
+        let stall =
+            Fault::Stall { node: owner, steps: vec![Step::WriteSegment], holds_responses: false };
+        simulation.cluster.inject_fault(stall, Duration::from_secs(20));
+        // The read is served under the ageing lease, and renews it with an empty segment.
+        simulation.send_query(owner, query).await;
+        sleep_seconds(400).await;
+        assert_collected(simulation, &prefix);
+    });
+}

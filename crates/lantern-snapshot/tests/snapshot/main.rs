@@ -3,6 +3,7 @@
 mod damage;
 mod fixture;
 mod large_runs;
+mod merges;
 mod model;
 mod mutation;
 mod requests;

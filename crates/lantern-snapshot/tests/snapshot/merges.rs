@@ -1,0 +1,46 @@
+//! Writes that arrive while a merge runs.
+
+use lantern_run::Direction;
+
+use crate::fixture::{
+    Fixture, commit, create_scan, delete_edges, list_part_ids, put_edge, put_row,
+};
+
+/// A run without edges once inherited pending deletions but got no newer ones, and a later merge
+/// took its stale chain for the complete one.
+#[tokio::test(start_paused = true)]
+async fn edge_deleted_during_a_merge_with_an_edgeless_run_stays_deleted() {
+    let fixture = Fixture::new();
+    let options = || fixture.create_build_options(0);
+    let scan = [create_scan(Direction::Outgoing, None, 10)];
+
+    // The only edge of the first part is dead, so its run has none.
+    let mut checkpoint =
+        commit(&fixture.create_snapshot(), vec![put_row("a", "{}"), put_edge("a", "x", "b")]).await;
+    let first_ids = list_part_ids(&checkpoint);
+    let _reservation = checkpoint.reserve_parts(&first_ids).unwrap();
+    checkpoint =
+        commit(&checkpoint, vec![delete_edges(Some("a"), None), put_edge("c", "x", "d")]).await;
+    let mut second_ids = list_part_ids(&checkpoint);
+    second_ids.retain(|id| !first_ids.contains(id));
+
+    let mut live = checkpoint.clone();
+    let mut merges = Vec::new();
+    for part_ids in [first_ids, second_ids] {
+        merges.push(checkpoint.merge_parts(&part_ids, &options()).await.unwrap());
+    }
+    for _ in 0..6 {
+        live = commit(&live, vec![delete_edges(Some("unrelated"), None)]).await;
+    }
+    for merge in &merges {
+        (checkpoint, live) =
+            (checkpoint.replace_parts(merge).unwrap(), live.replace_parts(merge).unwrap());
+    }
+    // The scan resolves the long chain of the second run, which then gets one new batch.
+    assert_eq!(live.scan_edges_batch(&scan).await.unwrap()[0].len(), 1);
+    live = commit(&live, vec![delete_edges(Some("c"), None)]).await;
+
+    let merge = checkpoint.merge_parts(&list_part_ids(&checkpoint), &options()).await.unwrap();
+    let merged = live.replace_parts(&merge).unwrap();
+    assert_eq!(merged.scan_edges_batch(&scan).await.unwrap()[0].len(), 0);
+}
