@@ -82,7 +82,8 @@ impl Node {
                 }
             }
             TenantOperation::Query => {
-                _query_permit = Box::pin(self.0.query_gate.admit_query(&open.query_queue)).await?
+                _query_permit =
+                    Some(Box::pin(self.0.query_gate.admit_query(&open.query_queue)).await?)
             }
             _ => {}
         }
