@@ -24,6 +24,8 @@ pub const MAX_RESULT_COUNT: usize = 10_000;
 pub const MAX_HOP_COUNT: usize = 8;
 /// The size of a text query in bytes, times the number of fields that it searches.
 pub const MAX_TEXT_QUERY_BYTES: usize = 64 << 10;
+/// The tokens of a phrase query.
+pub const MAX_PHRASE_TOKEN_COUNT: usize = 512;
 /// The size at which a page of results ends early.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;
 /// The declared vector and text fields of a tenant.

@@ -5,7 +5,7 @@
 
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
-use lantern_api::{ApiError, TextQuery, limits};
+use lantern_api::{ApiError, TextQuery, check_limit, limits};
 use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_index::text::{
     AnalyzedText, Analyzer, Bm25Scorer, Clause, ClausePostings, FieldStatistics, ParsedQuery,
@@ -85,6 +85,14 @@ pub(crate) async fn prefetch_postings(
     Ok(())
 }
 
+/// Charges the task for a step whose cost grows with `clause_count`, so that a long query yields,
+/// and can time out, as often as a short one.
+async fn consume_clause_budget(clause_count: usize) {
+    for _ in 0..clause_count.div_ceil(4).min(128) {
+        consume_budget().await;
+    }
+}
+
 struct TextSearch<'a> {
     schema: &'a TenantSchema,
     field_ids: Vec<FieldId>,
@@ -116,12 +124,14 @@ impl<'a> TextSearch<'a> {
         }
         let byte_count = query.query.len() * field_ids.len();
         let description = "the byte count of text.query times its field count";
-        lantern_api::check_limit(description, byte_count, limits::MAX_TEXT_QUERY_BYTES)?;
-        Ok(Self {
-            schema,
-            field_ids,
-            query: ParsedQuery::new(&query.query, &analyzers, query.match_mode),
-        })
+        check_limit(description, byte_count, limits::MAX_TEXT_QUERY_BYTES)?;
+        let query = ParsedQuery::new(&query.query, &analyzers, query.match_mode);
+        check_limit(
+            "the token count of the phrase",
+            query.get_phrase_length(),
+            limits::MAX_PHRASE_TOKEN_COUNT,
+        )?;
+        Ok(Self { schema, field_ids, query })
     }
 
     /// Returns the blocks of each field, or nothing for a part in memory.
@@ -203,7 +213,7 @@ impl<'a> TextSearch<'a> {
                 texts.truncate(start);
             }
             if index % 32 == 31 {
-                consume_budget().await;
+                consume_clause_budget(clauses.len()).await;
             }
         }
         for texts in texts.chunks(self.field_ids.len()) {
@@ -231,7 +241,7 @@ impl PartMatches<'_> {
                 let mut search =
                     RunSearch::new(scorer, postings, allowed, limit, min_score).map_err(report)?;
                 while search.search_window().map_err(report)? {
-                    consume_budget().await;
+                    consume_clause_budget(postings.len()).await;
                 }
                 Ok(search.finish())
             }

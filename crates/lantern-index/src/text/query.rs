@@ -73,6 +73,11 @@ impl ParsedQuery {
         &self.clauses
     }
 
+    /// Returns the number of tokens of the longest phrase, or zero if the mode is another.
+    pub fn get_phrase_length(&self) -> usize {
+        self.phrases.iter().map(Vec::len).max().unwrap_or(0)
+    }
+
     pub fn needs_positions(&self) -> bool {
         !self.phrases.is_empty()
     }

@@ -125,6 +125,16 @@ fn shortlist_holds_the_nearest_vectors_and_few_others() {
 }
 
 #[test]
+fn identical_vectors_all_stay_candidates() {
+    for (metric, value) in [(Metric::Cosine, 1.0), (Metric::Dot, 0.0), (Metric::Euclidean, 0.0)] {
+        let vectors = vec![encode_values([value; 4]); 17_000];
+        let query = QueryVector::new(metric, vectors[0].clone());
+        let candidates = find_candidates(&build_index(metric, &vectors), &query, 3).unwrap();
+        assert_eq!(candidates.len(), vectors.len(), "{metric:?}");
+    }
+}
+
+#[test]
 fn a_vector_whose_code_overflows_stays_a_candidate() {
     let mut vectors = generate_vectors(500, 8, 0.0, 1e-20);
     vectors[1] = encode_values([f32::MAX; 8]);

@@ -20,8 +20,9 @@ pub(crate) use self::exact::parse_query_vector;
 use crate::prefetch::{overlap_prefetch, prefetch_rows};
 use crate::search::{Hit, keep_best_hits};
 
-/// A search whose allowed vectors are at most this large is exact: it takes about 30 microseconds.
+/// A search whose allowed vectors are within both of these limits is exact, at next to no cost.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
+const MAX_EXACT_SEARCH_ROW_COUNT: usize = 4096;
 /// With more allowed rows than this, a fused search reranks only twice as many rows as it returns.
 /// An estimate moves a lower row by a few ranks, which hardly changes its share of a fused score.
 const MAX_FULLY_RERANKED_ROW_COUNT: usize = 4096;
@@ -50,8 +51,9 @@ pub(crate) async fn search_vector(
     let row_counts: Vec<usize> =
         (0..allowed.len()).map(|i| search.count_rows(i, &allowed[i])).collect();
     let row_count: usize = row_counts.iter().sum();
-    let is_exact = query.exact
-        || row_count <= (MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes()).max(2 * limit);
+    let max_exact_count =
+        MAX_EXACT_SEARCH_ROW_COUNT.min(MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes());
+    let is_exact = query.exact || row_count <= max_exact_count.max(2 * limit);
     let mut candidates = find_candidates(&search, allowed, &row_counts, limit, is_exact).await?;
     let exact_count = match hit_use {
         HitUse::Ranks { result_count } if row_count > MAX_FULLY_RERANKED_ROW_COUNT => {

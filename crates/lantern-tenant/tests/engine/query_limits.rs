@@ -76,3 +76,18 @@ async fn timeout_interrupts_a_query_that_never_waits_for_the_bucket() {
     assert_eq!(error.code, ErrorCode::Timeout, "{error}");
     assert!(error.message.contains("timeout_ms"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn text_queries_are_answered_up_to_their_limits() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({"body": "elm ".repeat(600)}))])).await;
+    for (mode, max_word_count) in [("any", 16_384), ("phrase", 512)] {
+        let create_query = |word_count| {
+            let text = json!({"field": "body", "query": "elm ".repeat(word_count), "match": mode});
+            json!({"type": "search", "text": text})
+        };
+        assert_eq!(count_items(&owner.query_one(create_query(max_word_count)).await), 1);
+        let result = owner.query(json!({"queries": [create_query(max_word_count + 1)]})).await;
+        assert_eq!(get_api_error(result).code, ErrorCode::LimitExceeded);
+    }
+}
