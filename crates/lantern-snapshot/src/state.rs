@@ -14,9 +14,9 @@ use lantern_run::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Snapshot;
 use crate::snapshot::SnapshotState;
 use crate::stored_marks::{self, StoredMarks};
+use crate::{PartId, Snapshot};
 
 const FORMAT_VERSION: u8 = 1;
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
@@ -64,6 +64,19 @@ pub struct EncodedState {
 }
 
 impl Snapshot {
+    /// Resolves the pending edge deletions of `part_id`, which [`Self::encode_state`] would do
+    /// otherwise. Every snapshot that derives from this one shares the result.
+    pub async fn resolve_edge_deletions(
+        &self,
+        part_id: PartId,
+        priority: Priority,
+    ) -> Result<(), RunError> {
+        let Some(part) = self.load_parts().await?.iter().find(|part| part.id == part_id) else {
+            return Ok(());
+        };
+        part.resolve_dead_edges(ReadOptions { priority, retain_in_memory: false }).await.map(drop)
+    }
+
     /// Encodes this snapshot, whose parts must all be in the bucket, for [`Self::open`].
     ///
     /// This resolves the pending edge deletions. Large marks are uploaded to `marks_key`, which

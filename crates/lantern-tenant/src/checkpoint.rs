@@ -7,11 +7,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use lantern_api::{PinnedSnapshot, Position};
 use lantern_bucket::Priority;
 use lantern_run::Destination;
-use lantern_runtime::Pool;
+use lantern_runtime::{AbortOnDrop, Pool};
 use lantern_snapshot::{PartId, PartKind, PartStatistics};
 
 use crate::{
@@ -171,10 +171,15 @@ impl Engine {
             let _reservation = reserve_parts(&view, &groups.concat())?;
             drop((view_guard, freeze_guard));
 
+            let resolutions =
+                (parts.iter().filter(|part| groups.len() > 1 && part.kind == PartKind::Stored))
+                    .map(|part| self.start_edge_resolution(&view, part.id));
+            let resolutions = join_all(resolutions.collect::<Vec<_>>());
             let builds = groups.into_iter().map(|part_ids| {
                 self.merge_parts(&view, part_ids, self.create_destination(Priority::Checkpoint))
             });
-            match try_join_all(builds).await {
+            // Encoding the checkpoint repeats a resolution that has failed, and reports it.
+            match futures::join!(try_join_all(builds), resolutions).0 {
                 Ok(merges) => {
                     let view = self.replace_parts(view, &merges)?;
                     self.install_merges(&merges).await?;
@@ -191,6 +196,15 @@ impl Engine {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Finds the dead edges of a run beside the builds, instead of after them on one thread.
+    fn start_edge_resolution(&self, view: &View, part_id: PartId) -> AbortOnDrop<Result<()>> {
+        let view = view.clone();
+        let resolve = async move {
+            Ok(view.snapshot.resolve_edge_deletions(part_id, Priority::Checkpoint).await?)
+        };
+        self.spawn_task(Pool::Background, resolve).abort_on_drop()
     }
 
     /// Returns the encoding of the checkpoint's snapshot, which may upload its dead marks.

@@ -10,7 +10,7 @@ pub struct TenantOptions {
     /// A memtable of this size is checkpointed without being asked.
     pub checkpoint_bytes: u64,
     /// Commits are refused while the memtable, including the part being checkpointed, exceeds
-    /// this size. 20,000 commits/s of 4.7 kB fill 256 MiB in 2.8 s; a checkpoint takes under 1 s.
+    /// this size. 20,000 commits/s of 4.7 kB fill it in 3.9 s, so a checkpoint may take 1.9 s.
     pub max_memtable_bytes: u64,
     /// A checkpoint that must be quick builds several runs in parallel, of at least this size.
     pub checkpoint_run_bytes: u64,
@@ -53,7 +53,7 @@ impl Default for TenantOptions {
     fn default() -> Self {
         Self {
             checkpoint_bytes: 64 << 20,
-            max_memtable_bytes: 256 << 20,
+            max_memtable_bytes: 352 << 20,
             checkpoint_run_bytes: 16 << 20,
             build_bytes_per_second: 40 << 20,
             max_inline_merge_bytes: 16 << 20,
