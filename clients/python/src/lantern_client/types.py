@@ -9,9 +9,19 @@ from numpy.typing import NDArray
 Fields: TypeAlias = Mapping[str, Any]
 Filter: TypeAlias = Mapping[str, Any]
 Vector: TypeAlias = NDArray[np.floating[Any]] | Sequence[float] | str
-Nodes: TypeAlias = str | Sequence[str] | Mapping[Literal["ids"], Sequence[str]] | Mapping[Literal["query"], int]
 EdgeDeletion: TypeAlias = Literal["all", "out", "none"]
 Metric: TypeAlias = Literal["cosine", "dot", "euclidean"]
+
+
+class NodeIds(TypedDict):
+    ids: Sequence[str]
+
+
+class QueryReference(TypedDict):
+    query: int
+
+
+Nodes: TypeAlias = str | Sequence[str] | NodeIds | QueryReference
 
 
 class VectorField(TypedDict):
