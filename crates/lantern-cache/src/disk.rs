@@ -1,7 +1,8 @@
 //! The disk tier: one sparse file for each object, evicted whole in CLOCK order.
 //!
 //! Nothing is synced and nothing read from here is trusted: the caller verifies every block.
-//! Files that were written whole are reused after a restart; the others are deleted.
+//! Files that were written whole are reused after a restart; the others are deleted. A block's
+//! checksum does not say which object it belongs to, so a whole file ends with the object's id.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -9,7 +10,7 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -88,13 +89,15 @@ impl DiskTier {
         for path in paths {
             let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
             let Some((key, number, extension)) = parse_file_name(name) else { continue };
-            let object = ObjectHandle::new(key, fs::metadata(&path)?.len());
+            let size = fs::metadata(&path)?.len().saturating_sub(size_of::<u128>() as u64);
+            let object = ObjectHandle::new(key, size);
             let mut usage = tier.usage.lock();
             usage.next_file_number = usage.next_file_number.max(number + 1);
             let charge = object.size.next_multiple_of(ALLOCATION_UNIT);
             if extension == COMPLETE_EXTENSION
                 && usage.size + charge <= limit
                 && !usage.charges.contains_key(&object.key)
+                && read_object_id(&path, size).is_ok_and(|id| id == object.id)
             {
                 let file = tier.register_file(&mut usage, &object, number, charge);
                 file.is_complete.store(true, Ordering::Release);
@@ -149,6 +152,7 @@ impl DiskTier {
             file.pages[index / 64].fetch_or(1 << (index % 64), Ordering::Release);
         }
         if file.contains(&(0..object.size)) {
+            descriptor.write_all_at(&object.id.to_le_bytes(), object.size)?;
             let usage = self.usage.lock();
             let is_registered =
                 usage.charges.get(&object.key).is_some_and(|(other, _)| Arc::ptr_eq(other, &file));
@@ -304,6 +308,12 @@ fn parse_file_name(name: &str) -> Option<(String, u64, &str)> {
         fields.next().filter(|name| [COMPLETE_EXTENSION, PARTIAL_EXTENSION].contains(name))?;
     let number = fields.next()?.parse().ok().filter(|number| *number < 1 << 62)?;
     Some((fields.next()?.replace("%2F", "/").replace("%25", "%"), number, extension))
+}
+
+fn read_object_id(path: &Path, offset: u64) -> io::Result<u128> {
+    let mut id = [0; size_of::<u128>()];
+    File::open(path)?.read_exact_at(&mut id, offset)?;
+    Ok(u128::from_le_bytes(id))
 }
 
 fn get_page_indexes(range: &Range<u64>) -> Range<usize> {

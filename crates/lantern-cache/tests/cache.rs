@@ -132,6 +132,23 @@ async fn damaged_disk_copy_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn file_with_the_content_of_another_object_is_not_adopted() {
+    let fixture = Fixture::new();
+    let objects = ["first", "second"].map(|key| fixture.store_object(key, 10));
+    let cache = fixture.open_cache(1 << 30);
+    for object in &objects {
+        cache.insert_object(&object.handle, object.content.clone()).await;
+    }
+    let paths = fixture.list_files();
+    fs::copy(&paths[0], &paths[1]).unwrap();
+    let cache = fixture.open_cache(1 << 30);
+    for object in &objects {
+        object.assert_blocks(&cache, &[0, 9], TRANSIENT).await;
+    }
+    assert_eq!(fixture.count_downloads(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_bucket_object_is_reported() {
     let fixture = Fixture::new();
     let TestObject { handle, content, ranges } = fixture.store_object("key", 10);

@@ -91,11 +91,12 @@ impl S3 for Operations {
             return Err(report_error(&request, self.store.fail_request(admitted, error).await));
         }
         let upload = receive_upload(&mut request).await?;
-        let body = self.store.get_persistence().write_body(upload.chunks).await;
+        let size = upload.content.len() as u64;
+        let body = self.store.get_persistence().write_body(upload.content).await;
         let object = StoredObject {
             body: body.map_err(report_disk_error)?,
             etag: upload.etag,
-            size: upload.size,
+            size,
             modification_time: SystemTime::now(),
         };
         let output = PutObjectOutput { e_tag: format_etag(&object), ..Default::default() };

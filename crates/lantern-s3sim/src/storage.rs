@@ -142,17 +142,14 @@ impl Storage {
     }
 
     /// Stores the body of a PUT that has not taken effect yet.
-    pub(crate) async fn write_body(&self, chunks: Vec<Bytes>) -> io::Result<Body> {
-        let Some(directory) = self.0.clone() else {
-            // The copy also releases the larger receive buffers that the chunks point into.
-            return Ok(Body::Memory(spawn_blocking(move || chunks.concat().into()).await?));
-        };
+    pub(crate) async fn write_body(&self, content: Bytes) -> io::Result<Body> {
+        let Some(directory) = self.0.clone() else { return Ok(Body::Memory(content)) };
         let write_file = move || {
             let number = directory.next_file_number.fetch_add(1, SeqCst);
             let path = directory.objects_path.join(number.to_string());
             let body = Arc::new(BodyFile { number, path, is_in_journal: AtomicBool::new(false) });
             let mut file = File::create(&body.path)?;
-            chunks.iter().try_for_each(|chunk| file.write_all(chunk))?;
+            file.write_all(&content)?;
             if directory.is_synced {
                 file.sync_data()?;
             }

@@ -14,8 +14,7 @@ use s3s::{
 use twox_hash::XxHash3_128;
 
 pub(crate) struct Upload {
-    pub(crate) chunks: Vec<Bytes>,
-    pub(crate) size: u64,
+    pub(crate) content: Bytes,
     /// A 128-bit XXH3 of the content. MD5 would take more than a core at the benchmarks' rate.
     pub(crate) etag: Etag,
 }
@@ -47,7 +46,9 @@ pub(crate) async fn receive_upload(request: &mut S3Request<PutObjectInput>) -> S
     };
     let mut md5_hasher = is_declared("content-md5").then(Md5::new);
     let mut etag_hasher = XxHash3_128::new();
-    let (mut chunks, mut size) = (Vec::new(), 0);
+    // Copying each chunk lets the connection reuse its buffer. Keeping the chunks would make every
+    // read touch new pages, and zeroing those costs more than everything else here.
+    let mut content = Vec::with_capacity(request.input.content_length.unwrap_or(0) as usize);
     while let Some(body) = &mut request.input.body
         && let Some(chunk) = body.next().await
     {
@@ -55,9 +56,9 @@ pub(crate) async fn receive_upload(request: &mut S3Request<PutObjectInput>) -> S
         hasher.update(&chunk);
         md5_hasher.iter_mut().for_each(|hasher| hasher.update(&chunk));
         etag_hasher.write(&chunk);
-        size += chunk.len() as u64;
-        chunks.push(chunk);
+        content.extend_from_slice(&chunk);
     }
+    let size = content.len() as u64;
     if request.input.content_length.is_some_and(|length| length as u64 != size) {
         return Err(s3_error!(IncompleteBody, "the body has only {size} bytes"));
     }
@@ -77,5 +78,8 @@ pub(crate) async fn receive_upload(request: &mut S3Request<PutObjectInput>) -> S
             return Err(s3_error!(BadDigest, "{name} does not match the body, which has {actual}"));
         }
     }
-    Ok(Upload { chunks, size, etag: Etag::new(format!("{:032x}", etag_hasher.finish_128())) })
+    Ok(Upload {
+        content: content.into(),
+        etag: Etag::new(format!("{:032x}", etag_hasher.finish_128())),
+    })
 }
