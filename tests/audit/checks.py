@@ -263,14 +263,15 @@ def check_errors(record: Record, report: Report) -> None:
 
 def check_record(record: Record) -> Report:
     report = Report()
-    for tenant in record.tenants:
+    for tenant in record.tenants + record.sparse_tenants:
         exchanges = [exchange for exchange in record.exchanges if exchange.tenant == tenant]
         exchanges.sort(key=lambda exchange: exchange.start_time)
         checker = TenantChecker(exchanges, report)
         checker.check_commit_order()
         checker.check_read_positions()
         checker.replay_log()
-        check_availability(record, exchanges, report)
+        if tenant in record.tenants:
+            check_availability(record, exchanges, report)
     check_lifecycles(record, report)
     check_errors(record, report)
     return report

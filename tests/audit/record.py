@@ -57,6 +57,8 @@ class Fault:
 @dataclass
 class Record:
     tenants: list[str] = field(default_factory=list)
+    # Each has one sequential client, whose commits have no receipts.
+    sparse_tenants: list[str] = field(default_factory=list)
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     load_start_time: float = 0.0

@@ -57,6 +57,8 @@ def build_client_loops(state: SharedState, seed: int) -> list[tuple[Callable[[],
         loops.append((Lifecycle(state, f"{seed}-lifecycle-{index}").run_lifecycle, 0.1))
     for tenant in state.recorder.record.tenants:
         loops.append((functools.partial(Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT).send_probe, tenant), 0.2))
+    for tenant in state.recorder.record.sparse_tenants:
+        loops.append((functools.partial(Workload(state, f"{seed}-{tenant}", LONG_TIMEOUT).run_sparse_step, tenant), 0))
     return loops
 
 
@@ -133,19 +135,21 @@ def read_final_state(state: SharedState, client: Workload) -> None:
         ]
     for future in futures:
         future.result()
-    for tenant in record.tenants:
+    for tenant in record.tenants + record.sparse_tenants:
         client.send_until_answered(tenant, "POST", "/query", client.generate_query(tenant))
+    for tenant in record.tenants:
         if not any(client.read_pages(tenant, RECEIPT_SCAN, {}, 0) for _ in range(3)):
             raise RuntimeError(f"the final scan of {tenant} failed: {record.exchanges[-1].format_summary()}")
 
 
 def run_scenario(options: Options) -> Record:
     record = Record(tenants=[f"tenant-{index}" for index in range(TENANT_COUNT)])
+    record.sparse_tenants = [f"sparse-{index}" for index in range(TENANT_COUNT)]
     with contextlib.closing(Cluster(options.executable, options.directory, options.layout)) as cluster:
         cluster.start_nodes(NODE_COUNT)
         state = SharedState(cluster, Recorder(record))
         injector = Injector(state, f"{options.seed}-injector", LONG_TIMEOUT)
-        for tenant in record.tenants:
+        for tenant in record.tenants + record.sparse_tenants:
             injector.create_tenant(tenant)
         apply_load_and_faults(state, injector, options)
         if options.erasure_timeout:

@@ -171,6 +171,15 @@ class Workload(Client):
             # The checker ignores a field whose drop has no known position, so writers move on to another.
             self.state.note_index += 1
 
+    def run_sparse_step(self, tenant: str) -> None:
+        """Mixes single operations with maintenance, so that many runs lack rows, edges, vectors or postings."""
+        route = self.random.choices(["/commit", "/query", "/checkpoint", "/compact"], [60, 15, 20, 5])[0]
+        body = self.generate_query(tenant) if route == "/query" else {}
+        if route == "/commit":
+            operation = self.random.choice(self.generate_operations())
+            body = {"request_id": self.create_request_id(), "operations": [operation]}
+        self.send_until_answered(tenant, "POST", route, body)
+
     def send_probe(self, tenant: str) -> None:
         """Commits through a node without a fault; the gaps between acknowledgements measure availability."""
         self.send(tenant, "POST", "/commit", self.build_commit([]), node=self.choose_node(impaired_probability=0))
