@@ -3,6 +3,7 @@
 import argparse
 import os
 import shutil
+import signal
 import sys
 import tempfile
 from collections import Counter
@@ -30,6 +31,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
+    # Unwinding the stack stops the nodes and the simulator.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = None
     if arguments.record:
         record = Record.load(arguments.record)
