@@ -35,6 +35,32 @@ pub(crate) fn draw_client_timeout(cluster: &SimulatedCluster) -> Duration {
     }
 }
 
+impl SimulatedCluster {
+    /// Repeats a request on random nodes until it has a final reply.
+    pub(crate) async fn repeat_request(
+        &self,
+        tenant: &TenantName,
+        operation: &TenantOperation,
+        body: &[u8],
+    ) -> NodeReply {
+        loop {
+            match self
+                .send_request(
+                    self.choose_node(),
+                    tenant,
+                    operation,
+                    body,
+                    draw_client_timeout(self),
+                )
+                .await
+            {
+                Ok(reply) if reply.status < 429 => return reply,
+                _ => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct TenantClient {
     pub(crate) cluster: SimulatedCluster,
@@ -53,25 +79,10 @@ impl TenantClient {
         Self { cluster, name, workload: Arc::new(Mutex::new(workload)), unix_time_origin }
     }
 
-    /// Repeats an operation on any node until it succeeds, and returns the reply.
-    pub(crate) async fn repeat_operation(
-        &self,
-        operation: TenantOperation,
-        body: &[u8],
-    ) -> NodeReply {
-        loop {
-            let node = self.cluster.choose_node();
-            match self.cluster.send_request(node, &self.name, &operation, body, LONG_TIMEOUT).await
-            {
-                Ok(reply) if reply.status < 429 => return reply,
-                _ => sleep(RETRY_DELAY).await,
-            }
-        }
-    }
-
     pub(crate) async fn create_tenant(&self) {
         let schema = self.workload.lock().get_schema();
-        let reply = self.repeat_operation(TenantOperation::PutSchema, &schema).await;
+        let reply =
+            self.cluster.repeat_request(&self.name, &TenantOperation::PutSchema, &schema).await;
         if reply.status >= 300 {
             self.cluster.recorder.record_failure(format!("cannot create {}: {reply:?}", self.name));
         }

@@ -22,6 +22,8 @@ pub struct Configuration {
     pub has_maintenance_calls: bool,
     /// Whether one more tenant is repeatedly deleted and recreated.
     pub has_recreated_tenant: bool,
+    /// The number of clients of one more tenant, which is compared with the reference model.
+    pub mirrored_client_count: usize,
     pub has_disk_caches: bool,
     /// The bucket's behaviour until the faults end; it is `standard` afterwards.
     pub bucket_profile: FaultProfile,
@@ -45,6 +47,7 @@ impl Configuration {
             max_call_interval: Duration::from_millis(600),
             has_maintenance_calls: false,
             has_recreated_tenant: false,
+            mirrored_client_count: 0,
             has_disk_caches: false,
             bucket_profile: FaultProfile::STANDARD,
             scheduling_jitter: (0.0, Duration::ZERO),
@@ -75,6 +78,7 @@ impl Configuration {
             max_call_interval: random.draw_duration(150..3000),
             has_maintenance_calls: random.draw_flag(0.7),
             has_recreated_tenant: random.draw_flag(0.4),
+            mirrored_client_count: random.choose(&[0, 0, 2, 6]),
             has_disk_caches: random.draw_flag(0.2),
             bucket_profile: draw_bucket_profile(random),
             scheduling_jitter: (random.choose(&[0.0, 0.01, 0.05]), max_jitter),

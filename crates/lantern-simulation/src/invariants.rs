@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use lantern_api::{Position, TenantName};
 use lantern_log::{
-    Manifest, STREAM_PREFIX, Slot, StreamId,
+    Manifest, ManifestState, STREAM_PREFIX, Slot, StreamId,
     format::{Segment, SlotObject, StoredRecord, decode_trim},
     get_blob_key,
 };
@@ -49,7 +49,12 @@ impl SimulatedCluster {
 
     /// A manifest may cover only durable records, and may not bind beyond an empty or sealed slot.
     pub(crate) fn check_manifest_write(&self, manifest: &Manifest) {
-        self.check_reported_position(&manifest.tenant, manifest.checkpoint_position, "a manifest");
+        // The manifest that replaces a tombstone is itself the record at its position.
+        let current = self.inspect_manifest(&manifest.tenant);
+        let own_record_count =
+            u64::from(current.is_some_and(|current| current.state == ManifestState::Deleted));
+        let position = Position(manifest.checkpoint_position.0.saturating_sub(own_record_count));
+        self.check_reported_position(&manifest.tenant, position, "a manifest");
         let Some(binding) = manifest.binding else { return };
         let mut skipped_slots = self.read_trim(binding.stream).iterate_until(binding.first_slot);
         if let Some(slot) =

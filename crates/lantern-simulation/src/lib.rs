@@ -15,6 +15,7 @@ mod interceptor;
 mod invariants;
 mod lifecycle;
 mod maintenance;
+mod mirrored;
 mod recorder;
 mod schedule;
 mod simulation;

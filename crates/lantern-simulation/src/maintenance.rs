@@ -77,7 +77,11 @@ impl MaintenanceClient {
     pub(crate) async fn audit_snapshot(&mut self) {
         if let Some((position, _)) = self.pin {
             let body = create_snapshot_query(position).to_string();
-            let reply = self.client.repeat_operation(TenantOperation::Query, body.as_bytes()).await;
+            let reply = self
+                .client
+                .cluster
+                .repeat_request(&self.client.name, &TenantOperation::Query, body.as_bytes())
+                .await;
             self.check_reply(&TenantOperation::Query, reply);
         }
     }

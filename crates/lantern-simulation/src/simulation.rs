@@ -14,7 +14,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Configuration, DiskState, Fault, Report, SimulatedCluster, clients::TenantClient,
-    lifecycle::LifecycleClient, maintenance::MaintenanceClient, recorder::Recorder,
+    lifecycle::LifecycleClient, maintenance::MaintenanceClient, mirrored::MirroredClient,
+    recorder::Recorder,
 };
 
 /// The longest time for which a tenant may refuse writes while the bucket is healthy.
@@ -89,6 +90,7 @@ pub struct Simulation {
     pub cluster: SimulatedCluster,
     pub(crate) clients: Vec<TenantClient>,
     pub(crate) lifecycle_client: Option<LifecycleClient>,
+    pub(crate) mirrored_client: Option<MirroredClient>,
     pub(crate) maintenance_tasks: Vec<Task<MaintenanceClient>>,
     /// Cancelled when the load ends.
     pub(crate) stop: CancellationToken,
@@ -125,7 +127,14 @@ impl Simulation {
         for client in lifecycle_client.iter().chain(&lifecycle_client) {
             runtime.spawn(client.clone().run_calls(stop.clone()));
         }
-        Self { cluster, clients, lifecycle_client, maintenance_tasks, stop }
+        let mut mirrored_client = None;
+        if configuration.mirrored_client_count > 0 {
+            let client = mirrored_client.insert(MirroredClient::create_tenant(&cluster).await);
+            for _ in 0..configuration.mirrored_client_count {
+                runtime.spawn(client.clone().run_calls(stop.clone()));
+            }
+        }
+        Self { cluster, clients, lifecycle_client, mirrored_client, maintenance_tasks, stop }
     }
 
     /// Stops the clients from starting new calls.
@@ -181,7 +190,7 @@ impl Simulation {
         let initial_count = count_claims();
         sleep(3 * MAX_OUTAGE).await;
         let claim_count = count_claims() - initial_count;
-        if claim_count > self.clients.len() + usize::from(self.lifecycle_client.is_some()) {
+        if claim_count > self.cluster.inspect_keys(lantern_log::MANIFEST_PREFIX).len() {
             recorder
                 .record_failure(format!("liveness: {claim_count} takeovers in a healthy cluster"));
         }

@@ -4,14 +4,14 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use indicatif::ProgressBar;
-use lantern_api::TenantOperation;
+use lantern_api::{TenantName, TenantOperation};
 use lantern_log::{STREAM_PREFIX, StreamId};
 use lantern_node::TenantOptions;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Simulation, clients::TenantClient, invariants::parse_slot_key, maintenance::MaintenanceClient,
-    trap::is_data_key,
+    mirrored::MirroredClient, trap::is_data_key,
 };
 
 /// The time in which a healthy cluster must answer the calls of an audit.
@@ -47,12 +47,19 @@ impl Simulation {
             self.audit_tenants(&mut maintenance_clients).await;
         }
         self.clients.iter().for_each(TenantClient::check_history);
+        self.mirrored_client.iter().for_each(MirroredClient::check_history);
         self.lifecycle_client.iter().for_each(|client| client.check_history());
         if is_intact && !random.has_failures() && random.draw_flag(0.25) {
             self.check_deletion().await;
         }
         let stored_keys = cluster.store.inspect_keys("");
         tracing::info!(target: "simulation", "the bucket holds {stored_keys:#?}");
+    }
+
+    /// Returns the tenants that exist throughout the run.
+    fn list_lasting_tenants(&self) -> Vec<TenantName> {
+        let mirrored_tenant = self.mirrored_client.iter().map(|client| client.name.clone());
+        self.list_tenants().into_iter().chain(mirrored_tenant).collect()
     }
 
     /// Kills every node and starts one on a fresh host, which has only the bucket to go by.
@@ -79,6 +86,7 @@ impl Simulation {
         };
         let audit = async {
             join_all(self.clients.iter().map(audit_tenant)).await;
+            join_all(self.mirrored_client.iter().map(MirroredClient::audit_tenant)).await;
             join_all(maintenance_clients.iter_mut().map(MaintenanceClient::audit_snapshot)).await;
             if let Some(client) = &self.lifecycle_client {
                 client.repeat_operation(TenantOperation::Query).await;
@@ -94,9 +102,12 @@ impl Simulation {
     /// Runs `lantern verify` beside the live cluster. It reads every object that a manifest needs.
     async fn verify_bucket(&self) {
         let bucket = self.cluster.store.create_client("verify").open_bucket(&self.cluster.runtime);
-        let result =
-            lantern_verify::verify_bucket(&bucket, self.list_tenants(), &ProgressBar::hidden())
-                .await;
+        let result = lantern_verify::verify_bucket(
+            &bucket,
+            self.list_lasting_tenants(),
+            &ProgressBar::hidden(),
+        )
+        .await;
         if !result.as_ref().is_ok_and(|report| report.damaged_objects.is_empty()) {
             self.cluster.recorder.record_failure(format!("verify: {result:?}"));
         }
@@ -143,11 +154,13 @@ impl Simulation {
     async fn check_deletion(&self) {
         // An object that lands after the last listing of its tenant is outside the promise.
         sleep(self.get_max_hold().max(MAX_SWEPT_HOLD)).await;
-        let delete_tenant = |client: &TenantClient| {
-            let client = client.clone();
-            async move { client.repeat_operation(TenantOperation::Delete, b"").await }
-        };
-        join_all(self.clients.iter().map(delete_tenant)).await;
+        let tenants = self.list_lasting_tenants();
+        join_all(
+            tenants
+                .iter()
+                .map(|tenant| self.cluster.repeat_request(tenant, &TenantOperation::Delete, b"")),
+        )
+        .await;
         if let Some(client) = &self.lifecycle_client {
             // A lowered delay lets the listings after an earlier delete precede a late PUT, so the
             // tenant is created and deleted once more.
