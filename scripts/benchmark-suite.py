@@ -26,13 +26,13 @@ SCENARIOS = {
     "tenth": "peak --rate 2500",
     "dedicated": "peak --layout dedicated",
     "secured": "peak",
-    "one-node": "peak --nodes 1 --node-flags '--cores 2'",
+    "one-node": "peak --nodes 1 --node-cpus 0,1",
     "kill": f"{TAKEOVER} --fault kill",
     "kill-hottest": f"{TAKEOVER} --fault kill --victim hottest",
     "pause": f"{TAKEOVER} --fault pause",
     "partition": f"{TAKEOVER} --fault partition",
     "brown-out": f"{TAKEOVER} --fault brown-out --fault-duration 10",
-    "hot-tenant": "peak --hot-tenant-rate 20000 --rate 5000",
+    "hot-tenant": "peak --hot-tenant-rate 20000 --rate 5000 --node-flags '--cores 8'",
     "churn": "churn --settle 120",
 }
 

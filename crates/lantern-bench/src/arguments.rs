@@ -143,6 +143,9 @@ pub struct LocalArguments {
     /// More flags for `lantern serve`, separated by spaces.
     #[arg(long, value_name = "FLAGS", default_value = "", allow_hyphen_values = true)]
     pub node_flags: String,
+    /// Restricts every node to these CPUs, such as `0,1`. Needs `taskset`.
+    #[arg(long, value_name = "LIST")]
+    pub node_cpus: Option<String>,
     /// Flags for `lantern s3sim`, separated by spaces.
     #[arg(long, value_name = "FLAGS", default_value = "--in-memory", allow_hyphen_values = true)]
     pub simulator_flags: String,
@@ -255,6 +258,7 @@ impl BenchArguments {
             parts.extend(
                 local.profile_settings.clone().into_iter().chain(local.get_node_arguments()),
             );
+            parts.extend(local.node_cpus.iter().map(|cpus| format!("on CPUs {cpus}")));
             (local.nodes.unwrap_or(fitting_count), parts.join(" "))
         } else {
             (remote.url.len(), "running cluster".to_owned())

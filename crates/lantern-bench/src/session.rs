@@ -84,7 +84,7 @@ impl Session {
         if remote.url.is_empty() {
             let executable = local.executable.clone().map_or_else(std::env::current_exe, Ok)?;
             let mut node_arguments = local.get_node_arguments();
-            if !local.node_flags.contains("--cores") {
+            if !local.node_flags.contains("--cores") && local.node_cpus.is_none() {
                 // Each node would otherwise size its thread pools for the whole machine. Twice
                 // the even share leaves room for the busiest node.
                 let core_count =
@@ -101,6 +101,7 @@ impl Session {
                     .map(str::to_owned)
                     .collect(),
                 node_arguments,
+                node_cpus: local.node_cpus.clone(),
                 uses_proxies: arguments.faults.fault.iter().any(|fault| fault.needs_proxies()),
                 ..ClusterOptions::new(executable, data_directory)
             };

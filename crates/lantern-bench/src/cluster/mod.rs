@@ -39,6 +39,8 @@ pub struct ClusterOptions {
     pub simulator_arguments: Vec<String>,
     /// Extra arguments for `lantern serve`.
     pub node_arguments: Vec<String>,
+    /// The CPUs that the nodes may run on, as `taskset --cpu-list` takes them.
+    pub node_cpus: Option<String>,
     /// An S3 server to use instead of the simulator.
     pub external_bucket: Option<BucketDescription>,
     /// Routes peer traffic through proxies, which [`LocalCluster::partition_node`] needs.
@@ -57,6 +59,7 @@ impl ClusterOptions {
             seed: 0,
             simulator_arguments: Vec::new(),
             node_arguments: Vec::new(),
+            node_cpus: None,
             external_bucket: None,
             uses_proxies: false,
         }
@@ -180,6 +183,10 @@ impl LocalCluster {
             }
         };
         let mut command = Command::new(&self.options.executable);
+        if let Some(cpus) = &self.options.node_cpus {
+            command = Command::new("taskset");
+            command.args(["--cpu-list", cpus]).arg(&self.options.executable);
+        }
         command
             .args(["serve", "--bucket", &self.bucket.uri, "--endpoint", &self.bucket.url])
             .args(["--listen", &listen_address.to_string(), "--cache-dir"])

@@ -20,6 +20,7 @@ const PROBE_POLICY: RetryPolicy = RetryPolicy {
     max_attempts: u32::MAX,
     resend_interval: Duration::from_millis(500),
     always_resends: true,
+    max_backoff: Duration::from_millis(400),
 };
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);

@@ -16,8 +16,7 @@ use super::connection::create_delivery;
 use super::endpoint::{Credentials, Endpoint, Request};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_millis(400);
-/// The pause after a 429. `Retry-After` is never less.
+/// The least pause after a 429, as in `Retry-After`.
 const OVERLOAD_BACKOFF: Duration = Duration::from_secs(1);
 /// Attempts that another one overtook stay open for this long, so that the history includes a
 /// paused node's late reply.
@@ -48,6 +47,9 @@ pub struct RetryPolicy {
     pub resend_interval: Duration,
     /// Repeats it even if the node answers other requests.
     pub always_resends: bool,
+    /// The pause after a failed attempt doubles up to this, so that retries do not multiply the
+    /// traffic of an overloaded node.
+    pub max_backoff: Duration,
 }
 
 impl RetryPolicy {
@@ -57,6 +59,7 @@ impl RetryPolicy {
         max_attempts: u32::MAX,
         resend_interval: Duration::from_secs(20),
         always_resends: false,
+        max_backoff: Duration::from_secs(1),
     };
 }
 
@@ -148,7 +151,7 @@ impl Router {
         }
     }
 
-    /// Returns the observer's output, or the pause before the next attempt.
+    /// Returns the observer's output, or the least pause before the next attempt.
     async fn make_attempt<O: AttemptObserver>(
         self: Arc<Self>,
         endpoint: Arc<Endpoint>,
@@ -205,8 +208,9 @@ impl Router {
                     Err(_) if attempt_count >= policy.max_attempts && attempts.is_empty() => break None,
                     Err(pause) => {
                         let jitter = rand::random_range(1.0..1.5);
-                        wake_at = Instant::now() + pause.unwrap_or(backoff).mul_f64(jitter);
-                        (backoff, has_failed) = (MAX_BACKOFF.min(backoff * 2), true);
+                        backoff = backoff.max(pause.unwrap_or_default());
+                        wake_at = Instant::now() + backoff.mul_f64(jitter);
+                        (backoff, has_failed) = (policy.max_backoff.min(backoff * 2), true);
                     }
                 },
                 () = sleep_until(wake_at.min(deadline)) => {

@@ -33,6 +33,7 @@ const MAX_IN_FLIGHT_COUNT: usize = 120_000;
 /// Commits take tens of milliseconds, so batching their dispatch costs them little.
 const COMMIT_DISPATCH_INTERVAL: Duration = Duration::from_micros(500);
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// Four-model reads of rows that are being written, for each thousand commits. They are untimed.
 const RACING_READS_PER_THOUSAND_COMMITS: f64 = 1.0;
 const MIN_RACING_READ_RATE: f64 = 5.0;
@@ -110,6 +111,7 @@ impl Driver {
             max_attempts: self.settings.max_attempts.unwrap_or(u32::MAX),
             resend_interval: RESEND_INTERVAL,
             always_resends: false,
+            max_backoff: MAX_BACKOFF,
         }
     }
 
