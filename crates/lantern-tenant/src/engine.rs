@@ -75,6 +75,9 @@ pub(crate) enum Job {
 pub(crate) struct State {
     /// The snapshot at the applied position.
     pub view: View,
+    /// The newest fork of `view` that includes unconfirmed records, from which the next one
+    /// continues. Each `view` has a slot of its own, so a slow fork cannot outlive it here.
+    pub head_view: Arc<Mutex<Option<View>>>,
     pub recent: RecentRecords,
     /// The schema at the head, and the position of its last change.
     pub schema: Arc<TenantSchema>,
@@ -172,6 +175,7 @@ impl Engine {
         }
         let checkpoint = Checkpoint::new(&objects, view.clone(), stored.snapshot, &pins);
         let mut state = State {
+            head_view: Arc::default(),
             recent: RecentRecords::new(checkpoint_position),
             schema: view.snapshot.get_schema().clone(),
             schema_position: checkpoint_position,

@@ -60,7 +60,7 @@ impl Default for TenantOptions {
             max_run_count: 128,
             max_merge_count: 6,
             apply_record_count: 512,
-            freeze_row_count: 1024,
+            freeze_row_count: 2500,
             compaction: CompactionPolicy::default(),
             request_retention: Duration::from_secs(24 * 3600),
             cursor_retention: Duration::from_secs(600),

@@ -70,10 +70,11 @@ impl Engine {
         let mut state = self.state.lock();
         state.charge_indexes(usage);
         state.recent.set_applied_position(view.get_position());
-        let old_view = std::mem::replace(&mut state.view, view);
+        let old_views =
+            (std::mem::replace(&mut state.view, view), std::mem::take(&mut state.head_view));
         // Freeing a memtable takes milliseconds, which commits must not wait for.
         drop(state);
-        drop(old_view);
+        drop(old_views);
     }
 
     /// Returns a view that includes every write acknowledged before this call, on any node.

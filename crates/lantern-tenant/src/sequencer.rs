@@ -333,12 +333,19 @@ impl Engine {
     /// Returns a private view that includes the unconfirmed records, and the schema of the head.
     pub async fn fork_head(self: &Arc<Self>) -> Result<(View, Arc<TenantSchema>)> {
         self.start_freeze_if_due(&self.apply_confirmed().await?);
-        let (view, schema, records) = {
+        let (view, schema, records, slot) = {
             let state = self.state.lock();
-            let (start, end) = (state.view.get_position(), state.recent.get_head_position());
-            (state.view.clone(), state.schema.clone(), state.recent.get_records(start, end))
+            let view = state.head_view.lock().clone().unwrap_or_else(|| state.view.clone());
+            let records =
+                state.recent.get_records(view.get_position(), state.recent.get_head_position());
+            (view, state.schema.clone(), records, state.head_view.clone())
         };
-        Ok((view.apply_records(&records).await?, schema))
+        let view = view.apply_records(&records).await?;
+        let mut cached_view = slot.lock();
+        if cached_view.as_ref().is_none_or(|other| other.get_position() < view.get_position()) {
+            *cached_view = Some(view.clone());
+        }
+        Ok((view, schema))
     }
 
     /// Appends `record`. The caller holds the append gate. After an error it has no position.

@@ -45,7 +45,7 @@ pub struct TenantStatistics {
     pub dead_bytes: u64,
     /// Whether a release would end a cursor.
     pub has_cursors: bool,
-    /// Whether a release would end a cursor or interrupt a merge or a collection.
+    /// Whether a release would end a cursor, or delay a merge, a collection or a pin's expiry.
     pub is_busy: bool,
     /// The corruption that keeps checkpoints from finishing. Commits are refused with it.
     pub failure: Option<ApiError>,
@@ -231,6 +231,7 @@ impl Tenant {
             memtable_bytes: state.memtable.get_bytes(),
             row_count: state.view.snapshot.get_row_count(),
             is_busy: !state.cursors.is_empty()
+                || !state.pins.is_empty()
                 || state.is_job_running[Job::OrphanCollection as usize],
             has_cursors: !state.cursors.is_empty(),
             failure: state.failure.clone(),

@@ -149,3 +149,21 @@ async fn filter_matches_exactly_the_rows_before_its_position() {
     assert_eq!(deletion.affected, [100 + earlier_count]);
     assert_eq!(owner.count_rows(json!({"revision": 1})).await, 400 - earlier_count);
 }
+
+/// Each replacement deletes what the previous one of its document wrote, confirmed or not.
+#[tokio::test(start_paused = true)]
+async fn concurrent_document_replacements_leave_one_revision_each() {
+    let owner = &Owner::create().await;
+    let replace_document = |revision: u64| async move {
+        tokio::time::sleep(std::time::Duration::from_millis(revision)).await;
+        let document = revision % 20;
+        let mut operations = vec![json!({"op": "delete_where", "filter": {"document": document}})];
+        let create_chunk =
+            |index| upsert(&format!("{revision}:{index}"), json!({"document": document}));
+        operations.extend((0..16).map(create_chunk));
+        owner.commit(operations.into()).await.affected[0]
+    };
+    let deleted_counts = join_all((0..1000).map(replace_document)).await;
+    assert_eq!(deleted_counts.iter().sum::<u64>(), 16 * 980);
+    assert_eq!(owner.tenant.describe("node").await.unwrap().row_count, 16 * 20);
+}
