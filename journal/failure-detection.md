@@ -45,3 +45,12 @@ three of four nodes losing power, the worst tenant commits after 6.6 s.
 - **Five nodes took over instead of three.** Between a router's own suspicion and the majority, it asks
   another node to relay. That node saw the majority a moment later and took the tenant itself. A
   forwarded request now says whether its receiver is a relay or a successor.
+
+## Congestion
+
+With 40 million rows on 15 machines and no injected fault, 2,500 tenants were taken over in a minute.
+Queries on large cold tenants filled a node's link, its probes took over 1.5 s, and its successors were
+cold and filled theirs. A longer timeout for good would miss the target for pauses, so the timeout now
+rises to 4 s only after signs of congestion, and any reply counts as life. The price is that a real
+pause within 2 minutes of such a sign takes 2.5 s longer to detect. In the simulated test with one-way
+delays of up to 1.5 s no tenant moves. The downloads that caused it are paced too.

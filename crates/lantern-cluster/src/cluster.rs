@@ -23,6 +23,12 @@ const MIN_SUSPICIOUS_ATTEMPT_COUNT: u64 = 8;
 /// A majority that has deposed this node evicts it within this time.
 const DEPOSITION_RETENTION: Duration = Duration::from_secs(8);
 
+/// The longer probe timeout applies for this long after the last sign of congestion.
+const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
+
+/// A member that answers again this soon after it became unreachable was only slow.
+const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
+
 /// The timing of failure detection.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -31,6 +37,9 @@ pub struct ClusterOptions {
     /// A peer that does not answer a probe within this time is unreachable. A paused node is
     /// detected after at most the interval plus this timeout, and a crashed process at once.
     pub probe_timeout: Duration,
+    /// Replaces `probe_timeout` after slow probes or a false suspicion. A congested node's tenants
+    /// would congest their cold successors in turn, so then a late takeover is the lesser harm.
+    pub congested_probe_timeout: Duration,
 }
 
 impl Default for ClusterOptions {
@@ -38,6 +47,7 @@ impl Default for ClusterOptions {
         Self {
             probe_interval: Duration::from_millis(250),
             probe_timeout: Duration::from_millis(1500),
+            congested_probe_timeout: Duration::from_millis(4000),
         }
     }
 }
@@ -84,6 +94,9 @@ pub(crate) struct State {
     pub is_polling_write: bool,
     pub has_left: bool,
     deposition_expiry: Duration,
+    congestion_expiry: Duration,
+    /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
+    suspicion_times: BTreeMap<NodeId, Duration>,
     last_bucket_trouble: Duration,
     /// The bucket stall as of the last tick. It grows by one interval a tick, so that it does not
     /// include a pause of this process.
@@ -99,6 +112,8 @@ pub(crate) struct PeerState {
     pub observation: Observation,
     /// Whether any probe has been answered. Until then the peer is only assumed to be reachable.
     pub has_replied: bool,
+    /// Whether it has answered another message since its prober last looked.
+    has_other_reply: bool,
     probe_request: Arc<Notify>,
     _prober: AbortOnDrop<()>,
 }
@@ -165,6 +180,48 @@ impl Cluster {
     pub fn request_probe(&self, id: NodeId) {
         if let Some(peer) = self.0.state.lock().peers.get(&id) {
             peer.probe_request.notify_one();
+        }
+    }
+
+    /// Records that `id` has answered a message other than a probe, which shows that it is alive.
+    pub fn record_reply(&self, id: NodeId) {
+        if let Some(peer) = self.0.state.lock().peers.get_mut(&id) {
+            peer.has_other_reply = true;
+        }
+    }
+
+    pub(crate) fn take_reply_flag(&self, id: NodeId) -> bool {
+        let mut state = self.0.state.lock();
+        state.peers.get_mut(&id).is_some_and(|peer| std::mem::take(&mut peer.has_other_reply))
+    }
+
+    /// A peer's first reply, and its first after a partition, are slow for other reasons.
+    pub(crate) fn record_slow_reply(&self, id: NodeId) {
+        let mut state = self.0.state.lock();
+        if state
+            .peers
+            .get(&id)
+            .is_some_and(|peer| peer.has_replied && !peer.observation.is_unreachable)
+        {
+            self.record_congestion(&mut state);
+        }
+    }
+
+    fn record_congestion(&self, state: &mut State) {
+        if !self.is_congested(state) {
+            tracing::info!("members answer slowly; failure detection waits longer");
+        }
+        state.congestion_expiry = self.0.runtime.now() + CONGESTION_RETENTION;
+    }
+
+    fn is_congested(&self, state: &State) -> bool {
+        self.0.runtime.now() < state.congestion_expiry
+    }
+
+    pub(crate) fn get_probe_timeout(&self) -> Duration {
+        match self.is_congested(&self.0.state.lock()) {
+            true => self.0.options.congested_probe_timeout,
+            false => self.0.options.probe_timeout,
         }
     }
 
@@ -237,6 +294,7 @@ impl Cluster {
                 PeerState {
                     observation: Observation::default(),
                     has_replied: false,
+                    has_other_reply: false,
                     probe_request,
                     _prober: self.0.runtime.spawn(prober).abort_on_drop(),
                 }
@@ -267,11 +325,18 @@ impl Cluster {
     }
 
     pub(crate) fn record_reachability(&self, id: NodeId, is_reachable: bool) {
-        let mut state = self.0.state.lock();
+        let (mut state, now) = (self.0.state.lock(), self.0.runtime.now());
+        state.suspicion_times.retain(|_, time| now - *time < MAX_CONGESTED_ABSENCE);
+        if is_reachable && state.suspicion_times.remove(&id).is_some() {
+            self.record_congestion(&mut state);
+        }
         let Some(peer) = state.peers.get_mut(&id) else { return };
         peer.has_replied |= is_reachable;
         if peer.observation.is_unreachable == is_reachable {
             peer.observation.is_unreachable = !is_reachable;
+            if !is_reachable && peer.has_replied {
+                state.suspicion_times.insert(id, now);
+            }
             tracing::info!(node_id = %id, is_reachable, "the reachability of a member changed");
             self.broadcast_report(&mut state);
         }
@@ -323,8 +388,11 @@ impl Cluster {
                 if state.pending_poll_start.is_none() && self.has_unanswered_puts() {
                     self.0.poll_request.notify_one();
                 }
-                state.counted_bucket_stall = (self.measure_bucket_stall(&state))
-                    .min(state.counted_bucket_stall + self.0.options.probe_interval);
+                // Congestion delays bucket requests too, so a stall then counts at half its length.
+                let step =
+                    self.0.options.probe_interval / if self.is_congested(&state) { 2 } else { 1 };
+                state.counted_bucket_stall =
+                    (self.measure_bucket_stall(&state)).min(state.counted_bucket_stall + step);
                 self.publish_view(&state);
                 if tick % TICKS_PER_NOMINATION == 0 {
                     state.successors = self.get_view().nominate_successors(&self.0.local);

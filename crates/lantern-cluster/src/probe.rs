@@ -14,6 +14,10 @@ pub const PROBE_TAG: u8 = 0;
 /// A connection that is reset this many times in a row counts as unreachable.
 const MAX_RESET_COUNT: u32 = 3;
 
+/// The timer wake-ups in one probe timeout, and the number after which a reply shows congestion.
+const WAKE_UP_COUNT: u32 = 10;
+const SLOW_WAKE_UP_COUNT: u32 = 4;
+
 /// The least time between two probes of one peer, however many are requested.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -110,19 +114,24 @@ impl Cluster {
     }
 
     /// Returns `None` on a timeout. The timeout is a count of this process's own timer wake-ups, so
-    /// a process that was paused or starved of CPU does not blame its peers for the delay.
+    /// a process that was paused or starved of CPU does not blame its peers for the delay. A reply
+    /// to any other message restarts it.
     async fn send_probe(&self, peer: &Peer) -> Option<Result<ProbeMessage, TransportError>> {
         let message = self.create_probe_message(u64::MAX).encode();
         let mut reply = pin!(self.0.transport.send(&peer.address, message));
-        const WAKE_UP_COUNT: u32 = 10;
-        for _ in 0..WAKE_UP_COUNT {
-            let step = self.0.options.probe_timeout / WAKE_UP_COUNT;
+        let step = self.0.options.probe_timeout / WAKE_UP_COUNT;
+        let mut silent_count = 0;
+        while step * silent_count < self.get_probe_timeout() {
             if let Ok(reply) = tokio::time::timeout(step, &mut reply).await {
+                if reply.is_ok() && silent_count >= SLOW_WAKE_UP_COUNT {
+                    self.record_slow_reply(peer.id);
+                }
                 return Some(reply.and_then(|bytes| {
                     ProbeMessage::decode(&bytes)
                         .ok_or_else(|| TransportError::Unknown("malformed probe reply".into()))
                 }));
             }
+            silent_count = if self.take_reply_flag(peer.id) { 1 } else { silent_count + 1 };
         }
         None
     }

@@ -60,7 +60,7 @@ pub struct Manifest {
     pub epoch: Epoch,
     /// The epoch that created the tenant; a tenant recreated after a delete has a higher one.
     pub incarnation: Epoch,
-    /// `None` when released or deleted.
+    /// `None` when deleted. A released tenant may name its last owner, as a hint for placement.
     pub owner: Option<NodeIdentity>,
     pub state: ManifestState,
     pub binding: Option<Binding>,
@@ -93,7 +93,7 @@ impl Manifest {
             |extent: &Extent| extent.binding.epoch == epoch && position <= extent.last_position;
         position > self.checkpoint_position
             && (epoch > self.epoch
-                || (epoch == self.epoch && self.owner.is_some())
+                || (epoch == self.epoch && self.binding.is_some())
                 || self.binding.is_some_and(|binding| binding.epoch == epoch)
                 || self.closed_extents.iter().any(is_in_extent))
     }

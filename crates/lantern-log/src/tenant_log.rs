@@ -276,7 +276,8 @@ impl TenantLog {
             binding.first_slot = queue.get_first_replay_slot(Some(self.0.queue_id), position);
             Priority::Checkpoint
         } else {
-            (next.owner, next.binding) = (None, None);
+            next.binding = None;
+            next.owner = next.owner.filter(|_| state == ManifestState::Released);
             // The next owner waits for no lease, and this write can land at any later time.
             if !Mutation::ResumeAfterUnknownRelease.is_active() {
                 writer.depose_tenant(self.0.queue_id);

@@ -38,6 +38,8 @@ pub(crate) enum Acquisition {
 pub(crate) struct Intent {
     /// This node has been chosen as the successor of that one.
     pub failed_owner: Option<NodeId>,
+    /// The last owner has released the tenant for this node.
+    pub is_move: bool,
     /// Create the tenant with this schema, in place of this tombstone.
     pub creation: Option<(Schema, Option<Arc<StoredManifest>>)>,
 }
@@ -106,7 +108,18 @@ impl Node {
                 return Ok(Acquisition::Absent(tombstone.map(Arc::new)));
             }
         };
-        let owner = manifest.owner.as_ref().map(convert_identity);
+        let mut owner = manifest.owner.as_ref().map(convert_identity);
+        if let Some(last_owner) = owner.take_if(|_| manifest.state == ManifestState::Released) {
+            // Its disk cache may still be warm, also after a restart.
+            let view = self.0.cluster.get_view();
+            let member =
+                view.iterate_available().find(|member| member.peer.address == last_owner.address);
+            if let Some(member) =
+                member.filter(|member| member.peer != *self.get_local() && !intent.is_move)
+            {
+                return Ok(Acquisition::OwnedBy(member.peer.clone()));
+            }
+        }
         if let Some(owner) = owner.as_ref().filter(|owner| owner.id != self.get_local().id)
             && !self.is_successor(owner, tenant, intent.failed_owner).await?
         {

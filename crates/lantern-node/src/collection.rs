@@ -293,7 +293,9 @@ impl Node {
                             unreferenced_streams.remove(&stream);
                         }
                         let owner = manifest.owner.as_ref().map(|owner| NodeId(owner.instance_id));
-                        if owner.is_some_and(|owner| evicted_nodes.contains(&owner)) {
+                        if manifest.binding.is_some()
+                            && owner.is_some_and(|owner| evicted_nodes.contains(&owner))
+                        {
                             tenants.push(manifest.tenant.clone());
                         }
                     }

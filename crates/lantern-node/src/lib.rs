@@ -9,7 +9,8 @@
 //! 3. `execution` passes admission (`memory`, `throttle`, `query_gate`) and calls the tenant.
 //!
 //! Background tasks bound the tail (`tail`), sample loads and release idle tenants (`maintenance`),
-//! move tenants (`handover`), take over and collect what failed nodes leave (`collection`),
+//! move tenants (`rebalancing`, `handover`), download cold ones (`warming`),
+//! take over and collect what failed nodes leave (`collection`),
 //! and remove deleted data from the cache (`erasure`).
 //!
 //! No decision in this crate affects safety: a wrong one costs a redirect or a needless takeover,
@@ -28,6 +29,7 @@ mod metrics;
 mod node;
 mod options;
 mod query_gate;
+mod rebalancing;
 mod request;
 mod routing;
 mod serving;
@@ -35,6 +37,7 @@ mod status;
 mod table;
 mod tail;
 mod throttle;
+mod warming;
 
 pub use lantern_cluster::{
     ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions, PeerTransport, TransportError,

@@ -35,11 +35,6 @@ const MAX_RELEASES_PER_SAMPLE: usize = 100;
 /// A tenant is released to make room only if it has been idle for this long.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 
-/// A tenant's runs are downloaded after one query for each this many of their bytes, and at least
-/// two. By then its range reads have cost about as many requests as the download does.
-const WARMING_BYTES_PER_QUERY: u64 = 64 << 20;
-const MIN_WARMING_QUERY_COUNT: u64 = 2;
-
 /// The recent traffic of an open tenant.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Activity {
@@ -50,7 +45,7 @@ pub(crate) struct Activity {
     pub commit_rate: f64,
     pub query_rate: f64,
     /// The size of the runs that it had when it was opened, until their download starts.
-    cold_bytes: u64,
+    pub cold_bytes: u64,
     sample_time: Duration,
     sample_count: u32,
     /// The record count, record bytes and query count at `sample_time`.
@@ -135,22 +130,6 @@ impl Node {
         if open.is_used.swap(false, Relaxed) || Arc::strong_count(open) > 2 {
             activity.last_use_time = now;
         }
-        let [_, _, query_count] = totals;
-        if activity.cold_bytes > 0
-            && query_count
-                >= MIN_WARMING_QUERY_COUNT.max(activity.cold_bytes / WARMING_BYTES_PER_QUERY)
-            && self.fits_in_cache(std::mem::take(&mut activity.cold_bytes))
-        {
-            let tenant = open.tenant.clone();
-            self.0.runtime.spawn(async move { tenant.warm().await });
-        }
-    }
-
-    /// Returns whether a tenant with `run_bytes` can be cached whole without displacing the others.
-    pub(crate) fn fits_in_cache(&self, run_bytes: u64) -> bool {
-        let options = &self.0.options;
-        let disk_limit = options.cache_directory.as_ref().map(|_| options.cache_limit);
-        run_bytes <= disk_limit.unwrap_or(self.0.memory.get_cache_limit()) / 2
     }
 
     /// Reports this node's load, with the tenants that are on their way here, and returns it.

@@ -139,6 +139,7 @@ impl Node {
             () = self.0.cluster.wait_unhealthy(peer.id) => Err(create_error("stopped responding")),
         };
         let reply = reply.inspect_err(|_| self.0.cluster.request_probe(peer.id))?;
+        self.0.cluster.record_reply(peer.id);
         decode_message(&reply).ok_or_else(|| create_error("sent a malformed reply"))
     }
 }

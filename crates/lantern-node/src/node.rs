@@ -130,6 +130,7 @@ impl Node {
             runtime.spawn(node.clone().run_rebalancing());
         }
         runtime.spawn(node.clone().run_throttle());
+        runtime.spawn(node.clone().run_warming());
         runtime.spawn_on(Pool::Background, node.clone().run_cache_purges());
         Ok(node)
     }

@@ -46,7 +46,8 @@ impl Node {
                 encode_message(&Box::pin(self.prepare_move(proposal)).await, &[])
             }
             Message::FinishMove { tenant } => {
-                let (waiter, _) = self.start_acquisition(&tenant, Intent::default());
+                let (waiter, _) =
+                    self.start_acquisition(&tenant, Intent { is_move: true, ..Intent::default() });
                 encode_message(&matches!(waiter.await, Acquisition::Opened(_)), &[])
             }
             Message::GetStatus => encode_message(&self.create_report(), &[]),

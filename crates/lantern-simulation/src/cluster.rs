@@ -239,7 +239,13 @@ impl SimulatedCluster {
 
     /// Returns the node that the manifest of `tenant` names as its owner.
     pub fn find_owner(&self, tenant: &TenantName) -> Option<usize> {
-        self.inspect_manifest(tenant)?.owner?.address.strip_prefix("node")?.parse().ok()
+        self.inspect_manifest(tenant)
+            .filter(|manifest| manifest.binding.is_some())?
+            .owner?
+            .address
+            .strip_prefix("node")?
+            .parse()
+            .ok()
     }
 
     /// Returns the keys in the bucket that start with `prefix`.

@@ -33,7 +33,7 @@ fn check_consistency(manifest: Manifest) -> Result<Manifest, String> {
         ManifestState::Recovering => binding.is_some_and(|binding| binding.epoch < epoch),
         _ => binding.is_none() && manifest.closed_extents.is_empty(),
     };
-    if !is_binding_valid || manifest.owner.is_some() != binding.is_some() {
+    if !is_binding_valid || (binding.is_some() && manifest.owner.is_none()) {
         return Err(format!("its owner or binding contradicts state {state:?} in epoch {epoch}"));
     }
     Ok(manifest)

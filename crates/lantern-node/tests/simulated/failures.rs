@@ -259,3 +259,21 @@ async fn failing_writes_replace_one_node_but_not_all() {
     cluster.get_node(0).store.set_client_profile(None);
     finish_traffic(&cluster, traffic).await.assert_taken_over(&[0], 6.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn congested_network_lengthens_the_timeout_instead_of_moving_tenants() {
+    let (cluster, traffic) = start_loaded_cluster(5, 0, Layout::Shared).await;
+    for milliseconds in [400, 1500] {
+        let (min_delay, max_delay) =
+            (Duration::from_millis(300), Duration::from_millis(milliseconds));
+        cluster.network.set_conditions(NetworkConditions {
+            min_delay,
+            max_delay,
+            ..Default::default()
+        });
+        sleep_seconds(20).await;
+    }
+    cluster.network.set_conditions(NetworkConditions::default());
+    finish_traffic(&cluster, traffic).await.assert_no_moves();
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}

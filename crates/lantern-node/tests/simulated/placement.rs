@@ -95,3 +95,14 @@ async fn layout_override_gives_one_tenant_its_own_stream() {
     let streams: Vec<_> = keys.iter().map(|key| key.rsplit_once('/').unwrap().0).collect();
     assert_eq!(streams.chunk_by(PartialEq::eq).count(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn released_tenant_reopens_at_the_address_of_its_last_owner() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    Traffic::start(&cluster, 12).await.finish().await;
+    cluster.drain_and_stop_node(0).await;
+    cluster.start_nodes(0..3).await;
+    for index in 0..12 {
+        assert_eq!(cluster.commit_row(1, &format!("tenant{index}"), "0").await.owner, Some(0));
+    }
+}

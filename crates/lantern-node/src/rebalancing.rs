@@ -1,0 +1,112 @@
+//! Moves tenants between healthy nodes, at a pace that neither clients nor the network notice.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use lantern_cluster::{ClusterView, Health, NodeId, get_max_target_load, plan_rebalance};
+use tokio::time::sleep;
+
+use crate::{Node, handover::list_loads, maintenance::LOAD_SCALE, table::OpenTenant};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_MOVES_PER_ROUND: usize = 8;
+
+/// A move holds its tenant's requests for about 0.4 s, so a round moves at most this percentage of
+/// a node's share of the load, or [`MIN_LOAD`]. A larger tenant moves alone, as a last resort.
+const MAX_ROUND_LOAD_PERCENT: u64 = 4;
+
+/// A round ends with the move that exceeds this size, and rounds are spaced to average this rate.
+const MAX_ROUND_BYTES: u64 = 256 << 20;
+const MAX_BYTES_PER_SECOND: f64 = 32e6;
+
+/// Below 20 commits a second, an imbalance costs less than a move.
+const MIN_LOAD: u64 = 20 * LOAD_SCALE as u64;
+
+/// A tenant stays at least this long, which also lets the average of its load settle.
+const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(20);
+
+/// No tenant moves for this long after a failure, while the successors warm their caches.
+const CLUSTER_SETTLE_TIME: Duration = Duration::from_secs(30);
+
+/// A member gets no tenants for this long after it was unhealthy, since it may be flapping.
+const MEMBER_SETTLE_TIME: Duration = Duration::from_secs(120);
+
+impl Node {
+    pub(crate) async fn run_rebalancing(self) {
+        let mut failure_times = BTreeMap::<NodeId, Duration>::new();
+        let mut known_evictions = self.0.cluster.get_view().evicted_nodes.clone();
+        loop {
+            sleep(ROUND_INTERVAL.mul_f64(0.5 + self.0.runtime.random_fraction())).await;
+            let (now, view) = (self.0.runtime.now(), self.0.cluster.get_view());
+            let unhealthy = view.members.iter().filter(|member| member.health != Health::Healthy);
+            let evicted = view.evicted_nodes.iter().filter(|id| !known_evictions.contains(id));
+            let failed_ids = unhealthy.map(|member| &member.peer.id).chain(evicted);
+            failure_times.extend(failed_ids.map(|id| (*id, now)));
+            failure_times.retain(|_, time| now - *time < MEMBER_SETTLE_TIME);
+            known_evictions.clone_from(&view.evicted_nodes);
+            if failure_times.values().all(|time| now - *time >= CLUSTER_SETTLE_TIME)
+                && view.members.iter().all(|member| member.is_available())
+            {
+                let mut peer_loads = self.list_peer_loads(&view);
+                peer_loads.retain(|(id, _)| !failure_times.contains_key(id));
+                let byte_count = self.run_round(&view, &peer_loads).await;
+                let duration = Duration::from_secs_f64(byte_count as f64 / MAX_BYTES_PER_SECOND);
+                sleep(duration.saturating_sub(self.0.runtime.now() - now)).await;
+            }
+        }
+    }
+
+    /// Returns the size of the runs of the tenants that it has tried to move.
+    async fn run_round(&self, view: &ClusterView, peer_loads: &[(NodeId, u64)]) -> u64 {
+        let local_load = self.publish_load();
+        if local_load < MIN_LOAD {
+            return 0;
+        }
+        let max_load = get_max_target_load(local_load, peer_loads);
+        let round_load = (max_load * MAX_ROUND_LOAD_PERCENT / 100).max(MIN_LOAD);
+        let (mut tenants, large_tenants): (Vec<_>, Vec<_>) =
+            (self.list_movable_tenants().into_iter())
+                .partition(|open| open.activity.lock().get_scaled_load() <= round_load);
+        let mut plan =
+            plan_rebalance(local_load, &list_loads(&tenants), peer_loads, MAX_MOVES_PER_ROUND);
+        if plan.is_empty() {
+            tenants = large_tenants;
+            plan = plan_rebalance(local_load, &list_loads(&tenants), peer_loads, 1);
+        } else {
+            drop(large_tenants);
+        }
+
+        let (mut moves, mut moved_load, mut moved_bytes) = (Vec::new(), 0, 0);
+        for (index, id) in plan {
+            let (open, Some(target)) = (tenants[index].clone(), view.find_member(id)) else {
+                continue;
+            };
+            moved_load += open.activity.lock().get_scaled_load();
+            if !moves.is_empty() && (moved_load > round_load || moved_bytes > MAX_ROUND_BYTES) {
+                break;
+            }
+            moved_bytes += open.tenant.get_statistics().run_bytes;
+            moves.push(async move {
+                if self.announce_move(&open, &target.peer, max_load).await {
+                    self.move_tenant(open, Some(target.peer.clone())).await;
+                }
+            });
+        }
+        // The idle check counts references to a tenant, so hold none to those that stay.
+        drop(tenants);
+        join_all(moves).await;
+        moved_bytes
+    }
+
+    fn list_movable_tenants(&self) -> Vec<Arc<OpenTenant>> {
+        let (now, mut tenants) = (self.0.runtime.now(), self.0.table.list_open());
+        tenants.retain(|open| {
+            let statistics = open.tenant.get_statistics();
+            now.saturating_sub(open.activity.lock().open_time) >= MIN_RESIDENCE_TIME
+                && !statistics.has_cursors
+                && statistics.failure.is_none()
+                && statistics.run_bytes <= self.get_cache_capacity() / 2
+        });
+        tenants
+    }
+}
