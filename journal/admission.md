@@ -30,6 +30,14 @@ Busy threads alone are not enough either. On a machine that other processes satu
 commits a second would throttle itself to no purpose, so the limit falls only above 1,000 requests a
 second.
 
+## Retries
+
+On 15 machines, one slower node collapsed to about 400 commits/s: its refused commits were retried at
+25,000 a second, refusing them kept its threads from parking, and the limit wound down to its floor. Its
+load, which counts admitted commits, looked low, so it was given more tenants. The limit now stops falling
+at three refusals for each admission, and a node that refuses says so in its probes and sheds tenants.
+These two changes have unit-level evidence only.
+
 ## Queries
 
 The first design lowered a limit on each tenant's running queries while the pool was saturated, and

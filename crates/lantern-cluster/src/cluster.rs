@@ -29,6 +29,9 @@ const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
 
+/// A node that has shed load to end an overload is not given it back for this long.
+const OVERLOAD_RETENTION: Duration = Duration::from_secs(300);
+
 /// The timing of failure detection.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -95,6 +98,7 @@ pub(crate) struct State {
     pub has_left: bool,
     deposition_expiry: Duration,
     congestion_expiry: Duration,
+    overload_expiry: Duration,
     /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
     suspicion_times: BTreeMap<NodeId, Duration>,
     last_bucket_trouble: Duration,
@@ -225,6 +229,11 @@ impl Cluster {
         }
     }
 
+    /// Records that this node is past its capacity, so that others avoid it as a target.
+    pub fn record_overload(&self) {
+        self.0.state.lock().overload_expiry = self.0.runtime.now() + OVERLOAD_RETENTION;
+    }
+
     /// Sets the load that this node reports. All nodes must use the same unit.
     pub fn set_load(&self, load: u64) {
         self.0.state.lock().load = load;
@@ -259,6 +268,7 @@ impl Cluster {
             bucket_stall: self.measure_bucket_stall(state).min(state.counted_bucket_stall),
             bucket_uptime: now.saturating_sub(state.last_bucket_trouble),
             is_draining: state.is_draining,
+            was_overloaded: now < state.overload_expiry,
             load: state.load,
         }
     }

@@ -35,6 +35,8 @@ pub struct PeerReport {
     /// How long its bucket access has been working normally.
     pub bucket_uptime: Duration,
     pub is_draining: bool,
+    /// Whether it has recently been past its capacity, which its `load` does not show.
+    pub was_overloaded: bool,
     /// The sum of its tenants' loads, in the unit given to [`Cluster::set_load`].
     pub load: u64,
 }

@@ -177,7 +177,7 @@ impl ClusterView {
             self.iterate_available().filter(|member| member.peer.id != local.id).collect();
         candidates.sort_by_cached_key(|member| {
             let percent = 100 + rank_peer(&local.address, &member.peer) % 50;
-            (member.report.load + 1).saturating_mul(percent)
+            (member.report.was_overloaded, (member.report.load + 1).saturating_mul(percent))
         });
         candidates.iter().take(SUCCESSOR_COUNT).map(|member| member.peer.id).collect()
     }

@@ -112,9 +112,13 @@ impl Node {
         stream::iter(drains).buffer_unordered(DRAIN_CONCURRENCY).count().await;
     }
 
-    /// Returns the loads of the other available members that have reported one.
+    /// Returns the loads of the other available members that have reported one. Overloaded ones
+    /// are left out, unless this node is draining and has no others.
     pub(crate) fn list_peer_loads(&self, view: &ClusterView) -> Vec<(NodeId, u64)> {
+        let accepts_overloaded = self.is_draining()
+            && view.iterate_available().all(|member| member.report.was_overloaded);
         (view.iterate_available())
+            .filter(|member| accepts_overloaded || !member.report.was_overloaded)
             .filter(|member| member.peer != *self.get_local() && member.report.sequence_number > 0)
             .map(|member| (member.peer.id, member.report.load))
             .collect()

@@ -58,7 +58,12 @@ impl Node {
 
     /// Returns the size of the runs of the tenants that it has tried to move.
     async fn run_round(&self, view: &ClusterView, peer_loads: &[(NodeId, u64)]) -> u64 {
-        let local_load = self.publish_load();
+        let mut local_load = self.publish_load();
+        if self.0.throttle.is_overloaded() {
+            // The load counts only admitted commits, and this node may be slower than the others.
+            let max_peer_load = peer_loads.iter().map(|(_, load)| *load).max().unwrap_or(0);
+            local_load = local_load.max(max_peer_load * 3 / 2);
+        }
         if local_load < MIN_LOAD {
             return 0;
         }

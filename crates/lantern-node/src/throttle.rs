@@ -6,7 +6,7 @@
 //! fairness.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -39,6 +39,13 @@ const SATURATED_SAMPLE_COUNT: u32 = 2;
 /// short burst, and refusing requests would not help.
 const MIN_SATURATING_REQUEST_RATE: f64 = 1000.0;
 
+/// A refusal costs about a third of a commit's I/O time, and clients retry it. Past this ratio, a
+/// lower limit would not end the saturation but only trade goodput for retries.
+const MAX_REFUSALS_PER_ADMISSION: u64 = 3;
+
+/// Refusals for this many samples (3 s) are an overload that placement should react to.
+const SUSTAINED_SAMPLE_COUNT: u64 = 60;
+
 pub(crate) struct Throttle {
     /// For each tenant slot, the time in nanoseconds up to which its rate is used up.
     next_commit_times: Box<[AtomicU64]>,
@@ -46,7 +53,11 @@ pub(crate) struct Throttle {
     cpu_commit_rate: AtomicU64,
     /// The `f64` bits of the commit rate that the backlog of checkpoints allows each tenant.
     backlog_commit_rate: AtomicU64,
-    has_refused_commit: AtomicBool,
+    /// The decisions since the last sample.
+    admitted_count: AtomicU64,
+    refused_count: AtomicU64,
+    /// Rises with each sample that has refusals, and falls with each other one.
+    throttled_sample_count: AtomicU64,
     scheduling_delay_micros: AtomicU64,
 }
 
@@ -56,13 +67,20 @@ impl Throttle {
             next_commit_times: (0..TENANT_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             cpu_commit_rate: MAX_COMMIT_RATE.to_bits().into(),
             backlog_commit_rate: MAX_COMMIT_RATE.to_bits().into(),
-            has_refused_commit: false.into(),
+            admitted_count: 0.into(),
+            refused_count: 0.into(),
+            throttled_sample_count: 0.into(),
             scheduling_delay_micros: 0.into(),
         }
     }
 
     pub fn get_scheduling_delay(&self) -> Duration {
         Duration::from_micros(self.scheduling_delay_micros.load(Relaxed))
+    }
+
+    /// Returns whether commits have been refused for several seconds.
+    pub fn is_overloaded(&self) -> bool {
+        self.throttled_sample_count.load(Relaxed) >= SUSTAINED_SAMPLE_COUNT
     }
 
     /// Sets how far checkpoints lag: no limit at 0 or less, and no commits at 1 or more. The rate
@@ -78,7 +96,16 @@ impl Throttle {
 
     /// Halves the rate until it affects some tenant, and from there adjusts it in small steps.
     fn adjust_cpu_commit_rate(&self, is_saturated: bool) {
-        let factor = match (is_saturated, self.has_refused_commit.swap(false, Relaxed)) {
+        let [admitted_count, refused_count] =
+            [&self.admitted_count, &self.refused_count].map(|count| count.swap(0, Relaxed));
+        let sample_count = match self.throttled_sample_count.load(Relaxed) {
+            count if refused_count > 0 => (count + 1).min(2 * SUSTAINED_SAMPLE_COUNT),
+            count => count.saturating_sub(1),
+        };
+        self.throttled_sample_count.store(sample_count, Relaxed);
+        let is_saturated =
+            is_saturated && refused_count <= MAX_REFUSALS_PER_ADMISSION * admitted_count;
+        let factor = match (is_saturated, refused_count > 0) {
             (true, false) => 0.5,
             (true, true) => 0.9,
             (false, true) => 1.03,
@@ -98,9 +125,8 @@ impl Throttle {
                 (time <= now + BURST_DURATION.as_nanos() as u64).then(|| time.max(now) + duration)
             }))
             .is_ok();
-        if !is_admitted {
-            self.has_refused_commit.store(true, Relaxed);
-        }
+        let count = if is_admitted { &self.admitted_count } else { &self.refused_count };
+        count.fetch_add(1, Relaxed);
         is_admitted
     }
 }
@@ -176,6 +202,9 @@ impl Node {
                 / duration.as_secs_f64();
             let is_saturated = io_sampler.sample_saturation(runtime, Pool::Io);
             throttle.adjust_cpu_commit_rate(is_saturated && rate >= MIN_SATURATING_REQUEST_RATE);
+            if throttle.is_overloaded() {
+                self.0.cluster.record_overload();
+            }
             self.0.query_gate.set_saturated(query_sampler.sample_saturation(runtime, Pool::Query));
         }
     }
@@ -203,5 +232,27 @@ mod tests {
         }
         let mean_rate = admitted_counts[200..].iter().sum::<u32>() / 10;
         assert!((4250..=5250).contains(&mean_rate), "{mean_rate}");
+    }
+
+    /// Clients retry every refusal at once, and five refusals cost as much as one commit.
+    #[test]
+    fn retries_that_saturate_the_cpu_do_not_wind_the_limit_down() {
+        let throttle = Throttle::new();
+        let mut admitted_count = 0;
+        for sample in 0..400 {
+            let rate = throttle.get_cpu_commit_rate();
+            let charge_commit = |index: &u32| {
+                throttle.charge_commit(
+                    0,
+                    1.0,
+                    rate,
+                    SAMPLE_INTERVAL * sample + SAMPLE_INTERVAL * *index / 1250,
+                )
+            };
+            admitted_count = (0..1250).filter(charge_commit).count();
+            throttle.adjust_cpu_commit_rate(admitted_count + (1250 - admitted_count) / 5 > 250);
+        }
+        assert!(admitted_count > 250, "{admitted_count}");
+        assert!(throttle.is_overloaded());
     }
 }
