@@ -98,7 +98,9 @@ impl Node {
         for (index, id) in plan_drain(&list_loads(&tenants), &self.list_peer_loads(&view)) {
             let idle_time =
                 self.0.runtime.now().saturating_sub(tenants[index].activity.lock().last_use_time);
-            let target = view.find_member(id).filter(|_| idle_time < DRAIN_IDLE_TIME);
+            let is_active =
+                idle_time < DRAIN_IDLE_TIME || tenants[index].tenant.get_statistics().is_busy;
+            let target = view.find_member(id).filter(|_| is_active);
             targets[index] = target.map(|member| member.peer.clone());
         }
         let drain_tenant = async |(open, target): (Arc<OpenTenant>, Option<Peer>)| {
