@@ -56,3 +56,50 @@ with them. The cost is linear, and every byte of a reply is checked.
 each verdict; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
 enforces neither of the two verdicts that depend on the machine's speed.
 
+## Runs
+
+All ran on a shared 32-core machine with a load average of 50 to 110, which inflates the gaps. A probing
+client's 3 s timeout can add to them too. The counts of faults grew with the audit.
+
+| Build | Seed, layout | Faults | Exchanges | Longest gap | Violated |
+|---|---|---|---|---|---|
+| `52eabe6` | 1, shared | 12 | 45,496 | 4.0 s | none |
+| `52eabe6` | 2, dedicated | 12 | 45,795 | 4.3 s | `erasure`: 5 of 174 deleted tenants |
+| `52eabe6` | 3, shared; 4, dedicated | 14 each | 52,740; 50,506 | 5.2 s; 4.8 s | none; erasure skipped |
+| `52eabe6` | 5, shared | failed uploads, paused majority | 7,031 | 15.2 s | `P5-10s` |
+| `32c7ece` | 6, shared | deletion around a drain | 5,142 | 0.6 s | `erasure`: 3 of 15 |
+| `7a9633d` | 6, shared | the same | 4,076 | 1.1 s | none |
+| `7a9633d` | 12, dedicated | 18 | 65,988 | 9.8 s | none; erasure skipped |
+| `3aad6bb` | 13, dedicated | hostile, short pauses | 37,113 | 3.7 s | none; erasure skipped |
+
+No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
+The gap of 9.8 s came in the short pauses just after the `hostile` profile, at a load average above 100.
+Its record was not kept, and seed 13 did not reproduce it, so its cause is not known. Otherwise the
+longest gap is 7.5 s, with three nodes of four paused.
+
+## Findings
+
+| Severity | Finding | Found by | State |
+|---|---|---|---|
+| High | A 404 from the credential endpoint or a proxy was taken for a missing key. An existing tenant got `tenant_not_found`; a missing `trim` would defeat the verification of a seal | Reading `object_store`, then a mock endpoint | Fixed and retested. A HEAD still cannot tell a proxy's 404 |
+| High | A tenant deleted just before its owner drained kept its runs in the bucket, and former owners kept them in their caches, indefinitely | `erasure` | Fixed and retested |
+| Medium | A node whose PUTs failed while its GETs worked kept its tenants, which could not commit | Reading, then `P5-10s` | Fixed and retested: 4.1 s |
+| Medium | A recreated tenant started at the deleted one's last position. An old cursor ended early with a 200, and an old `position` precondition passed | By hand | Fixed and retested |
+| Medium | A cache file with another run's valid blocks was served, so one tenant read another's row. It takes a misdirected write or a restored disk | Reading, then by hand | Fixed and retested |
+| Medium | A late forwarded copy of a commit could commit again in a recreated tenant | Reading; never reproduced | Fixed by a fence; the fix was read |
+| Low | An expired pin of an idle tenant kept deleted rows in the bucket | By hand | A tenant with pins is no longer released when idle; the fix was read. After another kind of release they stay until its next use, as documented |
+| Low | A `position` precondition beyond the end of the log passed | By hand | Fixed and retested |
+| Low | Two transient S3 errors were not retried, proxy variables were ignored, and a failed bulk delete lost its cause | Reading | Fixed; the fix was read |
+| Low | `object_store` refreshes credentials 5 minutes early and fails every request while that refresh fails, although the old ones are valid | Reading | Open. It costs availability only |
+| Low | `DELETE /fields/a.b` returns 200 and leaves the nested value | By hand | Documented: only top-level fields are dropped |
+
+## What this check got wrong or missed
+
+- Its first four full runs never tested `P5-refused`: nodes hold and resend requests so well that no commit
+  was only ever refused. Verdicts with no checks now print `untested`, and one fault forces refusals.
+- Its first run passed `erasure` on a build with two erasure bugs. One fault now produces both cases.
+- It missed a deleted edge that came back after a merge with a run without edges, which was found and fixed
+  elsewhere. Every run of its busy tenants has all four models. Tenants with sparse runs were added for
+  that, but 70 s of them did not trigger the bug on the old build either: it needs a rare order of merges.
+- A run sends only a few hundred requests a second, on tenants of at most some 10,000 rows, so it reaches
+  neither overload nor the clustered vector index.
