@@ -8,7 +8,7 @@
 set -euo pipefail
 directory=$(dirname "$(realpath "$0")")
 if [[ -z ${POSTGRES:-} ]]; then
-    exec "$directory/with-postgres" "$0" "$@"
+    exec "$directory/../with-postgres" "$0" "$@"
 fi
 executable=$1 output=$2
 shift 2
