@@ -158,7 +158,11 @@ impl SimulatedCluster {
             trapped_keys: Mutex::default(),
             member_list: Mutex::default(),
         };
-        let bucket = Bucket::new(Arc::new(backend), runtime.clone());
+        let bucket = Bucket::with_options(
+            Arc::new(backend),
+            runtime.clone(),
+            self.configuration.bucket_options.clone(),
+        );
         let transport = self.network.get_transport(&address);
         let host = &mut self.hosts.lock()[node];
         host.instance = Some(instance);

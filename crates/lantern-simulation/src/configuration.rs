@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use lantern_bucket::FaultProfile;
+use lantern_bucket::{BucketOptions, FaultProfile};
 use lantern_node::{Layout, NodeOptions};
 
 use crate::{recorder::Recorder, schedule::FaultKind};
@@ -30,6 +30,8 @@ pub struct Configuration {
     /// The probability that a poll of a node's task is delayed, and the longest delay.
     pub scheduling_jitter: (f64, Duration),
     pub node_options: NodeOptions,
+    /// A low retry timeout makes bucket operations fail, which their callers must handle.
+    pub bucket_options: BucketOptions,
     /// The kinds of random faults. A subset reaches states that the full mix would always disturb.
     pub(crate) fault_kinds: Vec<FaultKind>,
     pub(crate) fault_duration: Duration,
@@ -52,6 +54,7 @@ impl Configuration {
             bucket_profile: FaultProfile::STANDARD,
             scheduling_jitter: (0.0, Duration::ZERO),
             node_options: NodeOptions { layout, memory_limit: 256 << 20, ..NodeOptions::default() },
+            bucket_options: BucketOptions::default(),
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             max_fault_interval: Duration::MAX,
@@ -83,6 +86,9 @@ impl Configuration {
             bucket_profile: draw_bucket_profile(random),
             scheduling_jitter: (random.choose(&[0.0, 0.01, 0.05]), max_jitter),
             node_options: draw_node_options(random),
+            bucket_options: BucketOptions {
+                retry_timeout: Duration::from_millis(random.choose(&[400, 3000, 30_000, 30_000])),
+            },
             fault_kinds,
             fault_duration: random.draw_duration(8000..45_000),
             max_fault_interval: random.draw_duration(2000..12_000),

@@ -32,6 +32,8 @@ pub enum Fault {
     BucketPartition { node: usize, connectivity: Connectivity },
     /// Holds a node's bucket requests for `steps`, or only their responses, until the fault ends.
     Stall { node: usize, steps: Vec<Step>, holds_responses: bool },
+    /// The bucket answers this share of a node's requests with 403, which is not retried.
+    Rejection { node: usize, probability: f64 },
     /// A node keeps reading the member list as it was. No real bucket does that, but safety must
     /// not depend on the list, and this keeps a replaced owner from learning that it has failed.
     FrozenMemberList { node: usize },

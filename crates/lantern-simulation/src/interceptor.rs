@@ -41,6 +41,12 @@ impl Interceptor {
         F: Future<Output = Result<T, BackendError>> + Send + 'static,
     {
         let (cluster, node) = (&self.cluster, self.node_index);
+        let is_rejected = |fault: &Fault| matches!(fault, Fault::Rejection { node: other, probability } if *other == node && cluster.recorder.draw_flag(*probability));
+        if cluster.find_fault(is_rejected).is_some() {
+            sleep(cluster.recorder.draw_duration(5..100)).await;
+            cluster.recorder.record_event(format_args!("node{node} {step:?} {key} is rejected"));
+            return Err(ErrorKind::Rejected.into());
+        }
         let (recorder, action) = (cluster.recorder.clone(), cluster.spring_trap(step));
         if let Some(action) = action {
             recorder.record_event(format_args!("trap node{node} {step:?} {key}: {action:?}"));

@@ -28,6 +28,7 @@ pub(crate) enum FaultKind {
     PauseWithStoppedClock,
     Partition,
     BucketPartition,
+    Rejection,
     BrownOut,
     LossyNetwork,
     ClockJump,
@@ -43,7 +44,7 @@ pub(crate) enum FaultKind {
 }
 
 impl FaultKind {
-    pub(crate) const ALL: [Self; 17] = [
+    pub(crate) const ALL: [Self; 18] = [
         Self::Crash,
         Self::CrashSeveral,
         Self::Drain,
@@ -52,6 +53,7 @@ impl FaultKind {
         Self::PauseWithStoppedClock,
         Self::Partition,
         Self::BucketPartition,
+        Self::Rejection,
         Self::BrownOut,
         Self::LossyNetwork,
         Self::ClockJump,
@@ -143,6 +145,9 @@ impl SimulatedCluster {
                 return self.inject_later(&NODE_FAILURES, node, Duration::ZERO);
             }
             FaultKind::Stall => self.draw_stall(node),
+            FaultKind::Rejection => {
+                Fault::Rejection { node, probability: random.choose(&[0.05, 0.3, 1.0]) }
+            }
             FaultKind::StallThenFail => {
                 self.inject_later(&NODE_FAILURES, node, random.draw_duration(100..3000));
                 return self

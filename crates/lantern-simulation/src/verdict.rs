@@ -10,8 +10,8 @@ use lantern_node::TenantOptions;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Simulation, clients::TenantClient, invariants::parse_slot_key, maintenance::MaintenanceClient,
-    mirrored::MirroredClient, trap::is_data_key,
+    Fault, Simulation, clients::TenantClient, invariants::parse_slot_key,
+    maintenance::MaintenanceClient, mirrored::MirroredClient, trap::is_data_key,
 };
 
 /// The time in which a healthy cluster must answer the calls of an audit.
@@ -171,6 +171,17 @@ impl Simulation {
                 client.repeat_operation(TenantOperation::PutSchema).await;
             }
             client.repeat_operation(TenantOperation::Delete).await;
+        }
+        // What the owner still has to delete must not depend on its memory.
+        let (cluster, random) = (&self.cluster, &self.cluster.recorder);
+        sleep(random.draw_duration(1..20_000)).await;
+        match random.draw(0..3) {
+            0 => self.replace_all_nodes(),
+            1 => cluster.inject_fault(
+                Fault::Drain { node: random.choose(&cluster.list_nodes()) },
+                Duration::ZERO,
+            ),
+            _ => {}
         }
         let holds_records = |key: &str| {
             let segment = parse_slot_key(key)
