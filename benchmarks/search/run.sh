@@ -13,7 +13,7 @@ fi
 executable=$1 output=$2
 shift 2
 
-cargo build --quiet --release --locked --manifest-path "$directory/Cargo.toml"
+(cd "$directory" && cargo build --quiet --release)
 benchmark=${CARGO_TARGET_DIR:-$directory/target}/release/search-benchmark
 for _ in $(seq "${REPEATS:-3}"); do
     "$benchmark" "$@" server "$executable"

@@ -178,12 +178,12 @@ impl Node {
         let (recovery_time, lease_wait) = (runtime.now(), recovered.get_lease_wait());
         let (position, state) = (recovered.checkpoint_position, recovered.checkpoint_state.clone());
         let records = std::mem::take(&mut recovered.records);
-        if previous_owner.is_some() {
-            // The prefetch starts after the tail is read, so that it does not compete with that
-            // for the bucket's read limit. It has the lease wait to itself.
-            let (context, state) = (self.0.tenant_context.clone(), state.clone());
-            runtime.spawn_on(Pool::Query, async move { context.prefetch_checkpoint(&state).await });
-        }
+        // The prefetch starts after the tail is read, so that it does not compete with that for
+        // the bucket's read limit. It overlaps the lease wait and the manifest write.
+        let (context, prefetched_state) = (self.0.tenant_context.clone(), state.clone());
+        runtime.spawn_on(Pool::Query, async move {
+            context.prefetch_checkpoint(&prefetched_state).await
+        });
         let log = match recovered.open(&stream).await {
             Ok(log) => log,
             Err(error) => return handle_log_error(error),
