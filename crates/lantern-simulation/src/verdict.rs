@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::future::join_all;
 use indicatif::ProgressBar;
 use lantern_api::{TenantName, TenantOperation};
-use lantern_log::{STREAM_PREFIX, StreamId};
+use lantern_log::{STREAM_PREFIX, Slot, StreamId};
 use lantern_node::TenantOptions;
 use tokio::time::{sleep, timeout};
 
@@ -137,11 +137,13 @@ impl Simulation {
             keys.iter().filter_map(|key| key.split('/').nth(1)?.parse().ok()).collect();
         streams.into_iter().find_map(|stream| {
             let trim = self.cluster.read_trim(stream);
-            let segment = self.cluster.read_segment(stream, trim)?;
+            self.cluster.read_segment(stream, trim)?;
+            let mut tail = (trim.iterate_until(Slot(u64::MAX)))
+                .map_while(|slot| self.cluster.read_segment(stream, slot));
             // An empty lease segment can land in a released stream after the last sweep.
             let is_late_garbage = self.get_max_hold() > MAX_SWEPT_HOLD
                 && stream.is_dedicated()
-                && segment.batches.is_empty();
+                && tail.all(|segment| segment.batches.is_empty());
             (!is_late_garbage).then(|| stream.get_slot_key(trim))
         })
     }

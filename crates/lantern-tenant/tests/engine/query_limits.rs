@@ -74,7 +74,8 @@ async fn timeout_interrupts_a_query_that_never_waits_for_the_bucket() {
         () = advance_clock => unreachable!(),
     };
     assert_eq!(error.code, ErrorCode::Timeout, "{error}");
-    assert!(error.message.contains("timeout_ms"), "{error}");
+    let expected_endings = ["timeout_ms 5", "timeout_ms of 5"];
+    assert!(expected_endings.iter().any(|ending| error.message.ends_with(ending)), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

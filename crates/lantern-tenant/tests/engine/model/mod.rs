@@ -33,6 +33,26 @@ fn unwrap_api_error<T>(result: Result<T, TenantError>) -> Result<T, ApiError> {
     })
 }
 
+fn is_fused_search(query: &Value) -> bool {
+    query.get("vector").is_some() && query.get("text").is_some()
+}
+
+/// Later queries may start from the rows of a search, so only the first difference is decisive.
+fn is_first_difference_fused(
+    request: &Value,
+    actual: &QueryResponse,
+    expected: &QueryResponse,
+) -> bool {
+    let has_difference = |index: &usize| {
+        let [mut actual, mut expected] = [actual.clone(), expected.clone()];
+        actual.results.truncate(index + 1);
+        expected.results.truncate(index + 1);
+        compare_responses(&actual, &expected).is_err()
+    };
+    let first_index = (0..expected.results.len()).find(has_difference);
+    first_index.is_some_and(|index| is_fused_search(&request["queries"][index]))
+}
+
 impl Comparison {
     async fn create(seed: u64, id_count: usize) -> Self {
         let mut generator = Generator::new(seed, id_count);
@@ -195,7 +215,7 @@ impl Comparison {
     async fn has_rounding_in_fusion(&self, request: &Value) -> bool {
         let mut request = request.clone();
         let queries = request["queries"].as_array_mut().unwrap();
-        queries.retain(|query| query.get("vector").is_some() && query.get("text").is_some());
+        queries.retain(is_fused_search);
         for query in queries {
             *query = json!({"type": "search", "text": query["text"], "filter": query["filter"], "limit": 10_000});
         }
@@ -218,7 +238,12 @@ impl Comparison {
         match (actual, self.model.query(&parse(model_request.clone()))) {
             (Ok(actual), Ok(expected)) => match compare_responses(&actual, &expected) {
                 Ok(()) => Some([actual, expected]),
-                Err(_) if self.has_rounding_in_fusion(model_request).await => None,
+                Err(_)
+                    if is_first_difference_fused(model_request, &actual, &expected)
+                        && self.has_rounding_in_fusion(model_request).await =>
+                {
+                    None
+                }
                 Err(difference) => panic!("seed {}: {model_request}\n{difference}", self.seed),
             },
             (Err(actual), Err(expected)) if actual.code == expected.code => None,

@@ -1,0 +1,37 @@
+# Tests that were changed after they failed
+
+A failing fault test normally means a bug in the system. Each change below blamed the test instead, so a
+model that had not written it checked two things: was the test wrong, and is the replacement as strict?
+The check read the code and its history, and ran nothing.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| A stopped monotonic clock is exact, instead of being set back in steps of 100 ms | Yes. Overlapping pauses could make the clock run backwards, which no real monotonic clock does | Yes, and it now also stops the clock of a node that is paused already |
+| The manifest that replaces a tombstone may be one position ahead of the log | Yes. A recreation takes a position, and that manifest is its only record | Yes. The allowance is one position, and only over a tombstone |
+| With a lowered `orphan_collection_delay`, the recreated tenant is created and deleted once more before the erasure check | Yes. The drawn delay was below the lifetime of an abandoned PUT, which the option's documentation excludes | Yes for the 40% of seeds with the production delay. The others no longer check that an earlier deletion finishes by itself |
+| An empty segment at the trim of a dedicated stream may remain if the bucket holds PUTs for over 60 s | In part. The garbage is real, but holds no data, and no sweep can wait for ever | It was not: only the segment at the trim was read, so records behind it were exempt too. Now the whole tail must be empty |
+| Two fused ranks may swap when BM25 scores round differently | Yes. The order of a sum's terms is not specified | It was not: any swap in a text side excused all six results of the request. Now the first result that differs must be the fused one. The results after it stay unchecked, in about 3 of 1,000 seeds |
+| A partition from the bucket also blocks the responses in flight | **No**, see below | **No** |
+
+The import tests (`crates/lantern/tests/interface/transfer.rs`) have one version in the history, so only
+that was checked. It demands exact rows and exact commit counts, and a repeated batch would fail it.
+
+The other edits of existing assertions follow intended changes of behaviour (a deletion takes a position;
+a deposed owner stops its stream) or add cases. One assertion had lost the value in its expected message,
+`timeout_ms 5`, because two timeouts were worded differently. It checks the value again.
+
+## The partition from the bucket
+
+One seed saw no commit for 12.0 s after an owner lost the bucket. A response that was already in flight
+arrived during the partition, and a node measures a stall from the arrival of its last response, so the
+loss was detected late. The model was changed to block such responses.
+
+But a link that fails only in the outbound direction behaves like the old model. The failure showed a
+real case: the latency of the last response adds to the outage, and a very slow one can push it past 10 s.
+No commit is lost. The fix is to date a success by the start of its request, and to simulate both kinds
+of partition.
+
+## Erasure and very late PUTs
+
+With PUTs that land more than 60 s late, the erasure check ignores segments, also those with records. That
+is a limit of the product and not of the test, so `docs/guarantees.md` states it.
