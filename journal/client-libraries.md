@@ -62,3 +62,8 @@ End to end, old and new alternating, client CPU in ms for each of three runs:
 
 The TypeScript scan is now the largest cost. UTF-8 decoding (6), parsing with the long-integer search (7) and vector decoding (5)
 explain under half of it; the rest was not profiled.
+
+## Following the owner
+
+Sending a request straight to the node in `Lantern-Owner` saves one hop. It is off by default in every client, because a node's
+own URL can be unreachable behind a load balancer. `lantern bench` has it on, and `--no-follow-owner` measures the difference.

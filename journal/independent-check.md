@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The simulation and `lantern-check` were written together with the system, so they can share its wrong
-assumptions. This check was written afterwards, from the requirements and the manual, by someone who
+assumptions. This check was written afterwards, from the requirements and the manual, by a model that
 wrote none of the product and did not read `lantern-check` or `lantern-bench`.
 
 ```sh

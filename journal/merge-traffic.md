@@ -1,6 +1,6 @@
 # Should vectors or request ids stay out of merges?
 
-**Problem.** T10 allows 5 bytes uploaded for each byte committed and 1.5 bytes stored for each live
+**Problem.** The storage target allows 5 bytes uploaded for each byte committed and 1.5 bytes stored for each live
 byte. Vectors are about 60% of a run, and a merge copies them unchanged. Request ids are tiny (33
 bytes measured), but stay for 24 hours while the rows that they wrote are overwritten.
 
@@ -23,7 +23,7 @@ Upload includes the log. Space leaves out request ids.
 
 **Not built.** The guess was that it would halve the upload. It saves 3 to 17%, because under
 churn most rewrites are for reclaiming dead rows, and those must copy the vectors anyway. It costs
-another PUT for each checkpoint, which T2 has no room for, and spreads a cold rerank over up to 14
+another PUT for each checkpoint, which the request budget has no room for, and spreads a cold rerank over up to 14
 times as many objects. It would pay for insert-only loads, where all rewrites are tiering.
 
 ## Request ids in runs of their own

@@ -18,7 +18,7 @@ from .lifecycle import MARKER_PATTERN, Lifecycle
 from .record import Record
 from .workload import RECEIPT_SCAN, Workload
 
-NODE_COUNT = 4
+INITIAL_NODE_COUNT = 4
 TENANT_COUNT = 6
 MAX_ITERATION_COUNT = 1_000_000
 SETTLE_SECONDS = 4
@@ -146,7 +146,7 @@ def run_scenario(options: Options) -> Record:
     record = Record(tenants=[f"tenant-{index}" for index in range(TENANT_COUNT)])
     record.sparse_tenants = [f"sparse-{index}" for index in range(TENANT_COUNT)]
     with contextlib.closing(Cluster(options.executable, options.directory, options.layout)) as cluster:
-        cluster.start_nodes(NODE_COUNT)
+        cluster.start_nodes(INITIAL_NODE_COUNT)
         state = SharedState(cluster, Recorder(record))
         injector = Injector(state, f"{options.seed}-injector", LONG_TIMEOUT)
         for tenant in record.tenants + record.sparse_tenants:

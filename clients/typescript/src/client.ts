@@ -16,7 +16,8 @@ export interface ClientOptions {
   maintenanceTimeoutMs?: number;
   /**
    * Sends a tenant's requests to the node named by `Lantern-Owner`, which saves a hop. It is off by default because
-   * the nodes' own URLs can be unreachable behind a load balancer.
+   * the nodes' own URLs can be unreachable behind a load balancer; turn it on if the client reaches every node
+   * directly (journal/client-libraries.md).
    */
   followOwner?: boolean;
 }

@@ -107,16 +107,6 @@ impl Bucket {
             .await
     }
 
-    /// Makes exactly one attempt of [`Self::head`].
-    pub async fn try_head(
-        &self,
-        key: &str,
-        priority: Priority,
-    ) -> Result<Option<ObjectMetadata>, BucketError> {
-        let operation = Operation { kind: RequestKind::Head, key, priority, size: 0 };
-        self.run_once(operation, self.send(operation.kind, self.0.backend.head(key))).await
-    }
-
     /// Reads one page of a listing. Listings lag, so safety must never depend on one.
     pub async fn list_page(
         &self,

@@ -62,8 +62,6 @@ pub struct BucketHealth {
     pub puts_since_success: u64,
     /// The recent fraction of writes that were throttled.
     pub write_throttle_ratio: f64,
-    /// The recent fraction of reads that were throttled.
-    pub read_throttle_ratio: f64,
 }
 
 /// An exponentially weighted fraction of throttled responses.
@@ -147,7 +145,6 @@ impl Monitor {
             time_since_put_success: now.saturating_sub(self.last_put_success_time),
             puts_since_success: self.puts_since_success,
             write_throttle_ratio: self.get_throttle_ratio(RequestKind::Put, now),
-            read_throttle_ratio: self.get_throttle_ratio(RequestKind::Get, now),
         }
     }
 }

@@ -4,23 +4,19 @@ use std::time::Duration;
 
 use lantern_check::history::*;
 
-fn at(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
-
 fn put(key: u32) -> Write {
     Write { key, value: Some(0) }
 }
 
-fn present(key: u32, writer: TransactionId, version: u64) -> Observation {
+fn observe_present(key: u32, writer: TransactionId, version: u64) -> Observation {
     Observation { key, state: RowState::Present { writer, version, value: 0 } }
 }
 
-fn absent(key: u32) -> Observation {
+fn observe_absent(key: u32) -> Observation {
     Observation { key, state: RowState::Absent }
 }
 
-fn committed(position: u64) -> Reply {
+fn create_committed_reply(position: u64) -> Reply {
     Reply::Committed { position, epoch: 1 }
 }
 
@@ -34,7 +30,7 @@ struct Script {
 impl Script {
     fn advance_clock(&mut self) -> (Duration, Duration) {
         self.clock += 10;
-        (at(self.clock), at(self.clock + 5))
+        (Duration::from_millis(self.clock), Duration::from_millis(self.clock + 5))
     }
 
     fn commit_if(
@@ -95,21 +91,43 @@ fn accepts_retries_refusals_and_unknown_outcomes() {
     script.commit(&[put(1)], Reply::Refused);
     script.commit(&[put(2)], Reply::Unknown);
     let seen_only = script.commit(&[put(3)], Reply::Unknown);
-    script.read(3, &[present(1, first, 1), present(2, first, 1), present(3, seen_only, 3)]);
+    script.read(
+        3,
+        &[
+            observe_present(1, first, 1),
+            observe_present(2, first, 1),
+            observe_present(3, seen_only, 3),
+        ],
+    );
     script.commit(&[Write { key: 1, value: None }], Reply::Unknown);
-    script.read(4, &[absent(1), absent(9)]);
+    script.read(4, &[observe_absent(1), observe_absent(9)]);
     script.assert_breaks(&[]);
 }
 
 #[test]
 fn accepts_concurrent_commits_in_either_order() {
     let mut history = History::default();
-    let first = history.begin_transaction(at(0), &[put(1)], &[]);
-    let second = history.begin_transaction(at(1), &[put(1)], &[]);
-    history.record_reply(first, at(0), at(5), committed(2));
-    history.record_reply(second, at(1), at(6), committed(1));
-    let read = Read { sent_at: at(2), received_at: at(9), min_position: None, position: 1 };
-    history.record_read(read, vec![present(1, second, 1)]);
+    let first = history.begin_transaction(Duration::from_millis(0), &[put(1)], &[]);
+    let second = history.begin_transaction(Duration::from_millis(1), &[put(1)], &[]);
+    history.record_reply(
+        first,
+        Duration::from_millis(0),
+        Duration::from_millis(5),
+        create_committed_reply(2),
+    );
+    history.record_reply(
+        second,
+        Duration::from_millis(1),
+        Duration::from_millis(6),
+        create_committed_reply(1),
+    );
+    let read = Read {
+        sent_at: Duration::from_millis(2),
+        received_at: Duration::from_millis(9),
+        min_position: None,
+        position: 1,
+    };
+    history.record_read(read, vec![observe_present(1, second, 1)]);
     assert!(history.check(CheckOptions::default()).is_clean());
     assert_eq!(history.compute_live_rows(), [(1, first)]);
 }
@@ -118,9 +136,9 @@ fn accepts_concurrent_commits_in_either_order() {
 fn p1_rejects_a_lost_insert_overwrite_or_delete() {
     for lost_write in [put(1), put(2), Write { key: 1, value: None }] {
         let mut script = Script::default();
-        let first = script.commit(&[put(1)], committed(1));
-        script.commit(&[lost_write], committed(2));
-        script.read(2, &[present(1, first, 1), absent(2)]);
+        let first = script.commit(&[put(1)], create_committed_reply(1));
+        script.commit(&[lost_write], create_committed_reply(2));
+        script.read(2, &[observe_present(1, first, 1), observe_absent(2)]);
         script.assert_breaks(&[Promise::P1]);
     }
 }
@@ -130,7 +148,7 @@ fn p2_rejects_two_commits_at_one_position() {
     let mut script = Script::default();
     let stale = script.commit(&[put(1)], Reply::Unknown);
     script.commit(&[put(2)], Reply::Committed { position: 1, epoch: 2 });
-    script.resolve(stale, committed(1));
+    script.resolve(stale, create_committed_reply(1));
     script.assert_breaks(&[Promise::P2]);
 }
 
@@ -138,7 +156,7 @@ fn p2_rejects_two_commits_at_one_position() {
 fn p2_rejects_an_old_epoch_that_extends_the_log() {
     let mut script = Script::default();
     script.commit(&[put(1)], Reply::Committed { position: 1, epoch: 2 });
-    script.commit(&[put(2)], committed(2));
+    script.commit(&[put(2)], create_committed_reply(2));
     script.assert_breaks(&[Promise::P2]);
 }
 
@@ -148,22 +166,22 @@ fn p2_rejects_a_visible_commit_of_a_deposed_writer() {
     let stale = script.commit(&[put(1)], Reply::Unknown);
     script.commit(&[put(2)], Reply::Committed { position: 1, epoch: 2 });
     script.resolve(stale, Reply::Aborted);
-    script.read(2, &[present(1, stale, 1)]);
+    script.read(2, &[observe_present(1, stale, 1)]);
     script.assert_breaks(&[Promise::P2]);
 }
 
 #[test]
 fn p3_rejects_part_of_a_transaction() {
     let mut script = Script::default();
-    let id = script.commit(&[put(1), put(2)], committed(1));
-    script.read(1, &[present(1, id, 1), absent(2)]);
+    let id = script.commit(&[put(1), put(2)], create_committed_reply(1));
+    script.read(1, &[observe_present(1, id, 1), observe_absent(2)]);
     script.assert_breaks(&[Promise::P3]);
 }
 
 #[test]
 fn p3_rejects_models_that_disagree() {
     let mut script = Script::default();
-    script.commit(&[put(1)], committed(1));
+    script.commit(&[put(1)], create_committed_reply(1));
     script.read(1, &[Observation { key: 1, state: RowState::Inconsistent(DataModel::Edge) }]);
     script.assert_breaks(&[Promise::P3]);
 }
@@ -172,7 +190,7 @@ fn p3_rejects_models_that_disagree() {
 fn p3_rejects_a_row_from_a_later_position() {
     let mut script = Script::default();
     let id = script.commit(&[put(1)], Reply::Unknown);
-    script.read(1, &[present(1, id, 2)]);
+    script.read(1, &[observe_present(1, id, 2)]);
     script.assert_breaks(&[Promise::P3]);
 }
 
@@ -183,8 +201,8 @@ fn p4_rejects_a_read_before_an_acknowledged_position() {
         [(None, &[Promise::P4][..]), (Some(1), &[Promise::P4]), (Some(0), &[])]
     {
         let mut script = Script::default();
-        script.commit(&[put(1)], committed(1));
-        script.read_from(min_position, 0, &[absent(1)]);
+        script.commit(&[put(1)], create_committed_reply(1));
+        script.read_from(min_position, 0, &[observe_absent(1)]);
         script.assert_breaks(&[Promise::P4]);
         script.assert_breaks_with(stopped_clocks, expected_with_stopped_clocks);
     }
@@ -193,11 +211,11 @@ fn p4_rejects_a_read_before_an_acknowledged_position() {
 #[test]
 fn p5_rejects_two_outcomes_for_one_request_id() {
     for (first, second) in [
-        (committed(1), Reply::Replayed { position: 2 }),
-        (committed(1), committed(1)),
-        (committed(1), Reply::Aborted),
-        (committed(1), Reply::NotSeen),
-        (Reply::Aborted, committed(2)),
+        (create_committed_reply(1), Reply::Replayed { position: 2 }),
+        (create_committed_reply(1), create_committed_reply(1)),
+        (create_committed_reply(1), Reply::Aborted),
+        (create_committed_reply(1), Reply::NotSeen),
+        (Reply::Aborted, create_committed_reply(2)),
         (Reply::Refused, Reply::Replayed { position: 1 }),
     ] {
         let mut script = Script::default();
@@ -209,10 +227,10 @@ fn p5_rejects_two_outcomes_for_one_request_id() {
 
 #[test]
 fn p5_rejects_a_visible_refusal_abort_or_second_application() {
-    for reply in [Reply::Refused, Reply::Aborted, committed(1)] {
+    for reply in [Reply::Refused, Reply::Aborted, create_committed_reply(1)] {
         let mut script = Script::default();
         let id = script.commit(&[put(1)], reply);
-        script.read(2, &[present(1, id, 2)]);
+        script.read(2, &[observe_present(1, id, 2)]);
         script.assert_breaks(&[Promise::P5]);
     }
 }
@@ -222,19 +240,22 @@ fn p5_rejects_a_wait_above_the_limit() {
     let mut script = Script::default();
     let id = script.commit(&[put(1)], Reply::Refused);
     script.clock += 10_000;
-    script.retry(id, committed(1));
-    let options = CheckOptions { max_commit_wait: Some(at(10_000)), ..CheckOptions::default() };
+    script.retry(id, create_committed_reply(1));
+    let options = CheckOptions {
+        max_commit_wait: Some(Duration::from_millis(10_000)),
+        ..CheckOptions::default()
+    };
     script.assert_breaks_with(options, &[Promise::P5]);
 }
 
 #[test]
 fn rejects_a_lost_update_of_a_conditional_counter() {
     let mut script = Script::default();
-    script.commit(&[put(1)], committed(1));
+    script.commit(&[put(1)], create_committed_reply(1));
     let required = [Precondition { key: 1, version: Some(1) }];
-    script.commit_if(&[put(1)], &required, committed(2));
+    script.commit_if(&[put(1)], &required, create_committed_reply(2));
     script.assert_breaks(&[]);
-    script.commit_if(&[put(1)], &required, committed(3));
+    script.commit_if(&[put(1)], &required, create_committed_reply(3));
     script.assert_breaks(&[Promise::StrictSerializability]);
 }
 
@@ -244,8 +265,8 @@ fn rejects_a_precondition_failure_without_cause() {
         [(1, Some(2), true), (2, Some(2), false), (2, Some(1), false), (2, None, false)]
     {
         let mut script = Script::default();
-        script.commit(&[put(1)], committed(1));
-        script.commit(&[put(1)], committed(2));
+        script.commit(&[put(1)], create_committed_reply(1));
+        script.commit(&[put(1)], create_committed_reply(2));
         let failure = Reply::PreconditionFailed { key: 1, current_version: reported };
         script.commit_if(&[put(1)], &[Precondition { key: 1, version: Some(required) }], failure);
         script.assert_breaks(if is_valid { &[] } else { &[Promise::StrictSerializability] });
@@ -255,8 +276,8 @@ fn rejects_a_precondition_failure_without_cause() {
 #[test]
 fn rejects_positions_that_contradict_real_time() {
     let mut script = Script::default();
-    script.commit(&[put(1)], committed(2));
-    script.commit(&[put(2)], committed(1));
+    script.commit(&[put(1)], create_committed_reply(2));
+    script.commit(&[put(2)], create_committed_reply(1));
     script.assert_breaks(&[Promise::StrictSerializability]);
 
     let mut script = Script::default();
@@ -268,7 +289,7 @@ fn rejects_positions_that_contradict_real_time() {
 #[test]
 fn rejects_a_row_that_nobody_wrote() {
     let mut script = Script::default();
-    script.read(1, &[present(1, TransactionId(7), 1)]);
+    script.read(1, &[observe_present(1, TransactionId(7), 1)]);
     script.assert_breaks(&[Promise::ValidAnswer]);
 }
 
@@ -279,7 +300,7 @@ fn accepts_preexisting_rows_only_until_they_are_written() {
     let mut script = Script::default();
     script.read(5, &preexisting);
     script.assert_breaks_with(options, &[]);
-    script.commit(&[put(1)], committed(6));
+    script.commit(&[put(1)], create_committed_reply(6));
     script.read(6, &preexisting);
     script.assert_breaks_with(options, &[Promise::P1]);
 }
@@ -289,11 +310,11 @@ fn finds_one_lost_write_among_a_million_commits() {
     let mut script = Script::default();
     for position in 1..=1_000_000 {
         let key = (position % 1_000) as u32;
-        let id = script.commit(&[put(key)], committed(position));
+        let id = script.commit(&[put(key)], create_committed_reply(position));
         if position == 777_777 {
-            script.read(position, &[absent(key)]);
+            script.read(position, &[observe_absent(key)]);
         } else if position % 4 == 0 {
-            script.read(position, &[present(key, id, position)]);
+            script.read(position, &[observe_present(key, id, position)]);
         }
     }
     let report = script.history.check(CheckOptions::default());

@@ -40,7 +40,8 @@ pub struct ClientOptions {
     /// The time for `checkpoint`, `compact` and `warm`, which grows with the tenant's size.
     pub maintenance_timeout: Duration,
     /// Sends a tenant's requests straight to the node named by `Lantern-Owner`, which saves a hop.
-    /// It is off by default because owners' URLs can be unreachable behind a load balancer.
+    /// It is off by default because owners' URLs can be unreachable behind a load balancer;
+    /// turn it on if the client reaches every node directly (journal/client-libraries.md).
     pub follow_owner: bool,
 }
 

@@ -15,7 +15,7 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-const NODE_COUNT: usize = 15;
+const PEAK_NODE_COUNT: usize = 15;
 const TENANT_COUNT: usize = 3000;
 const RECORD_BYTES: usize = 4600;
 const WARM_UP_MILLISECONDS: u64 = 5000;
@@ -46,7 +46,7 @@ struct Arguments {
     #[arg(long, default_value_t = RECORD_BYTES)]
     neighbour_record_bytes: usize,
     /// Runs this many of the nodes, with their shares of the tenants and of the commit rate.
-    #[arg(long, default_value_t = NODE_COUNT)]
+    #[arg(long, default_value_t = PEAK_NODE_COUNT)]
     node_count: usize,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
@@ -99,7 +99,7 @@ impl Arguments {
 /// Spreads the tenants over the nodes in turn; the last one is the extra neighbour.
 async fn create_tenants(logs: &[Log], is_dedicated: bool) -> anyhow::Result<Vec<TenantLog>> {
     let shared_streams: Vec<_> = logs.iter().map(Log::create_stream).collect();
-    let creations = (0..=TENANT_COUNT * logs.len() / NODE_COUNT).map(async |index| {
+    let creations = (0..=TENANT_COUNT * logs.len() / PEAK_NODE_COUNT).map(async |index| {
         let log = &logs[index % logs.len()];
         let stream = match is_dedicated {
             true => log.create_dedicated_stream(),
@@ -155,7 +155,7 @@ async fn main() -> anyhow::Result<()> {
             total_weight
         })
         .collect();
-    let commit_rate = arguments.commit_rate * logs.len() as f64 / NODE_COUNT as f64;
+    let commit_rate = arguments.commit_rate * logs.len() as f64 / PEAK_NODE_COUNT as f64;
     let record = Bytes::from(vec![0; RECORD_BYTES]);
     let neighbour_record = Bytes::from(vec![0; arguments.neighbour_record_bytes]);
     let latencies = Arc::new(Mutex::new(Vec::new()));

@@ -31,8 +31,6 @@ pub struct StreamTail {
     pub bytes: u64,
     pub segment_count: u64,
     pub unconfirmed_bytes: u64,
-    /// How long the oldest unconfirmed segment has been in flight.
-    pub oldest_unconfirmed_age: Duration,
     /// The tenants with batches after their checkpoints, the one with the oldest batch first.
     pub tenants: Vec<TenantTail>,
 }
@@ -348,12 +346,6 @@ impl StreamQueue {
             .collect();
         tenants.sort_by_key(|tail| std::cmp::Reverse(tail.segment_count));
         let (bytes, segment_count, _) = measure_from(self.first_needed_slot);
-        StreamTail {
-            bytes,
-            segment_count,
-            unconfirmed_bytes: self.unconfirmed_bytes,
-            oldest_unconfirmed_age: measure_from(self.first_unconfirmed_slot).2,
-            tenants,
-        }
+        StreamTail { bytes, segment_count, unconfirmed_bytes: self.unconfirmed_bytes, tenants }
     }
 }

@@ -133,11 +133,6 @@ fn create_binding(stream: &Stream, epoch: Epoch) -> Result<Binding, LogError> {
 }
 
 impl Claim {
-    /// Returns the claimed manifest. Its checkpoint is final, so prefetching can start from it.
-    pub fn get_manifest(&self) -> &Manifest {
-        &self.manifest
-    }
-
     /// Fixes the end of the old stream and reads every record after the checkpoint. Concurrent
     /// recoveries from one stream share the seal and the segment reads.
     pub async fn recover(self) -> Result<Recovered, LogError> {

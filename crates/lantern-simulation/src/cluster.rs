@@ -257,18 +257,18 @@ impl SimulatedCluster {
         self.store.inspect_keys(prefix)
     }
 
-    /// Arms a trap until it springs or the faults end.
+    /// Arms a trap until it is triggered or the faults end.
     pub fn arm_trap(&self, trap: Trap) {
         self.recorder.record_event(format_args!("armed {trap:?}"));
         self.traps.lock().push(trap);
     }
 
-    /// Returns the number of traps that have not sprung.
+    /// Returns the number of traps that have not been triggered.
     pub fn count_armed_traps(&self) -> usize {
         self.traps.lock().len()
     }
 
-    pub(crate) fn spring_trap(&self, step: Step) -> Option<TrapAction> {
+    pub(crate) fn trigger_trap(&self, step: Step) -> Option<TrapAction> {
         let mut traps = self.traps.lock();
         let index =
             traps.iter().position(|trap| trap.step == step).filter(|_| !self.is_healed())?;

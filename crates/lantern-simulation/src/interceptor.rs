@@ -1,4 +1,4 @@
-//! Sits between a node and the bucket: records each request and springs the traps.
+//! Sits between a node and the bucket: records each request and triggers the traps.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -47,10 +47,10 @@ impl Interceptor {
             cluster.recorder.record_event(format_args!("node{node} {step:?} {key} is rejected"));
             return Err(ErrorKind::Rejected.into());
         }
-        let (recorder, action) = (cluster.recorder.clone(), cluster.spring_trap(step));
+        let (recorder, action) = (cluster.recorder.clone(), cluster.trigger_trap(step));
         if let Some(action) = action {
             recorder.record_event(format_args!("trap node{node} {step:?} {key}: {action:?}"));
-            recorder.add_count("sprung traps", 1);
+            recorder.add_count("triggered traps", 1);
         }
         match action {
             Some(TrapAction::CrashBefore(duration)) => return self.crash(duration).await,

@@ -100,7 +100,7 @@ pub(crate) fn parse_manifest(key: &str, content: &Bytes) -> Option<Manifest> {
     decode_manifest(&parse_manifest_key(key)?, content).ok()
 }
 
-/// What happens to the request that springs a [`Trap`], or to its node.
+/// What happens to the request that triggers a [`Trap`], or to its node.
 #[derive(Clone, Copy, Debug)]
 pub enum TrapAction {
     /// The node crashes before it sends the request, and restarts after the duration.

@@ -84,7 +84,8 @@ class BaseClient(ABC):
             timeout: The seconds for a call and its retries.
             maintenance_timeout: The same for `checkpoint`, `compact`, `warm` and `pin_snapshot`.
             follow_owner: Sends a tenant's requests to the node named by `Lantern-Owner`, which saves a hop. It is off
-                by default because the nodes' own URLs can be unreachable behind a load balancer.
+                by default because the nodes' own URLs can be unreachable behind a load balancer; turn it on if the
+                client reaches every node directly (journal/client-libraries.md).
         """
         self.timeout = timeout
         self.maintenance_timeout = maintenance_timeout

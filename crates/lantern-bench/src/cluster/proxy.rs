@@ -21,7 +21,7 @@ pub(super) struct BlockRules {
 }
 
 impl BlockRules {
-    fn blocks(&self, source: SocketAddr) -> bool {
+    fn is_blocked(&self, source: SocketAddr) -> bool {
         self.blocks_all || self.blocked_source_pids.iter().any(|pid| owns_socket(*pid, source))
     }
 }
@@ -85,7 +85,7 @@ async fn forward_connection(
         COPY_BUFFER_BYTES
     ));
     loop {
-        let is_blocked = rules.borrow_and_update().blocks(source);
+        let is_blocked = rules.borrow_and_update().is_blocked(source);
         tokio::select! {
             biased;
             changed = rules.changed() => changed?,

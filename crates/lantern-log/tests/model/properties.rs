@@ -41,8 +41,10 @@ pub fn list_safety_properties() -> Vec<Property<Protocol>> {
 
 /// Returns each node that still serves a tenant which a successor has opened.
 pub fn find_replaced_owners(state: &State) -> impl Iterator<Item = (usize, &Tenant)> {
-    let pairs =
-        state.tenants.iter().flat_map(|tenant| (0..NODE_COUNT).map(move |node| (node, tenant)));
+    let pairs = state
+        .tenants
+        .iter()
+        .flat_map(|tenant| (0..MODEL_NODE_COUNT).map(move |node| (node, tenant)));
     pairs.filter(|(node, tenant)| {
         let session = &tenant.sessions[*node];
         session.phase == Phase::Serving && session.manifest.epoch < tenant.newest_served_epoch

@@ -4,7 +4,7 @@
 //! its next step. A request in flight needs none either: once a PUT or a DELETE has been sent, it
 //! may take effect at any later time, any number of times.
 
-pub const NODE_COUNT: usize = 3;
+pub const MODEL_NODE_COUNT: usize = 3;
 pub const TENANT_COUNT: usize = 2;
 /// A writer leaves at least the last slot for a seal.
 pub const SLOT_COUNT: usize = 4;
@@ -191,7 +191,7 @@ pub struct Tenant {
     pub manifest: Manifest,
     pub runs: ObjectSet,
     pub blobs: ObjectSet,
-    pub sessions: [Session; NODE_COUNT],
+    pub sessions: [Session; MODEL_NODE_COUNT],
     /// The longest history that any client has been shown or had acknowledged.
     pub observed: History,
     pub newest_served_epoch: u8,
@@ -200,8 +200,8 @@ pub struct Tenant {
 /// How many more times each optional step may happen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Budget {
-    pub segments: [u8; NODE_COUNT],
-    pub takeovers: [[u8; TENANT_COUNT]; NODE_COUNT],
+    pub segments: [u8; MODEL_NODE_COUNT],
+    pub takeovers: [[u8; TENANT_COUNT]; MODEL_NODE_COUNT],
     pub checkpoints: u8,
     pub releases: u8,
     pub deletes: u8,
@@ -209,9 +209,9 @@ pub struct Budget {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    pub streams: [Stream; NODE_COUNT],
+    pub streams: [Stream; MODEL_NODE_COUNT],
     /// Indexed by node, then by stream.
-    pub sealers: [[Sealer; NODE_COUNT]; NODE_COUNT],
+    pub sealers: [[Sealer; MODEL_NODE_COUNT]; MODEL_NODE_COUNT],
     pub tenants: [Tenant; TENANT_COUNT],
     pub budget: Budget,
     pub has_divergent_history: bool,

@@ -41,10 +41,10 @@ impl Successors<'_> {
     }
 
     pub fn add_all_steps(&mut self) {
-        for node in 0..NODE_COUNT {
+        for node in 0..MODEL_NODE_COUNT {
             self.add_writer_steps(node);
             self.add_bucket_steps(node);
-            for stream in 0..NODE_COUNT {
+            for stream in 0..MODEL_NODE_COUNT {
                 self.add_sealer_steps(node, stream);
             }
             for tenant in 0..TENANT_COUNT {

@@ -84,15 +84,15 @@ async fn segment_after_a_hole_never_counts_for_any_successor() {
 async fn successor_that_dies_after_any_poll_leaves_a_recoverable_tenant() {
     let mut observed_states = Vec::new();
     for poll_count in 0..120 {
-        let [old, doomed, new] =
+        let [old, interrupted, new] =
             start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, poll_count));
         let old_log = old.create_tenant("t").await;
         commit_texts(&old_log, &["a", "b"]).await;
-        doomed.process.pause_after_polls(poll_count);
-        let node = doomed.clone();
-        doomed.runtime.spawn(async move { node.take_over("t").await });
+        interrupted.process.pause_after_polls(poll_count);
+        let node = interrupted.clone();
+        interrupted.runtime.spawn(async move { node.take_over("t").await });
         wait_until_settled().await;
-        doomed.process.kill();
+        interrupted.process.kill();
         let manifest = new.read_manifest("t").await;
         observed_states.push((manifest.epoch.0, manifest.state));
         assert_eq!(new.take_over("t").await.1, ["a", "b"], "after {poll_count} polls");

@@ -20,7 +20,7 @@ fn check_seeds(seeds: std::ops::Range<u64>) {
             .for_each(|(name, count)| *counts.entry(name).or_default() += count);
     }
     for name in
-        ["committed transactions", "checked reads", "claim PUTs", "trim PUTs", "sprung traps"]
+        ["committed transactions", "checked reads", "claim PUTs", "trim PUTs", "triggered traps"]
     {
         assert!(counts.get(name).is_some_and(|count| *count > 0), "no {name}: {counts:?}");
     }
