@@ -1,6 +1,7 @@
 """Runs LANTERN_EXECUTABLE under load and faults, prints a verdict for each promise, and exits 1 on a violation."""
 
 import argparse
+import gc
 import os
 import shutil
 import signal
@@ -33,6 +34,8 @@ def main() -> int:
     arguments = parse_arguments()
     # Unwinding the stack stops the nodes and the simulator.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # A full collection traverses the whole record and stops all clients for seconds, which looks like an outage.
+    gc.disable()
     directory = None
     if arguments.record:
         record = Record.load(arguments.record)
