@@ -10,6 +10,10 @@ that moves, so the choice is how to spread it. A round now moves about 5% of a s
 that size, and a larger tenant moves only when no small one is left. The effect on `peak` has not been
 measured separately.
 
+Balancing for its own sake was a mistake too. At a tenth of `peak`, with every node at 0.2 cores, it made
+144 moves in 11 s, and moves alone raised the query p99 from 11 to 14 ms to between 19 and 190 ms. Now a
+node balances only if it is busy or another is nearly empty.
+
 The first version also ignored data size: it waited 15 s for the target's cache and then moved anyway.
 With tenants of several gigabytes that started them cold. Now a move is called off unless the download
 has finished, and a node hands over 32 MB a second on average.

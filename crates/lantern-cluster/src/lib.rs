@@ -27,6 +27,6 @@ pub use cluster::{Cluster, ClusterError, ClusterOptions};
 pub use member_list::{MEMBER_LIST_KEY, NodeId, Peer, is_valid_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use probe::{PROBE_TAG, PeerReport};
-pub use rebalance::{get_max_target_load, plan_drain, plan_rebalance};
+pub use rebalance::{get_max_target_load, get_mean_load, plan_drain, plan_rebalance};
 pub use transport::{PeerTransport, TransportError};
 pub use view::{ClusterView, Health, MemberView};

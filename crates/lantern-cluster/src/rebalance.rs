@@ -52,7 +52,8 @@ pub fn get_max_target_load(local_load: u64, peer_loads: &[(NodeId, u64)]) -> u64
     get_mean_load(local_load, peer_loads) * OVERLOAD_PERCENT / 100
 }
 
-fn get_mean_load(local_load: u64, peer_loads: &[(NodeId, u64)]) -> u64 {
+/// Returns the mean load of a node and its peers.
+pub fn get_mean_load(local_load: u64, peer_loads: &[(NodeId, u64)]) -> u64 {
     let total_load = local_load + peer_loads.iter().map(|(_, load)| load).sum::<u64>();
     total_load / (peer_loads.len() as u64 + 1)
 }

@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use lantern_cluster::{ClusterView, Health, NodeId, get_max_target_load, plan_rebalance};
+use lantern_cluster::{
+    ClusterView, Health, NodeId, get_max_target_load, get_mean_load, plan_rebalance,
+};
+use lantern_runtime::Pool;
 use tokio::time::sleep;
 
 use crate::{Node, handover::list_loads, maintenance::LOAD_SCALE, table::OpenTenant};
@@ -22,6 +25,16 @@ const MAX_BYTES_PER_SECOND: f64 = 32e6;
 /// Below 20 commits a second, an imbalance costs less than a move.
 const MIN_LOAD: u64 = 20 * LOAD_SCALE as u64;
 
+/// A node above this load for each core uses about half of its CPU. Below it, evening out the load
+/// gains nothing and costs tail latency, so tenants move only to fill a node.
+const BUSY_LOAD_PER_CORE: u64 = 1500 * LOAD_SCALE as u64;
+
+/// Filling starts when a peer is below the first percentage of the mean load, as a new node is. It
+/// ends [`FILL_EXTENSION`] after no peer is below the second.
+const FILL_START_PERCENT: u64 = 25;
+const FILL_END_PERCENT: u64 = 70;
+const FILL_EXTENSION: Duration = Duration::from_secs(10);
+
 /// A tenant stays at least this long, which also lets the average of its load settle.
 const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(20);
 
@@ -34,6 +47,7 @@ const MEMBER_SETTLE_TIME: Duration = Duration::from_secs(120);
 impl Node {
     pub(crate) async fn run_rebalancing(self) {
         let mut failure_times = BTreeMap::<NodeId, Duration>::new();
+        let mut fill_end_time = Duration::ZERO;
         let mut known_evictions = self.0.cluster.get_view().evicted_nodes.clone();
         loop {
             sleep(ROUND_INTERVAL.mul_f64(0.5 + self.0.runtime.random_fraction())).await;
@@ -49,9 +63,24 @@ impl Node {
             {
                 let mut peer_loads = self.list_peer_loads(&view);
                 peer_loads.retain(|(id, _)| !failure_times.contains_key(id));
+                let was_filling = now < fill_end_time;
+                let percent = if was_filling { FILL_END_PERCENT } else { FILL_START_PERCENT };
+                let local_load = self.publish_load();
+                let mean_load = get_mean_load(local_load, &peer_loads);
+                let is_filling =
+                    peer_loads.iter().any(|(_, load)| load * 100 < mean_load * percent);
+                let core_count = self.0.runtime.get_thread_count(Pool::Query) as u64;
+                let is_busy =
+                    local_load > BUSY_LOAD_PER_CORE * core_count || self.0.throttle.is_overloaded();
+                if !(is_busy || is_filling || was_filling) {
+                    continue;
+                }
                 let byte_count = self.run_round(&view, &peer_loads).await;
                 let duration = Duration::from_secs_f64(byte_count as f64 / MAX_BYTES_PER_SECOND);
                 sleep(duration.saturating_sub(self.0.runtime.now() - now)).await;
+                if is_filling {
+                    fill_end_time = self.0.runtime.now() + FILL_EXTENSION;
+                }
             }
         }
     }

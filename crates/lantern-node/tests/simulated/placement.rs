@@ -106,3 +106,19 @@ async fn released_tenant_reopens_at_the_address_of_its_last_owner() {
         assert_eq!(cluster.commit_row(1, &format!("tenant{index}"), "0").await.owner, Some(0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn uneven_but_light_load_moves_nothing() {
+    let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(2, options).await;
+    let _traffic = Traffic::start(&cluster, 40).await;
+    for index in 0..600 {
+        let commit_row =
+            async |part| cluster.commit_row(0, "tenant0", &format!("{index}-{part}")).await;
+        futures::future::join_all((0..4).map(commit_row)).await;
+    }
+    let nodes = cluster.get_node(0).node.get_cluster_status().await.nodes;
+    let loads: Vec<_> = nodes.iter().map(|node| node.details.as_ref().unwrap().load).collect();
+    assert!(loads[0].max(loads[1]) > 1.6 * loads[0].min(loads[1]), "{loads:?}");
+    assert_eq!(cluster.sum_metric(|metrics| metrics.moves_total), 0);
+}
