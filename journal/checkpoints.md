@@ -33,6 +33,10 @@ run about 1.35 times its data. In this workload a tenant overwrites 40% of its r
 checkpoints, so cleaning does nearly all merging and the growth factor hardly matters. Under load,
 with the log's tail and runs that await deletion, stored / live is 1.8 to 2.1.
 
+A quarter share (`--tenants 50 --commit-rate 417 --rows 33000`) over 30 simulated minutes stays flat:
+58 to 64 run objects, a tail of 85 MiB, and 1.9 to 2.2 run bytes for each committed byte. It settles at
+1.59 stored / live. At 33 bytes each, its 800,000 request ids are about 0.18 of that.
+
 ## One tenant at 20,000 commits/s
 
 The memtable fills at 94 MB/s, and one build with its upload does about 40 MB/s. A checkpoint's
@@ -48,8 +52,8 @@ fills `max_memtable_bytes`.
 | Merges pause while a checkpoint lags; `max_memtable_bytes` from 256 to 352 MiB | Not measured alone |
 
 Most of the remaining stalls on the shared machine were not ours: `schedstat` showed the threads
-waiting for a core up to twice as long as they ran. [The benchmarks](../docs/benchmarks.md) have the
-result on an idle machine.
+waiting for a core up to twice as long as they ran. On an idle machine, through HTTP and with
+`--cores 8`, the tenant held 20,000 commits/s at a p99 of 154 ms on 5.4 cores (one short run).
 
 ## When to freeze
 

@@ -137,15 +137,8 @@ impl Engine {
             (None, Some(position)) => self.get_cursor_view(position).await?,
             (None, None) => {
                 // A position that is assigned but unconfirmed was never acknowledged.
-                let takes_lock = self.get_view().get_position() < self.log.get_confirmed_position();
                 let view = self.apply_confirmed().await?;
                 self.start_freeze_if_due(&view);
-                // Unlocking hands `view_lock` to the next waiter, which Tokio queues in a slot of
-                // this thread that no other thread steals from. Without the yield it holds the lock
-                // until this query ends, and a busy tenant runs one query at a time.
-                if takes_lock {
-                    tokio::task::yield_now().await;
-                }
                 view
             }
         };
