@@ -55,3 +55,7 @@ A throwaway model of just this (4 threads, 4 ms queries and a 2 ms apply every 2
 On real processes the result was inconclusive. A build with the yield in `apply_confirmed`, which background work also calls, was worse in
 all three runs (one did not finish), but it contained other changes and the machine was overloaded two to three times. A yield in the
 query path alone has not been compared on an idle machine, and is not in the code.
+
+Idle 8-core machines then settled it. With one tenant at 2,900 commits/s, query p99 in ms without and
+with the yield, alternated, was 21/12, 23/26 and 18/19 at 290 queries/s, and 37/59, 52/42 and 16/30 at
+600. That is noise, so the code has no yield.
