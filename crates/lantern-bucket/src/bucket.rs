@@ -193,9 +193,11 @@ impl Bucket {
         request: impl Future<Output = Result<T, BackendError>>,
     ) -> Result<T, BackendError> {
         self.0.monitor.lock().record_start(kind);
+        let start_time = self.0.runtime.now();
         let result = request.await;
         let now = self.0.runtime.now();
-        self.0.monitor.lock().record_end(kind, result.as_ref().err().map(|error| error.kind), now);
+        let error = result.as_ref().err().map(|error| error.kind);
+        self.0.monitor.lock().record_end(kind, error, start_time, now);
         result
     }
 }

@@ -13,6 +13,10 @@ const THROTTLE_SAMPLE_WEIGHT: f64 = 1.0 / 64.0;
 /// A throttle ratio also decays with time, so that it recovers when few requests are sent.
 const THROTTLE_DECAY_TIME: Duration = Duration::from_secs(2);
 
+/// A response can arrive after the store has become unreachable. This bounds how much it delays the
+/// detection, and still lets a node whose requests are merely slow count as connected.
+const MAX_EVIDENCE_DELAY: Duration = Duration::from_secs(3);
+
 /// The number of requests of each kind, failed ones included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestCounts {
@@ -52,8 +56,8 @@ pub struct BucketMetrics {
 /// Evidence for deciding whether the store is unreachable or overloaded.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BucketHealth {
-    /// The time since the last successful attempt, or since the creation of the bucket handle.
-    /// It also grows while no request is sent.
+    /// The time since the last successful attempt, or since the creation of the bucket handle. It
+    /// also grows while no request is sent. An attempt counts at most 3 s after its start.
     pub time_since_success: Duration,
     /// Attempts that were started since the last success, whether failed or still unanswered.
     pub attempts_since_success: u64,
@@ -116,6 +120,7 @@ impl Monitor {
         &mut self,
         kind: RequestKind,
         error: Option<ErrorKind>,
+        start_time: Duration,
         now: Duration,
     ) {
         let is_throttled = error == Some(ErrorKind::Throttled);
@@ -126,9 +131,12 @@ impl Monitor {
                 self.metrics.failure_count += 1;
             }
             _ => {
-                (self.last_success_time, self.attempts_since_success) = (now, 0);
-                if kind == RequestKind::Put {
-                    (self.last_put_success_time, self.puts_since_success) = (now, 0);
+                let time = now.min(start_time + MAX_EVIDENCE_DELAY);
+                if time >= self.last_success_time {
+                    (self.last_success_time, self.attempts_since_success) = (time, 0);
+                }
+                if kind == RequestKind::Put && time >= self.last_put_success_time {
+                    (self.last_put_success_time, self.puts_since_success) = (time, 0);
                 }
             }
         }

@@ -199,7 +199,7 @@ impl Bucket {
     ) -> Result<T, BackendError> {
         timeout(operation.add_transfer_time(base_timeout), attempt).await.unwrap_or_else(|_| {
             let now = self.0.runtime.now();
-            self.0.monitor.lock().record_end(operation.kind, Some(ErrorKind::Timeout), now);
+            self.0.monitor.lock().record_end(operation.kind, Some(ErrorKind::Timeout), now, now);
             Err(ErrorKind::Timeout.into())
         })
     }

@@ -101,6 +101,19 @@ async fn operation_completes_soon_after_a_partition_heals_and_fails_if_it_does_n
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_response_does_not_hide_a_loss_of_the_bucket() {
+    let mut profile = FaultProfile::NONE;
+    (profile.read_latency.min_ms, profile.read_latency.max_ms) = (8000.0, 8000.0);
+    let (store, bucket) = open_bucket(profile, 1);
+    let partition = async {
+        sleep(Duration::from_millis(100)).await;
+        store.set_connectivity(Connectivity::RequestsLost);
+    };
+    assert_eq!(tokio::join!(bucket.head("key", Priority::Log), partition).0.unwrap(), None);
+    assert_eq!(bucket.get_health().time_since_success.as_secs(), 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn background_writes_yield_to_the_log_under_throttling() {
     let profile = FaultProfile { max_writes_per_second: 200.0, ..FaultProfile::STANDARD };
     let (_, bucket) = open_bucket(profile, 1);

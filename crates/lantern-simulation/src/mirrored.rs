@@ -9,7 +9,7 @@ use lantern_api::{
     CommitResponse, Position, QueryRequest, QueryResponse, TenantName, TenantOperation,
     parse_request,
 };
-use lantern_check::{ReferenceTenant, compare_responses};
+use lantern_check::{ReferenceTenant, chunk::get_rows, compare_responses};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -18,6 +18,10 @@ use tokio_util::sync::CancellationToken;
 use crate::{SimulatedCluster, recorder::Recorder};
 
 const WORDS: [&str; 6] = ["seal", "log", "fence", "epoch", "trim", "lease"];
+
+/// A limit above the number of ids, and one at which the search prunes.
+const ALL_ROWS: usize = 50;
+const LIMITED_ROW_COUNT: usize = 5;
 
 #[derive(Default)]
 struct Transcript {
@@ -98,7 +102,7 @@ impl MirroredClient {
             json!({"type": "edges", "target": [self.draw_id(), self.draw_id(), self.draw_id()]}),
             json!({"type": "scan", "filter": draw_filter(random), "order_by": {"field": "year", "direction": "desc"}, "limit": 5}),
             json!({"type": "count", "group_by": "tag"}),
-            json!({"type": "search", "text": text, "limit": 5, "select": []}),
+            create_text_search(&text, ALL_ROWS),
             json!({"type": "search", "vector": vector, "filter": draw_filter(random), "limit": 5, "select": []}),
             json!({"type": "traverse", "start": {"ids": [self.draw_id()]}, "steps": [step], "select": []}),
         ];
@@ -108,12 +112,25 @@ impl MirroredClient {
             .chain([json!({"type": "count"})])
             .collect();
         let body = json!({"min_position": min_position, "queries": queries}).to_string();
-        let reply =
-            self.cluster.repeat_request(&self.name, &TenantOperation::Query, body.as_bytes()).await;
-        match serde_json::from_slice(&reply.body) {
-            Ok(response) => self.transcript.lock().queries.push((body, response)),
-            Err(_) => random.record_failure(format!("query {body} failed: {reply:?}")),
+        // Equal scores can round differently in the model, which decides who makes a short limit.
+        // So the model checks the whole ranking, and a limited one must be its exact prefix.
+        let searches = [ALL_ROWS, LIMITED_ROW_COUNT].map(|limit| create_text_search(&text, limit));
+        let extended_queries = [&queries[..], &searches].concat();
+        let request =
+            json!({"min_position": min_position, "queries": extended_queries}).to_string();
+        let reply = self
+            .cluster
+            .repeat_request(&self.name, &TenantOperation::Query, request.as_bytes())
+            .await;
+        let Ok(mut response) = serde_json::from_slice::<QueryResponse>(&reply.body) else {
+            return random.record_failure(format!("query {request} failed: {reply:?}"));
+        };
+        let rankings = response.results.split_off(queries.len());
+        let [all_rows, limited_rows] = [0, 1].map(|index| get_rows(&rankings[index]));
+        if *limited_rows != all_rows[..all_rows.len().min(LIMITED_ROW_COUNT)] {
+            random.record_failure(format!("a limit changed the ranking of {text}: {rankings:?}"));
         }
+        self.transcript.lock().queries.push((body, response));
     }
 
     fn draw_id(&self) -> String {
@@ -208,6 +225,10 @@ impl MirroredClient {
 fn create_schema() -> String {
     let vectors = json!({"embedding": {"dimensions": 2, "metric": "euclidean"}});
     json!({"vectors": vectors, "text": {"body": {"language": "english"}}}).to_string()
+}
+
+fn create_text_search(text: &Value, limit: usize) -> Value {
+    json!({"type": "search", "text": text, "limit": limit, "select": []})
 }
 
 fn draw_text(random: &Recorder, word_count: usize) -> String {

@@ -17,6 +17,9 @@ const MAX_NODE_COUNT: usize = 6;
 const NODE_FAILURES: [FaultKind; 4] =
     [FaultKind::Crash, FaultKind::Pause, FaultKind::Partition, FaultKind::UnawareOwner];
 
+pub(crate) const BUCKET_PARTITIONS: [Connectivity; 3] =
+    [Connectivity::Unreachable, Connectivity::RequestsLost, Connectivity::ResponsesLost];
+
 /// The kinds of random faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FaultKind {
@@ -102,8 +105,7 @@ impl SimulatedCluster {
             }
             FaultKind::Partition => self.draw_partition(node),
             FaultKind::BucketPartition => {
-                let connectivity =
-                    random.choose(&[Connectivity::Unreachable, Connectivity::ResponsesLost]);
+                let connectivity = random.choose(&BUCKET_PARTITIONS);
                 Fault::BucketPartition { node, connectivity }
             }
             FaultKind::BrownOut => Fault::BrownOut { profile: Box::new(self.draw_brown_out()) },

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_api::{TenantName, TenantOperation};
-use lantern_bucket::Connectivity;
+
 use lantern_runtime::Task;
 use tokio::{
     runtime::{Builder, RngSeed},
@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Configuration, DiskState, Fault, Report, SimulatedCluster, clients::TenantClient,
     lifecycle::LifecycleClient, maintenance::MaintenanceClient, mirrored::MirroredClient,
-    recorder::Recorder,
+    recorder::Recorder, schedule::BUCKET_PARTITIONS,
 };
 
 /// The longest time for which a tenant may refuse writes while the bucket is healthy.
@@ -227,7 +227,7 @@ impl Simulation {
         let fault = match random.draw(0..if nodes.len() > 1 { 4 } else { 3 }) {
             0 => Fault::Crash { node, disk: DiskState::Empty, loses_power: random.draw_flag(0.5) },
             1 => Fault::Pause { node, poll_count: random.draw(0..50), stops_clock: false },
-            2 => Fault::BucketPartition { node, connectivity: Connectivity::Unreachable },
+            2 => Fault::BucketPartition { node, connectivity: random.choose(&BUCKET_PARTITIONS) },
             // Only a majority may take over from an owner that still writes.
             _ => Fault::partition(&[node], &nodes, true),
         };

@@ -162,6 +162,8 @@ pub enum Connectivity {
     /// Requests and responses hang on their way. When the partition heals, half of them are
     /// delivered late, as TCP retransmission would do, and the others are never answered.
     Unreachable,
+    /// Only requests hang, so the responses to earlier ones still arrive.
+    RequestsLost,
     /// Requests take effect, but their responses hang in the same way.
     ResponsesLost,
 }

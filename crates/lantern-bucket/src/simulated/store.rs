@@ -172,7 +172,8 @@ impl<P: Persistence> SimulatedStore<P> {
         kind: RequestKind,
         upload_size: u64,
     ) -> Result<Request, StoreError> {
-        self.wait_for_connectivity(client, &[Connectivity::Unreachable]).await?;
+        let blocking = [Connectivity::Unreachable, Connectivity::RequestsLost];
+        self.wait_for_connectivity(client, &blocking).await?;
         let state = &mut *self.state.lock();
         let profile = *state.client_profiles.get(client).unwrap_or(&state.profile);
         let plan = state.injector.plan_request(kind, &profile);

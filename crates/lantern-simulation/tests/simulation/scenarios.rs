@@ -124,7 +124,9 @@ fn old_writer_is_alive_and_writing_at_full_speed() {
 
 #[test]
 fn node_loses_only_the_bucket() {
-    for connectivity in [Connectivity::Unreachable, Connectivity::ResponsesLost] {
+    for connectivity in
+        [Connectivity::Unreachable, Connectivity::RequestsLost, Connectivity::ResponsesLost]
+    {
         check_scenario(
             |_| {},
             async |simulation| {
