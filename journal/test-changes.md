@@ -11,7 +11,8 @@ The check read the code and its history, and ran nothing.
 | With a lowered `orphan_collection_delay`, the recreated tenant is created and deleted once more before the erasure check | Yes. The drawn delay was below the lifetime of an abandoned PUT, which the option's documentation excludes | Yes for the 40% of seeds with the production delay. The others no longer check that an earlier deletion finishes by itself |
 | An empty segment at the trim of a dedicated stream may remain if the bucket holds PUTs for over 60 s | In part. The garbage is real, but holds no data, and no sweep can wait for ever | It was not: only the segment at the trim was read, so records behind it were exempt too. Now the whole tail must be empty |
 | Two fused ranks may swap when BM25 scores round differently | Yes. The order of a sum's terms is not specified | It was not: any swap in a text side excused all six results of the request. Now the first result that differs must be the fused one. The results after it stay unchecked, in about 3 of 1,000 seeds |
-| A partition from the bucket also blocks the responses in flight | **No**, see below | **No** |
+| A partition from the bucket also blocks the responses in flight | **No**, see below | It was not. The old fault is back, and the system is fixed |
+| The mirrored tenant's text search is compared with the model without a limit | Yes. Rounding decides which of two equal scores is inside a limit | Stricter: the model checks every rank, and a limited result must be an exact prefix of the unlimited one |
 
 The import tests (`crates/lantern/tests/interface/transfer.rs`) have one version in the history, so only
 that was checked. It demands exact rows and exact commit counts, and a repeated batch would fail it.
@@ -23,13 +24,13 @@ a deposed owner stops its stream) or add cases. One assertion had lost the value
 ## The partition from the bucket
 
 One seed saw no commit for 12.0 s after an owner lost the bucket. A response that was already in flight
-arrived during the partition, and a node measures a stall from the arrival of its last response, so the
+arrived during the partition, and a node measured a stall from the arrival of its last response, so the
 loss was detected late. The model was changed to block such responses.
 
 But a link that fails only in the outbound direction behaves like the old model. The failure showed a
-real case: the latency of the last response adds to the outage, and a very slow one can push it past 10 s.
-No commit is lost. The fix is to date a success by the start of its request, and to simulate both kinds
-of partition.
+real case: the latency of the last response adds to the outage, and a very slow one could push it past 10 s.
+No commit was lost. A success now counts at most 3 s after the start of its request, and the simulation has
+all three kinds of partition: requests lost, responses lost, and both.
 
 ## Erasure and very late PUTs
 
