@@ -1,6 +1,6 @@
 # Dead marks instead of tombstones, and when to resolve them
 
-All figures are from `cargo run --release -p lantern-snapshot --example engine`: single runs, process
+All figures are from `cargo run --release -p lantern-snapshot --example write_path`: single runs, process
 CPU time, on a shared 32-core machine at a load of 20 to 150. Differences under 30% are noise.
 
 ## The problem

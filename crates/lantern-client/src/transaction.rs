@@ -83,3 +83,25 @@ impl From<Transaction> for CommitRequest {
         transaction.0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn builder_keeps_the_order_of_preconditions_and_operations() {
+        let transaction = (Transaction::new().with_request_id("r"))
+            .require_version("a", None)
+            .require_position(Position(4))
+            .delete_outgoing_edges("a")
+            .patch("a", Fields::new());
+        let expected = json!({
+            "request_id": "r",
+            "preconditions": [{"id": "a", "version": null}, {"position": 4}],
+            "operations": [{"op": "delete_edges", "source": "a"}, {"op": "patch", "id": "a"}],
+        });
+        assert_eq!(json!(CommitRequest::from(transaction)), expected);
+    }
+}

@@ -71,7 +71,7 @@ pub async fn import_file(tenant: TenantClient, arguments: ImportArguments) -> Re
 fn spool_stream(path: &Path) -> Result<Option<tempfile::TempPath>> {
     let path = if path == "-" { Path::new("/dev/stdin") } else { path };
     let mut input = std::fs::File::open(path)?;
-    if input.metadata()?.is_file() && !path.starts_with("/dev") {
+    if input.metadata()?.is_file() && path != "/dev/stdin" {
         return Ok(None);
     }
     let mut file = tempfile::NamedTempFile::new()?;

@@ -1,6 +1,6 @@
 //! Measures the CPU time of each step of the write path, and the replay after a takeover.
 //!
-//! `cargo run --release -p lantern-snapshot --example engine -- --help`
+//! `cargo run --release -p lantern-snapshot --example write_path -- --help`
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
