@@ -51,6 +51,10 @@ three of four nodes losing power, the worst tenant commits after 6.6 s.
 With 40 million rows on 15 machines and no injected fault, 2,500 tenants were taken over in a minute.
 Queries on large cold tenants filled a node's link, its probes took over 1.5 s, and its successors were
 cold and filled theirs. A longer timeout for good would miss the target for pauses, so the timeout now
-rises to 4 s only after signs of congestion, and any reply counts as life. The price is that a real
-pause within 2 minutes of such a sign takes 2.5 s longer to detect. In the simulated test with one-way
+rises to 3 s only after signs of congestion, and any reply counts as life. The price is that a real
+pause within 2 minutes of such a sign takes 1.5 s longer to detect. In the simulated test with one-way
 delays of up to 1.5 s no tenant moves. The downloads that caused it are paced too.
+
+The first value, 4 s, broke the 10 s promise: when three of four nodes then paused, the timeout, the
+challenge and the takeover added up to 9.4 to 10.1 s on real processes. The challenge is now 0.75 s
+shorter as well.

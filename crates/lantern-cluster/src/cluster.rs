@@ -42,6 +42,7 @@ pub struct ClusterOptions {
     pub probe_timeout: Duration,
     /// Replaces `probe_timeout` after slow probes or a false suspicion. A congested node's tenants
     /// would congest their cold successors in turn, so then a late takeover is the lesser harm.
+    /// With a challenge and a takeover after it, it must stay within the 10 s of refused writes.
     pub congested_probe_timeout: Duration,
 }
 
@@ -50,7 +51,7 @@ impl Default for ClusterOptions {
         Self {
             probe_interval: Duration::from_millis(250),
             probe_timeout: Duration::from_millis(1500),
-            congested_probe_timeout: Duration::from_millis(4000),
+            congested_probe_timeout: Duration::from_millis(3000),
         }
     }
 }

@@ -22,11 +22,11 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// node learns of its failure this way, and the next failure needs a smaller majority.
 const EVICTION_TICK_COUNT: u32 = 2;
 
-/// A member that no reachable node reaches is challenged after 0.5 s without a majority.
-const CHALLENGE_DELAY_TICK_COUNT: u32 = 2;
+/// A member that no reachable node reaches is challenged within 0.25 s without a majority.
+const CHALLENGE_DELAY_TICK_COUNT: u32 = 1;
 
-/// A live member clears its challenge after one poll and one write; it gets 3 s.
-const CHALLENGE_TIMEOUT_TICK_COUNT: u32 = 12;
+/// A live member clears its challenge after one poll and one write; it gets 2.5 s.
+const CHALLENGE_TIMEOUT_TICK_COUNT: u32 = 10;
 
 /// Enough for 60 nodes that start together, since each round has one winner.
 const MAX_UPDATE_ATTEMPT_COUNT: u32 = 100;

@@ -277,3 +277,16 @@ async fn congested_network_lengthens_the_timeout_instead_of_moving_tenants() {
     finish_traffic(&cluster, traffic).await.assert_no_moves();
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn majority_that_pauses_after_congestion_is_replaced_well_within_10_seconds() {
+    let (cluster, traffic) = start_loaded_cluster(4, 3, Layout::Shared).await;
+    cluster.get_node(0).process.pause();
+    sleep(Duration::from_millis(1100)).await;
+    cluster.get_node(0).process.resume();
+    sleep_seconds(2).await;
+    (0..3).for_each(|index| cluster.get_node(index).process.pause());
+    sleep_seconds(12).await;
+    (0..3).for_each(|index| cluster.get_node(index).process.resume());
+    finish_traffic(&cluster, traffic).await.assert_taken_over(&[0, 1, 2], 8.0);
+}
