@@ -23,7 +23,6 @@ import tempfile
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
-ADAPTER = DIRECTORY / "target/release/commit-benchmark"
 # The worker threads of the adapter, and the `--cores` of the Lantern node.
 THREAD_COUNT = 4
 # One node of 15 gets a fifteenth of the bucket's request rates.
@@ -82,7 +81,7 @@ def run_case(arguments, case, seed, report_path):
             command += ["--nodes", "1", f"--node-flags=--cores {THREAD_COUNT}"]
             command += [f"--simulator-flags={simulator_flags}", *case_flags]
         else:
-            adapter = [ADAPTER, *adapter_flags.split(), *case_flags]
+            adapter = [arguments.adapter, *adapter_flags.split(), *case_flags]
             environment["TOKIO_WORKER_THREADS"] = str(THREAD_COUNT)
             if simulator_flags:
                 bucket_url = stack.enter_context(start_simulator(arguments.lantern, simulator_flags, log))
@@ -132,6 +131,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*", metavar="CASE", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--lantern", default="target/release/lantern", help="default: %(default)s")
+    parser.add_argument("--adapter", help="a `commit-benchmark` executable to use instead of building one")
     parser.add_argument("--repeats", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--duration", default="20", help="measured seconds; default: %(default)s")
     parser.add_argument("--flags", default="", help="more flags of `lantern bench`, such as --rate or --preload")
@@ -146,8 +146,9 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    build = ["cargo", "build", "--quiet", "--release", "--locked", "--target-dir", "target"]
-    subprocess.run(build, cwd=DIRECTORY, check=True)
+    if not arguments.adapter:
+        subprocess.run(["cargo", "build", "--release", "--target-dir", "target"], cwd=DIRECTORY, check=True)
+        arguments.adapter = DIRECTORY / "target/release/commit-benchmark"
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     runs = {case: [] for case in arguments.cases}
     failure_count = 0
