@@ -11,7 +11,8 @@ LANTERN_EXECUTABLE=target/release/lantern python3 -m tests.audit --seed 1 --dura
 It prints a verdict for each promise and exits with 1 on a violation, leaving the record, the logs and the
 bucket in a directory that it names. `--record FILE` checks a saved record again. The seed fixes the order
 of the faults and each client's random choices, not the timing. All faults take about 5 minutes, and the
-wait for deleted bytes up to 15 more; `--erasure-timeout 0` skips it.
+wait for deleted bytes up to 15 more; `--erasure-timeout 0` skips it. The record takes about 350 MB of
+memory for each minute of load.
 
 ## The promises
 
@@ -58,7 +59,7 @@ enforces neither of the two verdicts that depend on the machine's speed.
 
 ## Runs
 
-All ran on a shared 32-core machine with a load average of 50 to 110, which inflates the gaps. A probing
+All ran on a shared 32-core machine with a load average of 30 to 170, which inflates the gaps. A probing
 client's 3 s timeout can add to them too. The counts of faults grew with the audit.
 
 | Build | Seed, layout | Faults | Exchanges | Longest gap | Violated |
@@ -70,12 +71,15 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `32c7ece` | 6, shared | deletion around a drain | 5,142 | 0.6 s | `erasure`: 3 of 15 |
 | `7a9633d` | 6, shared | the same | 4,076 | 1.1 s | none |
 | `7a9633d` | 12, dedicated | 18 | 65,988 | 9.8 s | none; erasure skipped |
+| `7a9633d` | 11, shared | 18 | 63,582 | 12.1 s | `P5-10s`, by the audit's own pause (see below). All 166 deleted tenants were erased |
 | `3aad6bb` | 13, dedicated | hostile, short pauses | 37,113 | 3.7 s | none; erasure skipped |
+| `b51393e` | 14, shared | 18 | 73,983 | 11.1 s | `P5-10s`, by the audit's own pause; erasure skipped |
+| `84b93f1` | 24; 25, shared | short pauses, paused majority | 17,553; 17,111 | 9.4 s; 10.1 s | `P5-10s` in the second; erasure skipped |
+| `424c832` | 14, shared | 18 | 82,879 | 6.8 s | none; erasure skipped |
+| `046e797` | 25, shared | short pauses, paused majority | 29,238 | 7.7 s | none; erasure skipped |
 
 No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
-The gap of 9.8 s came in the short pauses just after the `hostile` profile, at a load average above 100.
-Its record was not kept, and seed 13 did not reproduce it, so its cause is not known. Otherwise the
-longest gap is 7.5 s, with three nodes of four paused.
+The longest gaps that are the cluster's come with three nodes of four paused.
 
 ## Findings
 
@@ -84,6 +88,7 @@ longest gap is 7.5 s, with three nodes of four paused.
 | High | A 404 from the credential endpoint or a proxy was taken for a missing key. An existing tenant got `tenant_not_found`; a missing `trim` would defeat the verification of a seal | Reading `object_store`, then a mock endpoint | Fixed and retested. A HEAD still cannot tell a proxy's 404 |
 | High | A tenant deleted just before its owner drained kept its runs in the bucket, and former owners kept them in their caches, indefinitely | `erasure` | Fixed and retested |
 | Medium | A node whose PUTs failed while its GETs worked kept its tenants, which could not commit | Reading, then `P5-10s` | Fixed and retested: 4.1 s |
+| Medium | A longer probe timeout under congestion added to the challenge of a minority, so a takeover took up to 10.1 s | Reading the change, then `P5-10s` | Fixed and retested: 7.7 s |
 | Medium | A recreated tenant started at the deleted one's last position. An old cursor ended early with a 200, and an old `position` precondition passed | By hand | Fixed and retested |
 | Medium | A cache file with another run's valid blocks was served, so one tenant read another's row. It takes a misdirected write or a restored disk | Reading, then by hand | Fixed and retested |
 | Medium | A late forwarded copy of a commit could commit again in a recreated tenant | Reading; never reproduced | Fixed by a fence; the fix was read |
@@ -97,6 +102,10 @@ longest gap is 7.5 s, with three nodes of four paused.
 
 - Its first four full runs never tested `P5-refused`: nodes hold and resend requests so well that no commit
   was only ever refused. Verdicts with no checks now print `untested`, and one fault forces refusals.
+- It reported gaps of 11.1 and 12.1 s for all tenants at once. In both records no request started, ended or
+  timed out for that long, so the audit itself had stopped. Such pauses grew with the record, as those of
+  Python's garbage collector do. With the collector off, the same seed had none; no limit was changed. The
+  9.8 s of seed 12 came at the same record size, but that record was not kept.
 - Its first run passed `erasure` on a build with two erasure bugs. One fault now produces both cases.
 - It missed a deleted edge that came back after a merge with a run without edges, which was found and fixed
   elsewhere. Every run of its busy tenants has all four models. Tenants with sparse runs were added for
