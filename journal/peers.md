@@ -68,3 +68,9 @@ starvation is the likely cause, but that was not confirmed.
   hash, in the same change as the stream limit, so its own gain is unknown.
 - Opening a database inside the tenant creation request took over a second, eight at a time. The
   adapter now opens all of them first.
+
+## An interrupted series
+
+A first series of 20 s runs stopped after three, when its executables were removed. They are not in the reported
+medians. As p50 / p99 ms and commits a CPU-second: Lantern 70 / 114 and 4,149; SlateDB without a rate limit 108 / 579
+and 2,528; HNSW 4,780 / 7,791 and 228 (void, 1,244 commits a second).

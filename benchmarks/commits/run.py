@@ -2,7 +2,7 @@
 """Sends one node's share of `lantern bench peak`, without queries, to Lantern and its peers in turn.
 
     run.py --lantern target/release/lantern
-    run.py --repeats 1 'slatedb --flush-interval-ms 500' 'postgres --tables-per-tenant'
+    run.py --repeats 1 'slatedb --flush-interval-ms 500' 'postgres --connection-count 16'
 
 It builds the adapter, and installs PostgreSQL with micromamba on first use. A case may be followed
 by more flags of `commit-benchmark`. Each cell of the final table is the median of the runs, with the
@@ -38,6 +38,7 @@ CASES = {
     "lantern": (None, THROTTLED),
     "postgres-hnsw": ("postgres --tables-per-tenant --vector-index hnsw-half", None),
     "postgres": ("postgres", None),
+    "postgres-per-tenant": ("postgres --tables-per-tenant", None),
     "slatedb": ("slatedb --flush-interval-ms 800 --poll-interval-seconds 60", THROTTLED),
     "slatedb-unthrottled": ("slatedb --flush-interval-ms 10 --poll-interval-seconds 60", UNTHROTTLED),
     "adapter": ("discard", None),
