@@ -15,7 +15,7 @@ import matplotlib
 matplotlib.use("Agg")
 from matplotlib import pyplot, ticker
 
-ENGINES = {"pgvector": "pgvector HNSW, ef_search 10 to 640", "server": "Lantern, over HTTP"}
+ENGINES = {"pgvector": "pgvector, ef_search 10-640", "server": "Lantern, over HTTP"}
 
 
 def read_points(paths):
