@@ -15,6 +15,9 @@ use crate::{Change, Part, PartKind, Snapshot};
 /// Larger memory parts stay apart, so that a checkpoint can divide them among parallel builds.
 const MAX_SMALL_PART_BYTES: u64 = 4 << 20;
 
+/// One build reads a whole part, so a large batch of rows is divided into parts of this size.
+const MAX_PART_ROW_BYTES: u64 = 2 * MAX_SMALL_PART_BYTES;
+
 impl Snapshot {
     /// Returns the snapshot after `changes`, whose positions must not descend or lie below this
     /// snapshot's. Request ids must be new.
@@ -63,7 +66,16 @@ impl SnapshotState {
                 part.edge_marks = part.edge_marks.add_batch(edge_deletions.clone());
             }
         }
-        self.add_memory_part(MemoryPart::new(net.rows, &net.edges, &net.requests));
+        let (mut rows, mut row_bytes) = (Vec::new(), 0);
+        for row in net.rows {
+            row_bytes += row.get_byte_count() as u64;
+            rows.push(row);
+            if row_bytes >= MAX_PART_ROW_BYTES {
+                self.add_memory_part(MemoryPart::new(std::mem::take(&mut rows), &[], &[]));
+                row_bytes = 0;
+            }
+        }
+        self.add_memory_part(MemoryPart::new(rows, &net.edges, &net.requests));
         Ok(())
     }
 

@@ -103,3 +103,14 @@ async fn many_small_applies_keep_few_parts_and_free_their_pending_deletions() {
     }
     assert_eq!(snapshot.get_row_count(), 50_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_batch_is_divided_into_parts() {
+    let fields = format!(r#"{{"text":"{}"}}"#, "x".repeat(1 << 19));
+    let mut effects: Vec<Effect> = (0..40).map(|id| put_row(&format_id(id), &fields)).collect();
+    effects.push(put_edge("a", "cites", "b"));
+    let snapshot = commit(&Fixture::new().create_snapshot(), effects).await;
+    let parts = snapshot.get_part_statistics();
+    assert_eq!(parts.iter().map(|part| part.summary.row_count).collect::<Vec<_>>(), [16, 16, 8]);
+    assert_eq!(count_edges(&snapshot, Direction::Outgoing, "a").await, 1);
+}
