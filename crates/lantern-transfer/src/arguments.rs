@@ -48,7 +48,7 @@ pub struct ImportArguments {
     #[arg(long)]
     pub(crate) restart: bool,
     /// The most commits in flight, each of about 1 MiB
-    #[arg(long, value_name = "COUNT", default_value = "48")]
+    #[arg(long, value_name = "COUNT", default_value = "64")]
     pub(crate) concurrency: NonZeroUsize,
 }
 
