@@ -35,3 +35,20 @@ more than a day; 40 million chunks leave about 180,000 of them.
 
 Commits run in parallel, but a batch waits while one in flight holds any of its ids. So the last record
 of an id wins, and a file without duplicates never waits.
+
+## Throughput
+
+The first measurement, into one tenant on the `standard` profile, gave 15,000 to 20,000 chunks/s, with the
+node on two cores and hundreds of refusals. The guess was the tenant's share of request memory, but
+halving the commits in flight changed nothing. The checkpoint log showed the cause: each checkpoint wrote
+one run and took 2 to 4 s. Records are applied in batches of 512, an import's records are 1 MiB each, and
+a batch became one memory part, which one thread has to build.
+
+| Change | Chunks/s, one run each on a shared machine |
+|---|---|
+| None, with 48 and 24 commits in flight | 15,300 and 17,900 |
+| A batch is divided into parts of 8 MiB; 48 in flight | 48,100, with no refusal; a checkpoint takes 0.5 s |
+| The same, 24 in flight | 27,100: the commits' latency is the limit |
+| The same, 96 in flight | 39,400, with 309 refusals |
+
+The default is 64.

@@ -88,6 +88,17 @@ impl VectorField {
     }
 }
 
+/// Rejects a value of the text field `field_name` that no search could ever find. Null is allowed.
+pub fn check_text_value(field_name: &str, value: &Value) -> Result<(), ApiError> {
+    if value.is_string() || value.is_null() {
+        return Ok(());
+    }
+    let value = crate::abbreviate_text(&value.to_string());
+    Err(ApiError::invalid_request(format!(
+        "text field {field_name:?}: expected a string or null, found {value}"
+    )))
+}
+
 impl Validate for Schema {
     fn validate(&self) -> Result<(), ApiError> {
         let field_count = self.vectors.len() + self.text.len();

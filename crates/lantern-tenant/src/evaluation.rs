@@ -78,6 +78,11 @@ pub(crate) async fn evaluate_request(
     Ok(evaluation.affected)
 }
 
+fn check_text_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiError> {
+    let mut values = schema.text.keys().filter_map(|name| fields.get_key_value(name));
+    values.try_for_each(|(name, value)| lantern_api::check_text_value(name, value))
+}
+
 fn classify_error(error: ApiError, key: &str, index: usize) -> ApiError {
     use ErrorCode::{InvalidRequest, LimitExceeded, PreconditionFailed};
     let is_final = matches!(error.code, InvalidRequest | LimitExceeded | PreconditionFailed);
@@ -200,6 +205,7 @@ impl Evaluation<'_, '_> {
         unset: &[String],
     ) -> Result<(), ApiError> {
         let (writer, schema) = (&mut *self.writer, &*self.reads.schema);
+        check_text_values(schema, set)?;
         let start = writer.get_effect_bytes();
         let mut size = 0;
         writer.start_row(id);
@@ -253,7 +259,8 @@ impl Evaluation<'_, '_> {
         &mut self,
         patch: &lantern_api::PatchWhere,
     ) -> Result<(), ApiError> {
-        // An invalid vector fails the transaction even if no row matches.
+        // An invalid value fails the transaction even if no row matches.
+        check_text_values(&self.reads.schema, &patch.set)?;
         for (name, field) in &self.reads.schema.vectors {
             if let Some(value) = patch.set.get(name) {
                 field.get_declaration().decode_vector(name, value)?;

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use lantern_api::{
     CommitRequest, Fields, Operation, Schema, Upsert, UpsertEdge, VectorEncoding, abbreviate_text,
@@ -147,11 +147,9 @@ fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
             }
             continue;
         }
-        ensure!(
-            !schema.text.contains_key(name) || value.is_string() || value.is_null(),
-            "text field {name:?} is {}; it must be a string",
-            abbreviate_text(&value.to_string())
-        );
+        if schema.text.contains_key(name) {
+            lantern_api::check_text_value(name, value)?;
+        }
         row_bytes += name.len() + value.as_str().map_or_else(|| value.to_string().len(), str::len);
     }
     Ok(row_bytes)

@@ -129,6 +129,9 @@ impl State {
             if let Some(declaration) = self.schema.vectors.get(name) {
                 patch.vectors.insert(name.clone(), declaration.decode_vector(name, value)?);
             } else {
+                if self.schema.text.contains_key(name) {
+                    lantern_api::check_text_value(name, value)?;
+                }
                 patch.fields.insert(name.clone(), value.clone());
             }
         }

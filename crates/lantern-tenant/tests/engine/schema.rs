@@ -56,3 +56,16 @@ async fn dropped_field_can_be_declared_anew() {
     owner.tenant.compact().await.unwrap();
     assert_eq!(owner.read_rows().await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn text_field_takes_only_a_string_or_null() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({"body": null}))])).await;
+    let patch_none = json!({"op": "patch_where", "filter": {"n": 1}, "set": {"body": 5}});
+    for (request_id, operation) in [("1", upsert("b", json!({"body": ["x"]}))), ("2", patch_none)] {
+        let request = parse(json!({"request_id": request_id, "operations": [operation]}));
+        let error = get_api_error(owner.tenant.commit(request).await);
+        assert_eq!((error.code, error.outcome), (ErrorCode::InvalidRequest, Outcome::Aborted));
+        assert!(error.message.contains("text field \"body\""), "{error}");
+    }
+}
