@@ -77,6 +77,9 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `84b93f1` | 24; 25, shared | short pauses, paused majority | 17,553; 17,111 | 9.4 s; 10.1 s | `P5-10s` in the second; erasure skipped |
 | `424c832` | 14, shared | 18 | 82,879 | 6.8 s | none; erasure skipped |
 | `046e797` | 25, shared | short pauses, paused majority | 29,238 | 7.7 s | none; erasure skipped |
+| `046e797` | 2, dedicated | 18 | 90,366 | 6.4 s | none. All 212 deleted tenants were erased within 679 s of the load's end |
+| `ba975d5` | 32, dedicated | 18 | 84,344 | 8.8 s | none; erasure skipped |
+| `0b6c4f3` | 41, shared; 42, dedicated | 18 each | 84,313; 82,030 | 6.3 s; 6.2 s | none; erasure skipped |
 
 No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
 The longest gaps that are the cluster's come with three nodes of four paused.
