@@ -82,8 +82,9 @@ impl Node {
                 }
             }
             TenantOperation::Query => {
-                _query_permit =
-                    Some(Box::pin(self.0.query_gate.admit_query(&open.query_queue)).await?)
+                let is_cold = open.activity.lock().cold_bytes > 0;
+                let admission = self.0.query_gate.admit_query(&open.query_queue, is_cold);
+                _query_permit = Some(Box::pin(admission).await?)
             }
             _ => {}
         }

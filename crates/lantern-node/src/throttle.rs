@@ -204,6 +204,7 @@ impl Node {
             throttle.adjust_cpu_commit_rate(is_saturated && rate >= MIN_SATURATING_REQUEST_RATE);
             if throttle.is_overloaded() {
                 self.0.cluster.record_overload();
+                self.0.query_gate.limit_cold_queries();
             }
             self.0.query_gate.set_saturated(query_sampler.sample_saturation(runtime, Pool::Query));
         }
