@@ -347,6 +347,8 @@ impl TenantLog {
         writer.depose_tenant(self.0.queue_id);
         if writer.state.lock().queue.is_pinned_by(self.0.queue_id) {
             writer.stop();
+            // If an unconfirmed release or delete has landed, no takeover will name this stream.
+            writer.schedule_sweep();
         }
     }
 
