@@ -41,6 +41,12 @@ fn seeds_40_to_59_pass() {
     check_seeds(40..60);
 }
 
+/// A tombstone lands although its write fails, so no manifest names the tenant's dedicated stream.
+#[test]
+fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
+    assert_eq!(run_seed(287_773).failures, Vec::<String>::new());
+}
+
 /// The second run is on another thread, which has other hash seeds and other addresses.
 #[test]
 fn a_seed_repeats_exactly() {
