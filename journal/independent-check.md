@@ -78,6 +78,7 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `424c832` | 14, shared | 18 | 82,879 | 6.8 s | none; erasure skipped |
 | `046e797` | 25, shared | short pauses, paused majority | 29,238 | 7.7 s | none; erasure skipped |
 | `046e797` | 2, dedicated | 18 | 90,366 | 6.4 s | none. All 212 deleted tenants were erased within 679 s of the load's end |
+| `ba975d5` | 31, shared | 18 | 87,736 | 7.7 s | none. All 224 deleted tenants were erased within 717 s of the load's end |
 | `ba975d5` | 32, dedicated | 18 | 84,344 | 8.8 s | none; erasure skipped |
 | `0b6c4f3` | 41, shared; 42, dedicated | 18 each | 84,313; 82,030 | 6.3 s; 6.2 s | none; erasure skipped |
 
