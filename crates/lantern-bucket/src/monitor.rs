@@ -47,6 +47,8 @@ pub struct BucketMetrics {
     pub throttled_count: u64,
     /// Attempts that timed out or failed otherwise; a 404, 409 or 412 is not a failure.
     pub failure_count: u64,
+    /// The failures that were timeouts.
+    pub timeout_count: u64,
     /// Attempts that were sent because an earlier one was slow.
     pub hedge_count: u64,
     pub uploaded_bytes: u64,
@@ -129,6 +131,7 @@ impl Monitor {
             Some(ErrorKind::Throttled) => self.metrics.throttled_count += 1,
             Some(ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Rejected) => {
                 self.metrics.failure_count += 1;
+                self.metrics.timeout_count += u64::from(error == Some(ErrorKind::Timeout));
             }
             _ => {
                 let time = now.min(start_time + MAX_EVIDENCE_DELAY);

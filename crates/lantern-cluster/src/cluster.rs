@@ -380,8 +380,10 @@ impl Cluster {
         for tick in 0u64.. {
             let metrics = self.0.bucket.get_metrics();
             let RequestCounts { put, get, head, list, delete } = metrics.requests;
-            let counts =
-                (put + get + head + list + delete, metrics.throttled_count + metrics.failure_count);
+            // A timeout reports on the bucket as it was seconds ago; the poll shows a present stall.
+            let error_count =
+                metrics.throttled_count + metrics.failure_count - metrics.timeout_count;
+            let counts = (put + get + head + list + delete, error_count);
             let (attempt_count, failure_count) =
                 (counts.0 - previous_counts.0, counts.1 - previous_counts.1);
             previous_counts = counts;

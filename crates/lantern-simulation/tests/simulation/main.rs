@@ -47,6 +47,12 @@ fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
     assert_eq!(run_seed(287_773).failures, Vec::<String>::new());
 }
 
+/// A witness's requests from an earlier outage time out just as another node loses the bucket.
+#[test]
+fn old_timeouts_do_not_delay_a_takeover() {
+    assert_eq!(run_seed(215_207).failures, Vec::<String>::new());
+}
+
 /// The second run is on another thread, which has other hash seeds and other addresses.
 #[test]
 fn a_seed_repeats_exactly() {
