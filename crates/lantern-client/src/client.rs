@@ -161,6 +161,7 @@ impl Client {
         let deadline = Instant::now() + call.timeout;
         let mut backoff = INITIAL_BACKOFF;
         let mut has_unknown_attempt = false;
+        let mut previous_error = None;
         loop {
             let url_index = self.0.url_index.load(Relaxed);
             let owner_url = call.session.and_then(|session| session.lock().owner_url.clone());
@@ -170,6 +171,13 @@ impl Client {
                 Err(failure) => failure,
             };
             has_unknown_attempt |= failure.error.get_outcome() == Outcome::Unknown;
+            // A retry that the deadline interrupted says less about the cause than the attempt before it.
+            if Instant::now() >= deadline
+                && matches!(failure.error, Error::Transport { .. })
+                && let Some(error @ Error::Transport { .. }) = previous_error.take()
+            {
+                failure.error = error;
+            }
             if has_unknown_attempt {
                 failure.error.merge_unknown_attempt();
             }
@@ -188,6 +196,7 @@ impl Client {
             if Instant::now() + delay >= deadline {
                 return Err(failure.error);
             }
+            previous_error = Some(failure.error);
             tokio::time::sleep(delay).await;
             backoff = MAX_BACKOFF.min(2 * backoff);
         }

@@ -11,7 +11,7 @@ pub enum Error {
     /// A node replied with an error. Its `outcome` covers every attempt of this call.
     #[error(transparent)]
     Api(#[from] ApiError),
-    /// The last attempt got no valid reply from `url`.
+    /// An attempt got no valid reply from `url`, and no later one did.
     #[error("no valid reply from {url}")]
     Transport {
         url: String,

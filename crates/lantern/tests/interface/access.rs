@@ -157,9 +157,8 @@ async fn keys_and_certificates_reload_without_a_restart() {
     for node in [0, 1] {
         run_on_node(node, &old_token, "import --tenant t rows.jsonl").await.unwrap();
     }
-    assert!(
-        cluster.run_lantern("status --timeout 100ms").await.unwrap_err().contains("certificate")
-    );
+    let error = cluster.run_lantern("status --timeout 3s").await.unwrap_err();
+    assert!(error.contains("certificate"), "{error}");
 
     write_certificate();
     cluster.run_lantern("token add-key --auth-keys keys").await.unwrap();
