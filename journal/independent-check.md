@@ -75,7 +75,7 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `3aad6bb` | 13, dedicated | hostile, short pauses | 37,113 | 3.7 s | none; erasure skipped |
 | `b51393e` | 14, shared | 18 | 73,983 | 11.1 s | `P5-10s`, by the audit's own pause; erasure skipped |
 | `84b93f1` | 24; 25, shared | short pauses, paused majority | 17,553; 17,111 | 9.4 s; 10.1 s | `P5-10s` in the second; erasure skipped |
-| `424c832` | 14, shared | 18 | 82,879 | 6.8 s | none; erasure skipped |
+| `60b1f6b` | 14, shared | 18 | 82,879 | 6.8 s | none; erasure skipped |
 | `046e797` | 25, shared | short pauses, paused majority | 29,238 | 7.7 s | none; erasure skipped |
 | `046e797` | 2, dedicated | 18 | 90,366 | 6.4 s | none. All 212 deleted tenants were erased within 679 s of the load's end |
 | `ba975d5` | 31, shared | 18 | 87,736 | 7.7 s | none. All 224 deleted tenants were erased within 717 s of the load's end |

@@ -12,7 +12,9 @@ The check read the code and its history, and ran nothing.
 | An empty segment at the trim of a dedicated stream may remain if the bucket holds PUTs for over 60 s | In part. The garbage is real, but holds no data, and no sweep can wait for ever | It was not: only the segment at the trim was read, so records behind it were exempt too. Now the whole tail must be empty |
 | Two fused ranks may swap when BM25 scores round differently | Yes. The order of a sum's terms is not specified | It was not: any swap in a text side excused all six results of the request. Now the first result that differs must be the fused one. The results after it stay unchecked, in about 3 of 1,000 seeds |
 | A partition from the bucket also blocks the responses in flight | **No**, see below | It was not. The old fault is back, and the system is fixed |
+| The audit turns Python's garbage collector off | Yes. In both gaps above 10 s, the audit itself sent nothing and no timeout of its own fired | The same: no limit, load or seed changed |
 | The mirrored tenant's text search is compared with the model without a limit | Yes. Rounding decides which of two equal scores is inside a limit | Stricter: the model checks every rank, and a limited result must be an exact prefix of the unlimited one |
+| The command that must report an untrusted certificate has a timeout of 3 s, not 100 ms | Yes. It timed a TLS handshake. The client could also report an interrupted last retry instead of the cause, which is fixed and has its own test | The same error is required |
 
 The import tests (`crates/lantern/tests/interface/transfer.rs`) have one version in the history, so only
 that was checked. It demands exact rows and exact commit counts, and a repeated batch would fail it.

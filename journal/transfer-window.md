@@ -37,6 +37,17 @@ tenants.
 Now the throttle stops falling at three refusals for each admission, an overloaded node sheds tenants and
 takes none, and the generator backs off exponentially.
 
+## One pause, and no recovery
+
+With uniform commits and queries at the peak, one node was paused for 30 s. Its successors had to answer
+queries from the bucket. Their caches were over 80% full, so warming never started, and nothing limited the
+cold queries. They saturated and refused commits, and the cluster had not recovered when the run ended.
+
+Cold queries are now limited while commits are throttled. The only run with that limit started on the same
+overloaded, partly cold cluster, so it is no clean comparison: over 150 s, 13% of one generator's
+commits and 36% of its queries failed, and its history was clean. The problem is open. The next options are to warm indexes without
+rows, to warm into a full cache, and to spread a node's tenants over more successors.
+
 ## What did not help
 
 The profile of a busy tenant showed 23% of the CPU in the kernel's page zeroing, which suggested that the
