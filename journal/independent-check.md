@@ -59,7 +59,7 @@ enforces neither of the two verdicts that depend on the machine's speed.
 
 ## Runs
 
-All ran on a shared 32-core machine with a load average of 30 to 170, which inflates the gaps. A probing
+All but the last ran on a shared 32-core machine with a load average of 30 to 170, which inflates the gaps. A probing
 client's 3 s timeout can add to them too. The counts of faults grew with the audit.
 
 | Build | Seed, layout | Faults | Exchanges | Longest gap | Violated |
@@ -81,6 +81,7 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `ba975d5` | 31, shared | 18 | 87,736 | 7.7 s | none. All 224 deleted tenants were erased within 717 s of the load's end |
 | `ba975d5` | 32, dedicated | 18 | 84,344 | 8.8 s | none; erasure skipped |
 | `0b6c4f3` | 41, shared; 42, dedicated | 18 each | 84,313; 82,030 | 6.3 s; 6.2 s | none; erasure skipped |
+| `fa9f44b`, on machines of their own | 34, shared; 35, dedicated | 18 each | 86,815; 87,346 | under 10 s | none; erasure skipped |
 
 No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
 The longest gaps that are the cluster's come with three nodes of four paused.
