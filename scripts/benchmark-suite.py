@@ -84,8 +84,10 @@ def format_figures(report):
         cores = (cpu[f"{name}_cores"] or 0 for name in ("node", "busiest_node", "generator", "simulator"))
         figures.append("cores {:.1f} max {:.1f} gen {:.1f} sim {:.1f}".format(*cores))
         figures.append(f"rss {cpu['max_node_memory_bytes'] / 1e9:.1f}GB")
-    if space := summary["space"]:
-        figures.append(f"stored {space['stored_per_live_byte']:.2f}x up {space['uploaded_per_committed_byte']:.2f}x")
+    if stored := summary["space"]["stored"] or summary["space"]["stored_under_load"]:
+        figures.append(f"stored {stored['per_live_byte']:.2f}x")
+    if upload := summary["space"]["upload"] or summary["space"]["upload_under_load"]:
+        figures.append(f"up {upload['per_committed_byte']:.2f}x")
     if summary["idle_bucket"]:
         figures.append(f"idle ${summary['idle_bucket']['dollars_per_hour']:.3f}/h")
     if summary["recall"]:

@@ -81,7 +81,7 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
         Ok(tokio::join!(
             driver.run_load(&workers, load_start, end),
             run_schedule(session, &arguments.faults, (start, end), &mut faults),
-            collect_samples(&mut sampler, start, start, end),
+            collect_samples(&driver, &mut sampler, start, start, end),
             display_status(&driver, &progress, load_start, end),
         ))
     };
@@ -95,7 +95,7 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
         idle_resources: Vec::new(),
         faults,
         recall: Vec::new(),
-        committed_bytes: driver.chunk_bytes.load(Ordering::Relaxed),
+        included_generator_count: 1,
         live_bytes: 0,
         live_row_count: 0,
         audit: AuditKind::Skipped,
@@ -107,7 +107,8 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
         progress.begin_phase("Settling");
         let idle_start = Instant::now();
         let idle_end = idle_start + Duration::from_secs_f64(settings.settle_seconds);
-        report.idle_resources = collect_samples(&mut sampler, start, idle_start, idle_end).await;
+        report.idle_resources =
+            collect_samples(&driver, &mut sampler, start, idle_start, idle_end).await;
         if arguments.load.skip_audit { Ok(()) } else { run_audit(session, &mut report).await }
     })
     .await;
@@ -172,12 +173,14 @@ async fn run_audit(session: &mut Session, report: &mut Report) -> Result<()> {
     report.live_row_count = driver.audit_tenants(workers, progress.begin_phase("Auditing")).await?;
     report.audit = if cluster.is_some() { AuditKind::EmptyCaches } else { AuditKind::WarmCaches };
     let chunk_count = driver.chunk_count.load(Ordering::Relaxed).max(1);
-    report.live_bytes = report.live_row_count * (report.committed_bytes / chunk_count);
+    report.live_bytes =
+        report.live_row_count * (driver.chunk_bytes.load(Ordering::Relaxed) / chunk_count);
     Ok(())
 }
 
 /// Takes a sample every second from `first` to `last`, both included.
 async fn collect_samples(
+    driver: &Driver,
     sampler: &mut ResourceSampler,
     origin: Instant,
     first: Instant,
@@ -188,7 +191,8 @@ async fn collect_samples(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         let tick = ticks.tick().await.into_std();
-        samples.push(sampler.take_sample(origin.elapsed().as_secs_f64()).await);
+        let chunk_bytes = driver.chunk_bytes.load(Ordering::Relaxed);
+        samples.push(sampler.take_sample(origin.elapsed().as_secs_f64(), chunk_bytes).await);
         if tick + SAMPLE_INTERVAL > last {
             return samples;
         }

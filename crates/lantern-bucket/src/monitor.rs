@@ -52,6 +52,8 @@ pub struct BucketMetrics {
     /// Attempts that were sent because an earlier one was slow.
     pub hedge_count: u64,
     pub uploaded_bytes: u64,
+    /// The share of `uploaded_bytes` that the attempts in `hedge_count` sent.
+    pub hedged_upload_bytes: u64,
     pub downloaded_bytes: u64,
 }
 
@@ -116,6 +118,11 @@ impl Monitor {
         self.metrics.requests.increment(kind);
         self.attempts_since_success += 1;
         self.puts_since_success += u64::from(kind == RequestKind::Put);
+    }
+
+    pub(crate) fn record_hedge(&mut self, kind: RequestKind, size: u64) {
+        self.metrics.hedge_count += 1;
+        self.metrics.hedged_upload_bytes += if kind == RequestKind::Put { size } else { 0 };
     }
 
     pub(crate) fn record_end(

@@ -178,7 +178,7 @@ impl Bucket {
         sleep(operation.add_transfer_time(operation.priority.get_policy().hedge_delay)).await;
         let mut failure_count = 0;
         loop {
-            self.0.monitor.lock().metrics.hedge_count += 1;
+            self.0.monitor.lock().record_hedge(operation.kind, operation.size);
             // Boxing keeps the future of every operation small, and hedges are rare.
             let attempt = Box::pin(start_attempt());
             match self.run_with_timeout(operation, HEDGE_TIMEOUT, attempt).await {

@@ -58,6 +58,8 @@ pub struct LogCounters {
     pub blob_count: u64,
     /// Segment PUTs sent while an earlier one for the same slot was still in flight.
     pub hedge_count: u64,
+    /// The bytes that those PUTs sent.
+    pub hedge_bytes: u64,
     /// Segment PUTs sent because an earlier one failed.
     pub retry_count: u64,
     /// Header reads that checked whether a segment in flight had landed.

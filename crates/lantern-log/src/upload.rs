@@ -79,6 +79,7 @@ pub(crate) async fn upload_segment(
     {
         let mut counters = writer.log.0.counters.lock();
         counters.hedge_count += upload.cost.hedge_count;
+        counters.hedge_bytes += upload.cost.hedge_count * upload.payload.get_size();
         counters.retry_count += upload.cost.retry_count;
         counters.probe_count += upload.cost.probe_count;
     }

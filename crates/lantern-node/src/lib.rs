@@ -45,7 +45,7 @@ pub use lantern_cluster::{
 pub use lantern_log::LogOptions;
 pub use lantern_tenant::TenantOptions;
 pub use memory::Reservation;
-pub use metrics::NodeMetrics;
+pub use metrics::{NodeMetrics, RunMetrics};
 pub use node::Node;
 pub use options::{Layout, NodeOptions};
 pub use request::{NodeReply, NodeRequest};

@@ -37,6 +37,7 @@ pub struct NodeMetrics {
     pub orphaned_stream_count: u64,
     pub tail_bytes: u64,
     pub tail_segment_count: u64,
+    pub runs: RunMetrics,
     /// The memory reserved for requests in progress.
     pub request_memory_bytes: u64,
     /// The memory of requests, memtables and the cache.
@@ -50,6 +51,27 @@ pub struct NodeMetrics {
     pub cache: CacheMetrics,
     pub log: LogCounters,
     pub tenant: TenantMetrics,
+}
+
+impl NodeMetrics {
+    /// Returns the share of `bucket.uploaded_bytes` that was sent while another attempt for the
+    /// same object was in flight.
+    pub fn get_hedged_upload_bytes(&self) -> u64 {
+        self.bucket.hedged_upload_bytes + self.log.hedge_bytes
+    }
+}
+
+/// The runs that the open tenants have in the bucket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunMetrics {
+    pub run_count: u64,
+    /// The highest run count of one tenant.
+    pub max_tenant_run_count: u64,
+    pub run_bytes: u64,
+    /// The share of `run_bytes` that request ids take.
+    pub request_id_bytes: u64,
+    /// An estimate of the share of `run_bytes` that merges can reclaim.
+    pub dead_bytes: u64,
 }
 
 #[derive(Default)]
@@ -77,6 +99,20 @@ pub(crate) struct Counters {
 }
 
 impl Node {
+    fn collect_run_metrics(&self) -> RunMetrics {
+        let mut metrics = RunMetrics::default();
+        for open in self.0.table.list_open() {
+            let statistics = open.tenant.get_statistics();
+            let run_count = statistics.run_count as u64;
+            metrics.run_count += run_count;
+            metrics.max_tenant_run_count = metrics.max_tenant_run_count.max(run_count);
+            metrics.run_bytes += statistics.run_bytes;
+            metrics.request_id_bytes += statistics.request_bytes;
+            metrics.dead_bytes += statistics.dead_bytes;
+        }
+        metrics
+    }
+
     /// Returns the present counters and gauges.
     pub fn get_metrics(&self) -> NodeMetrics {
         let (counters, view) = (&self.0.counters, self.0.cluster.get_view());
@@ -101,6 +137,7 @@ impl Node {
             orphaned_stream_count: view.orphaned_streams.len() as u64,
             tail_bytes,
             tail_segment_count,
+            runs: self.collect_run_metrics(),
             request_memory_bytes,
             memory_bytes: request_memory_bytes
                 + cache.memory_bytes

@@ -4,6 +4,7 @@
 mod latency;
 mod recorder;
 mod resources;
+mod space;
 mod summary;
 mod text;
 
@@ -32,8 +33,9 @@ pub struct Report {
     pub idle_resources: Vec<ResourceSample>,
     pub faults: Vec<FaultReport>,
     pub recall: Vec<TenantRecall>,
-    /// The data size of every chunk written, preload included, and of the rows that remain.
-    pub committed_bytes: u64,
+    /// The number of generators whose measurements this report holds.
+    pub included_generator_count: usize,
+    /// The data size of the rows that the audit counted, at the mean size of the chunks sent.
     pub live_bytes: u64,
     pub live_row_count: u64,
     pub audit: AuditKind,
@@ -121,12 +123,11 @@ impl Report {
         Ok(merged)
     }
 
-    /// Every generator samples the whole cluster, so only its own CPU time is added.
+    /// Every generator samples the whole cluster, so only its own CPU time and chunks are added.
     fn add_generator(&mut self, other: Self) {
         self.load.merge(&other.load);
-        for (sample, other) in self.resources.iter_mut().zip(&other.resources) {
-            sample.generator_cpu_seconds += other.generator_cpu_seconds;
-        }
+        add_generator_samples(&mut self.resources, &other.resources);
+        add_generator_samples(&mut self.idle_resources, &other.idle_resources);
         for fault in other.faults {
             let is_same = |known: &&mut FaultReport| {
                 known.nodes == fault.nodes
@@ -142,11 +143,22 @@ impl Report {
             }
         }
         self.recall.extend(other.recall);
-        self.committed_bytes += other.committed_bytes;
+        self.included_generator_count += other.included_generator_count;
         self.live_bytes += other.live_bytes;
         self.live_row_count += other.live_row_count;
         self.audit = self.audit.min(other.audit);
         self.check.merge("", other.check);
         self.failures.extend(other.failures);
+    }
+}
+
+/// Pairs samples by time, because a generator skips one when a scrape is slow.
+fn add_generator_samples(samples: &mut [ResourceSample], other_samples: &[ResourceSample]) {
+    for sample in samples {
+        let index = other_samples.partition_point(|other| other.seconds < sample.seconds - 0.5);
+        if let Some(other) = other_samples.get(index).or(other_samples.last()) {
+            sample.generator_cpu_seconds += other.generator_cpu_seconds;
+            sample.sent_chunk_bytes += other.sent_chunk_bytes;
+        }
     }
 }

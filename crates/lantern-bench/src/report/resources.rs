@@ -60,17 +60,28 @@ pub struct ResourceSample {
     pub seconds: f64,
     pub node_cpu_seconds: Vec<f64>,
     pub node_memory_bytes: Vec<f64>,
-    /// Each metric without labels, summed over the nodes.
+    /// Each metric without labels, summed over the nodes; the maximum for `lantern_max_*`.
+    /// Counters start at 0 with the first scrape of their node.
     pub node_metrics: BTreeMap<String, f64>,
     pub generator_cpu_seconds: f64,
+    /// The data size of the chunks that the generator has sent, preload included.
+    pub sent_chunk_bytes: u64,
     pub simulator_cpu_seconds: Option<f64>,
     pub bucket: Option<BucketStatistics>,
+}
+
+impl ResourceSample {
+    /// Returns the nodes' metric `lantern_{name}`, unless none has reported it.
+    pub fn get_node_metric(&self, name: &str) -> Option<f64> {
+        self.node_metrics.get(&format!("lantern_{name}")).copied()
+    }
 }
 
 #[derive(Default)]
 struct NodeMetrics {
     last_scraped: BTreeMap<String, f64>,
-    /// Like `last_scraped`, with each counter increased by its value before every restart.
+    /// Like `last_scraped`, but each counter is its increase since the first scrape, over all
+    /// restarts. A node that misses the first sample thus does not add its past to a later one.
     accumulated: BTreeMap<String, f64>,
 }
 
@@ -82,10 +93,13 @@ impl NodeMetrics {
             else {
                 continue;
             };
-            let previous = self.last_scraped.insert(name.to_owned(), value).unwrap_or(0.0);
+            let previous = self.last_scraped.insert(name.to_owned(), value).unwrap_or(value);
             let total = self.accumulated.entry(name.to_owned()).or_default();
-            let was_reset = name.ends_with("_total") && value < previous;
-            *total += if was_reset { value } else { value - previous };
+            match name.ends_with("_total") {
+                true if value < previous => *total += value,
+                true => *total += value - previous,
+                false => *total = value,
+            }
         }
     }
 
@@ -107,7 +121,7 @@ impl ResourceSampler {
     }
 
     /// A node that does not answer in time keeps its previous values.
-    pub async fn take_sample(&mut self, seconds: f64) -> ResourceSample {
+    pub async fn take_sample(&mut self, seconds: f64, sent_chunk_bytes: u64) -> ResourceSample {
         let endpoints = self.router.get_endpoints();
         let scrapes = endpoints.iter().map(|endpoint| {
             tokio::time::timeout(SCRAPE_TIMEOUT, endpoint.fetch_body(Method::GET, "/metrics", ""))
@@ -122,7 +136,9 @@ impl ResourceSampler {
                 node.update(&String::from_utf8_lossy(&exposition));
             }
             for (name, value) in &node.accumulated {
-                *node_metrics.entry(name.clone()).or_default() += value;
+                let total: &mut f64 = node_metrics.entry(name.clone()).or_default();
+                let is_maximum = name.starts_with("lantern_max_");
+                *total = if is_maximum { total.max(*value) } else { *total + value };
             }
         }
         let shards = statistics.into_iter().collect::<Result<Vec<_>, _>>().unwrap_or_default();
@@ -137,6 +153,7 @@ impl ResourceSampler {
                 .collect(),
             node_metrics,
             generator_cpu_seconds: generator_cpu.tv_sec as f64 + generator_cpu.tv_nsec as f64 / 1e9,
+            sent_chunk_bytes,
             simulator_cpu_seconds: self.simulator_pid.and_then(read_cpu_seconds),
             bucket: shards.into_iter().reduce(BucketStatistics::add_shard),
         }
@@ -156,11 +173,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn counters_accumulate_across_a_restart_and_gauges_do_not() {
+    fn counters_accumulate_from_the_first_scrape_across_a_restart_and_gauges_do_not() {
         let mut node = NodeMetrics::default();
         node.update("# TYPE a counter\na_total 10\nb 7\nc{kind=\"x\"} 1\n");
         node.update("a_total 12\nb 9\n");
         node.update("a_total 3\nb 2\n");
-        assert_eq!(node.accumulated, [("a_total".to_owned(), 15.0), ("b".to_owned(), 2.0)].into());
+        assert_eq!(node.accumulated, [("a_total".to_owned(), 5.0), ("b".to_owned(), 2.0)].into());
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::resources::BucketStatistics;
+use super::space::SpaceSummary;
 use super::{FaultReport, Latencies, Report, RequestLatencies, ResourceSample};
 
 /// A run is void if the generator's p99 lag exceeds this.
@@ -23,7 +24,7 @@ pub struct Summary {
     pub bucket: Option<BucketSummary>,
     /// The bucket's traffic in the second half of `--settle`.
     pub idle_bucket: Option<BucketSummary>,
-    pub space: Option<SpaceSummary>,
+    pub space: SpaceSummary,
     pub recall: Option<f64>,
     pub worst_tenant_recall: Option<f64>,
 }
@@ -49,14 +50,6 @@ pub struct BucketSummary {
     pub dollars_per_million_commits: f64,
 }
 
-#[derive(Clone, Debug, Serialize)]
-pub struct SpaceSummary {
-    pub stored_bytes: u64,
-    pub stored_per_live_byte: f64,
-    /// Since the bucket started, so it is meaningful only if this run is all that it has seen.
-    pub uploaded_per_committed_byte: f64,
-}
-
 impl Report {
     pub fn compute_summary(&self) -> Summary {
         let commits = self.load.latencies.combine_commits();
@@ -74,8 +67,6 @@ impl Report {
             .recall
             .iter()
             .map(|tenant| compute_recall(tenant.found_count, tenant.expected_count));
-        let last_statistics =
-            self.idle_resources.iter().rev().find_map(|sample| sample.bucket.as_ref());
         Summary {
             is_void: self.load.generator_lag.get_quantile_ms(0.99) > MAX_GENERATOR_LAG_MS,
             commits,
@@ -92,12 +83,7 @@ impl Report {
                 &self.idle_resources[self.idle_resources.len() / 2..],
                 0.0,
             ),
-            space: last_statistics.filter(|_| self.live_bytes > 0).map(|statistics| SpaceSummary {
-                stored_bytes: statistics.stored_bytes,
-                stored_per_live_byte: statistics.stored_bytes as f64 / self.live_bytes as f64,
-                uploaded_per_committed_byte: statistics.bytes_in as f64
-                    / self.committed_bytes as f64,
-            }),
+            space: self.summarize_space(),
             recall: (expected_count > 0).then(|| compute_recall(found_count, expected_count)),
             worst_tenant_recall: recalls.reduce(f64::min),
         }

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{DecimalBytes, HumanCount};
 
+use super::space::{RunCounts, SpaceSummary};
 use super::summary::{MAX_GENERATOR_LAG_MS, Summary};
 use super::{AuditKind, FaultReport, Latencies, Report};
 
@@ -147,16 +148,7 @@ impl Report {
                 (format_bytes(cpu.max_node_memory_bytes), format_bytes(cpu.max_total_memory_bytes));
             writeln!(output, "\nMemory   at most {node} on one node, {total} on all")?;
         }
-        if let Some(space) = &summary.space {
-            writeln!(
-                output,
-                "Space    {} stored, {:.2} times the data of {} live rows; uploaded {:.2} times the committed data",
-                DecimalBytes(space.stored_bytes),
-                space.stored_per_live_byte,
-                HumanCount(self.live_row_count),
-                space.uploaded_per_committed_byte,
-            )?;
-        }
+        self.write_space(output, &summary.space)?;
         if let Some((recall, worst)) = summary.recall.zip(summary.worst_tenant_recall) {
             let row_count = self.recall.iter().map(|tenant| tenant.row_count).max().unwrap_or(0);
             writeln!(
@@ -165,6 +157,40 @@ impl Report {
                 self.recall.len(),
                 HumanCount(row_count as u64),
             )?;
+        }
+        Ok(())
+    }
+
+    fn write_space(&self, output: &mut Formatter, space: &SpaceSummary) -> fmt::Result {
+        let settled = format!("after {} s idle", self.settings.settle_seconds);
+        for (time, stored) in [("under load", &space.stored_under_load), (&settled, &space.stored)]
+        {
+            let Some(stored) = stored else { continue };
+            writeln!(
+                output,
+                "Stored   {time}: {:.2} times the data of {} live rows; with request ids {:.2} times, {}",
+                stored.per_live_byte,
+                HumanCount(self.live_row_count),
+                stored.per_live_byte_with_request_ids,
+                DecimalBytes(stored.bucket_bytes),
+            )?;
+        }
+        for (time, upload) in [("under load", &space.upload_under_load), (&settled, &space.upload)]
+        {
+            let Some(upload) = upload else { continue };
+            writeln!(
+                output,
+                "Uploaded {time}: {:.2} times the committed data; with hedges {:.2} times",
+                upload.per_committed_byte, upload.per_committed_byte_with_hedges,
+            )?;
+        }
+        if !space.run_counts.is_empty() {
+            let counts = space.run_counts.iter().map(|counts| {
+                let RunCounts { seconds, run_count, max_tenant_run_count } = counts;
+                format!("{seconds:.0} s: {run_count} ({max_tenant_run_count})")
+            });
+            let counts = counts.collect::<Vec<_>>().join(", ");
+            writeln!(output, "Runs     of all tenants (the most of one) at {counts}")?;
         }
         Ok(())
     }

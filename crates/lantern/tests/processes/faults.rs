@@ -72,6 +72,18 @@ async fn two_generators_share_a_running_cluster_and_their_reports_merge() {
     run_lantern(&format!("bench --merge {second} {first} --json {merged}")).await;
     run_lantern(&format!("{flags} --reuse-data --json {whole}")).await;
 
+    let [partial_space, _, merged_space, whole_space] =
+        paths.each_ref().map(|path| read_report(path)["summary"]["space"].clone());
+    assert!(partial_space["stored_under_load"].is_null());
+    assert!(partial_space["upload_under_load"].is_null());
+    for space in [merged_space, whole_space] {
+        let upload = &space["upload_under_load"];
+        let [ratio, ratio_with_hedges] = ["per_committed_byte", "per_committed_byte_with_hedges"]
+            .map(|name| upload[name].as_f64().unwrap());
+        assert!(0.0 < ratio && ratio <= ratio_with_hedges, "{space}");
+        assert!(space["stored_under_load"]["per_live_byte"].as_f64().unwrap() > 1.0, "{space}");
+    }
+
     let [first, second, merged, whole] = paths
         .map(|path| read_report(&path)["summary"]["commits"]["success_count"].as_u64().unwrap());
     assert!(first > 0 && second > 0);
