@@ -24,6 +24,31 @@ Mistakes:
   endpoint or a proxy. A trim that looks absent defeats the verification of a seal. An independent review
   found it. A GET now needs `NoSuchKey` from the store; HEAD has no body, so it cannot tell.
 
+## Credentials and error codes
+
+Read against `object_store` 0.14.3. It refreshes a temporary credential in its last five minutes, inside the
+request and under a write lock. One failed refresh fails the request, and a hanging one blocks all of them,
+although the old credential is valid. A test with a loopback credential endpoint showed the first.
+
+| Option | Verdict |
+|---|---|
+| Fall back to the old credential when the refresh fails | Every request would still call a failing endpoint, or wait behind a hanging one |
+| Our own providers for the four sources | They would know the expiry, but repeat four protocols |
+| **Cache the library's answer, and ask again in the background every 5 s** | Chosen. The library hides the expiry, so an answer is used for 290 s: it caches only those with 300 s left |
+
+Only the last was built. Its errors have no `source`, which replaced two guards against mistaking the
+endpoint's 404 for a missing key. The same reading corrected four classifications:
+
+| Response | Was | Is |
+|---|---|---|
+| 301 without `Location` (wrong region); the library drops its status | Retried for 30 s | Rejected at once |
+| 501 (no conditional writes or checksums) | Retried for 30 s | Rejected at once |
+| 400 `ThrottlingException` (the KMS quota) | Rejected | Throttled |
+| 200 with a `SlowDown` document, for a bulk delete | Retried without slowing down | Throttled |
+
+None of these was observed on real S3. Paging, the limit of 1,000 keys and partial bulk deletes agreed with
+the library. A HEAD still cannot tell a proxy's 404, but no node sends one.
+
 ## Cache
 
 One sparse file for each object, in pages of 64 KiB, and evicted whole. An object is at most 64 MiB and is

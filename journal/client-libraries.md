@@ -23,6 +23,12 @@ An error may say `refused` only if no byte of any attempt has left. Libraries bl
 - The first version classified by exception type. A deadline that passes while connecting raises the same `TimeoutError` as one that
   passes after sending, so a call to a closed port could end as `unknown`. The clients now record when a request gets its connection.
 
+## The error after a deadline
+
+The deadline often falls inside a retry. That attempt's timeout then replaced the real cause, such as an untrusted certificate or
+`overloaded`, in all three clients. They now keep the error before it, with the outcome of all attempts. Node.js timers can fire
+just before `performance.now()` reaches the deadline, so the TypeScript client tests the type of the cause instead of the clock.
+
 ## One definition for blocking and asyncio Python
 
 Each API method builds a description of its call, and one state machine without I/O does routing, backoff and classification. A

@@ -83,6 +83,18 @@ def test_timeout_is_unknown(create_client):
             client.get_tenant("notes").commit(Transaction().delete("a"))
 
 
+@pytest.mark.parametrize(
+    ("first_reply", "expected_cause"),
+    [((502, "Bad Gateway"), "status 502"), (create_error(503, "refused", retryable=True), "scripted")],
+)
+def test_retry_that_the_deadline_interrupts_keeps_the_earlier_cause(create_client, first_reply, expected_cause):
+    call_ended = threading.Event()
+    with serve_replies(first_reply, lambda path, body: call_ended.wait(TIMEOUT_SECONDS) and DISCONNECT) as (url, _):
+        with pytest.raises(UnknownOutcomeError, match=expected_cause):
+            create_client(url, timeout=3).get_tenant("notes").commit(Transaction().delete("a"))
+        call_ended.set()
+
+
 def test_slow_reply_of_healthy_node_is_awaited(create_client):
     with serve_replies(lambda path, body: time.sleep(2.5) or COMMITTED) as (url, request_bodies):
         assert create_client(url).get_tenant("notes").commit(Transaction().delete("a")) == COMMITTED[1]

@@ -35,6 +35,9 @@ export class TransportError extends Error {
   }
 }
 
+/** The cause of a `TransportError` when the attempt's timeout passed. */
+export class TimeoutError extends Error {}
+
 export class ConnectionPool {
   readonly #tlsOptions: https.AgentOptions;
   readonly #httpAgent: http.Agent;
@@ -102,7 +105,7 @@ function exchangeMessages(
     };
     const failWithMessage = (message: string): void => failAttempt(new Error(message));
 
-    timers.push(setTimeout(failWithMessage, timeoutMs, "the timeout has passed"));
+    timers.push(setTimeout(() => failAttempt(new TimeoutError("the timeout has passed")), timeoutMs));
     if (probeNode) {
       const checkNode = async (): Promise<void> => {
         if (!(await probeNode())) failWithMessage("the node does not answer /healthz");

@@ -17,15 +17,18 @@ export interface ErrorContext {
   cause?: unknown;
 }
 
-/** The failure of a call, after all of its retries. */
+/**
+ * The failure of a call, after all of its retries. It describes the last attempt, or the one before it if the call's
+ * timeout interrupted the last.
+ */
 export abstract class LanternError extends Error {
-  /** The API's error code, or `transport` if the last attempt got no valid reply. */
+  /** The API's error code, or `transport` if the attempt got no valid reply. */
   readonly code: string;
   readonly outcome: Outcome;
   readonly details: ErrorDetails;
   /** The id of the failed commit, for `resolve`. */
   readonly requestId: string | undefined;
-  /** The id under which the node logged the last attempt. */
+  /** The id under which the node logged the attempt. */
   readonly traceId: string | undefined;
 
   constructor(details: ErrorDetails, { requestId, traceId, cause }: ErrorContext = {}) {

@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type ConnectionPool, type Reply, TransportError } from "./connections.js";
+import { type ConnectionPool, type Reply, TimeoutError, TransportError } from "./connections.js";
 import { decodeJson } from "./encoding.js";
 import { AbortedError, type ErrorContext, type ErrorDetails, RefusedError, UnknownOutcomeError } from "./errors.js";
 
@@ -83,13 +83,17 @@ export class Router {
     }
     const deadline = performance.now() + call.timeoutMs;
     let hasUnknownAttempt = false;
+    let failure: AttemptFailure | undefined;
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const url = session?.ownerUrl ?? (this.#urls[this.#urlIndex] as string);
       const attempt = await this.#sendAttempt(call, body, url, Math.max(1, deadline - performance.now()));
       if ("result" in attempt) return attempt.result as T;
 
-      const { details } = attempt;
-      hasUnknownAttempt ||= details.outcome === "unknown";
+      hasUnknownAttempt ||= attempt.details.outcome === "unknown";
+      // A retry that the deadline interrupted says less about the cause than the attempt before it.
+      const wasInterrupted = attempt.cause instanceof TimeoutError;
+      if (!failure || !wasInterrupted) failure = attempt;
+      const { details } = failure;
       // A refusal says nothing about an earlier attempt.
       if (hasUnknownAttempt && details.outcome === "refused") details.outcome = "unknown";
       if (details.retryable) {
@@ -98,8 +102,8 @@ export class Router {
         if (url === this.#urls[this.#urlIndex]) this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
       }
       const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
-      if (!details.retryable || performance.now() + delayMs >= deadline) {
-        throw new ERROR_CLASSES[details.outcome](details, { ...attempt, requestId });
+      if (!details.retryable || wasInterrupted || performance.now() + delayMs >= deadline) {
+        throw new ERROR_CLASSES[details.outcome](details, { ...failure, requestId });
       }
       await sleep(delayMs);
     }

@@ -50,6 +50,17 @@ test("a timeout is unknown", async (context) => {
   await assert.rejects(tenant.commit(new Transaction().delete("a")), UnknownOutcomeError);
 });
 
+for (const [firstReply, message] of [
+  [[502, "Bad Gateway"], /status 502/],
+  [createError(503, "refused", true), /scripted/],
+]) {
+  test(`a retry that the deadline interrupts keeps the earlier cause: ${message.source}`, async (context) => {
+    const { url } = await serveReplies(context, [firstReply, new Promise(() => {})]);
+    const tenant = new Client(url, { timeoutMs: 3000 }).getTenant("notes");
+    await assert.rejects(tenant.commit(new Transaction().delete("a")), { name: "UnknownOutcomeError", message });
+  });
+}
+
 test("a slow reply of a healthy node is awaited", async (context) => {
   const { url } = await serveReplies(context, [sleep(2500, COMMITTED), createError(400, "refused")]);
   const tenant = new Client(url, { timeoutMs }).getTenant("notes");

@@ -3,6 +3,8 @@
 //! `object_store` would resend a conditional PUT after a 5xx and report our own write as a
 //! conflict, and it maps both 409 and 412 to one error. So errors are classified by HTTP status.
 
+mod credentials;
+
 use std::{error::Error, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -12,11 +14,13 @@ use object_store::{
     ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, RetryError,
     UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
+    client::HttpError,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use tokio::{sync::oneshot, time::sleep};
 
+use self::credentials::RefreshingProvider;
 use crate::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
     ObjectMetadata, Payload, RequestKind,
@@ -109,7 +113,7 @@ impl S3Backend {
         runtime: Runtime,
     ) -> Result<Self, S3ConfigurationError> {
         // Single settings keep the others that the environment has set, such as a proxy.
-        let store = builder
+        let mut builder = builder
             .with_allow_http(true)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT)
             .with_config(
@@ -118,9 +122,14 @@ impl S3Backend {
             )
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_unsigned_payload(true)
-            .with_checksum_algorithm(Checksum::CRC64NVME)
-            .build()?;
-        Ok(Self { store: Arc::new(store), prefix, runtime })
+            .with_checksum_algorithm(Checksum::CRC64NVME);
+        if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+            // Building a store is the only way to get the provider that the settings select.
+            let source = builder.clone().build()?.credentials().clone();
+            let provider = RefreshingProvider::new(source, runtime.clone());
+            builder = builder.with_credentials(Arc::new(provider));
+        }
+        Ok(Self { store: Arc::new(builder.build()?), prefix, runtime })
     }
 
     fn resolve_key(&self, key: &str) -> Result<Path, BackendError> {
@@ -144,13 +153,7 @@ impl S3Backend {
         start_request: impl FnOnce(Arc<AmazonS3>) -> F,
     ) -> Result<T, BackendError> {
         let (mut sender, receiver) = oneshot::channel();
-        let (store, request) = (self.store.clone(), Box::pin(start_request(self.store.clone())));
-        let request = async move {
-            // The provider caches its result. Its failure says nothing about any key.
-            let credential = store.credentials().get_credential().await;
-            credential.map_err(|error| BackendError::new(ErrorKind::Unavailable, error))?;
-            Ok(request.await)
-        };
+        let request = Box::pin(start_request(self.store.clone()));
         self.runtime.spawn(async move {
             let abandonment = async {
                 sender.closed().await;
@@ -161,7 +164,7 @@ impl S3Backend {
                 () = abandonment => {}
             }
         });
-        receiver.await.map_err(|error| BackendError::new(ErrorKind::Unavailable, error))?
+        receiver.await.map_err(|error| BackendError::new(ErrorKind::Unavailable, error))
     }
 }
 
@@ -322,28 +325,35 @@ fn is_missing_key(error: &object_store::Error, kind: RequestKind) -> bool {
 fn find_response(error: &object_store::Error) -> Option<(u16, &str)> {
     let mut causes = std::iter::successors(Some(error as &dyn Error), |&cause| cause.source());
     let response = causes.find_map(|cause| cause.downcast_ref::<RetryError>())?;
-    Some((response.status()?.as_u16(), response.body().unwrap_or_default()))
+    match response.status() {
+        Some(status) => Some((status.as_u16(), response.body().unwrap_or_default())),
+        None if causes.any(|cause| cause.is::<HttpError>()) => None,
+        // `object_store` drops the status of a redirect without `Location`: S3's answer to a
+        // request that was sent to the wrong region.
+        None => Some((301, "")),
+    }
 }
 
 fn classify_error(error: object_store::Error) -> BackendError {
     // A damaged or stalled upload, and credentials that are about to be refreshed, come as 400.
     const TRANSIENT_CODES: [&str; 5] =
         ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "TokenRefreshRequired"];
-    // The response of a credential endpoint is always wrapped in this variant.
-    let is_generic = matches!(error, object_store::Error::Generic { .. });
     let kind = match find_response(&error) {
-        Some((304 | 404 | 409 | 412, _)) if is_generic => ErrorKind::Unavailable,
         Some((304 | 412, _)) => ErrorKind::PreconditionFailed,
         Some((409, _)) => ErrorKind::Conflict,
         Some((416, _)) => ErrorKind::InvalidRange,
         Some((429 | 503, _)) => ErrorKind::Throttled,
+        // The request quota of KMS, on a bucket with SSE-KMS.
+        Some((400, body)) if body.contains("ThrottlingException") => ErrorKind::Throttled,
         Some((400, body))
             if body.is_empty() || TRANSIENT_CODES.iter().any(|code| body.contains(code)) =>
         {
             ErrorKind::Unavailable
         }
-        // A 200 can carry an error document.
-        None | Some((200 | 408 | 500.., _)) => ErrorKind::Unavailable,
+        // The 200 of a bulk delete can carry an error document.
+        Some((200, body)) if body.contains("SlowDown") => ErrorKind::Throttled,
+        // 501 is the answer of a store that lacks conditional writes or the upload checksum.
+        None | Some((200 | 408 | 500 | 502.., _)) => ErrorKind::Unavailable,
         Some(_) => ErrorKind::Rejected,
     };
     BackendError::new(kind, error)

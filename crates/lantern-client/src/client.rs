@@ -174,7 +174,7 @@ impl Client {
             // A retry that the deadline interrupted says less about the cause than the attempt before it.
             if Instant::now() >= deadline
                 && matches!(failure.error, Error::Transport { .. })
-                && let Some(error @ Error::Transport { .. }) = previous_error.take()
+                && let Some(error) = previous_error.take()
             {
                 failure.error = error;
             }

@@ -8,7 +8,7 @@ pub enum Error {
     /// The options or the arguments are invalid; nothing was sent.
     #[error("invalid client configuration: {0}")]
     Configuration(String),
-    /// A node replied with an error. Its `outcome` covers every attempt of this call.
+    /// A node answered an attempt with an error. Its `outcome` covers every attempt of this call.
     #[error(transparent)]
     Api(#[from] ApiError),
     /// An attempt got no valid reply from `url`, and no later one did.

@@ -104,18 +104,24 @@ async fn unreachable_cluster_is_an_error_that_names_the_url() {
 
 #[tokio::test]
 async fn retry_that_the_deadline_interrupts_keeps_the_earlier_cause() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let has_replied = Arc::new(AtomicBool::new(false));
-    let router = axum::Router::new().fallback(async move |_body: String| {
-        if has_replied.swap(true, Relaxed) {
-            std::future::pending::<()>().await;
-        }
-        (StatusCode::BAD_GATEWAY, "Bad Gateway")
-    });
-    tokio::spawn(axum::serve(listener, router).into_future());
-    let options = ClientOptions { timeout: Duration::from_secs(3), ..ClientOptions::new([url]) };
-    let error = create_tenant(options).commit(&Transaction::new().into()).await.unwrap_err();
-    assert!(format!("{error:?}").contains("status 502"), "{error:?}");
-    assert_eq!(error.get_outcome(), Outcome::Unknown);
+    for ((status, reply), expected_cause) in [
+        ((502, "Bad Gateway".into()), "status 502"),
+        (create_error_reply(ErrorCode::Overloaded), "Overloaded"),
+    ] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let has_replied = Arc::new(AtomicBool::new(false));
+        let router = axum::Router::new().fallback(async move |_body: String| {
+            if has_replied.swap(true, Relaxed) {
+                std::future::pending::<()>().await;
+            }
+            (StatusCode::from_u16(status).unwrap(), reply)
+        });
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let options =
+            ClientOptions { timeout: Duration::from_secs(3), ..ClientOptions::new([url]) };
+        let error = create_tenant(options).commit(&Transaction::new().into()).await.unwrap_err();
+        assert!(format!("{error:?}").contains(expected_cause), "{error:?}");
+        assert_eq!(error.get_outcome(), Outcome::Unknown);
+    }
 }

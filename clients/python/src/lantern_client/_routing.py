@@ -105,6 +105,7 @@ class RetryState(Generic[T]):
         self._url = ""
         self._backoff = INITIAL_BACKOFF_SECONDS
         self._has_unknown_attempt = False
+        self._previous_error: LanternError | None = None
 
     def select_url(self) -> str:
         owner_url = self._call.session.owner_url if self._call.session else None
@@ -135,8 +136,9 @@ class RetryState(Generic[T]):
             delay = retry_after + self._backoff * random.random()
             self._backoff = min(MAX_BACKOFF_SECONDS, 2 * self._backoff)
             if time.monotonic() + delay < self.deadline:
+                self._previous_error = error
                 return delay
-        raise error from failure.__cause__
+        raise error from error.__cause__
 
     def _update_session(self, session: TenantSession, body: dict[str, Any], owner_url: str | None) -> None:
         session.observe_position(body.get("position", 0))
@@ -146,16 +148,22 @@ class RetryState(Generic[T]):
             session.owner_url = owner_url.rstrip("/") if owner_url and is_usable else None
 
     def _convert_failure(self, failure: "AttemptError | TransportError") -> LanternError:
+        cause = failure.__cause__
         if isinstance(failure, AttemptError):
             details, trace_id, outcome = failure.details, failure.trace_id, failure.details["outcome"]
         else:
             details = {"code": "transport", "message": f"no valid reply from {self._url}: {failure}", "retryable": True}
             trace_id, outcome = None, "unknown" if failure.was_sent else "refused"
+            # A retry that the deadline interrupted says less about the cause than the attempt before it.
+            if (previous := self._previous_error) and time.monotonic() >= self.deadline:
+                details, trace_id, cause = previous.details, previous.trace_id, previous.__cause__
         self._has_unknown_attempt |= outcome == "unknown"
         # A refusal says nothing about an earlier attempt.
         if outcome == "refused" and self._has_unknown_attempt:
             outcome = "unknown"
-        return _ERROR_CLASSES[outcome](details, self._call.request_id, trace_id)
+        error = _ERROR_CLASSES[outcome](details, self._call.request_id, trace_id)
+        error.__cause__ = cause
+        return error
 
     def _advance_url(self) -> None:
         if self._call.session:

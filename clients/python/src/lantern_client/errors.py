@@ -9,11 +9,13 @@ Outcome = Literal["refused", "aborted", "unknown"]
 class LanternError(Exception):
     """The failure of a call, after all of its retries.
 
+    It describes the last attempt, or the one before it if the call's timeout interrupted the last.
+
     Attributes:
-        code: The API's error code, or `transport` if the last attempt got no valid reply.
+        code: The API's error code, or `transport` if the attempt got no valid reply.
         details: The whole `error` object, with keys such as `current_version`.
         request_id: The id of the failed commit, for `resolve`.
-        trace_id: The id under which the node logged the last attempt.
+        trace_id: The id under which the node logged the attempt.
     """
 
     outcome: ClassVar[Outcome]

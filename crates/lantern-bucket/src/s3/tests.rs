@@ -1,3 +1,4 @@
+use tempfile::NamedTempFile;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
@@ -25,10 +26,17 @@ fn incomplete_settings_are_not_explicit_credentials() {
 
 /// Starts a loopback server that gives every request the same response, and returns its URL.
 async fn serve_response(status: u16, body: &'static str) -> String {
+    serve_responses(std::iter::repeat((status, body))).await
+}
+
+async fn serve_responses(
+    responses: impl Iterator<Item = (u16, &'static str)> + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     Runtime::from_current().spawn(async move {
-        while let Ok((mut stream, _)) = listener.accept().await {
+        for (status, body) in responses {
+            let (mut stream, _) = listener.accept().await.unwrap();
             let mut request = Vec::new();
             while !request.ends_with(b"\r\n\r\n") {
                 request.push(stream.read_u8().await.unwrap());
@@ -36,19 +44,37 @@ async fn serve_response(status: u16, body: &'static str) -> String {
             let headers = format!("connection: close\r\ncontent-length: {}", body.len());
             let response = format!("HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{body}");
             stream.write_all(response.as_bytes()).await.unwrap();
+            // Closing with an unread request body would reset the connection.
+            let _ = stream.read_to_end(&mut request).await;
         }
     });
     url
 }
 
+fn create_backend(builder: AmazonS3Builder) -> S3Backend {
+    let builder = builder.with_bucket_name("name");
+    S3Backend::from_builder(builder, String::new(), Runtime::from_current()).unwrap()
+}
+
+fn create_static_backend(store_url: &str) -> S3Backend {
+    let builder = AmazonS3Builder::new().with_endpoint(store_url);
+    create_backend(builder.with_access_key_id("dummy").with_secret_access_key("dummy"))
+}
+
+/// Returns a backend that gets its credentials from `credential_url`, and its token file.
+fn create_container_backend(store_url: &str, credential_url: &str) -> (S3Backend, NamedTempFile) {
+    let token_file = NamedTempFile::new().unwrap();
+    std::fs::write(&token_file, "dummy").unwrap();
+    let token_path = token_file.path().to_str().unwrap();
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(store_url)
+        .with_config(AmazonS3ConfigKey::ContainerCredentialsFullUri, credential_url)
+        .with_config(AmazonS3ConfigKey::ContainerAuthorizationTokenFile, token_path);
+    (create_backend(builder), token_file)
+}
+
 /// Returns whether a GET finds the key, and the error of a conditional PUT.
-async fn send_requests(builder: AmazonS3Builder) -> (Result<bool, ErrorKind>, ErrorKind) {
-    let backend = S3Backend::from_builder(
-        builder.with_bucket_name("name"),
-        String::new(),
-        Runtime::from_current(),
-    )
-    .unwrap();
+async fn send_requests(backend: &S3Backend) -> (Result<bool, ErrorKind>, ErrorKind) {
     let read = backend.get("key", None).await.map(|object| object.is_some());
     let write = backend.put("key", "".into(), Condition::Matches(Etag::new("etag"))).await;
     (read.map_err(|error| error.kind), write.unwrap_err().kind)
@@ -62,31 +88,54 @@ async fn responses_are_classified_by_status_and_code() {
         (404, "<Error><Code>NoSuchBucket</Code></Error>", (Err(Rejected), Rejected)),
         (404, "404 page not found", (Err(Rejected), Rejected)),
         (400, "<Error><Code>ExpiredToken</Code></Error>", (Err(Unavailable), Unavailable)),
+        (400, "<Error><Code>KMS.ThrottlingException</Code></Error>", (Err(Throttled), Throttled)),
+        (301, "<Error><Code>PermanentRedirect</Code></Error>", (Err(Rejected), Rejected)),
+        (501, "<Error><Code>NotImplemented</Code></Error>", (Err(Rejected), Rejected)),
         (403, "<Error><Code>AccessDenied</Code></Error>", (Err(Rejected), Rejected)),
         (409, "", (Err(Conflict), Conflict)),
         (412, "", (Err(PreconditionFailed), PreconditionFailed)),
         (500, "", (Err(Unavailable), Unavailable)),
         (503, "", (Err(Throttled), Throttled)),
     ] {
-        let builder =
-            AmazonS3Builder::new().with_access_key_id("dummy").with_secret_access_key("dummy");
-        let builder = builder.with_endpoint(serve_response(status, body).await);
-        assert_eq!(send_requests(builder).await, expected, "{status} {body}");
+        let backend = create_static_backend(&serve_response(status, body).await);
+        assert_eq!(send_requests(&backend).await, expected, "{status} {body}");
     }
 }
 
 #[tokio::test]
+async fn error_document_in_a_200_fails_a_bulk_delete() {
+    let url = serve_response(200, "<Error><Code>SlowDown</Code></Error>").await;
+    let result = create_static_backend(&url).delete_many(&["key".into()]).await;
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Throttled);
+}
+
+#[tokio::test]
+async fn refused_connection_is_retryable() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let backend = create_static_backend(&format!("http://{}", socket.local_addr().unwrap()));
+    let expected = (Err(ErrorKind::Unavailable), ErrorKind::Unavailable);
+    assert_eq!(send_requests(&backend).await, expected);
+}
+
+#[tokio::test]
 async fn response_of_a_credential_endpoint_says_nothing_about_a_key() {
-    let token_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&token_file, "dummy").unwrap();
-    let token_path = token_file.path().to_str().unwrap();
     for status in [403, 404, 409, 412] {
         let url = serve_response(status, "NoSuchKey").await;
-        let builder = AmazonS3Builder::new()
-            .with_endpoint(&url)
-            .with_config(AmazonS3ConfigKey::ContainerCredentialsFullUri, &url)
-            .with_config(AmazonS3ConfigKey::ContainerAuthorizationTokenFile, token_path);
+        let (backend, _token_file) = create_container_backend(&url, &url);
         let expected = (Err(ErrorKind::Unavailable), ErrorKind::Unavailable);
-        assert_eq!(send_requests(builder).await, expected, "{status}");
+        assert_eq!(send_requests(&backend).await, expected, "{status}");
     }
+}
+
+#[tokio::test]
+async fn failed_refresh_of_a_credential_fails_no_request() {
+    // With this expiry `object_store` refreshes on every use, as it does in the last five minutes.
+    let credential = r#"{"AccessKeyId": "dummy", "SecretAccessKey": "dummy", "Token": "dummy",
+        "Expiration": "2020-01-01T00:00:00Z"}"#;
+    let responses = std::iter::once((200, credential)).chain(std::iter::repeat((500, "")));
+    let store_url = serve_response(404, "NoSuchKey").await;
+    let (backend, _token_file) =
+        create_container_backend(&store_url, &serve_responses(responses).await);
+    assert_eq!(send_requests(&backend).await, (Ok(false), ErrorKind::PreconditionFailed));
 }

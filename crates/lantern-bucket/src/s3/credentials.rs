@@ -1,0 +1,146 @@
+//! Refreshes temporary credentials without delaying or failing the requests that use them.
+//!
+//! `object_store` refreshes a credential in the last five minutes of its lifetime, inside the
+//! request that needs it and under a lock. If the credential endpoint fails or hangs then, so does
+//! every request, although the old credential is still valid.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use lantern_runtime::Runtime;
+use object_store::{
+    CredentialProvider,
+    aws::{AwsCredential, AwsCredentialProvider},
+};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+/// How often the source is asked, and the timeout of each call. It answers from its cache until a
+/// refresh is due.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How long a credential is used after the source last returned it. The source does not expose the
+/// expiry, but a cached credential has at least 300 s left. One that the endpoint issued with less
+/// may expire earlier; S3 then answers `ExpiredToken`, which is retried.
+const MAX_CREDENTIAL_AGE: Duration = Duration::from_secs(290);
+
+/// Has no `source`, so that the endpoint's HTTP status is never classified as a response of S3.
+#[derive(Debug, thiserror::Error)]
+enum RefreshError {
+    #[error("cannot get credentials: {0}")]
+    Source(object_store::Error),
+    #[error("the credential endpoint did not answer within {REFRESH_INTERVAL:?}")]
+    Timeout,
+}
+
+#[derive(Debug)]
+struct CachedCredential {
+    credential: Arc<AwsCredential>,
+    expiry_time: Duration,
+    next_refresh_time: Duration,
+}
+
+/// Returns the last credential of `source` at once, and asks for the next in the background.
+#[derive(Clone, Debug)]
+pub(super) struct RefreshingProvider {
+    source: AwsCredentialProvider,
+    runtime: Runtime,
+    cache: Arc<Mutex<Option<CachedCredential>>>,
+}
+
+impl RefreshingProvider {
+    pub(super) fn new(source: AwsCredentialProvider, runtime: Runtime) -> Self {
+        Self { source, runtime, cache: Arc::default() }
+    }
+
+    fn get_cached_credential(&self) -> Option<Arc<AwsCredential>> {
+        let now = self.runtime.now();
+        let mut cache = self.cache.lock();
+        let cached = cache.as_mut().filter(|cached| now < cached.expiry_time)?;
+        if now >= cached.next_refresh_time {
+            cached.next_refresh_time = now + REFRESH_INTERVAL;
+            let provider = self.clone();
+            self.runtime.spawn(async move {
+                if let Err(error) = provider.refresh_credential().await {
+                    tracing::warn!(%error, "continuing with the previous S3 credentials");
+                }
+            });
+        }
+        Some(cached.credential.clone())
+    }
+
+    async fn refresh_credential(&self) -> Result<Arc<AwsCredential>, RefreshError> {
+        let start_time = self.runtime.now();
+        let result = timeout(REFRESH_INTERVAL, self.source.get_credential()).await;
+        let credential = result.or(Err(RefreshError::Timeout))?.map_err(RefreshError::Source)?;
+        *self.cache.lock() = Some(CachedCredential {
+            credential: credential.clone(),
+            expiry_time: start_time + MAX_CREDENTIAL_AGE,
+            next_refresh_time: start_time + REFRESH_INTERVAL,
+        });
+        Ok(credential)
+    }
+}
+
+#[async_trait]
+impl CredentialProvider for RefreshingProvider {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        match self.get_cached_credential() {
+            Some(credential) => Ok(credential),
+            None => (self.refresh_credential().await).map_err(|error| {
+                object_store::Error::Generic { store: "S3", source: error.into() }
+            }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Returns a credential with the key id that it holds, and never answers without one.
+    #[derive(Debug)]
+    struct MockSource(Mutex<Option<&'static str>>);
+
+    #[async_trait]
+    impl CredentialProvider for MockSource {
+        type Credential = AwsCredential;
+
+        async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+            let Some(key_id) = *self.0.lock() else { return std::future::pending().await };
+            let (key_id, secret_key) = (key_id.into(), "dummy".into());
+            Ok(Arc::new(AwsCredential { key_id, secret_key, token: None }))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unresponsive_source_delays_no_request_until_the_credential_expires() {
+        let (source, runtime) =
+            (Arc::new(MockSource(Some("old").into())), Runtime::new_simulated(1));
+        let provider = RefreshingProvider::new(source.clone(), runtime.clone());
+        let get_key_id = async || provider.get_credential().await.map(|key| key.key_id.clone());
+        assert_eq!(get_key_id().await.unwrap(), "old");
+
+        *source.0.lock() = None;
+        for _ in 0..MAX_CREDENTIAL_AGE.as_secs() {
+            let start_time = runtime.now();
+            assert_eq!(get_key_id().await.unwrap(), "old");
+            assert_eq!(runtime.now(), start_time);
+            sleep(Duration::from_secs(1)).await;
+        }
+        let error = get_key_id().await.unwrap_err().to_string();
+        assert!(error.contains("did not answer"), "{error}");
+
+        *source.0.lock() = Some("new");
+        assert_eq!(get_key_id().await.unwrap(), "new");
+        *source.0.lock() = Some("rotated");
+        for expected_key_id in ["new", "rotated"] {
+            sleep(REFRESH_INTERVAL).await;
+            assert_eq!(get_key_id().await.unwrap(), expected_key_id);
+        }
+    }
+}
