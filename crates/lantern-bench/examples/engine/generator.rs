@@ -32,6 +32,7 @@ pub struct Generator {
     tenants: Vec<TenantKeys>,
     tenant_weights: WeightedIndex<f64>,
     insert_and_delete_percent: (u32, u32),
+    preload_batch_row_count: u32,
     commit_rate: f64,
     query_rate: f64,
     next_send_time: Duration,
@@ -43,9 +44,11 @@ pub struct Generator {
 impl Generator {
     pub fn new(arguments: &Arguments, runtime: Runtime) -> Self {
         // Ranks 5, 20, 35 and so on of 3,000 carry a fifteenth of the traffic.
-        let weights: Vec<f64> =
-            (0..arguments.tenants).map(|index| 1.0 / (5 + 15 * index) as f64).collect();
-        let rows_per_weight = f64::from(arguments.rows) / weights.iter().sum::<f64>();
+        let get_weight =
+            |index| if arguments.uniform { 1.0 } else { 1.0 / (5 + 15 * index) as f64 };
+        let weights: Vec<f64> = (0..arguments.tenants).map(get_weight).collect();
+        let scale = f64::from(arguments.scale_down);
+        let rows_per_weight = f64::from(arguments.rows) / scale / weights.iter().sum::<f64>();
         let create_tenant = |(index, weight): (usize, &f64)| TenantKeys {
             name: TenantName::new(&format!("tenant-{index}")).expect("the name is valid"),
             preloaded_row_count: (weight * rows_per_weight).ceil().max(1.0) as u32,
@@ -59,8 +62,9 @@ impl Generator {
             tenants: weights.iter().enumerate().map(create_tenant).collect(),
             tenant_weights: WeightedIndex::new(weights).expect("there is at least one tenant"),
             insert_and_delete_percent: if arguments.churn { (10, 10) } else { (50, 5) },
-            commit_rate: arguments.commit_rate,
-            query_rate: arguments.query_rate,
+            preload_batch_row_count: PRELOAD_BATCH_ROW_COUNT.div_ceil(arguments.scale_down),
+            commit_rate: arguments.commit_rate / scale,
+            query_rate: arguments.query_rate / scale,
             next_send_time: Duration::ZERO,
             chunk_count: 0,
             chunk_bytes: 0,
@@ -84,9 +88,15 @@ impl Generator {
 
     pub fn generate_preload_commit(&mut self) -> Option<NodeRequest> {
         let count_missing = |tenant: &TenantKeys| tenant.preloaded_row_count - tenant.key_limit;
-        let index = self.tenants.iter().position(|tenant| count_missing(tenant) > 0)?;
+        // All tenants grow together, as under `lantern bench`.
+        let get_progress = |tenant: &TenantKeys| {
+            (u64::from(tenant.key_limit) << 20) / u64::from(tenant.preloaded_row_count)
+        };
+        let index = (0..self.tenants.len())
+            .filter(|&index| count_missing(&self.tenants[index]) > 0)
+            .min_by_key(|&index| get_progress(&self.tenants[index]))?;
         let mut body = self.start_commit();
-        for _ in 0..count_missing(&self.tenants[index]).min(PRELOAD_BATCH_ROW_COUNT) {
+        for _ in 0..count_missing(&self.tenants[index]).min(self.preload_batch_row_count) {
             self.append_insert(index, &mut body);
         }
         Some(self.finish_commit(index, body))

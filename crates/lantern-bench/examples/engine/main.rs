@@ -15,7 +15,7 @@ mod dataset;
 mod generator;
 mod report;
 
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
@@ -25,7 +25,7 @@ use lantern_api::{TenantDescription, TenantOperation};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_node::{Layout, MemoryNetwork, Node, NodeOptions, NodeReply, NodeRequest};
 use lantern_runtime::{Runtime, ThreadPools};
-use report::{Recorder, Sample};
+use report::{Recorder, RunGauges, Sample};
 use tokio::time::Instant;
 
 #[global_allocator]
@@ -34,6 +34,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Requests are sent in groups at this interval, as a socket would deliver them.
 const SEND_INTERVAL: Duration = Duration::from_millis(1);
 
+const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+
 #[derive(Parser)]
 struct Arguments {
     /// 10% inserts and 10% deletes instead of 50% and 5%.
@@ -41,6 +43,13 @@ struct Arguments {
     churn: bool,
     #[arg(long, default_value_t = 200)]
     tenants: usize,
+    /// Gives every tenant the same rows and traffic.
+    #[arg(long)]
+    uniform: bool,
+    /// Divides the rows, the rates and the node's size thresholds by this number. Merges then
+    /// behave as at full size, except that the fixed overhead of a run weighs more.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    scale_down: u32,
     /// Preloaded rows of all tenants. A node's share of `churn` is 133,000.
     #[arg(long, default_value_t = 33_000)]
     rows: u32,
@@ -53,6 +62,9 @@ struct Arguments {
     warmup_seconds: u64,
     #[arg(long, default_value_t = 120)]
     seconds: u64,
+    /// Idle seconds after the load, before the bucket's size is read.
+    #[arg(long, default_value_t = 0)]
+    settle_seconds: u64,
     /// Prints a line of figures at this interval.
     #[arg(long, default_value_t = 30)]
     report_seconds: u64,
@@ -109,12 +121,10 @@ async fn send_all(
         .await
 }
 
-async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
-    let store = MemoryBucket::new(FaultProfile::STANDARD, arguments.seed);
-    let cache_directory = tempfile::tempdir()?;
+fn create_node_options(arguments: &Arguments, cache_directory: &Path) -> NodeOptions {
     let mut options = NodeOptions {
         layout: Layout::Shared,
-        cache_directory: Some(cache_directory.path().to_owned()),
+        cache_directory: Some(cache_directory.to_owned()),
         ..Default::default()
     };
     options.tenant.freeze_row_count =
@@ -122,6 +132,33 @@ async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
     let policy = &mut options.tenant.compaction;
     policy.growth_factor = arguments.growth_factor.unwrap_or(policy.growth_factor);
     policy.max_dead_fraction = arguments.max_dead_fraction.unwrap_or(policy.max_dead_fraction);
+    for bytes in [
+        &mut policy.min_run_bytes,
+        &mut policy.max_run_bytes,
+        &mut options.tenant.checkpoint_bytes,
+        &mut options.tenant.checkpoint_run_bytes,
+        &mut options.tenant.max_inline_merge_bytes,
+        &mut options.tenant.freeze_row_count,
+        &mut options.max_tail_bytes,
+    ] {
+        *bytes /= u64::from(arguments.scale_down);
+    }
+    options
+}
+
+async fn take_idle_samples(seconds: u64, take_sample: impl Fn() -> Sample) -> Vec<Sample> {
+    let mut samples = Vec::new();
+    for _ in 0..seconds.div_ceil(IDLE_SAMPLE_INTERVAL.as_secs()) {
+        tokio::time::sleep(IDLE_SAMPLE_INTERVAL).await;
+        samples.push(take_sample());
+    }
+    samples
+}
+
+async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
+    let store = MemoryBucket::new(FaultProfile::STANDARD, arguments.seed);
+    let cache_directory = tempfile::tempdir()?;
+    let options = create_node_options(arguments, cache_directory.path());
     let transport = MemoryNetwork::new(1).get_transport(&options.advertise_url);
     let node =
         Node::start(options, runtime.clone(), store.open_bucket(&runtime), transport).await?;
@@ -136,6 +173,7 @@ async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
     let recorder = Arc::new(Recorder::default());
     let start_time = Instant::now();
     let (mut generator_time, mut previous_sample) = (Duration::ZERO, None);
+    let mut gauges = RunGauges::default();
     let mut first_sample = None;
     let mut next_report_time = Duration::from_secs(arguments.warmup_seconds);
     let end_time = next_report_time + Duration::from_secs(arguments.seconds);
@@ -144,6 +182,9 @@ async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
     loop {
         ticks.tick().await;
         let elapsed = start_time.elapsed();
+        if first_sample.is_some() {
+            gauges.add_sample_if_due(&node, &generator, elapsed);
+        }
         if elapsed >= next_report_time {
             let sample =
                 Sample::take(&node, &store, &recorder, &generator, elapsed, generator_time);
@@ -174,16 +215,19 @@ async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
             });
         }
     }
-    if let (Some(first), Some(last)) = (&first_sample, &previous_sample) {
-        println!("total:");
-        last.print_interval(first);
+    let (first, last) = first_sample.zip(previous_sample).expect("the loop took a sample");
+    println!("total:");
+    last.print_interval(&first);
+    gauges.print_summary();
+    if arguments.settle_seconds > 0 {
+        let samples = take_idle_samples(arguments.settle_seconds, || {
+            Sample::take(&node, &store, &recorder, &generator, start_time.elapsed(), generator_time)
+        });
+        report::print_settling(&first, &samples.await);
     }
 
-    // Lets the log be trimmed and unlinked runs be deleted.
+    // Commits that are still in flight finish.
     tokio::time::sleep(Duration::from_secs(1)).await;
-    send_all(&node, generator.create_tenant_requests(TenantOperation::Checkpoint).into_iter())
-        .await?;
-    tokio::time::sleep(Duration::from_secs(if arguments.simulated_clock { 60 } else { 0 })).await;
     let mut row_count = 0;
     for reply in
         send_all(&node, generator.create_tenant_requests(TenantOperation::Describe).into_iter())
@@ -191,7 +235,7 @@ async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
     {
         row_count += serde_json::from_slice::<TenantDescription>(&reply.body)?.row_count;
     }
-    report::print_summary(&node, &store, &recorder, &generator);
+    report::print_summary(&node, &recorder);
     let expected_count = generator.get_row_count();
     ensure!(
         recorder.has_failures() || row_count == expected_count,

@@ -66,14 +66,13 @@ pub struct Sample {
     chunk_bytes: u64,
     live_bytes: u64,
     stored_bytes: u64,
-    run_object_count: usize,
     metrics: NodeMetrics,
 }
 
 pub fn print_header() {
     println!(
-        "  time  commits/s  CPU us/commit  PUT/s  manifests/s  GET/s  run bytes/committed  \
-         stored/live  run objects  tail MiB  memory MiB"
+        "  time  commits/s  CPU us/commit  PUT/s  manifests/s  GET/s  uploaded/committed  \
+         stored/live   runs  tail MiB  memory MiB"
     );
 }
 
@@ -93,9 +92,20 @@ impl Sample {
             chunk_bytes: generator.chunk_bytes,
             live_bytes: generator.get_live_bytes(),
             stored_bytes: store.get_statistics().stored_bytes,
-            run_object_count: store.inspect_keys("runs/").len(),
             metrics: node.get_metrics(),
         }
+    }
+
+    /// Returns the bytes uploaded since `start`, without hedges, for each byte committed.
+    fn compute_upload_ratio(&self, start: &Self) -> f64 {
+        let [end_bytes, start_bytes] = [&self.metrics, &start.metrics].map(|metrics| {
+            (metrics.bucket.uploaded_bytes - metrics.get_hedged_upload_bytes()) as f64
+        });
+        (end_bytes - start_bytes) / (self.chunk_bytes - start.chunk_bytes) as f64
+    }
+
+    fn compute_stored_ratio(&self, request_id_bytes: u64) -> f64 {
+        (self.stored_bytes - request_id_bytes) as f64 / self.live_bytes as f64
     }
 
     pub fn print_interval(&self, start: &Self) {
@@ -103,29 +113,77 @@ impl Sample {
         let seconds = (self.time - start.time).as_secs_f64();
         let commit_count = subtract(|sample| sample.commit_count);
         println!(
-            "{:6} {:10.0} {:14.1} {:6.1} {:12.1} {:6.1} {:20.2} {:12.2} {:12} {:9} {:11}",
+            "{:6} {:10.0} {:14.1} {:6.1} {:12.1} {:6.1} {:19.2} {:12.2} {:6} {:9} {:11}",
             self.time.as_secs(),
             commit_count / seconds,
             (self.cpu_time - start.cpu_time).as_micros() as f64 / commit_count,
             subtract(|sample| sample.metrics.bucket.requests.put) / seconds,
             subtract(|sample| sample.metrics.tenant.checkpoint_count) / seconds,
             subtract(|sample| sample.metrics.bucket.requests.get) / seconds,
-            subtract(|sample| sample.metrics.tenant.written_run_bytes)
-                / subtract(|sample| sample.chunk_bytes),
-            self.stored_bytes as f64 / self.live_bytes as f64,
-            self.run_object_count,
+            self.compute_upload_ratio(start),
+            self.compute_stored_ratio(self.metrics.runs.request_id_bytes),
+            self.metrics.runs.run_count,
             self.metrics.tail_bytes >> 20,
             self.metrics.memory_bytes >> 20,
         );
     }
 }
 
-pub fn print_summary(
-    node: &Node,
-    store: &MemoryBucket,
-    recorder: &Recorder,
-    generator: &Generator,
-) {
+/// The node's runs under load, sampled every second.
+#[derive(Default)]
+pub struct RunGauges {
+    run_counts: Vec<f64>,
+    max_tenant_run_counts: Vec<f64>,
+    /// Without request ids, for each live byte.
+    run_byte_ratios: Vec<f64>,
+    dead_fractions: Vec<f64>,
+    next_sample_time: Duration,
+}
+
+impl RunGauges {
+    pub fn add_sample_if_due(&mut self, node: &Node, generator: &Generator, time: Duration) {
+        if time >= self.next_sample_time {
+            self.next_sample_time = time + Duration::from_secs(1);
+            let runs = node.get_metrics().runs;
+            let data_bytes = (runs.run_bytes - runs.request_id_bytes) as f64;
+            self.run_counts.push(runs.run_count as f64);
+            self.max_tenant_run_counts.push(runs.max_tenant_run_count as f64);
+            self.run_byte_ratios.push(data_bytes / generator.get_live_bytes() as f64);
+            self.dead_fractions.push(runs.dead_bytes as f64 / data_bytes);
+        }
+    }
+
+    pub fn print_summary(&self) {
+        for (name, values) in [
+            ("runs", &self.run_counts),
+            ("most runs of one tenant", &self.max_tenant_run_counts),
+            ("run bytes/live", &self.run_byte_ratios),
+            ("dead fraction", &self.dead_fractions),
+        ] {
+            let mean = values.iter().sum::<f64>() / values.len() as f64;
+            let maximum = values.iter().copied().fold(0.0, f64::max);
+            println!("{name}: mean {mean:.2}, max {maximum:.2}");
+        }
+    }
+}
+
+/// Prints the upload since `start` and the bucket's size for each of the `idle_samples`.
+pub fn print_settling(start: &Sample, idle_samples: &[Sample]) {
+    // A released tenant is missing from the metrics, but its request ids are still stored.
+    let mut request_id_bytes = 0;
+    for sample in idle_samples {
+        request_id_bytes = sample.metrics.runs.request_id_bytes.max(request_id_bytes);
+        println!(
+            "idle at {} s: uploaded/committed {:.2}, stored/live {:.2}, with request ids {:.2}",
+            sample.time.as_secs(),
+            sample.compute_upload_ratio(start),
+            sample.compute_stored_ratio(request_id_bytes),
+            sample.compute_stored_ratio(0),
+        );
+    }
+}
+
+pub fn print_summary(node: &Node, recorder: &Recorder) {
     for (name, replies) in
         [("commits", recorder.commits.lock()), ("queries", recorder.queries.lock())]
     {
@@ -138,12 +196,8 @@ pub fn print_summary(
         );
     }
     let metrics = node.get_metrics().tenant;
-    let live_bytes = generator.get_live_bytes() as f64;
     println!(
-        "after a checkpoint: stored/live {:.2}; {} background merges, {} freezes, {} failures",
-        store.get_statistics().stored_bytes as f64 / live_bytes,
-        metrics.merge_count,
-        metrics.freeze_count,
-        metrics.failed_maintenance_count,
+        "{} background merges, {} freezes, {} failures",
+        metrics.merge_count, metrics.freeze_count, metrics.failed_maintenance_count,
     );
 }
