@@ -9,6 +9,7 @@ use crate::{
     Backend, BackendError, BucketError, BucketHealth, BucketMetrics, ErrorKind, ListPage,
     ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata, RequestKind,
     monitor::Monitor,
+    pacer::Pacer,
     retry::{Operation, Permits},
 };
 
@@ -49,6 +50,7 @@ pub(crate) struct BucketState {
     pub(crate) runtime: Runtime,
     pub(crate) options: BucketOptions,
     pub(crate) permits: Permits,
+    pub(crate) pacer: Pacer,
     pub(crate) monitor: Mutex<Monitor>,
 }
 
@@ -65,7 +67,20 @@ impl Bucket {
         options: BucketOptions,
     ) -> Self {
         let monitor = Mutex::new(Monitor::new(runtime.now()));
-        Self(Arc::new(BucketState { backend, runtime, options, permits: Permits::new(), monitor }))
+        Self(Arc::new(BucketState {
+            backend,
+            runtime,
+            options,
+            permits: Permits::new(),
+            pacer: Pacer::default(),
+            monitor,
+        }))
+    }
+
+    /// Says whether the node lacked CPU time in the last `duration`, about 50 ms. From the first
+    /// call on, merges and cache warming are slowed down until that is rare.
+    pub fn record_congestion_sample(&self, duration: Duration, is_congested: bool) {
+        self.0.pacer.add_sample(self.0.runtime.now(), duration, is_congested);
     }
 
     /// Reads a whole object; `None` means that the key does not exist.

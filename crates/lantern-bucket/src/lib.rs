@@ -13,6 +13,7 @@ mod bucket;
 mod conditional;
 mod error;
 mod monitor;
+mod pacer;
 mod retry;
 mod s3;
 pub mod simulated;

@@ -110,6 +110,7 @@ impl Bucket {
         operation: Operation<'_>,
         attempt: impl Future<Output = Result<T, BackendError>>,
     ) -> Result<T, BucketError> {
+        self.0.pacer.wait_for_turn(&self.0.runtime, operation).await;
         let _permit = self.get_semaphore(operation).acquire().await;
         self.wait_while_throttled(operation).await;
         let attempt = self.run_with_timeout(operation, SINGLE_ATTEMPT_TIMEOUT, attempt);
@@ -125,6 +126,7 @@ impl Bucket {
         operation: Operation<'_>,
         start_attempt: impl Fn() -> F,
     ) -> Result<T, BucketError> {
+        self.0.pacer.wait_for_turn(&self.0.runtime, operation).await;
         let _permit = self.get_semaphore(operation).acquire().await;
         let retry_timeout = self.0.options.retry_timeout;
         // The time that the first attempt waits for the window does not count.

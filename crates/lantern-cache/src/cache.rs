@@ -133,6 +133,18 @@ impl Cache {
             || self.0.memory.contains_block(object, range)
     }
 
+    /// Returns about how many bytes of the object under `key` are on disk or, whole, in memory.
+    pub fn get_cached_bytes(&self, key: &str) -> u64 {
+        let object = ObjectHandle::new(key, 0);
+        let disk_bytes = self.0.disk.as_ref().map_or(0, |disk| disk.get_object_charge(&object));
+        disk_bytes.max(self.0.memory.get_object_size(&object))
+    }
+
+    /// Has the disk tier evict all other objects before those with `retained_keys`.
+    pub async fn demote_objects_except(&self, retained_keys: BTreeSet<String>) {
+        self.run_on_disk(move |disk| disk.demote_objects_except(&retained_keys)).await;
+    }
+
     /// Caches an object that this process has built, so that it is never downloaded.
     pub async fn insert_object(&self, object: &ObjectHandle, payload: impl Into<Payload>) {
         let payload = payload.into();

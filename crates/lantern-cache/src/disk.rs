@@ -5,7 +5,7 @@
 //! checksum does not say which object it belongs to, so a whole file ends with the object's id.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fs::{self, File},
     io,
     ops::Range,
@@ -35,16 +35,17 @@ pub(crate) struct DiskTier {
     directory: PathBuf,
     limit: u64,
     files: RwLock<foldhash::HashMap<u128, Arc<CachedFile>>>,
-    /// Serializes every insertion and removal. Acquired before `files`.
+    /// Serializes every insertion and removal. Acquired before `files`. It is held while a file is
+    /// created or renamed, which a busy device can stall, so no read and no metric takes it.
     usage: Mutex<Usage>,
+    /// The sum of the files' charges. Both change only under `usage`.
+    size: AtomicU64,
     descriptors: quick_cache::sync::Cache<u64, Arc<File>>,
 }
 
 #[derive(Default)]
 struct Usage {
-    size: u64,
-    /// Every file with the bytes that it is charged for, by key.
-    charges: BTreeMap<Arc<str>, (Arc<CachedFile>, u64)>,
+    files_by_key: BTreeMap<Arc<str>, Arc<CachedFile>>,
     /// Keys with their file numbers. Entries of removed files are skipped when they come up.
     eviction_queue: VecDeque<(Arc<str>, u64)>,
     next_file_number: u64,
@@ -54,6 +55,8 @@ struct CachedFile {
     object: ObjectHandle,
     /// Distinguishes successive files of one object, so a late write never lands in a newer one.
     number: u64,
+    /// The bytes that count towards the limit.
+    charge: AtomicU64,
     is_complete: AtomicBool,
     is_referenced: AtomicBool,
     /// One bit for each page that has been written.
@@ -82,6 +85,7 @@ impl DiskTier {
             limit,
             files: RwLock::default(),
             usage: Mutex::default(),
+            size: AtomicU64::new(0),
             descriptors: quick_cache::sync::Cache::new(descriptor_count as usize),
         };
         let mut paths: Vec<_> = entries.iter().map(fs::DirEntry::path).collect();
@@ -95,8 +99,8 @@ impl DiskTier {
             usage.next_file_number = usage.next_file_number.max(number + 1);
             let charge = object.size.next_multiple_of(ALLOCATION_UNIT);
             if extension == COMPLETE_EXTENSION
-                && usage.size + charge <= limit
-                && !usage.charges.contains_key(&object.key)
+                && tier.get_size() + charge <= limit
+                && !usage.files_by_key.contains_key(&object.key)
                 && read_object_id(&path, size).is_ok_and(|id| id == object.id)
             {
                 let file = tier.register_file(&mut usage, &object, number, charge);
@@ -155,7 +159,7 @@ impl DiskTier {
             descriptor.write_all_at(&object.id.to_le_bytes(), object.size)?;
             let usage = self.usage.lock();
             let is_registered =
-                usage.charges.get(&object.key).is_some_and(|(other, _)| Arc::ptr_eq(other, &file));
+                usage.files_by_key.get(&object.key).is_some_and(|other| Arc::ptr_eq(other, &file));
             if is_registered && !file.is_complete.load(Ordering::Acquire) {
                 let complete_path = self.format_path(&file, COMPLETE_EXTENSION);
                 fs::rename(self.format_path(&file, PARTIAL_EXTENSION), complete_path)?;
@@ -172,7 +176,7 @@ impl DiskTier {
 
     pub(crate) fn remove_prefix(&self, prefix: &str) {
         let mut usage = self.usage.lock();
-        let keys = usage.charges.range(Arc::from(prefix)..).map(|(key, _)| key);
+        let keys = usage.files_by_key.range(Arc::from(prefix)..).map(|(key, _)| key);
         let keys: Vec<_> = keys.take_while(|key| key.starts_with(prefix)).cloned().collect();
         let removed_files: Vec<_> =
             keys.iter().filter_map(|key| self.unregister_file(&mut usage, key)).collect();
@@ -181,11 +185,26 @@ impl DiskTier {
     }
 
     pub(crate) fn list_keys(&self) -> Vec<Arc<str>> {
-        self.usage.lock().charges.keys().cloned().collect()
+        self.files.read().values().map(|file| file.object.key.clone()).collect()
     }
 
     pub(crate) fn get_size(&self) -> u64 {
-        self.usage.lock().size
+        self.size.load(Ordering::Relaxed)
+    }
+
+    /// Returns the bytes that `object` takes, rounded up to the allocation unit.
+    pub(crate) fn get_object_charge(&self, object: &ObjectHandle) -> u64 {
+        self.files.read().get(&object.id).map_or(0, |file| file.charge.load(Ordering::Relaxed))
+    }
+
+    /// Makes the files whose keys are not in `retained_keys` the next ones to be evicted.
+    pub(crate) fn demote_objects_except(&self, retained_keys: &BTreeSet<String>) {
+        let mut usage = self.usage.lock();
+        let Usage { files_by_key, eviction_queue, .. } = &mut *usage;
+        eviction_queue.make_contiguous().sort_by_key(|(key, _)| retained_keys.contains(&**key));
+        for (_, file) in files_by_key.iter().filter(|(key, _)| !retained_keys.contains(&***key)) {
+            file.is_referenced.store(false, Ordering::Relaxed);
+        }
     }
 
     /// Evicts files until `range` fits and returns the file to write, unless that is unnecessary
@@ -201,11 +220,11 @@ impl DiskTier {
         }
         let mut usage = self.usage.lock();
         let mut evicted_files = Vec::new();
-        while usage.size + charge > self.limit
+        while self.get_size() + charge > self.limit
             && let Some((key, number)) = usage.eviction_queue.pop_front()
         {
-            match usage.charges.get(&key).filter(|(file, _)| file.number == number) {
-                Some((file, _)) if file.is_referenced.swap(false, Ordering::Relaxed) => {
+            match usage.files_by_key.get(&key).filter(|file| file.number == number) {
+                Some(file) if file.is_referenced.swap(false, Ordering::Relaxed) => {
                     usage.eviction_queue.push_back((key, number));
                 }
                 Some(_) => evicted_files.extend(self.unregister_file(&mut usage, &key)),
@@ -224,12 +243,12 @@ impl DiskTier {
         object: &ObjectHandle,
         charge: u64,
     ) -> io::Result<(Arc<CachedFile>, Arc<File>)> {
-        if let Some((file, file_charge)) = usage.charges.get_mut(&object.key) {
+        if let Some(file) = usage.files_by_key.get(&object.key) {
             // Overlapping writes must not be charged beyond the size of the object.
-            let charge =
-                charge.min(file.object.size.next_multiple_of(ALLOCATION_UNIT) - *file_charge);
-            *file_charge += charge;
-            usage.size += charge;
+            let max_charge = file.object.size.next_multiple_of(ALLOCATION_UNIT);
+            let charge = charge.min(max_charge - file.charge.load(Ordering::Relaxed));
+            file.charge.fetch_add(charge, Ordering::Relaxed);
+            self.size.fetch_add(charge, Ordering::Relaxed);
             return Ok((file.clone(), self.open_descriptor(file)?));
         }
         let number = usage.next_file_number;
@@ -251,26 +270,27 @@ impl DiskTier {
         let file = Arc::new(CachedFile {
             object: object.clone(),
             number,
+            charge: AtomicU64::new(charge),
             is_complete: AtomicBool::new(false),
             is_referenced: AtomicBool::new(false),
             pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         });
-        let Usage { charges, eviction_queue, .. } = usage;
-        if eviction_queue.len() > 2 * charges.len() + 64 {
+        let Usage { files_by_key, eviction_queue, .. } = usage;
+        if eviction_queue.len() > 2 * files_by_key.len() + 64 {
             eviction_queue.retain(|(key, number)| {
-                charges.get(key).is_some_and(|(file, _)| file.number == *number)
+                files_by_key.get(key).is_some_and(|file| file.number == *number)
             });
         }
         eviction_queue.push_back((object.key.clone(), number));
-        charges.insert(object.key.clone(), (file.clone(), charge));
-        usage.size += charge;
+        files_by_key.insert(object.key.clone(), file.clone());
+        self.size.fetch_add(charge, Ordering::Relaxed);
         self.files.write().insert(object.id, file.clone());
         file
     }
 
     fn unregister_file(&self, usage: &mut Usage, key: &str) -> Option<Arc<CachedFile>> {
-        let (file, charge) = usage.charges.remove(key)?;
-        usage.size -= charge;
+        let file = usage.files_by_key.remove(key)?;
+        self.size.fetch_sub(file.charge.load(Ordering::Relaxed), Ordering::Relaxed);
         self.files.write().remove(&file.object.id);
         Some(file)
     }

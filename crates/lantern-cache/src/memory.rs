@@ -69,6 +69,11 @@ impl MemoryTier {
         self.get_block(object, WHOLE_OBJECT)
     }
 
+    /// Returns the size of `object` if it is here as a whole, without counting as an access.
+    pub(crate) fn get_object_size(&self, object: &ObjectHandle) -> u64 {
+        self.0.peek(&(object.id, WHOLE_OBJECT)).map_or(0, |entry| entry.bytes.len() as u64)
+    }
+
     pub(crate) fn insert_object(&self, object: &ObjectHandle, bytes: Bytes) {
         self.insert_block(object, WHOLE_OBJECT, bytes);
     }

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, member_list::MemberList,
-    view::Observation,
+    CacheUsage, ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport,
+    member_list::MemberList, view::Observation,
 };
 
 /// A slower read of the member list, or a higher percentage of failed attempts within one probe
@@ -110,6 +110,7 @@ pub(crate) struct State {
     is_draining: bool,
     is_stopped: bool,
     load: u64,
+    cache_usage: CacheUsage,
     tasks: Vec<AbortOnDrop<()>>,
 }
 
@@ -240,6 +241,11 @@ impl Cluster {
         self.0.state.lock().load = load;
     }
 
+    /// Sets the cache usage that this node reports.
+    pub fn set_cache_usage(&self, usage: CacheUsage) {
+        self.0.state.lock().cache_usage = usage;
+    }
+
     /// Returns how long this node has been waiting for any reply from the bucket.
     pub fn get_bucket_stall(&self) -> Duration {
         self.measure_bucket_stall(&self.0.state.lock())
@@ -271,6 +277,7 @@ impl Cluster {
             is_draining: state.is_draining,
             was_overloaded: now < state.overload_expiry,
             load: state.load,
+            cache: state.cache_usage,
         }
     }
 

@@ -14,6 +14,7 @@
 //!   clears the challenge, and one that does not is evicted. So the survivors of a mass failure
 //!   continue, while an isolated node takes nothing from the others.
 
+mod cache_placement;
 mod cluster;
 mod member_list;
 mod membership;
@@ -23,6 +24,7 @@ mod rebalance;
 mod transport;
 mod view;
 
+pub use cache_placement::{CachePlacement, CacheUsage, TenantSize};
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
 pub use member_list::{MEMBER_LIST_KEY, NodeId, Peer, is_valid_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::sleep};
 
-use crate::{Cluster, NodeId, Peer, TransportError, member_list::MemberList};
+use crate::{CacheUsage, Cluster, NodeId, Peer, TransportError, member_list::MemberList};
 
 /// The first byte of a probe. Other users of the transport must start with a different one.
 pub const PROBE_TAG: u8 = 0;
@@ -39,6 +39,7 @@ pub struct PeerReport {
     pub was_overloaded: bool,
     /// The sum of its tenants' loads, in the unit given to [`Cluster::set_load`].
     pub load: u64,
+    pub cache: CacheUsage,
 }
 
 impl PeerReport {

@@ -6,8 +6,11 @@ use twox_hash::XxHash3_64;
 
 use crate::{NodeId, Peer, PeerReport, member_list::MemberList};
 
-/// Each successor reads the whole tail of the failed node, so their number is bounded.
-const SUCCESSOR_COUNT: usize = 3;
+/// Each successor reads the whole tail of the failed node, so there are few. But the first queries
+/// download about a tenth of its runs, so a node with more data than this for each has more.
+const MIN_SUCCESSOR_COUNT: usize = 3;
+const MAX_SUCCESSOR_COUNT: usize = 6;
+const RUN_BYTES_PER_SUCCESSOR: u64 = 2 << 30;
 
 /// A node whose bucket requests have all been unanswered for this long has lost the bucket.
 const BUCKET_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -166,7 +169,7 @@ impl ClusterView {
         candidates.sort_by_cached_key(|peer| {
             (!chosen.contains(&peer.id), rank_peer(&failed.address, peer))
         });
-        candidates.truncate(SUCCESSOR_COUNT);
+        candidates.truncate(chosen.len().max(MIN_SUCCESSOR_COUNT));
         candidates
     }
 
@@ -179,7 +182,11 @@ impl ClusterView {
             let percent = 100 + rank_peer(&local.address, &member.peer) % 50;
             (member.report.was_overloaded, (member.report.load + 1).saturating_mul(percent))
         });
-        candidates.iter().take(SUCCESSOR_COUNT).map(|member| member.peer.id).collect()
+        let run_bytes =
+            self.find_member(local.id).map_or(0, |member| member.report.cache.run_bytes);
+        let count = ((run_bytes / RUN_BYTES_PER_SUCCESSOR) as usize)
+            .clamp(MIN_SUCCESSOR_COUNT, MAX_SUCCESSOR_COUNT);
+        candidates.iter().take(count).map(|member| member.peer.id).collect()
     }
 
     fn find_chosen_successors(&self, id: NodeId) -> Option<&[NodeId]> {
@@ -243,6 +250,17 @@ mod tests {
             });
             assert_eq!(view.get_health(NodeId(0)), expected);
         }
+    }
+
+    #[test]
+    fn node_with_much_data_has_more_successors() {
+        let nominees =
+            compute_view(15, |_, observation| observation.report.cache.run_bytes = 20 << 30)
+                .nominate_successors(&create_peer(0));
+        let view =
+            compute_view(15, |_, observation| observation.report.successors = nominees.clone());
+        assert_eq!(view.list_successors(&create_peer(0)).len(), MAX_SUCCESSOR_COUNT);
+        assert_eq!(view.nominate_successors(&create_peer(0)).len(), MIN_SUCCESSOR_COUNT);
     }
 
     #[test]

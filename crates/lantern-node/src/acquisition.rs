@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Layout, Node,
-    maintenance::Activity,
+    activity::Activity,
     node::convert_identity,
     table::{OpenTenant, Opening},
 };
@@ -188,7 +188,7 @@ impl Node {
             Ok(log) => log,
             Err(error) => return handle_log_error(error),
         };
-        if let Some(previous_owner) = previous_owner {
+        if let Some(previous_owner) = &previous_owner {
             let get_offset = |time: Duration| time.saturating_sub(start_time).as_millis() as u64;
             let [claim_end, recovery_end, lease_end, open_end] =
                 [claim_time, recovery_time, recovery_time + lease_wait, runtime.now()]
@@ -208,7 +208,7 @@ impl Node {
             });
         }
         let started = Tenant::start(&self.0.tenant_context, log.clone(), position, state, records);
-        Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?))
+        Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?, previous_owner))
     }
 
     async fn create_tenant(
@@ -226,19 +226,26 @@ impl Node {
         };
         let position = log.get_last_position();
         let started = Tenant::start(&self.0.tenant_context, log, position, state, Vec::new())?;
-        Ok(self.finish_opening(tenant.clone(), started))
+        Ok(self.finish_opening(tenant.clone(), started, None))
     }
 
-    fn finish_opening(&self, name: TenantName, tenant: Tenant) -> Acquisition {
+    fn finish_opening(
+        &self,
+        name: TenantName,
+        tenant: Tenant,
+        failed_owner: Option<Peer>,
+    ) -> Acquisition {
         self.0.routes.remove_value(&name);
         self.0.unsettled.remove_tenant(&name);
-        let inherited_load = self.0.incoming.take_load(&name);
-        let activity = Activity::new(&tenant, self.0.runtime.now(), inherited_load);
+        let (now, profile) = (self.0.runtime.now(), self.0.incoming.take_profile(&name));
+        let failed_owner = failed_owner.map(|owner| owner.address);
+        let activity = Activity::new(&tenant, &self.0.cache, now, profile, failed_owner);
         Acquisition::Opened(Arc::new(OpenTenant {
             name,
             tenant,
             is_used: true.into(),
             query_queue: self.0.query_gate.create_tenant_queue(),
+            cold_queries: Default::default(),
             activity: Mutex::new(activity),
         }))
     }

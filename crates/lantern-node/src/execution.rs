@@ -13,7 +13,9 @@ use lantern_tenant::TenantError;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
-use crate::{Node, NodeReply, NodeRequest, Reservation, message::Step, table::OpenTenant};
+use crate::{
+    Node, NodeReply, NodeRequest, Reservation, message::Step, node::Shared, table::OpenTenant,
+};
 
 /// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
 const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
@@ -82,8 +84,14 @@ impl Node {
                 }
             }
             TenantOperation::Query => {
-                let is_cold = open.activity.lock().cold_bytes > 0;
-                let admission = self.0.query_gate.admit_query(&open.query_queue, is_cold);
+                let admission = async {
+                    let Shared { cold_gate, query_gate, .. } = &*self.0;
+                    let pending_permit = open.query_queue.count_pending_query()?;
+                    let cold_permits =
+                        cold_gate.admit_query(&open.cold_queries, &open.activity).await?;
+                    let thread_permits = query_gate.admit_query(&open.query_queue).await?;
+                    Ok::<_, ApiError>((pending_permit, cold_permits, thread_permits))
+                };
                 _query_permit = Some(Box::pin(admission).await?)
             }
             _ => {}
@@ -117,7 +125,9 @@ impl Node {
             TenantOperation::Query => {
                 let (query, _reservation) = self.parse_body::<QueryRequest>(request)?;
                 self.0.has_leased_read.fetch_or(query.min_position.is_some(), Relaxed);
-                let response = tenant.query(query).await?;
+                let response = tenant.query(query).await;
+                open.activity.lock().last_query_time = Some(self.0.runtime.now());
+                let response = response?;
                 self.0.counters.queries.increment();
                 encode_response(&response)
             }

@@ -8,13 +8,18 @@ use std::{
 
 use futures::{StreamExt, stream};
 use lantern_api::TenantName;
-use lantern_cluster::{ClusterView, NodeId, Peer, plan_drain};
+use lantern_cluster::{CachePlacement, ClusterView, MemberView, NodeId, Peer, plan_drain};
 use lantern_runtime::Pool;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
-use crate::{Node, acquisition::Acquisition, message::Message, table::OpenTenant};
+use crate::{
+    Node, acquisition::Acquisition, activity::TenantProfile, message::Message, table::OpenTenant,
+};
 
 /// A larger memtable is checkpointed before the move, while the tenant still serves requests.
 const MAX_MOVED_MEMTABLE_BYTES: u64 = 4 << 20;
@@ -26,12 +31,16 @@ const WARMING_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_WARMING_BYTES_PER_SECOND: u64 = 20 << 20;
 const DRAIN_WARMING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A node downloads this many larger tenants at a time and declines others. All nodes fill a new
+/// one at once, and its downloads would otherwise share the link until each has timed out.
+const MAX_DOWNLOAD_COUNT: usize = 3;
+const MAX_SMALL_TENANT_BYTES: u64 = 16 << 20;
+
 /// An announced tenant counts towards the target's load until this long after the warming.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(21);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_DRAIN_WARMING_BYTES: u64 = 16 << 20;
 const DRAIN_CONCURRENCY: usize = 64;
 
 /// A drain only releases a tenant that has been idle for this long, without opening it elsewhere.
@@ -41,28 +50,37 @@ const DRAIN_IDLE_TIME: Duration = Duration::from_secs(10);
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MoveProposal {
     tenant: TenantName,
-    load: u64,
-    /// The target declines if the tenant would raise its load above this.
+    profile: TenantProfile,
+    /// The target declines if the tenant would raise its load or its runs above these.
     max_load: u64,
-    run_bytes: u64,
-    /// Without queries, the run headers are enough.
-    has_queries: bool,
+    max_run_bytes: u64,
+    /// Without queries, or if the source has not cached the runs either, their headers are enough.
+    needs_runs: bool,
     is_drain: bool,
 }
 
-/// The tenants that peers have announced, with their loads and the times at which they expire.
-#[derive(Default)]
-pub(crate) struct IncomingTenants(Mutex<BTreeMap<TenantName, (u64, Duration)>>);
+/// The tenants that peers have announced.
+pub(crate) struct IncomingTenants {
+    /// Each with the time at which its announcement expires.
+    profiles: Mutex<BTreeMap<TenantName, (TenantProfile, Duration)>>,
+    download_permits: Semaphore,
+}
+
+impl Default for IncomingTenants {
+    fn default() -> Self {
+        Self { profiles: Mutex::default(), download_permits: Semaphore::new(MAX_DOWNLOAD_COUNT) }
+    }
+}
 
 impl IncomingTenants {
-    pub fn take_load(&self, tenant: &TenantName) -> Option<u64> {
-        self.0.lock().remove(tenant).map(|(load, _)| load)
+    pub fn take_profile(&self, tenant: &TenantName) -> Option<TenantProfile> {
+        self.profiles.lock().remove(tenant).map(|(profile, _)| profile)
     }
 
-    pub fn get_total_load(&self, now: Duration) -> u64 {
-        let mut tenants = self.0.lock();
-        tenants.retain(|_, (_, expiry)| now < *expiry);
-        tenants.values().map(|(load, _)| load).sum()
+    pub fn sum_profiles(&self, now: Duration, get_value: impl Fn(&TenantProfile) -> u64) -> u64 {
+        let mut profiles = self.profiles.lock();
+        profiles.retain(|_, (_, expiry)| now < *expiry);
+        profiles.values().map(|(profile, _)| get_value(profile)).sum()
     }
 }
 
@@ -105,7 +123,7 @@ impl Node {
         }
         let drain_tenant = async |(open, target): (Arc<OpenTenant>, Option<Peer>)| {
             let is_accepted = match &target {
-                Some(target) => self.announce_move(&open, target, u64::MAX).await,
+                Some(target) => self.announce_move(&open, target, u64::MAX, u64::MAX).await,
                 None => false,
             };
             self.move_tenant(open, target.filter(|_| is_accepted)).await;
@@ -126,21 +144,43 @@ impl Node {
             .collect()
     }
 
+    /// Moves a tenant if `target` accepts it, and returns whether it did.
+    pub(crate) async fn try_move(
+        &self,
+        open: Arc<OpenTenant>,
+        target: &MemberView,
+        placement: &CachePlacement,
+        max_load: u64,
+    ) -> bool {
+        let max_run_bytes = placement.get_max_run_bytes(&target.report.cache);
+        let is_accepted = self.announce_move(&open, &target.peer, max_load, max_run_bytes).await;
+        if is_accepted {
+            self.move_tenant(open, Some(target.peer.clone())).await;
+        }
+        is_accepted
+    }
+
     /// Has `target` warm its cache while the tenant still serves. Returns whether it accepts.
-    pub(crate) async fn announce_move(
+    async fn announce_move(
         &self,
         open: &OpenTenant,
         target: &Peer,
         max_load: u64,
+        max_run_bytes: u64,
     ) -> bool {
-        let statistics = open.tenant.get_statistics();
+        let (activity, is_drain) = (open.activity.lock().clone(), self.is_draining());
+        let profile = activity.get_profile(self.0.runtime.now());
+        // A drain moves all tenants at once, so it leaves the large ones to the paced warming.
+        let needs_runs = profile.has_queries
+            && !activity.is_mostly_uncached()
+            && (!is_drain || profile.run_bytes <= MAX_SMALL_TENANT_BYTES);
         let message = Message::PrepareMove(MoveProposal {
             tenant: open.name.clone(),
-            load: open.activity.lock().get_scaled_load(),
+            profile,
             max_load,
-            run_bytes: statistics.run_bytes,
-            has_queries: statistics.query_count > 0,
-            is_drain: self.is_draining(),
+            max_run_bytes,
+            needs_runs,
+            is_drain,
         });
         let is_accepted = matches!(self.call_peer(target, &message, &[]).await, Ok((true, _)));
         if is_accepted && open.tenant.get_statistics().memtable_bytes > MAX_MOVED_MEMTABLE_BYTES {
@@ -152,7 +192,12 @@ impl Node {
 
     /// The target's side of [`Self::announce_move`].
     pub(crate) async fn prepare_move(&self, proposal: MoveProposal) -> bool {
-        let MoveProposal { tenant, load, max_load, run_bytes, has_queries, is_drain } = proposal;
+        let MoveProposal { tenant, profile, max_load, max_run_bytes, needs_runs, is_drain } =
+            proposal;
+        let run_bytes = profile.run_bytes;
+        let download_permit = (needs_runs && run_bytes > MAX_SMALL_TENANT_BYTES)
+            .then(|| self.0.incoming.download_permits.try_acquire());
+        let Ok(_download_permit) = download_permit.transpose() else { return false };
         let max_wait = match is_drain {
             true => DRAIN_WARMING_TIMEOUT,
             false => {
@@ -160,9 +205,7 @@ impl Node {
             }
         };
         let expiry = self.0.runtime.now() + max_wait + ARRIVAL_TIMEOUT;
-        self.0.incoming.0.lock().insert(tenant.clone(), (load, expiry));
-        // A drain moves all tenants at once, so it leaves the large ones to the paced warming.
-        let needs_runs = has_queries && (!is_drain || run_bytes <= MAX_DRAIN_WARMING_BYTES);
+        self.0.incoming.profiles.lock().insert(tenant.clone(), (profile, expiry));
         let (node, name) = (self.clone(), tenant.clone());
         let warm_cache = async move {
             let manifest = node.0.log.read_manifest(&name).await.ok()??;
@@ -172,19 +215,22 @@ impl Node {
                 false => context.prefetch_checkpoint(state).await.ok(),
             }
         };
-        let is_accepted = self.is_ready() && self.publish_load() <= max_load && {
-            let warming = self.0.runtime.spawn_on(Pool::Background, warm_cache).abort_on_drop();
-            matches!(timeout(max_wait, warming).await, Ok(Some(()))) || is_drain
-        };
+        let is_accepted = self.is_ready()
+            && self.publish_load() <= max_load
+            && self.publish_cache_usage().run_bytes <= max_run_bytes
+            && {
+                let warming = self.0.runtime.spawn_on(Pool::Background, warm_cache).abort_on_drop();
+                matches!(timeout(max_wait, warming).await, Ok(Some(()))) || is_drain
+            };
         if !is_accepted {
-            self.0.incoming.take_load(&tenant);
+            self.0.incoming.take_profile(&tenant);
         }
         is_accepted
     }
 
     /// Releases a tenant and has `target` open it. Its requests wait here meanwhile, and are then
     /// redirected, so none fails and no third node opens the tenant on their behalf.
-    pub(crate) async fn move_tenant(&self, open: Arc<OpenTenant>, target: Option<Peer>) {
+    async fn move_tenant(&self, open: Arc<OpenTenant>, target: Option<Peer>) {
         let Some(transition) = self.0.table.begin_closing(&open) else { return };
         let node = self.clone();
         let handover = self.0.runtime.spawn(async move {

@@ -6,10 +6,11 @@
 //!    loop between nodes, and it remembers whether any attempt has an unknown outcome.
 //! 2. `serving` runs on the picked node. It finds the tenant in the `table`, or has `acquisition`
 //!    read the manifest and open, take over or create the tenant, or names the real owner.
-//! 3. `execution` passes admission (`memory`, `throttle`, `query_gate`) and calls the tenant.
+//! 3. `execution` passes admission (`memory`, `throttle`, `cold_gate`, `query_gate`) and calls
+//!    the tenant.
 //!
 //! Background tasks bound the tail (`tail`), sample loads and release idle tenants (`maintenance`),
-//! move tenants (`rebalancing`, `handover`), download cold ones (`warming`),
+//! move tenants (`rebalancing`, `spreading`, `handover`), download cold ones (`warming`),
 //! take over and collect what failed nodes leave (`collection`),
 //! and remove deleted data from the cache (`erasure`).
 //!
@@ -17,6 +18,8 @@
 //! and the log decides who owns a tenant.
 
 mod acquisition;
+mod activity;
+mod cold_gate;
 mod collection;
 mod erasure;
 mod execution;
@@ -33,6 +36,7 @@ mod rebalancing;
 mod request;
 mod routing;
 mod serving;
+mod spreading;
 mod status;
 mod table;
 mod tail;

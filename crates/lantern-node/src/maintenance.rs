@@ -6,9 +6,9 @@ use std::{
 };
 
 use lantern_api::{ApiError, ErrorCode};
-use lantern_tenant::Tenant;
+use lantern_cluster::CacheUsage;
 
-use crate::{Node, table::OpenTenant, throttle::COMMIT_UNIT_BYTES};
+use crate::{Node, activity::count_cached_bytes, table::OpenTenant};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_SAMPLE: u64 = 10;
@@ -17,81 +17,11 @@ const TICKS_PER_SAMPLE: u64 = 10;
 /// sparse queries on a quiet node need no barrier. That costs at most 25 PUTs.
 const LEASE_RENEWAL_TICK_COUNT: u64 = 100;
 
-/// Rates are averaged over about this many one-second samples.
-const AVERAGED_SAMPLE_COUNT: u32 = 15;
-
-/// A hybrid query takes about as much CPU as this many commits with their background work.
-const QUERY_COST: f64 = 4.0;
-
-/// The load of an open tenant without traffic, so that placement also evens out the tenant count.
-const BASE_LOAD: f64 = 0.2;
-
-/// Loads are exchanged as integers, in this many units for each commit a second.
-pub(crate) const LOAD_SCALE: f64 = 1000.0;
-
 /// A release can cost two PUTs, so this bounds their rate to 200 a second on a node.
 const MAX_RELEASES_PER_SAMPLE: usize = 100;
 
 /// A tenant is released to make room only if it has been idle for this long.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
-
-/// The recent traffic of an open tenant.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Activity {
-    pub open_time: Duration,
-    pub last_use_time: Duration,
-    /// In commits of one chunk a second.
-    pub load: f64,
-    pub commit_rate: f64,
-    pub query_rate: f64,
-    /// The size of the runs that it had when it was opened, until their download starts.
-    pub cold_bytes: u64,
-    sample_time: Duration,
-    sample_count: u32,
-    /// The record count, record bytes and query count at `sample_time`.
-    totals: [u64; 3],
-}
-
-impl Activity {
-    /// `inherited_load` is what the previous owner had measured, in [`LOAD_SCALE`] units.
-    pub fn new(tenant: &Tenant, now: Duration, inherited_load: Option<u64>) -> Self {
-        Self {
-            open_time: now,
-            last_use_time: now,
-            load: inherited_load.map_or(BASE_LOAD, |load| load as f64 / LOAD_SCALE),
-            cold_bytes: tenant.get_statistics().run_bytes,
-            sample_time: now,
-            totals: get_totals(tenant),
-            ..Self::default()
-        }
-    }
-
-    pub fn get_scaled_load(&self) -> u64 {
-        (self.load * LOAD_SCALE) as u64
-    }
-
-    fn add_sample(&mut self, totals: [u64; 3], now: Duration) {
-        let seconds = now.saturating_sub(self.sample_time).as_secs_f64();
-        if seconds < 0.5 {
-            return;
-        }
-        let [commit_rate, byte_rate, query_rate] =
-            std::array::from_fn(|index| (totals[index] - self.totals[index]) as f64 / seconds);
-        let load =
-            BASE_LOAD + commit_rate.max(byte_rate / COMMIT_UNIT_BYTES) + QUERY_COST * query_rate;
-        self.sample_count = (self.sample_count + 1).min(AVERAGED_SAMPLE_COUNT);
-        let weight = 1.0 / f64::from(self.sample_count);
-        self.load += (load - self.load) * weight;
-        self.commit_rate += (commit_rate - self.commit_rate) * weight;
-        self.query_rate += (query_rate - self.query_rate) * weight;
-        (self.totals, self.sample_time) = (totals, now);
-    }
-}
-
-fn get_totals(tenant: &Tenant) -> [u64; 3] {
-    let statistics = tenant.get_statistics();
-    [statistics.record_count, statistics.record_bytes, statistics.query_count]
-}
 
 impl Node {
     pub(crate) async fn run_maintenance(self) {
@@ -116,16 +46,19 @@ impl Node {
             if tick % TICKS_PER_SAMPLE == 0 {
                 tenants.iter().for_each(|open| self.sample_tenant(open));
                 self.publish_load();
+                self.publish_cache_usage();
+                self.0.cold_gate.record_miss_count(self.0.cache.get_metrics().miss_count);
                 self.release_idle_tenants(tenants);
             }
         }
     }
 
-    fn sample_tenant(&self, open: &Arc<OpenTenant>) {
-        let now = self.0.runtime.now();
-        let totals = get_totals(&open.tenant);
+    pub(crate) fn sample_tenant(&self, open: &Arc<OpenTenant>) {
+        let (now, statistics) = (self.0.runtime.now(), open.tenant.get_statistics());
+        let cached_bytes = count_cached_bytes(&open.tenant, &self.0.cache);
         let mut activity = open.activity.lock();
-        activity.add_sample(totals, now);
+        activity.add_sample(&statistics, now);
+        activity.set_sizes(&statistics, cached_bytes);
         // A request that is still running holds a third reference, beside the table and the caller.
         if open.is_used.swap(false, Relaxed) || Arc::strong_count(open) > 2 {
             activity.last_use_time = now;
@@ -136,9 +69,27 @@ impl Node {
     pub(crate) fn publish_load(&self) -> u64 {
         let tenants = self.0.table.list_open();
         let load = tenants.iter().map(|open| open.activity.lock().get_scaled_load()).sum::<u64>()
-            + self.0.incoming.get_total_load(self.0.runtime.now());
+            + self.0.incoming.sum_profiles(self.0.runtime.now(), |profile| profile.load);
         self.0.cluster.set_load(load);
         load
+    }
+
+    /// Like [`Self::publish_load`], for the cache.
+    pub(crate) fn publish_cache_usage(&self) -> CacheUsage {
+        let (now, incoming) = (self.0.runtime.now(), &self.0.incoming);
+        let mut usage = CacheUsage {
+            capacity: self.get_cache_capacity(),
+            run_bytes: incoming.sum_profiles(now, |profile| profile.run_bytes),
+            cold_bytes: incoming
+                .sum_profiles(now, |profile| profile.run_bytes * u64::from(profile.has_queries)),
+        };
+        for open in self.0.table.list_open() {
+            let activity = open.activity.lock();
+            usage.run_bytes += activity.run_bytes;
+            usage.cold_bytes += activity.get_cold_bytes(now);
+        }
+        self.0.cluster.set_cache_usage(usage);
+        usage
     }
 
     fn release_idle_tenants(&self, mut tenants: Vec<Arc<OpenTenant>>) {

@@ -35,6 +35,8 @@ pub struct NodeMetrics {
     pub member_count: u64,
     pub healthy_member_count: u64,
     pub orphaned_stream_count: u64,
+    /// The bytes of runs that tenants with queries need and the cache lacks.
+    pub cold_bytes: u64,
     pub tail_bytes: u64,
     pub tail_segment_count: u64,
     pub runs: RunMetrics,
@@ -135,6 +137,7 @@ impl Node {
             member_count: view.members.len() as u64,
             healthy_member_count: healthy_members.count() as u64,
             orphaned_stream_count: view.orphaned_streams.len() as u64,
+            cold_bytes: self.publish_cache_usage().cold_bytes,
             tail_bytes,
             tail_segment_count,
             runs: self.collect_run_metrics(),

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use crate::{
     NodeOptions,
     acquisition::SharedStream,
+    cold_gate::ColdGate,
     collection::UnsettledTenants,
     handover::IncomingTenants,
     memory::MemoryBudget,
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub memory: MemoryBudget,
     pub throttle: Throttle,
     pub query_gate: QueryGate,
+    pub cold_gate: ColdGate,
     /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
     pub has_leased_read: AtomicBool,
     pub counters: Counters,
@@ -113,6 +115,7 @@ impl Node {
             memory,
             throttle: Throttle::new(),
             query_gate: QueryGate::new(runtime.clone()),
+            cold_gate: ColdGate::new(runtime.clone()),
             has_leased_read: AtomicBool::new(false),
             counters: Counters::default(),
             takeovers: Mutex::default(),

@@ -3,9 +3,6 @@
 //! While the threads keep up, a query passes at once. While they are saturated, it needs one of its
 //! tenant's few permits and one of the node's. So a busy tenant's excess waits here, where it holds
 //! no snapshot and delays neither its neighbours nor checkpoints, and is then refused.
-//!
-//! A query on a cold cache makes about 100 GETs. While the node throttles commits, only a few such
-//! queries run, so that the link and the I/O threads go to the log and to checkpoints.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -23,11 +20,6 @@ use tokio::{
 /// The permits for each query thread.
 const TENANT_PERMIT_COUNT: usize = 2;
 const NODE_PERMIT_COUNT: usize = 8;
-const COLD_PERMIT_COUNT: usize = 1;
-
-/// Cold queries stay limited for this long after commits were throttled, so that the two do not
-/// take turns at overloading the node.
-const COLD_LIMIT_RETENTION: Duration = Duration::from_secs(5);
 
 /// Queries that wait for the bucket saturate no thread, but must leave request memory for commits.
 const MAX_PENDING_QUERY_COUNT: usize = 1024;
@@ -63,12 +55,20 @@ pub(crate) struct TenantQueries {
     pending_permits: Semaphore,
 }
 
+impl TenantQueries {
+    /// Returns the permit that a query holds from its arrival until its reply.
+    pub fn count_pending_query(&self) -> Result<SemaphorePermit<'_>, ApiError> {
+        self.pending_permits.try_acquire().map_err(|_| {
+            let message = format!("the tenant has {MAX_PENDING_QUERY_COUNT} unanswered queries");
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
+    }
+}
+
 pub(crate) struct QueryGate {
     runtime: Runtime,
     is_saturated: AtomicBool,
     node_queue: QueryQueue,
-    cold_queue: QueryQueue,
-    cold_limit_expiry: Mutex<Duration>,
 }
 
 fn create_queue(runtime: &Runtime, permits_per_thread: usize) -> QueryQueue {
@@ -79,13 +79,7 @@ fn create_queue(runtime: &Runtime, permits_per_thread: usize) -> QueryQueue {
 impl QueryGate {
     pub fn new(runtime: Runtime) -> Self {
         let node_queue = create_queue(&runtime, NODE_PERMIT_COUNT);
-        let cold_queue = create_queue(&runtime, COLD_PERMIT_COUNT);
-        let cold_limit_expiry = Mutex::default();
-        Self { runtime, is_saturated: false.into(), node_queue, cold_queue, cold_limit_expiry }
-    }
-
-    pub fn limit_cold_queries(&self) {
-        *self.cold_limit_expiry.lock() = self.runtime.now() + COLD_LIMIT_RETENTION;
+        Self { runtime, is_saturated: false.into(), node_queue }
     }
 
     pub fn create_tenant_queue(&self) -> TenantQueries {
@@ -101,23 +95,14 @@ impl QueryGate {
     pub async fn admit_query<'a>(
         &'a self,
         tenant: &'a TenantQueries,
-        is_cold: bool,
-    ) -> Result<[Option<SemaphorePermit<'a>>; 4], ApiError> {
-        let create_error = |message: &str| ApiError::new(ErrorCode::Overloaded, message);
-        let pending_permit = tenant.pending_permits.try_acquire().map_err(|_| {
-            create_error(&format!("the tenant has {MAX_PENDING_QUERY_COUNT} unanswered queries"))
-        })?;
-        let mut permits = [Some(pending_permit), None, None, None];
-        if is_cold && self.runtime.now() < *self.cold_limit_expiry.lock() {
-            let acquired = self.cold_queue.acquire_permit(&self.runtime).await;
-            let message = "the tenant is not cached, and the node is busy with commits";
-            permits[3] = Some(acquired.ok_or_else(|| create_error(message))?);
-        }
+    ) -> Result<[Option<SemaphorePermit<'a>>; 2], ApiError> {
+        let create_error =
+            || ApiError::new(ErrorCode::Overloaded, "the query threads are saturated");
+        let mut permits = [None, None];
         if self.is_saturated.load(Relaxed) {
-            for (permit, queue) in permits[1..].iter_mut().zip([&tenant.queue, &self.node_queue]) {
+            for (permit, queue) in permits.iter_mut().zip([&tenant.queue, &self.node_queue]) {
                 let acquired = queue.acquire_permit(&self.runtime).await;
-                *permit =
-                    Some(acquired.ok_or_else(|| create_error("the query threads are saturated"))?);
+                *permit = Some(acquired.ok_or_else(create_error)?);
             }
         }
         Ok(permits)
@@ -134,31 +119,17 @@ mod tests {
         let gate = QueryGate::new(runtime.clone());
         let (busy, quiet) = (gate.create_tenant_queue(), gate.create_tenant_queue());
         gate.set_saturated(true);
-        let _permits =
-            futures::future::join_all((0..4).map(|_| gate.admit_query(&busy, false))).await;
+        let _permits = futures::future::join_all((0..4).map(|_| gate.admit_query(&busy))).await;
         for (queue, expected_admission, expected_wait) in [
             (&busy, false, BURST_TIMEOUT),
             (&busy, false, OVERLOAD_TIMEOUT),
             (&quiet, true, Duration::ZERO),
         ] {
             let start_time = runtime.now();
-            assert_eq!(gate.admit_query(queue, false).await.is_ok(), expected_admission);
+            assert_eq!(gate.admit_query(queue).await.is_ok(), expected_admission);
             assert_eq!(runtime.now() - start_time, expected_wait);
         }
         gate.set_saturated(false);
-        assert!(gate.admit_query(&busy, false).await.is_ok());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn cold_queries_yield_to_throttled_commits_for_a_while() {
-        let gate = QueryGate::new(Runtime::new_simulated(1));
-        let tenant = gate.create_tenant_queue();
-        gate.limit_cold_queries();
-        let _permits =
-            futures::future::join_all((0..2).map(|_| gate.admit_query(&tenant, true))).await;
-        assert!(gate.admit_query(&tenant, true).await.is_err());
-        assert!(gate.admit_query(&tenant, false).await.is_ok());
-        tokio::time::sleep(COLD_LIMIT_RETENTION).await;
-        assert!(gate.admit_query(&tenant, true).await.is_ok());
+        assert!(gate.admit_query(&busy).await.is_ok());
     }
 }

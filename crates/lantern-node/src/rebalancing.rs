@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use lantern_cluster::{
     ClusterView, Health, NodeId, get_max_target_load, get_mean_load, plan_rebalance,
 };
 use lantern_runtime::Pool;
 use tokio::time::sleep;
 
-use crate::{Node, handover::list_loads, maintenance::LOAD_SCALE, table::OpenTenant};
+use crate::{Node, activity::LOAD_SCALE, handover::list_loads, table::OpenTenant};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_MOVES_PER_ROUND: usize = 8;
@@ -58,11 +58,14 @@ impl Node {
             failure_times.extend(failed_ids.map(|id| (*id, now)));
             failure_times.retain(|_, time| now - *time < MEMBER_SETTLE_TIME);
             known_evictions.clone_from(&view.evicted_nodes);
-            if failure_times.values().all(|time| now - *time >= CLUSTER_SETTLE_TIME)
-                && view.members.iter().all(|member| member.is_available())
+            let is_settled = failure_times.values().all(|time| now - *time >= CLUSTER_SETTLE_TIME)
+                && view.members.iter().all(|member| member.is_available());
+            let mut peer_loads = self.list_peer_loads(&view);
+            peer_loads.retain(|(id, _)| !failure_times.contains_key(id));
+            if self.is_ready()
+                && !self.spread_tenants(&view, &peer_loads, is_settled).await
+                && is_settled
             {
-                let mut peer_loads = self.list_peer_loads(&view);
-                peer_loads.retain(|(id, _)| !failure_times.contains_key(id));
                 let was_filling = now < fill_end_time;
                 let percent = if was_filling { FILL_END_PERCENT } else { FILL_START_PERCENT };
                 let local_load = self.publish_load();
@@ -85,8 +88,18 @@ impl Node {
         }
     }
 
-    /// Returns the size of the runs of the tenants that it has tried to move.
+    /// Returns the size of the runs of the tenants that it has moved.
     async fn run_round(&self, view: &ClusterView, peer_loads: &[(NodeId, u64)]) -> u64 {
+        let placement = self.create_cache_placement(view);
+        let get_room = |id: NodeId| {
+            view.find_member(id).map_or(0, |member| placement.get_room(&member.report.cache))
+        };
+        let peer_loads: Vec<_> =
+            peer_loads.iter().copied().filter(|(id, _)| get_room(*id) > 0).collect();
+        let first_target = peer_loads.iter().min_by_key(|(_, load)| *load);
+        let Some(first_target) = first_target.and_then(|(id, _)| view.find_member(*id)) else {
+            return 0;
+        };
         let mut local_load = self.publish_load();
         if self.0.throttle.is_overloaded() {
             // The load counts only admitted commits, and this node may be slower than the others.
@@ -96,51 +109,57 @@ impl Node {
         if local_load < MIN_LOAD {
             return 0;
         }
-        let max_load = get_max_target_load(local_load, peer_loads);
+        let max_load = get_max_target_load(local_load, &peer_loads);
         let round_load = (max_load * MAX_ROUND_LOAD_PERCENT / 100).max(MIN_LOAD);
-        let (mut tenants, large_tenants): (Vec<_>, Vec<_>) =
-            (self.list_movable_tenants().into_iter())
-                .partition(|open| open.activity.lock().get_scaled_load() <= round_load);
-        let mut plan =
-            plan_rebalance(local_load, &list_loads(&tenants), peer_loads, MAX_MOVES_PER_ROUND);
-        if plan.is_empty() {
-            tenants = large_tenants;
-            plan = plan_rebalance(local_load, &list_loads(&tenants), peer_loads, 1);
-        } else {
-            drop(large_tenants);
-        }
-
-        let (mut moves, mut moved_load, mut moved_bytes) = (Vec::new(), 0, 0);
-        for (index, id) in plan {
-            let (open, Some(target)) = (tenants[index].clone(), view.find_member(id)) else {
-                continue;
-            };
-            moved_load += open.activity.lock().get_scaled_load();
-            if !moves.is_empty() && (moved_load > round_load || moved_bytes > MAX_ROUND_BYTES) {
-                break;
+        // Small tenants move before large ones, and first those that the target may have cached.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for open in self.list_movable_tenants() {
+            let activity = open.activity.lock().clone();
+            let is_new_to_target =
+                activity.failed_owner.as_ref() != Some(&first_target.peer.address);
+            if activity.run_bytes <= get_room(first_target.peer.id) {
+                let rank = (activity.get_scaled_load() > round_load, is_new_to_target);
+                groups.entry(rank).or_default().push(open);
             }
-            moved_bytes += open.tenant.get_statistics().run_bytes;
-            moves.push(async move {
-                if self.announce_move(&open, &target.peer, max_load).await {
-                    self.move_tenant(open, Some(target.peer.clone())).await;
-                }
-            });
         }
         // The idle check counts references to a tenant, so hold none to those that stay.
-        drop(tenants);
-        join_all(moves).await;
-        moved_bytes
+        let plan = groups.into_iter().find_map(|((is_large, _), tenants)| {
+            let move_count = if is_large { 1 } else { MAX_MOVES_PER_ROUND };
+            let plan = plan_rebalance(local_load, &list_loads(&tenants), &peer_loads, move_count);
+            let plan = plan.into_iter().map(|(index, id)| (tenants[index].clone(), id));
+            Some(plan.collect::<Vec<_>>()).filter(|plan| !plan.is_empty())
+        });
+
+        let (mut moves, mut planned_load, mut planned_bytes) = (Vec::new(), 0, 0);
+        for (open, id) in plan.into_iter().flatten() {
+            let (activity, Some(target)) = (open.activity.lock().clone(), view.find_member(id))
+            else {
+                continue;
+            };
+            planned_load += activity.get_scaled_load();
+            if !moves.is_empty() && (planned_load > round_load || planned_bytes > MAX_ROUND_BYTES) {
+                break;
+            }
+            planned_bytes += activity.run_bytes;
+            let attempt = self.try_move(open, target, &placement, max_load);
+            moves.push(attempt.map(move |has_moved| activity.run_bytes * u64::from(has_moved)));
+        }
+        join_all(moves).await.iter().sum()
     }
 
-    fn list_movable_tenants(&self) -> Vec<Arc<OpenTenant>> {
+    pub(crate) fn list_movable_tenants(&self) -> Vec<Arc<OpenTenant>> {
         let (now, mut tenants) = (self.0.runtime.now(), self.0.table.list_open());
         tenants.retain(|open| {
-            let statistics = open.tenant.get_statistics();
             now.saturating_sub(open.activity.lock().open_time) >= MIN_RESIDENCE_TIME
-                && !statistics.has_cursors
-                && statistics.failure.is_none()
-                && statistics.run_bytes <= self.get_cache_capacity() / 2
+                && self.is_movable(open)
         });
         tenants
+    }
+
+    pub(crate) fn is_movable(&self, open: &OpenTenant) -> bool {
+        let statistics = open.tenant.get_statistics();
+        !statistics.has_cursors
+            && statistics.failure.is_none()
+            && statistics.run_bytes <= self.get_cache_capacity() / 2
     }
 }

@@ -73,7 +73,7 @@ impl Node {
 
     pub(crate) fn create_report(&self) -> NodeReport {
         let describe_tenant = |open: Arc<OpenTenant>| {
-            let activity = *open.activity.lock();
+            let activity = open.activity.lock().clone();
             TenantStatus {
                 name: open.name.clone(),
                 owner: self.get_local().address.to_string(),

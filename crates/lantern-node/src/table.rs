@@ -12,7 +12,10 @@ use lantern_tenant::Tenant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
-use crate::{acquisition::Acquisition, maintenance::Activity, query_gate::TenantQueries};
+use crate::{
+    acquisition::Acquisition, activity::Activity, cold_gate::TenantColdQueries,
+    query_gate::TenantQueries,
+};
 
 /// The entries of one generation of a [`BoundedMap`]: about 4 MB.
 const GENERATION_SIZE: usize = 32_768;
@@ -24,6 +27,7 @@ pub(crate) struct OpenTenant {
     /// Set by every request and cleared by the sampler, which keeps clock reads off the hot path.
     pub is_used: AtomicBool,
     pub query_queue: TenantQueries,
+    pub cold_queries: TenantColdQueries,
     pub activity: Mutex<Activity>,
 }
 

@@ -35,6 +35,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// show that: a timer's task overtakes the requests that wait in sockets and in the global queue.
 const SATURATED_SAMPLE_COUNT: u32 = 2;
 
+/// Merges and cache warming slow down at the first sign of saturation, long before commits are
+/// refused: one busy interval, or a timer that is this late.
+const MAX_UNCONGESTED_DELAY: Duration = Duration::from_millis(10);
+
 /// With fewer requests a second, the I/O pool is busy because other processes hold the cores or because of a
 /// short burst, and refusing requests would not help.
 const MIN_SATURATING_REQUEST_RATE: f64 = 1000.0;
@@ -201,10 +205,14 @@ impl Node {
             let rate = (count - std::mem::replace(&mut request_count, count)) as f64
                 / duration.as_secs_f64();
             let is_saturated = io_sampler.sample_saturation(runtime, Pool::Io);
+            let is_congested = io_sampler.busy_sample_count > 0 || delay > MAX_UNCONGESTED_DELAY;
+            self.0.cache.get_bucket().record_congestion_sample(duration, is_congested);
+            if is_saturated {
+                self.0.cold_gate.record_saturation();
+            }
             throttle.adjust_cpu_commit_rate(is_saturated && rate >= MIN_SATURATING_REQUEST_RATE);
             if throttle.is_overloaded() {
                 self.0.cluster.record_overload();
-                self.0.query_gate.limit_cold_queries();
             }
             self.0.query_gate.set_saturated(query_sampler.sample_saturation(runtime, Pool::Query));
         }

@@ -1,13 +1,16 @@
-//! Downloads the runs of tenants that were opened on a cold cache, a few at a time.
+//! Downloads the runs of tenants that are queried but not cached, a few at a time.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use lantern_tenant::Tenant;
+use tokio::time::sleep;
 
-use crate::Node;
+use crate::{Node, table::OpenTenant};
 
-const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// While downloads do not stay in the cache, as on a full disk, the pause doubles up to this.
+const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 /// A tenant's runs are downloaded after one query for each this many of their bytes, and at least
 /// two. By then its range reads have cost about as many requests as the download does.
@@ -18,50 +21,84 @@ const MIN_QUERY_COUNT: u64 = 2;
 const MAX_BATCH_BYTES: u64 = 128 << 20;
 const MAX_BATCH_TENANT_COUNT: usize = 16;
 
+/// Queried tenants are downloaded until they take this share of the cache. The rest is for merges
+/// and range reads, which would otherwise evict what has just been downloaded.
+const MAX_FILL_PERCENT: u64 = 97;
+
 impl Node {
     pub(crate) async fn run_warming(self) {
+        let mut pause = IDLE_INTERVAL;
         loop {
-            let tenants = self.take_warming_batch();
+            let (tenants, batch_bytes) = self.take_warming_batch();
             if tenants.is_empty() {
-                tokio::time::sleep(IDLE_INTERVAL).await;
+                sleep(IDLE_INTERVAL).await;
+                continue;
             }
-            // After a failure, queries go on reading ranges.
-            join_all(tenants.iter().map(Tenant::warm)).await;
+            self.make_cache_room(batch_bytes).await;
+            let remaining_bytes = join_all(tenants.into_iter().map(|open| self.warm_tenant(open)));
+            if remaining_bytes.await.iter().sum::<u64>() > batch_bytes / 2 {
+                sleep(pause).await;
+                pause = (pause * 2).min(MAX_PAUSE);
+            } else {
+                pause = IDLE_INTERVAL;
+            }
         }
     }
 
-    /// Picks the cold tenants with the most queries for each byte. The cache keeps a fifth of its
-    /// capacity for range reads, so that downloads do not evict the blocks that queries use.
-    fn take_warming_batch(&self) -> Vec<Tenant> {
-        let mut candidates = self.0.table.list_open();
+    /// Returns the bytes that are still not cached.
+    async fn warm_tenant(&self, open: Arc<OpenTenant>) -> u64 {
+        // After a failure, queries go on reading ranges.
+        let _ = open.tenant.warm().await;
+        if open.tenant.get_log().is_deposed() {
+            return 0;
+        }
+        self.sample_tenant(&open);
+        open.activity.lock().uncached_bytes
+    }
+
+    /// Picks the cold tenants with the most queries for each byte, and returns their missing bytes.
+    fn take_warming_batch(&self) -> (Vec<Arc<OpenTenant>>, u64) {
+        let (now, mut candidates) = (self.0.runtime.now(), self.0.table.list_open());
+        let mut free_bytes = self.get_cache_capacity() / 100 * MAX_FILL_PERCENT;
         candidates.retain(|open| {
-            let cold_bytes = open.activity.lock().cold_bytes;
-            let min_query_count = MIN_QUERY_COUNT.max(cold_bytes / BYTES_PER_QUERY);
-            cold_bytes > 0 && open.tenant.get_statistics().query_count >= min_query_count
+            let activity = open.activity.lock();
+            if activity.has_queries(now) {
+                let cached_bytes = activity.run_bytes - activity.uncached_bytes;
+                free_bytes = free_bytes.saturating_sub(cached_bytes);
+            }
+            activity.get_cold_bytes(now) > 0
         });
         candidates.sort_by_cached_key(|open| {
             let activity = open.activity.lock();
-            Reverse((activity.query_rate * 1e12) as u64 / activity.cold_bytes)
+            Reverse((activity.query_rate * 1e12) as u64 / activity.uncached_bytes.max(1))
         });
-        let cache = self.0.cache.get_metrics();
-        let used_bytes = if self.0.options.cache_directory.is_some() {
-            cache.disk_bytes
-        } else {
-            cache.memory_bytes
-        };
-        let free_bytes = (self.get_cache_capacity() / 5 * 4).saturating_sub(used_bytes);
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for open in candidates {
-            let cold_bytes = &mut open.activity.lock().cold_bytes;
-            if batch_bytes < MAX_BATCH_BYTES
-                && batch.len() < MAX_BATCH_TENANT_COUNT
-                && batch_bytes + *cold_bytes <= free_bytes
+            if batch_bytes >= MAX_BATCH_BYTES || batch.len() >= MAX_BATCH_TENANT_COUNT {
+                break;
+            }
+            let query_count = open.tenant.get_statistics().query_count;
+            let mut activity = open.activity.lock();
+            let min_query_count = MIN_QUERY_COUNT.max(activity.uncached_bytes / BYTES_PER_QUERY);
+            if query_count >= activity.warming_query_count + min_query_count
+                && batch_bytes + activity.uncached_bytes <= free_bytes
             {
-                batch_bytes += std::mem::take(cold_bytes);
-                batch.push(open.tenant.clone());
+                batch_bytes += activity.uncached_bytes;
+                activity.warming_query_count = query_count;
+                batch.push(open.clone());
             }
         }
-        batch
+        (batch, batch_bytes)
+    }
+
+    /// If `byte_count` more bytes cause evictions, directs them at objects that no query needs.
+    async fn make_cache_room(&self, byte_count: u64) {
+        if self.0.cache.get_metrics().disk_bytes + byte_count > self.0.options.cache_limit {
+            let (now, mut tenants) = (self.0.runtime.now(), self.0.table.list_open());
+            tenants.retain(|open| open.activity.lock().has_queries(now));
+            let keys = tenants.into_iter().flat_map(|open| open.tenant.list_object_keys());
+            self.0.cache.demote_objects_except(keys.collect()).await;
+        }
     }
 
     /// Returns the size of the tier that holds whole objects.

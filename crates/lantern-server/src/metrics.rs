@@ -153,6 +153,7 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
         ("index_bytes", "Memory of run headers and dead marks", node.tenant.index_bytes),
         ("cache_memory_bytes", "Size of the memory cache", node.cache.memory_bytes),
         ("cache_disk_bytes", "Size of the disk cache", node.cache.disk_bytes),
+        ("cold_bytes", "Runs that queries need and the cache lacks", node.cold_bytes),
         ("memory_limit_bytes", "The value of --memory-limit", node.memory_limit_bytes),
     ] {
         registry.register(name, help, ConstGauge::new(value));

@@ -51,7 +51,7 @@ pub enum FaultKind {
     Scale,
     /// One of the above, with a random victim and a duration up to --fault-duration.
     Random,
-    /// Injects nothing: measures the takeover whenever a node stops answering.
+    /// Injects nothing: measures the takeover whenever a node stops acknowledging commits.
     Observe,
 }
 

@@ -3,28 +3,19 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use http::Method;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::FaultKind;
 use super::probe::{Onset, mark_affected_tenants, probe_tenants};
-use crate::http::Endpoint;
 use crate::report::FaultReport;
 use crate::session::Session;
 
-/// The error of the measured fault time is at most this.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Shorter than any failure detector's timeout, so that probes precede the takeover.
-const HEALTH_TIMEOUT: Duration = Duration::from_millis(700);
+/// Shorter than any takeover, so that the probes precede it.
+const STALL_TIMEOUT: Duration = Duration::from_millis(700);
 
-async fn is_healthy(endpoint: &Endpoint) -> bool {
-    matches!(
-        timeout(HEALTH_TIMEOUT, endpoint.fetch_body(Method::GET, "/healthz", "")).await,
-        Ok(Ok(_))
-    )
-}
-
-/// Polls each node's `/healthz` until `end`. A fault dates from the last poll that succeeded.
+/// Watches until `end` for nodes that own tenants and stop acknowledging commits, whatever the
+/// cause. A fault dates from the first commit after the last acknowledgement.
 pub(super) async fn observe_failures(
     session: &Session,
     start: Instant,
@@ -33,12 +24,15 @@ pub(super) async fn observe_failures(
     let endpoints = session.driver.router.get_endpoints();
     let observers = endpoints.iter().enumerate().map(|(index, endpoint)| async move {
         let mut reports = Vec::new();
-        let mut last_healthy_at = None;
+        let mut reported_stall_start = None;
         while Instant::now() < end {
-            if is_healthy(endpoint).await {
-                last_healthy_at = Some(Instant::now());
-            } else if let Some(time) = last_healthy_at.take() {
-                session.progress.println(format!("{} stopped answering", endpoint.url));
+            let stall_start = *endpoint.stall_start.lock();
+            if let Some(time) = stall_start.filter(|time| time.elapsed() >= STALL_TIMEOUT)
+                && reported_stall_start.replace(time) != Some(time)
+                && (session.driver.tenants.iter())
+                    .any(|tenant| tenant.route.get_owner() == Some(index))
+            {
+                session.progress.println(format!("{} stopped committing", endpoint.url));
                 let tenants = mark_affected_tenants(&session.driver, &[index]);
                 let onset = Onset {
                     kind: FaultKind::Observe,

@@ -1,13 +1,14 @@
 //! One server, with a connection for each thread and what the client believes about its health.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Method, Response, Uri};
+use parking_lot::Mutex;
 use tokio_rustls::TlsConnector;
 
 use super::connection::{Connection, TransportError};
@@ -43,6 +44,8 @@ pub struct Endpoint {
     /// Simulates a partition between the clients and the node: requests get no answer.
     pub is_partitioned: AtomicBool,
     pub reply_count: AtomicU64,
+    /// When the first commit since the last acknowledgement was sent.
+    pub stall_start: Mutex<Option<Instant>>,
     origin: Uri,
     credentials: Credentials,
     connections: Vec<Connection>,
@@ -66,6 +69,7 @@ impl Endpoint {
             is_suspected: AtomicBool::new(false),
             is_partitioned: AtomicBool::new(false),
             reply_count: AtomicU64::new(0),
+            stall_start: Mutex::default(),
             origin,
             credentials,
             connections: (0..=worker_count).map(|_| Connection::default()).collect(),
@@ -93,12 +97,19 @@ impl Endpoint {
         headers.insert(CONTENT_LENGTH, request.body.len().into());
         headers.extend(self.credentials.authorization.clone().map(|value| (AUTHORIZATION, value)));
 
+        let is_commit = request.path.path().ends_with("/commit");
+        if is_commit {
+            self.stall_start.lock().get_or_insert_with(Instant::now);
+        }
         self.stall_if_partitioned().await;
         let connection = &self.connections[get_thread_index() % self.connections.len()];
         let result = connection
             .send_request(head, request.body.clone(), self.credentials.tls.as_ref())
             .await;
         self.stall_if_partitioned().await;
+        if is_commit && result.as_ref().is_ok_and(|response| response.status().is_success()) {
+            *self.stall_start.lock() = None;
+        }
         match result {
             Ok(_) => drop(self.reply_count.fetch_add(1, Ordering::Relaxed)),
             Err(_) => self.is_suspected.store(true, Ordering::Relaxed),
