@@ -38,3 +38,7 @@ all three kinds of partition: requests lost, responses lost, and both.
 
 With PUTs that land more than 60 s late, the erasure check ignores segments, also those with records. That
 is a limit of the product and not of the test, so `docs/guarantees.md` states it.
+
+One test was changed without having failed. `sealer_outruns_a_writer_at_full_speed` was the only caller of
+`Log::probe_stream`, with which it showed that the writer advances. That function is removed, and the test
+now requires more than 250 confirmed records in 500 ms before the takeover. Its limits and seeds are the same.

@@ -16,6 +16,7 @@ import tempfile
 from pathlib import Path
 
 TAKEOVER = "peak --duration 50 --fault-at 15"
+HARD_CASES = "kill,kill-successor,kill-three,kill-all,peer-partition,inbound-partition,bucket-partition,brown-out"
 SCENARIOS = {
     "peak": "peak",
     "commits-only": "peak --query-rate 0",
@@ -32,6 +33,10 @@ SCENARIOS = {
     "pause": f"{TAKEOVER} --fault pause",
     "partition": f"{TAKEOVER} --fault partition",
     "brown-out": f"{TAKEOVER} --fault brown-out --fault-duration 10",
+    "hard-cases": (
+        "peak --nodes 5 --tenants 100 --preload 5000 --rate 300 --duration 150 --request-timeout 120 --victim hottest"
+        f" --fault {HARD_CASES} --fault-at 2 --fault-duration 10 --fault-gap 5"
+    ),
     "hot-tenant": "peak --hot-tenant-rate 20000 --rate 5000 --node-flags '--cores 8'",
     "churn": "churn --settle 120",
 }

@@ -16,7 +16,7 @@ if ! output=$(unset LANTERN_MUTATION && run_tests "$@"); then
     exit 1
 fi
 
-mutations=$(sed -n '/^pub(crate) enum Mutation/,/^}/s/^    \([A-Za-z]*\),$/\1/p' crates/lantern-log/src/mutation.rs)
+mutations=$(sed -n '/^pub(crate) enum Mutation/,/cfg(test)/s/^    \([A-Za-z]*\),$/\1/p' crates/lantern-log/src/mutation.rs)
 if [ -z "$mutations" ]; then
     echo "Found no mutation in crates/lantern-log/src/mutation.rs." >&2
     exit 1

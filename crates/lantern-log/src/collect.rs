@@ -216,7 +216,7 @@ impl Log {
             loop {
                 match job(log.clone()).await {
                     Ok(()) => return,
-                    Err(LogError::Bucket(_)) => backoff.wait().await,
+                    Err(LogError::Bucket(_)) => backoff.wait_before_retry().await,
                     Err(error) => return tracing::error!(%error, "collection failed"),
                 }
             }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesOrdered};
 
 use crate::{
-    Log, LogError, Slot, StreamId,
+    LogError, Slot, StreamId,
     format::SlotHeader,
     mutation::Mutation,
     store::Store,
@@ -52,7 +52,12 @@ impl Frontier {
 
     /// Reads the headers of `slots`. A damaged one counts as a segment with no hint, so that the
     /// search goes on beyond it; whoever needs its content reports it.
-    async fn probe(&mut self, store: &Store, id: StreamId, slots: &[Slot]) -> Result<(), LogError> {
+    async fn probe_slots(
+        &mut self,
+        store: &Store,
+        id: StreamId,
+        slots: &[Slot],
+    ) -> Result<(), LogError> {
         let reads = slots.iter().map(|slot| async move {
             match store.read_header(id, *slot).await {
                 Ok(Some(SlotHeader::Segment { first_unconfirmed_slot, .. })) => {
@@ -83,7 +88,7 @@ impl Frontier {
         let mut slots = FIRST_PROBE_OFFSETS.map(|offset| start + offset).to_vec();
         let mut limit = None;
         while !slots.is_empty() {
-            frontier.probe(store, id, &slots).await?;
+            frontier.probe_slots(store, id, &slots).await?;
             on_progress(frontier);
             let next_slot = frontier.next_slot;
             limit = slots.iter().copied().find(|slot| *slot >= next_slot).or(limit);
@@ -144,7 +149,7 @@ impl SealedStream {
             let later_slots = LOSS_PROBE_OFFSETS.map(|offset| slot + offset);
             let (trim, ()) = futures::try_join!(
                 self.read_trim(),
-                beyond.probe(&self.store, self.id, &later_slots)
+                beyond.probe_slots(&self.store, self.id, &later_slots)
             )?;
             // Either shows that this slot once held a segment, so the seal there fences nobody.
             start = trim.max(beyond.first_unconfirmed_slot);
@@ -173,14 +178,5 @@ impl SealedStream {
             slots = slots.end..slots.end + window;
             window = (window * 2).min(MAX_SEAL_WINDOW);
         }
-    }
-}
-
-impl Log {
-    /// Returns a slot that rises while the writer of `stream` makes progress, and changes nothing.
-    /// `from` is the previous result, or slot 0.
-    pub async fn probe_stream(&self, stream: StreamId, from: Slot) -> Result<Slot, LogError> {
-        let start = from.max(self.0.store.read_trim(stream).await?.slot);
-        Ok(Frontier::locate(&self.0.store, stream, start, |_| {}).await?.next_slot)
     }
 }

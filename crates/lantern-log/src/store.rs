@@ -26,7 +26,7 @@ impl Backoff {
         Self { runtime: runtime.clone(), delay: Duration::from_millis(100) }
     }
 
-    pub(crate) async fn wait(&mut self) {
+    pub(crate) async fn wait_before_retry(&mut self) {
         sleep(self.delay.mul_f64(0.5 + self.runtime.random_fraction() / 2.0)).await;
         self.delay = (self.delay * 2).min(Duration::from_secs(2));
     }
@@ -103,7 +103,7 @@ impl Store {
                 }
                 Err(error) if error.is_retryable() => {
                     tracing::warn!(%error, "the outcome of a manifest write is unknown; resending");
-                    backoff.wait().await;
+                    backoff.wait_before_retry().await;
                 }
                 Err(error) => return Err(error.into()),
             }

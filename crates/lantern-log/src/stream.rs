@@ -237,7 +237,7 @@ impl StreamWriter {
                     if self.stopped.is_cancelled() && !self.id.is_dedicated() {
                         return;
                     }
-                    backoff.wait().await;
+                    backoff.wait_before_retry().await;
                 }
             }
             sleep(self.log.0.options.trim_interval).await;

@@ -170,7 +170,7 @@ impl TenantLog {
         let mut backoff = Backoff::new(&writer.log.0.runtime);
         while let Err(error) = writer.log.0.store.create_blob(&key, &body).await {
             tracing::warn!(key, %error, "uploading a blob failed; retrying");
-            backoff.wait().await;
+            backoff.wait_before_retry().await;
         }
         writer.log.0.counters.lock().blob_count += 1;
         let record = StoredRecord::Blob(reference);
@@ -332,7 +332,7 @@ impl TenantLog {
             let mut backoff = Backoff::new(runtime);
             runtime.spawn(async move {
                 while store.delete_keys(&keys).await.is_err() {
-                    backoff.wait().await;
+                    backoff.wait_before_retry().await;
                 }
             });
         }

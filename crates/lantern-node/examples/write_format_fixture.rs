@@ -1,22 +1,19 @@
-//! Writes a small bucket with every kind of object as files, for `tests/formats`.
+//! Writes a small bucket as files, for `tests/formats`.
 //!
-//! Usage: `write_format_fixture OUTPUT_DIRECTORY`
-//!
-//! The tenant `library` has two runs, deletion marks, a pinned snapshot and a tail with a blob that
-//! no checkpoint covers. `released` has no owner, and `deleted` is a tombstone. The tail follows a
-//! takeover, so the bucket also has a seal and trims.
+//! Usage: `write_format_fixture library|archive OUTPUT_DIRECTORY`
 
 use std::{fs, path::PathBuf, time::Duration};
 
 use lantern_api::{TenantName, TenantOperation};
-use lantern_bucket::MemoryBucket;
-use lantern_node::{MemoryNetwork, Node, NodeOptions, NodeRequest};
+use lantern_bucket::{FaultProfile, MemoryBucket};
+use lantern_node::{Layout, MemoryNetwork, Node, NodeOptions, NodeReply, NodeRequest};
 use lantern_runtime::SimulatedProcess;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-async fn start_node(store: &MemoryBucket, seed: u64) -> (Node, SimulatedProcess) {
-    let (process, mut options) = (SimulatedProcess::new(seed), NodeOptions::default());
+async fn start_node(store: &MemoryBucket, seed: u64, layout: Layout) -> (Node, SimulatedProcess) {
+    let (process, mut options) =
+        (SimulatedProcess::new(seed), NodeOptions { layout, ..NodeOptions::default() });
     (options.log.min_blob_bytes, options.tenant.max_inline_merge_bytes) = (2000, 0);
     let (runtime, transport) =
         (process.get_runtime(), MemoryNetwork::new(seed).get_transport("node"));
@@ -28,9 +25,18 @@ async fn start_node(store: &MemoryBucket, seed: u64) -> (Node, SimulatedProcess)
     )
 }
 
-async fn send_request(node: &Node, tenant: &str, operation: TenantOperation, body: Value) {
+async fn get_reply(
+    node: &Node,
+    tenant: &str,
+    operation: TenantOperation,
+    body: Value,
+) -> NodeReply {
     let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
-    let reply = node.handle_request(NodeRequest { tenant, operation, body, trace_id: 0 }).await;
+    node.handle_request(NodeRequest { tenant, operation, body, trace_id: 0 }).await
+}
+
+async fn send_request(node: &Node, tenant: &str, operation: TenantOperation, body: Value) {
+    let reply = get_reply(node, tenant, operation, body).await;
     assert!(reply.status < 300, "{reply:?}");
 }
 
@@ -47,12 +53,11 @@ async fn commit_chunk(node: &Node, tenant: &str, index: u32, body: &str) {
     send_request(node, tenant, TenantOperation::Commit, request).await;
 }
 
-#[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn main() -> std::io::Result<()> {
-    let output_directory =
-        PathBuf::from(std::env::args_os().nth(1).expect("expected OUTPUT_DIRECTORY"));
-    let store = MemoryBucket::default();
-    let (node, process) = start_node(&store, 1).await;
+/// The tenant `library` has two runs, inline dead marks, a pinned snapshot and a tail with a blob
+/// that no checkpoint covers. `released` has no owner, and `deleted` is a tombstone. The tail
+/// follows a takeover, so the bucket also has a seal and a trim.
+async fn write_library(store: &MemoryBucket) {
+    let (node, process) = start_node(store, 1, Layout::Shared).await;
     let schema = json!({
         "vectors": {"embedding": {"dimensions": 2, "metric": "cosine"}},
         "text": {"body": {"language": "english"}},
@@ -84,13 +89,71 @@ async fn main() -> std::io::Result<()> {
     send_request(&node, "library", TenantOperation::Commit, deletion).await;
 
     process.kill();
-    let (node, process) = start_node(&store, 2).await;
+    let (node, process) = start_node(store, 2, Layout::Shared).await;
     send_request(&node, "library", TenantOperation::Checkpoint, json!({})).await;
     sleep(Duration::from_secs(20)).await;
     commit_chunk(&node, "library", 20, "a fence in the tail").await;
     commit_chunk(&node, "library", 21, &"lengthy ".repeat(300)).await;
     process.kill();
+}
 
+/// The tenant `archive` has 300 rows on dedicated streams, UUIDv7 request ids, dead edges, and a
+/// closed extent with every kind of record. `tests/formats/thresholds.patch` makes so few rows take
+/// the layouts of a large tenant.
+async fn write_archive(store: &MemoryBucket) {
+    let (node, process) = start_node(store, 1, Layout::Dedicated).await;
+    let send = async |operation, body| send_request(&node, "archive", operation, body).await;
+    let commit = async |request_id: &str, operations: Value| {
+        send(TenantOperation::Commit, json!({"request_id": request_id, "operations": operations}))
+            .await
+    };
+    let vectors = json!({"point": {"dimensions": 2, "metric": "euclidean"}});
+    let schema = json!({"vectors": vectors, "text": {"body": {"language": "none"}}});
+    send(TenantOperation::PutSchema, schema).await;
+    let get_id = |index: u32| format!("chunk:{index:03}");
+    for index in 0..300 {
+        let body = if index % 100 == 7 { "common rare" } else { "rare common" };
+        let fields = json!({"is_even": index % 2 == 0, "body": body, "point": [index, 0]});
+        let operations = json!([
+            {"op": "upsert", "id": get_id(index), "fields": fields},
+            {"op": "upsert_edge", "source": get_id(index), "label": "cites", "target": get_id(index / 3)},
+        ]);
+        commit(&format!("01a2ce8b-d400-7000-8000-{index:012}"), operations).await;
+    }
+    send(TenantOperation::Compact, json!({})).await;
+    commit("dead-marks", json!([{"op": "delete", "id": "chunk:030"}])).await;
+    send(TenantOperation::Checkpoint, json!({})).await;
+    sleep(Duration::from_secs(20)).await;
+
+    let operations = json!([
+        {"op": "delete", "id": "chunk:107", "edges": "none"},
+        {"op": "delete_edges", "source": "chunk:031", "label": "cites"},
+    ]);
+    commit("deletions", operations).await;
+    let operations = json!([{"op": "patch", "id": "missing", "set": {"is_even": true}}]);
+    let request = json!({"request_id": "aborted", "operations": operations});
+    assert_eq!(get_reply(&node, "archive", TenantOperation::Commit, request).await.status, 412);
+    send(TenantOperation::Resolve, json!({"request_id": "resolved"})).await;
+    send(TenantOperation::PutSchema, json!({"text": {"title": {}}})).await;
+    process.kill();
+
+    // With latency, the successor is killed before its first checkpoint removes the closed extent.
+    store.set_profile(FaultProfile::STANDARD);
+    let (node, process) = start_node(store, 2, Layout::Dedicated).await;
+    send_request(&node, "archive", TenantOperation::Describe, json!({})).await;
+    process.kill();
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() -> std::io::Result<()> {
+    let arguments: Vec<String> = std::env::args().collect();
+    let store = MemoryBucket::default();
+    match &arguments[..] {
+        [_, name, _] if name == "library" => write_library(&store).await,
+        [_, name, _] if name == "archive" => write_archive(&store).await,
+        _ => panic!("expected library|archive OUTPUT_DIRECTORY"),
+    }
+    let output_directory = PathBuf::from(&arguments[2]);
     for key in store.inspect_keys("") {
         let path = output_directory.join(&key);
         fs::create_dir_all(path.parent().expect("a key has a directory"))?;

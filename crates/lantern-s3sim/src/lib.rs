@@ -62,7 +62,7 @@ pub struct Arguments {
 }
 
 /// Serves until SIGINT or SIGTERM, after printing `listening on URL` to standard output.
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let server = Server::start(arguments).await?;

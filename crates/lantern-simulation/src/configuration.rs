@@ -117,7 +117,7 @@ fn draw_bucket_profile(random: &Recorder) -> FaultProfile {
 fn draw_node_options(random: &Recorder) -> NodeOptions {
     let mut options =
         Configuration::new(random.choose(&[Layout::Dedicated, Layout::Shared])).node_options;
-    fn lower<T>(random: &Recorder, setting: &mut T, value: T) {
+    fn lower_setting<T>(random: &Recorder, setting: &mut T, value: T) {
         if random.draw_flag(0.6) {
             *setting = value;
         }
@@ -130,34 +130,42 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
     }
     options.is_rebalancing_enabled = random.draw_flag(0.8);
     options.idle_timeout = random.draw_duration(500..60_000);
-    lower(random, &mut options.cache_limit, random.draw(8..200) << 10);
-    lower(random, &mut options.max_tail_bytes, random.draw(8..100) << 10);
-    lower(random, &mut options.max_tail_segment_count, random.draw(8..60));
-    lower(random, &mut options.log.min_blob_bytes, random.draw(300..1500));
-    lower(random, &mut options.log.trim_interval, random.draw_duration(20..2000));
+    lower_setting(random, &mut options.cache_limit, random.draw(8..200) << 10);
+    lower_setting(random, &mut options.max_tail_bytes, random.draw(8..100) << 10);
+    lower_setting(random, &mut options.max_tail_segment_count, random.draw(8..60));
+    lower_setting(random, &mut options.log.min_blob_bytes, random.draw(300..1500));
+    lower_setting(random, &mut options.log.trim_interval, random.draw_duration(20..2000));
     for policy in [&mut options.log.shared_policy, &mut options.log.dedicated_policy] {
-        lower(random, &mut policy.max_segment_bytes, random.draw(500..5000));
-        lower(random, &mut policy.max_pipeline_depth, random.draw(1..8));
+        lower_setting(random, &mut policy.max_segment_bytes, random.draw(500..5000));
+        lower_setting(random, &mut policy.max_pipeline_depth, random.draw(1..8));
     }
     if random.draw_flag(0.25) {
         // Limits that a backlog exceeds, so that requests are refused at each of these points.
-        lower(random, &mut options.max_open_tenant_count, random.draw(1..3));
-        lower(random, &mut options.hold_timeout, random.draw_duration(500..8000));
-        lower(random, &mut options.commit_timeout, random.draw_duration(1000..20_000));
-        lower(random, &mut options.log.max_tenant_unconfirmed_bytes, random.draw(4..16) << 10);
-        lower(random, &mut options.log.max_stream_unconfirmed_bytes, random.draw(16..32) << 10);
-        lower(random, &mut options.log.max_tail_read_count, random.draw(8..32));
+        lower_setting(random, &mut options.max_open_tenant_count, random.draw(1..3));
+        lower_setting(random, &mut options.hold_timeout, random.draw_duration(500..8000));
+        lower_setting(random, &mut options.commit_timeout, random.draw_duration(1000..20_000));
+        lower_setting(
+            random,
+            &mut options.log.max_tenant_unconfirmed_bytes,
+            random.draw(4..16) << 10,
+        );
+        lower_setting(
+            random,
+            &mut options.log.max_stream_unconfirmed_bytes,
+            random.draw(16..32) << 10,
+        );
+        lower_setting(random, &mut options.log.max_tail_read_count, random.draw(8..32));
     }
     let tenant = &mut options.tenant;
-    lower(random, &mut tenant.checkpoint_bytes, random.draw(1..20) << 10);
-    lower(random, &mut tenant.checkpoint_run_bytes, random.draw(1..8) << 10);
-    lower(random, &mut tenant.build_bytes_per_second, random.draw(0..4) << 10);
-    lower(random, &mut tenant.max_inline_merge_bytes, random.draw(0..8) << 10);
-    lower(random, &mut tenant.apply_record_count, random.draw(1..10));
-    lower(random, &mut tenant.freeze_row_count, random.draw(2..20));
-    lower(random, &mut tenant.compaction.min_run_bytes, random.draw(1..4) << 10);
-    lower(random, &mut tenant.deletion_interval, random.draw_duration(10..5000));
-    lower(random, &mut tenant.orphan_collection_delay, random.draw_duration(500..120_000));
+    lower_setting(random, &mut tenant.checkpoint_bytes, random.draw(1..20) << 10);
+    lower_setting(random, &mut tenant.checkpoint_run_bytes, random.draw(1..8) << 10);
+    lower_setting(random, &mut tenant.build_bytes_per_second, random.draw(0..4) << 10);
+    lower_setting(random, &mut tenant.max_inline_merge_bytes, random.draw(0..8) << 10);
+    lower_setting(random, &mut tenant.apply_record_count, random.draw(1..10));
+    lower_setting(random, &mut tenant.freeze_row_count, random.draw(2..20));
+    lower_setting(random, &mut tenant.compaction.min_run_bytes, random.draw(1..4) << 10);
+    lower_setting(random, &mut tenant.deletion_interval, random.draw_duration(10..5000));
+    lower_setting(random, &mut tenant.orphan_collection_delay, random.draw_duration(500..120_000));
     if random.draw_flag(0.25) {
         // Scheduling delays then cause takeovers from owners that are writing.
         options.cluster.probe_timeout = random.draw_duration(20..500);

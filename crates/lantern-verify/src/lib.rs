@@ -68,7 +68,7 @@ pub enum VerifyError {
 }
 
 /// Checks `bucket` and prints the report. Fails unless everything was checked and is intact.
-pub async fn run(bucket: &Bucket, arguments: Arguments) -> Result<(), VerifyError> {
+pub async fn run_command(bucket: &Bucket, arguments: Arguments) -> Result<(), VerifyError> {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} tenants, {eta} left");
     let progress = ProgressBar::no_length().with_style(style.expect("the template is valid"));
     let result = verify_bucket(bucket, arguments.tenants, &progress).await;

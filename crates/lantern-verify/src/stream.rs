@@ -75,7 +75,7 @@ pub(crate) async fn scan_streams(
         }
     }
     let scans = futures::stream::iter(bounds).map(async |(id, (first_slot, min_end))| {
-        Scanner { bucket, id }.scan(first_slot, min_end).await.map(|scan| (id, scan))
+        Scanner { bucket, id }.scan_slots(first_slot, min_end).await.map(|scan| (id, scan))
     });
     scans.buffer_unordered(CONCURRENCY).try_collect().await
 }
@@ -86,7 +86,11 @@ struct Scanner<'a> {
 }
 
 impl Scanner<'_> {
-    async fn scan(&self, first_slot: Slot, mut min_end: Slot) -> Result<StreamScan, BucketError> {
+    async fn scan_slots(
+        &self,
+        first_slot: Slot,
+        mut min_end: Slot,
+    ) -> Result<StreamScan, BucketError> {
         let mut scan = StreamScan::default();
         // Without a trim, the first listed slot is the best guess for it.
         let listing = self.bucket.list(&self.id.get_prefix(), PRIORITY).await?;

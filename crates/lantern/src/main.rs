@@ -80,7 +80,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Demo(arguments) => run_async(lantern_bench::run_demo(arguments)),
         Command::Dev(arguments) => run_async(dev::run_cluster(arguments)),
         Command::Serve(arguments) => serve::run_node(arguments),
-        Command::S3sim(arguments) => run_async(lantern_s3sim::run(arguments)),
+        Command::S3sim(arguments) => run_async(lantern_s3sim::run_command(arguments)),
         Command::Import(command) => run_async(command.run(lantern_transfer::import_file)),
         Command::Export(command) => run_async(command.run(lantern_transfer::export_tenant)),
         Command::Query(command) => run_async(command.run(query::run_query)),
@@ -88,7 +88,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),
         Command::Verify { location, options } => run_async(async {
             let bucket = location.create_bucket(&lantern_runtime::Runtime::from_current())?;
-            anyhow::Ok(lantern_verify::run(&bucket, options).await?)
+            anyhow::Ok(lantern_verify::run_command(&bucket, options).await?)
         }),
         Command::Token(command) => token::run_command(command),
     }

@@ -8,17 +8,17 @@ use serde_json::{Number, Value};
 /// Every value whose object keys, joined by dots, spell `path`. An array contributes itself and
 /// its elements at any depth.
 pub(super) fn collect_values<'a>(fields: &'a Fields, path: &str) -> Vec<&'a Value> {
-    fn visit<'a>(value: &'a Value, value_path: &str, path: &str, found: &mut Vec<&'a Value>) {
+    fn visit_value<'a>(value: &'a Value, value_path: &str, path: &str, found: &mut Vec<&'a Value>) {
         if value_path == path {
             found.push(value);
         }
         match value {
             Value::Array(elements) => {
-                elements.iter().for_each(|element| visit(element, value_path, path, found));
+                elements.iter().for_each(|element| visit_value(element, value_path, path, found));
             }
             Value::Object(entries) => {
                 for (key, child) in entries {
-                    visit(child, &format!("{value_path}.{key}"), path, found);
+                    visit_value(child, &format!("{value_path}.{key}"), path, found);
                 }
             }
             _ => {}
@@ -26,7 +26,7 @@ pub(super) fn collect_values<'a>(fields: &'a Fields, path: &str) -> Vec<&'a Valu
     }
     let mut found = Vec::new();
     for (key, value) in fields.iter().filter(|(key, _)| path.starts_with(key.as_str())) {
-        visit(value, key, path, &mut found);
+        visit_value(value, key, path, &mut found);
     }
     found
 }

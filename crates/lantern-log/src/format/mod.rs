@@ -40,7 +40,7 @@ pub enum DecodeError {
 }
 
 fn compute_checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+    crc_fast::crc32_iscsi(bytes)
 }
 
 fn verify_checksum(bytes: &[u8], expected: u32) -> Result<(), DecodeError> {

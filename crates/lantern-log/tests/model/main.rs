@@ -4,6 +4,8 @@
 //! one family of interleavings. Every scenario checks every property, and must also reach the
 //! state that it exists for. Every mutation must violate a property in the scenario named for it.
 
+#[path = "../../src/mutation.rs"]
+mod mutation;
 mod properties;
 mod state;
 mod steps;
@@ -12,34 +14,13 @@ mod takeover;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::{
+    mutation::Mutation,
     properties::{find_replaced_owners, list_safety_properties},
     state::*,
     steps::{Step, Successors},
 };
 
 const GOAL: &str = "the scenario's goal is reachable";
-
-/// The first 14 are the mutations of the real code, under the same names.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Mutation {
-    DeleteSeal,
-    SkipVerify,
-    AcknowledgeOutOfOrder,
-    DeleteBeforeTrim,
-    TrimUncoveredBatch,
-    TrimOnceDeletedTenant,
-    DeleteAfterUnverifiedSeal,
-    OpenWithoutCas,
-    MatchClaimEpoch,
-    BindBeyondUnconfirmed,
-    CheckpointUnconfirmed,
-    ResumeAfterUnknownRelease,
-    BarrierFromMissingSlot,
-    LeaseOutsidePrefix,
-    SkipLeaseWait,
-    DeleteRunAfterUnknownCas,
-    DeleteBlobsOfLowerEpochs,
-}
 
 #[derive(Clone, Copy)]
 struct Protocol {

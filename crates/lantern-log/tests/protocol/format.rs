@@ -70,7 +70,7 @@ fn create_damaged_copies(object: &[u8], index: Index, mask: u8) -> [Bytes; 3] {
 }
 
 fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
-    (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32).to_le_bytes()
+    crc_fast::crc32_iscsi(bytes).to_le_bytes()
 }
 
 proptest! {

@@ -9,7 +9,7 @@ use lantern_bucket::{
     RequestKind,
     simulated::{FaultProfile, MemoryBucket},
 };
-use lantern_log::{LogError, LogOptions, ManifestState, Slot};
+use lantern_log::{LogError, LogOptions, ManifestState};
 use tokio::time::{Instant, sleep};
 
 use crate::{gate::Stage, harness::*};
@@ -152,8 +152,9 @@ async fn sealer_outruns_a_writer_at_full_speed() {
             }
         });
         sleep(Duration::from_millis(500)).await;
-        let start_slot = new.log.probe_stream(old.stream.get_id(), Slot(0)).await.unwrap();
-        assert!(new.log.probe_stream(old.stream.get_id(), start_slot).await.unwrap() > start_slot);
+        let start_position = log.get_confirmed_position();
+        sleep(Duration::from_millis(500)).await;
+        assert!(log.get_confirmed_position().0 > start_position.0 + 250);
         let recovered = new.claim("t").await.recover().await.unwrap();
         assert!(recovered.times.seal < Duration::from_millis(1500), "{:?}", recovered.times);
         log.wait_deposed().await;

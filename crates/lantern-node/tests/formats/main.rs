@@ -1,7 +1,7 @@
 //! Opens the buckets that released versions wrote, so that no change breaks a stored format.
 //!
-//! A fixture is never regenerated. A new format adds one beside it, with
-//! `cargo run -p lantern-node --example write_format_fixture -- DIRECTORY`.
+//! A fixture is never regenerated. A new format adds one beside it, with the example
+//! `write_format_fixture`; `docs/testing.md` has the commands.
 
 use std::{fs, path::Path};
 
@@ -63,18 +63,21 @@ async fn check_library(node: &Node) {
     assert_eq!(reply, json!({"outcome": "committed", "position": 23}));
 }
 
-#[tokio::test(start_paused = true)]
-async fn bucket_of_version_0_1_is_readable_before_and_after_compaction() {
+async fn open_fixture(name: &str) -> Node {
     let (store, runtime) = (MemoryBucket::default(), Runtime::new_simulated(99));
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.1");
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(name);
     load_objects(&store, &root, &root);
     assert!(lantern_cluster::is_valid_member_list(
         &store.inspect_object("cluster/members").unwrap()
     ));
     let transport = MemoryNetwork::new(1).get_transport("node");
     let bucket = store.open_bucket(&runtime);
-    let node = Node::start(NodeOptions::default(), runtime, bucket, transport).await.unwrap();
+    Node::start(NodeOptions::default(), runtime, bucket, transport).await.unwrap()
+}
 
+#[tokio::test(start_paused = true)]
+async fn bucket_of_version_0_1_is_readable_before_and_after_compaction() {
+    let node = open_fixture("0.1").await;
     check_library(&node).await;
     let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
     assert_eq!(reply, json!({"position": 23}));
@@ -82,4 +85,53 @@ async fn bucket_of_version_0_1_is_readable_before_and_after_compaction() {
     assert_eq!(find_chunks(&node, "released", None, json!({"type": "scan"})).await, [0]);
     let reply = send_request(&node, "deleted", TenantOperation::Describe, json!({})).await;
     assert_eq!(reply["error"]["code"], "tenant_not_found");
+}
+
+async fn check_archive(node: &Node) {
+    let send = async |operation, body| send_request(node, "archive", operation, body).await;
+    let find = async |query| find_chunks(node, "archive", None, query).await;
+    let count = json!({"queries": [{"type": "count", "filter": {"is_even": true}}]});
+    assert_eq!(send(TenantOperation::Query, count).await["results"][0]["count"], 149);
+    let ids = ["chunk:000", "chunk:030", "chunk:107", "chunk:299"];
+    assert_eq!(find(json!({"type": "get", "ids": ids})).await, [0, 299]);
+    for (x, expected) in [(30.1, [31, 29, 32]), (250.2, [250, 251, 249])] {
+        let vector = json!({"field": "point", "value": [x, 0]});
+        assert_eq!(find(json!({"type": "search", "vector": vector, "limit": 3})).await, expected);
+    }
+    let text = json!({"field": "body", "query": "common rare", "match": "phrase"});
+    assert_eq!(find(json!({"type": "search", "text": text})).await, [7, 207]);
+    for (start, direction, expected) in [
+        ("chunk:010", "in", &[32][..]),
+        ("chunk:030", "in", &[]),
+        ("chunk:090", "out", &[]),
+        ("chunk:299", "out", &[99]),
+    ] {
+        let (start, steps) = (json!({"ids": [start]}), json!([{"direction": direction}]));
+        let query = json!({"type": "traverse", "start": start, "steps": steps});
+        assert_eq!(find(query).await, expected, "{start}");
+    }
+
+    let operations = json!([
+        {"op": "upsert", "id": "chunk:005", "fields": {"is_even": false, "body": "rare common", "point": [5, 0]}},
+        {"op": "upsert_edge", "source": "chunk:005", "label": "cites", "target": "chunk:001"},
+    ]);
+    let request_id = "01a2ce8b-d400-7000-8000-000000000005";
+    let request = json!({"request_id": request_id, "operations": operations});
+    let reply = send(TenantOperation::Commit, request).await;
+    assert_eq!((&reply["position"], &reply["replayed"]), (&json!(6), &json!(true)), "{reply}");
+    for request_id in ["aborted", "resolved"] {
+        let lookup = TenantOperation::GetRequest { request_id: request_id.into() };
+        assert_eq!(send(lookup, json!({})).await["outcome"], "aborted");
+    }
+    let description = send(TenantOperation::Describe, json!({})).await;
+    assert!(description["schema"]["text"]["title"].is_object(), "{description}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_layouts_of_version_0_1_are_readable_before_and_after_compaction() {
+    let node = open_fixture("0.1-archive").await;
+    check_archive(&node).await;
+    let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
+    assert_eq!(reply, json!({"position": 305}));
+    check_archive(&node).await;
 }

@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, create_command, run_command, send_request, wait_until};
+use crate::harness::{TestCluster, create_command, run_command, send_request};
+use crate::support::wait_until;
 
 async fn start_secured_cluster(mut flags: Vec<String>) -> TestCluster {
     let directory = tempfile::tempdir().unwrap();

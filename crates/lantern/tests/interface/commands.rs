@@ -3,7 +3,8 @@
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 
-use crate::harness::{TestCluster, create_command, run_command, wait_until};
+use crate::harness::{TestCluster, create_command, run_command};
+use crate::support::wait_until;
 
 #[tokio::test]
 async fn dev_keeps_its_data_and_stops_its_processes() {

@@ -3,7 +3,6 @@
 use std::{
     path::{Path, PathBuf},
     process::{Output, Stdio},
-    time::Duration,
 };
 
 use lantern_bench::{ClusterOptions, LocalCluster};
@@ -16,21 +15,6 @@ use tokio::{
 };
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_lantern");
-const HANG_TIMEOUT: Duration = Duration::from_secs(180);
-
-/// Calls `attempt` until it returns a value. The timeout only ends a test that would hang.
-pub async fn wait_until<T>(description: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let poll = async {
-        loop {
-            match attempt().await {
-                Some(value) => return value,
-                None => tokio::time::sleep(Duration::from_millis(20)).await,
-            }
-        }
-    };
-    let result = tokio::time::timeout(HANG_TIMEOUT, poll).await;
-    result.unwrap_or_else(|_| panic!("timed out waiting until {description}"))
-}
 
 /// Returns `lantern` with whitespace-separated `arguments`, and all of its files in `directory`.
 pub fn create_command(directory: &Path, arguments: &str) -> Command {

@@ -7,4 +7,6 @@ mod commands;
 mod documentation;
 mod harness;
 mod limits;
+#[path = "../support/mod.rs"]
+mod support;
 mod transfer;

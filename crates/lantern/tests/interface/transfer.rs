@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray, types::Float64Type};
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::TestCluster;
+use crate::support::wait_until;
 
 /// Returns the lines of an export between its header and its trailer.
 async fn export_records(cluster: &TestCluster, tenant: &str) -> Vec<Value> {

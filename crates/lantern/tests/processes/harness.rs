@@ -13,31 +13,17 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 
+use crate::support::{HANG_TIMEOUT, wait_until};
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_lantern");
 pub const ALL_NODES: [usize; 3] = [0, 1, 2];
 const TENANT_PATH: &str = "/v1/tenants/checked";
-const HANG_TIMEOUT: Duration = Duration::from_secs(180);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CLIENT_COUNT: usize = 8;
 
 /// Clusters run one at a time, so that they do not starve each other on a small machine.
 pub async fn lock_machine() -> MutexGuard<'static, ()> {
     static MACHINE: Mutex<()> = Mutex::const_new(());
     MACHINE.lock().await
-}
-
-/// Calls `attempt` until it returns a value.
-pub async fn wait_until<T>(description: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let poll = async {
-        loop {
-            match attempt().await {
-                Some(value) => return value,
-                None => tokio::time::sleep(POLL_INTERVAL).await,
-            }
-        }
-    };
-    let result = tokio::time::timeout(HANG_TIMEOUT, poll).await;
-    result.unwrap_or_else(|_| panic!("timed out waiting until {description}"))
 }
 
 pub struct TestCluster {

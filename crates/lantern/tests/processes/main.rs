@@ -9,4 +9,6 @@
 mod external_s3;
 mod faults;
 mod harness;
+#[path = "../support/mod.rs"]
+mod support;
 mod takeover;

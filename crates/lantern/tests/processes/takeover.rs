@@ -6,7 +6,8 @@ use lantern_check::Workload;
 use lantern_check::history::TransactionOutcome;
 use serde_json::{Value, json};
 
-use crate::harness::{ALL_NODES, CheckedClient, TestCluster, wait_until};
+use crate::harness::{ALL_NODES, CheckedClient, TestCluster};
+use crate::support::wait_until;
 
 const LAYOUTS: [&str; 2] = ["dedicated", "shared"];
 const BATCH_COMMIT_COUNT: usize = 16;
