@@ -22,8 +22,8 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::ObjectHandle;
 
-/// Large objects are downloaded and tracked in pages of this size; one adds 0.7 ms to a GET.
-pub(crate) const PAGE_SIZE: u64 = 64 << 10;
+/// Large objects are downloaded and tracked in pages of this size; one adds 0.2 ms to a GET.
+pub(crate) const PAGE_SIZE: u64 = 16 << 10;
 
 /// File sizes are rounded up to the usual file system block for the disk limit.
 const ALLOCATION_UNIT: u64 = 4096;

@@ -9,11 +9,23 @@ use tokio::sync::oneshot;
 
 use crate::{BlockRange, Cache, CacheError, ObjectHandle, disk::PAGE_SIZE};
 
-/// Objects up to this size are downloaded whole: at most 90 ms more, and no later round trip.
+/// Without a disk tier a range cannot be kept, so objects up to this size are downloaded whole.
 pub(crate) const MAX_WHOLE_OBJECT_SIZE: u64 = 8 << 20;
 
-/// Ranges at most this far apart share a GET. The gap costs 3 ms and saves a request.
-const MAX_GAP: u64 = 256 << 10;
+/// With a disk tier, objects up to this size are downloaded whole. Their ranges would take a
+/// search two or three GETs.
+const MAX_SMALL_OBJECT_SIZE: u64 = 512 << 10;
+
+/// Ranges at most this far apart share a GET. After a takeover, the bucket's read limit and the
+/// successors' links are equally scarce at about this many bytes for each request.
+const MAX_GAP: u64 = 128 << 10;
+
+/// A query's GET is sent after this delay, during which other reads may extend its range. The
+/// vector side, the text side and the filter of a search read adjacent sections.
+const COALESCING_DELAY: Duration = Duration::from_millis(1);
+
+/// More bytes of query downloads than this take a 200 MB/s link longer than a round trip.
+const MAX_SPECULATIVE_BYTES: u64 = 32 << 20;
 
 /// Coalescing stops at this size, since parallel GETs transfer faster than one.
 pub(crate) const MAX_COALESCED_SIZE: u64 = 4 << 20;
@@ -22,34 +34,68 @@ pub(crate) const MAX_COALESCED_SIZE: u64 = 4 << 20;
 /// out would keep the queue of downloads ahead of the queries that can still be answered.
 const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A GET in flight, or one whose result is still being written to the disk tier.
+/// The offset and the bytes that a GET returned.
+type DownloadResult = Result<(u64, Bytes), CacheError>;
+
+/// A handle to the result of a GET.
 #[derive(Clone)]
-pub(crate) struct Download {
-    pub(crate) range: Range<u64>,
+pub(crate) struct Download(Shared<oneshot::Receiver<DownloadResult>>);
+
+/// A GET that is about to be sent, is in flight, or whose result is being written to the disk tier.
+pub(crate) struct DownloadEntry {
+    download: Download,
+    range: Range<u64>,
     priority: Priority,
-    result: Shared<oneshot::Receiver<Result<Bytes, CacheError>>>,
+    /// Until the GET is sent, `range` may grow.
+    is_sent: bool,
 }
 
 /// The downloads of each object, by object id.
-pub(crate) type Downloads = BTreeMap<u128, Vec<Download>>;
+pub(crate) type Downloads = BTreeMap<u128, Vec<DownloadEntry>>;
 
 impl Download {
     /// Waits for the download and returns `range` of the object, which it must cover.
     pub(crate) async fn read(&self, range: Range<u64>) -> Result<Bytes, CacheError> {
         // The sender is dropped without a result only when the process is terminating.
-        let Ok(result) = self.result.clone().await else { return std::future::pending().await };
-        let start = (range.start - self.range.start) as usize;
-        Ok(result?.slice(start..start + (range.end - range.start) as usize))
+        let Ok(result) = self.0.clone().await else { return std::future::pending().await };
+        let (offset, bytes) = result?;
+        Ok(bytes.slice((range.start - offset) as usize..(range.end - offset) as usize))
     }
+}
 
+impl DownloadEntry {
     /// A request never waits for a download of lower priority, which throttling may delay.
     fn can_serve(&self, range: &Range<u64>, priority: Priority) -> bool {
         self.priority <= priority && self.range.start <= range.start && range.end <= self.range.end
     }
+
+    /// Extends this download to cover `range` if that is possible and cheaper than another GET.
+    fn try_extend(&mut self, range: &Range<u64>, priority: Priority) -> bool {
+        let union = self.range.start.min(range.start)..self.range.end.max(range.end);
+        let gap = self.range.start.max(range.start).saturating_sub(self.range.end.min(range.end));
+        let can_extend = !self.is_sent
+            && self.priority == priority
+            && gap <= MAX_GAP
+            && union.end - union.start <= MAX_COALESCED_SIZE;
+        if can_extend {
+            self.range = union;
+        }
+        can_extend
+    }
 }
 
 impl Cache {
-    /// Returns a download that covers each of `ranges`, which must be sorted by their start.
+    /// Returns whether queries wait for so many bytes that a speculative read would delay them by
+    /// more than it can save.
+    pub fn has_download_backlog(&self) -> bool {
+        let all_downloads = self.0.downloads.lock();
+        let entries = all_downloads.values().flatten();
+        let ranges =
+            entries.filter(|entry| entry.priority == Priority::Query).map(|entry| &entry.range);
+        ranges.map(|range| range.end - range.start).sum::<u64>() > MAX_SPECULATIVE_BYTES
+    }
+
+    /// Returns a download that covers each of `ranges`. Sorted ranges coalesce best.
     pub(crate) fn start_downloads(
         &self,
         object: &ObjectHandle,
@@ -57,50 +103,70 @@ impl Cache {
         priority: Priority,
     ) -> Vec<Download> {
         let mut all_downloads = self.0.downloads.lock();
-        let downloads = all_downloads.entry(object.id).or_default();
-        let mut new_ranges: Vec<Range<u64>> = Vec::new();
-        let mut indexes = Vec::with_capacity(ranges.len());
-        for range in ranges {
-            if let Some(index) = downloads.iter().position(|other| other.can_serve(range, priority))
-            {
-                indexes.push(index);
-                continue;
+        let entries = all_downloads.entry(object.id).or_default();
+        let mut start_download = |range: &Range<u64>| {
+            if let Some(entry) = entries.iter().rfind(|entry| entry.can_serve(range, priority)) {
+                return entry.download.clone();
             }
-            let range = widen_range(object, range);
-            match new_ranges.last_mut() {
-                Some(last) if can_coalesce(last, &range) => last.end = last.end.max(range.end),
-                _ => new_ranges.push(range),
+            let range = self.widen_range(object, range);
+            for entry in entries.iter_mut().rev() {
+                if entry.try_extend(&range, priority) {
+                    return entry.download.clone();
+                }
             }
-            indexes.push(downloads.len() + new_ranges.len() - 1);
-        }
-        for range in new_ranges {
             let (sender, receiver) = oneshot::channel();
-            let download = Download { range, priority, result: receiver.shared() };
+            let download = Download(receiver.shared());
+            entries.push(DownloadEntry {
+                download: download.clone(),
+                range,
+                priority,
+                is_sent: false,
+            });
             // The task outlives a caller that is dropped, since others may be waiting for it.
-            self.0.runtime.spawn(self.clone().run_download(
-                object.clone(),
-                download.clone(),
-                sender,
-            ));
-            downloads.push(download);
+            let task =
+                self.clone().run_download(object.clone(), download.clone(), priority, sender);
+            self.0.runtime.spawn(task);
+            download
+        };
+        ranges.iter().map(&mut start_download).collect()
+    }
+
+    fn widen_range(&self, object: &ObjectHandle, range: &Range<u64>) -> Range<u64> {
+        let has_disk = self.0.disk.is_some();
+        if object.size <= if has_disk { MAX_SMALL_OBJECT_SIZE } else { MAX_WHOLE_OBJECT_SIZE } {
+            return 0..object.size;
         }
-        indexes.into_iter().map(|index| downloads[index].clone()).collect()
+        range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object.size)
+    }
+
+    /// Returns the final range of `download`.
+    fn mark_sent(&self, object: &ObjectHandle, download: &Download) -> Range<u64> {
+        let mut all_downloads = self.0.downloads.lock();
+        let mut entries = all_downloads.get_mut(&object.id).into_iter().flatten();
+        let entry = entries.find(|entry| entry.download.0.ptr_eq(&download.0));
+        let entry = entry.expect("only the task of a download removes its entry");
+        entry.is_sent = true;
+        entry.range.clone()
     }
 
     async fn run_download(
         self,
         object: ObjectHandle,
         download: Download,
-        sender: oneshot::Sender<Result<Bytes, CacheError>>,
+        priority: Priority,
+        sender: oneshot::Sender<DownloadResult>,
     ) {
-        let Download { range, priority, result: shared_result } = download;
         let remove_download = |all_downloads: &mut Downloads| {
-            let downloads = all_downloads.entry(object.id).or_default();
-            downloads.retain(|other| !other.result.ptr_eq(&shared_result));
-            if downloads.is_empty() {
+            let entries = all_downloads.entry(object.id).or_default();
+            entries.retain(|entry| !entry.download.0.ptr_eq(&download.0));
+            if entries.is_empty() {
                 all_downloads.remove(&object.id);
             }
         };
+        if priority == Priority::Query {
+            tokio::time::sleep(COALESCING_DELAY).await;
+        }
+        let (range, start_time) = (self.mark_sent(&object, &download), self.0.runtime.now());
         let mut request = std::pin::pin!(self.get_exact_range(&object, range.clone(), priority));
         let result = loop {
             if let Ok(result) = tokio::time::timeout(ABANDONMENT_CHECK_INTERVAL, &mut request).await
@@ -109,13 +175,16 @@ impl Cache {
             }
             // This task and the table hold one handle each, and waiters get theirs under the lock.
             let mut all_downloads = self.0.downloads.lock();
-            if shared_result.strong_count() == Some(2) {
+            if download.0.strong_count() == Some(2) {
                 return remove_download(&mut all_downloads);
             }
         };
+        let (key, size) = (&object.key, object.size);
+        let duration_ms = self.0.runtime.now().saturating_sub(start_time).as_millis() as u64;
+        tracing::trace!(%key, size, ?range, ?priority, duration_ms, "download");
         match result {
             Ok(bytes) => {
-                let _ = sender.send(Ok(bytes.clone()));
+                let _ = sender.send(Ok((range.start, bytes.clone())));
                 self.store_range(&object, range.start, bytes.into()).await;
             }
             Err(error) => drop(sender.send(Err(error))),
@@ -145,16 +214,4 @@ impl Cache {
             Err(error) => Err(error.into()),
         }
     }
-}
-
-fn widen_range(object: &ObjectHandle, range: &Range<u64>) -> Range<u64> {
-    if object.size <= MAX_WHOLE_OBJECT_SIZE {
-        return 0..object.size;
-    }
-    range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object.size)
-}
-
-fn can_coalesce(first: &Range<u64>, second: &Range<u64>) -> bool {
-    second.end <= first.end
-        || (second.start <= first.end + MAX_GAP && second.end - first.start <= MAX_COALESCED_SIZE)
 }

@@ -76,18 +76,21 @@ impl TestObject {
 
 #[tokio::test(start_paused = true)]
 async fn small_object_is_downloaded_once_with_or_without_a_disk() {
-    for disk_limit in [0, 1 << 30] {
-        let fixture = Fixture::new();
-        let (cache, object) = (fixture.open_cache(disk_limit), fixture.store_object("a/b", 100));
+    for (disk_limit, block_count) in [(0, 100), (1 << 30, 52)] {
+        let (fixture, last_index) = (Fixture::new(), block_count - 1);
+        let cache = fixture.open_cache(disk_limit);
+        let object = fixture.store_object("a/b", block_count);
         assert!(!cache.is_block_cached(&object.handle, object.ranges[50]));
         join_all(
-            [[0], [99], [0]].iter().map(|index| object.assert_blocks(&cache, index, RETAINED)),
+            [[0], [last_index], [0]]
+                .iter()
+                .map(|index| object.assert_blocks(&cache, index, RETAINED)),
         )
         .await;
-        object.assert_blocks(&cache, &[7, 5, 6, 6, 99], TRANSIENT).await;
+        object.assert_blocks(&cache, &[7, 5, 6, 6, last_index], TRANSIENT).await;
         assert_eq!(fixture.count_downloads(), 1);
         assert!(cache.is_block_cached(&object.handle, object.ranges[50]));
-        assert!(cache.get_resident_block(&object.handle, object.ranges[99]).is_some());
+        assert!(cache.get_resident_block(&object.handle, object.ranges[last_index]).is_some());
         assert!(cache.get_resident_block(&object.handle, object.ranges[5]).is_none());
     }
 }
@@ -96,10 +99,10 @@ async fn small_object_is_downloaded_once_with_or_without_a_disk() {
 async fn nearby_blocks_of_a_large_object_share_a_download() {
     let fixture = Fixture::new();
     let (cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("large", 1000));
-    object.assert_blocks(&cache, &[999, 20, 0, 1, 500], TRANSIENT).await;
+    object.assert_blocks(&cache, &[999, 13, 0, 1, 500], TRANSIENT).await;
     object.assert_blocks(&cache, &[10, 999], TRANSIENT).await;
     assert_eq!(fixture.count_downloads(), 3);
-    assert!(fixture.store.get_statistics().bytes_out < 500_000);
+    assert!(fixture.store.get_statistics().bytes_out < 250_000);
     cache.prefetch_object(&object.handle, Priority::Query).await.unwrap();
     let download_count = fixture.count_downloads();
     drop(cache);
@@ -108,15 +111,40 @@ async fn nearby_blocks_of_a_large_object_share_a_download() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn concurrent_reads_extend_a_download_only_until_it_is_sent() {
+    let fixture = Fixture::new();
+    let (cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("key", 100));
+    let read_block = async |(index, delay_ms)| {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        object.assert_blocks(&cache, &[index], TRANSIENT).await;
+    };
+    join_all([(50, 0), (40, 0), (60, 0), (45, 5), (65, 5)].map(read_block)).await;
+    assert_eq!(fixture.count_downloads(), 2);
+    assert!(fixture.store.get_statistics().bytes_out < 300_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_lasts_while_queries_wait_for_many_bytes() {
+    let fixture = Fixture::new();
+    let (cache, object) = (fixture.open_cache(0), fixture.store_object("key", 4000));
+    for (block_count, expected_backlog) in [(4000, true), (1000, false)] {
+        let indexes = Vec::from_iter(0..block_count);
+        let read = object.assert_blocks(&cache, &indexes, TRANSIENT);
+        let ((), has_backlog) = futures::join!(read, async { cache.has_download_backlog() });
+        assert_eq!(has_backlog, expected_backlog);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_disk_copy_is_replaced() {
     let damages: [fn(&PathBuf); 3] = [
-        |path| fs::write(path, vec![0; 100 * (PAYLOAD_SIZE + 4)]).unwrap(),
+        |path| fs::write(path, vec![0; 52 * (PAYLOAD_SIZE + 4)]).unwrap(),
         |path| fs::write(path, "truncated").unwrap(),
         |path| fs::remove_file(path).unwrap(),
     ];
     for (damage, restarts) in damages.iter().flat_map(|damage| [(damage, false), (damage, true)]) {
         let fixture = Fixture::new();
-        let (mut cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("key", 100));
+        let (mut cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("key", 52));
         cache.insert_object(&object.handle, object.content.clone()).await;
         object.assert_blocks(&cache, &[1], TRANSIENT).await;
         assert_eq!(fixture.count_downloads(), 0);

@@ -2,15 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, ErrorCode, Schema, TakeoverStatus, TenantName};
+use lantern_api::{ApiError, ErrorCode, QueryRequest, Schema, TakeoverStatus, TenantName};
 use lantern_cluster::{Health, NodeId, Peer};
 use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
-use lantern_runtime::Pool;
-use lantern_tenant::{Tenant, encode_initial_state};
+use lantern_tenant::{Recovery, Tenant, encode_initial_state};
 use parking_lot::Mutex;
 
 use crate::{
-    Layout, Node,
+    Layout, Node, NodeRequest,
     activity::Activity,
     node::convert_identity,
     table::{OpenTenant, Opening},
@@ -40,6 +39,8 @@ pub(crate) struct Intent {
     pub failed_owner: Option<NodeId>,
     /// The last owner has released the tenant for this node.
     pub is_move: bool,
+    /// A query that waits for the tenant. If the tenant is released, its reads overlap the open.
+    pub query: Option<NodeRequest>,
     /// Create the tenant with this schema, in place of this tombstone.
     pub creation: Option<(Schema, Option<Arc<StoredManifest>>)>,
 }
@@ -131,7 +132,7 @@ impl Node {
             return Ok(Acquisition::Declined);
         }
         self.0.unsettled.check_corruption(tenant, self.0.runtime.now())?;
-        let result = self.open_tenant(manifest, owner, start_time).await;
+        let result = self.open_tenant(manifest, owner, intent.query, start_time).await;
         result.inspect_err(|error| {
             tracing::warn!(%tenant, %error, "cannot open a tenant");
             self.0.unsettled.insert_tenant(tenant, error.clone(), self.0.runtime.now());
@@ -160,30 +161,40 @@ impl Node {
         &self,
         manifest: StoredManifest,
         previous_owner: Option<Peer>,
+        query: Option<NodeRequest>,
         start_time: Duration,
     ) -> Result<Acquisition, ApiError> {
         let (runtime, tenant) = (&self.0.runtime, manifest.tenant.clone());
-        let recovery = async {
+        let incarnation = manifest.incarnation;
+        // In a takeover the queries of many tenants would delay the first commits.
+        let query = query.filter(|_| manifest.state == ManifestState::Released);
+        let recover = async {
             let claim = self.0.log.claim(manifest).await?;
             let claim_time = runtime.now();
-            Ok((claim.recover().await?, claim_time))
+            let mut recovered = claim.recover().await?;
+            let (position, state) =
+                (recovered.checkpoint_position, recovered.checkpoint_state.clone());
+            let records = std::mem::take(&mut recovered.records);
+            let record_count = records.len() as u64;
+            // Runs are read after the tail, so that they do not compete with it for the bucket's
+            // read limit. A damaged state is reported after the open, which detaches the old stream.
+            let recovery =
+                Recovery::start(&self.0.tenant_context, incarnation, position, state, records)
+                    .inspect(Recovery::prefetch_headers);
+            let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {
+                let (query, reservation) = self.parse_body::<QueryRequest>(&query).ok()?;
+                Some((recovery.prefetch_query(tenant.clone(), query), reservation))
+            });
+            Ok((recovered, recovery, prefetch, claim_time, record_count))
         };
         // Registering a first shared stream takes two round trips, which the recovery hides.
-        let (recovery, shared_stream) = tokio::join!(recovery, self.find_shared_stream(&tenant));
-        let (mut recovered, claim_time) = match recovery {
-            Ok(recovery) => recovery,
+        let (result, shared_stream) = tokio::join!(recover, self.find_shared_stream(&tenant));
+        let (recovered, recovery, _prefetch, claim_time, record_count) = match result {
+            Ok(output) => output,
             Err(error) => return handle_log_error(error),
         };
         let stream = shared_stream?.unwrap_or_else(|| self.0.log.create_dedicated_stream());
         let (recovery_time, lease_wait) = (runtime.now(), recovered.get_lease_wait());
-        let (position, state) = (recovered.checkpoint_position, recovered.checkpoint_state.clone());
-        let records = std::mem::take(&mut recovered.records);
-        // The prefetch starts after the tail is read, so that it does not compete with that for
-        // the bucket's read limit. It overlaps the lease wait and the manifest write.
-        let (context, prefetched_state) = (self.0.tenant_context.clone(), state.clone());
-        runtime.spawn_on(Pool::Query, async move {
-            context.prefetch_checkpoint(&prefetched_state).await
-        });
         let log = match recovered.open(&stream).await {
             Ok(log) => log,
             Err(error) => return handle_log_error(error),
@@ -199,7 +210,7 @@ impl Node {
                 to: self.get_local().address.to_string(),
                 epoch: log.get_epoch(),
                 finished_at_ms: runtime.get_unix_time().as_millis() as u64,
-                record_count: records.len() as u64,
+                record_count,
                 claim_ms: claim_end,
                 recover_ms: recovery_end - claim_end,
                 lease_wait_ms: lease_end - recovery_end,
@@ -207,7 +218,7 @@ impl Node {
                 total_ms: open_end,
             });
         }
-        let started = Tenant::start(&self.0.tenant_context, log.clone(), position, state, records);
+        let started = recovery.and_then(|recovery| Tenant::start(log.clone(), recovery));
         Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?, previous_owner))
     }
 
@@ -224,8 +235,10 @@ impl Node {
             Ok(log) => log,
             Err(error) => return handle_log_error(error),
         };
-        let position = log.get_last_position();
-        let started = Tenant::start(&self.0.tenant_context, log, position, state, Vec::new())?;
+        let (incarnation, position) = (log.get_incarnation(), log.get_last_position());
+        let recovery =
+            Recovery::start(&self.0.tenant_context, incarnation, position, state, Vec::new())?;
+        let started = Tenant::start(log, recovery)?;
         Ok(self.finish_opening(tenant.clone(), started, None))
     }
 

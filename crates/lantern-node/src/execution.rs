@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
-const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
+pub(crate) const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
 
 /// A larger body is bulk work, which must not delay queries either.
 const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;

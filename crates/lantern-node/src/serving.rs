@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use crate::{
     Node, NodeReply, NodeRequest,
     acquisition::{Acquisition, Intent},
+    execution::MAX_INLINE_BODY_BYTES,
     message::{Directive, Message, Step, decode_message, encode_message},
 };
 
@@ -103,7 +104,11 @@ impl Node {
             return Some(step);
         }
         let failed_owner = directive.unusable_owner.filter(|_| directive.is_successor);
-        let intent = Intent { failed_owner, ..Intent::default() };
+        // The acquisition parses the body on an I/O thread.
+        let is_small_query = request.operation == TenantOperation::Query
+            && request.body.len() <= MAX_INLINE_BODY_BYTES;
+        let query = is_small_query.then(|| request.clone());
+        let intent = Intent { failed_owner, query, ..Intent::default() };
         let (waiter, is_initiator) = self.start_acquisition(tenant, intent);
         let Ok(result) = timeout(TRANSITION_TIMEOUT, waiter).await else {
             let reason = format!("{} is still opening or moving it", self.get_local().address);

@@ -6,11 +6,12 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, future::Shared};
 use lantern_api::TenantName;
 use lantern_cluster::Peer;
 use lantern_tenant::Tenant;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::sync::oneshot;
 
 use crate::{
     acquisition::Acquisition, activity::Activity, cold_gate::TenantColdQueries,
@@ -37,14 +38,14 @@ enum Entry {
     Changing(Waiter),
 }
 
-/// Receives the result of a [`Transition`].
+/// Receives the result of a [`Transition`]. Waiters wake in the order of their arrival, which a
+/// `watch` channel would shuffle, so the oldest of the held queries is admitted first.
 #[derive(Clone)]
-pub(crate) struct Waiter(watch::Receiver<Option<Acquisition>>);
+pub(crate) struct Waiter(Shared<oneshot::Receiver<Acquisition>>);
 
 impl Waiter {
-    pub async fn wait_result(mut self) -> Acquisition {
-        let result = self.0.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
-        result.unwrap_or(Acquisition::Changed)
+    pub async fn wait_result(self) -> Acquisition {
+        self.0.await.unwrap_or(Acquisition::Changed)
     }
 }
 
@@ -109,9 +110,16 @@ impl TenantTable {
         entries: &mut BTreeMap<TenantName, Entry>,
         name: &TenantName,
     ) -> Transition {
-        let (sender, receiver) = watch::channel(None);
-        entries.insert(name.clone(), Entry::Changing(Waiter(receiver)));
-        Transition { table: self.clone(), name: name.clone(), sender, open: None }
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter(receiver.shared());
+        entries.insert(name.clone(), Entry::Changing(waiter.clone()));
+        Transition {
+            table: self.clone(),
+            name: name.clone(),
+            sender: Some(sender),
+            waiter,
+            open: None,
+        }
     }
 }
 
@@ -120,13 +128,14 @@ impl TenantTable {
 pub(crate) struct Transition {
     table: TenantTable,
     pub name: TenantName,
-    sender: watch::Sender<Option<Acquisition>>,
+    sender: Option<oneshot::Sender<Acquisition>>,
+    waiter: Waiter,
     open: Option<Arc<OpenTenant>>,
 }
 
 impl Transition {
     pub fn create_waiter(&self) -> Waiter {
-        Waiter(self.sender.subscribe())
+        self.waiter.clone()
     }
 
     /// Updates the table first, so that a woken request finds the new state.
@@ -134,9 +143,9 @@ impl Transition {
         if let Acquisition::Opened(open) = &result {
             self.open = Some(open.clone());
         }
-        let sender = self.sender.clone();
+        let sender = self.sender.take().expect("only this method takes the sender");
         drop(self);
-        sender.send_replace(Some(result));
+        let _ = sender.send(result);
     }
 }
 

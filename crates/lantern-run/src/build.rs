@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
+use futures::future::join_all;
 use lantern_cache::ReadOptions;
 
 use crate::table::TableWriter;
@@ -16,6 +17,9 @@ pub const DEAD_ORDINAL: u32 = u32::MAX;
 
 /// Fewer bytes of request ids than this are not worth the PUT for a run of their own.
 const MIN_REQUEST_RUN_BYTES: u64 = 256 << 10;
+
+/// Input runs up to this size are downloaded in one GET, instead of one for each section.
+const MAX_PREFETCHED_RUN_BYTES: u64 = 8 << 20;
 
 /// A part and the marks of what to leave out of it.
 #[derive(Clone)]
@@ -94,6 +98,7 @@ pub async fn build_run(
     inputs: &[BuildInput],
     options: &BuildOptions,
 ) -> Result<BuildOutput, RunError> {
+    prefetch_small_runs(inputs, options.destination.get_read_options()).await;
     let (request_bytes, data_bytes) = measure_inputs(inputs);
     let has_many_requests = request_bytes >= MIN_REQUEST_RUN_BYTES.max(data_bytes / 4);
     let (Destination::Bucket { key, priority }, true) = (&options.destination, has_many_requests)
@@ -113,6 +118,17 @@ pub async fn build_run(
         request_horizon_ms: requests.request_horizon_ms,
         ..data
     })
+}
+
+/// Errors are left to the reads of the build.
+async fn prefetch_small_runs(inputs: &[BuildInput], options: ReadOptions) {
+    let mut downloads = Vec::new();
+    for run in inputs.iter().filter_map(|input| input.data.get_run()) {
+        if run.get_reference().summary.byte_count <= MAX_PREFETCHED_RUN_BYTES {
+            downloads.push(run.prefetch_objects(options.priority));
+        }
+    }
+    join_all(downloads).await;
 }
 
 /// Returns the size of the request ids in `inputs`, and of everything else.

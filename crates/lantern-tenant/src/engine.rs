@@ -23,7 +23,6 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     TenantContext, TenantError,
     checkpoint::Checkpoint,
-    checkpoint_state::CheckpointState,
     context::MemoryCharge,
     cursors::CursorSnapshots,
     error::Result,
@@ -31,7 +30,8 @@ use crate::{
     objects::{ObjectRegistry, ObjectSet},
     pins::Pin,
     recent::RecentRecords,
-    record::{RecordHeader, decode_header, report_corrupt_record},
+    record::{RecordHeader, decode_header},
+    recovery::RestoredState,
 };
 
 /// A snapshot whose objects are not deleted while it is in use.
@@ -147,56 +147,13 @@ pub(crate) struct Engine {
     /// Shared by each append; exclusive for a transaction that must not be overtaken.
     pub append_gate: tokio::sync::RwLock<()>,
     /// Held from reading `State::view` until replacing it.
-    pub view_lock: tokio::sync::Mutex<()>,
+    pub view_lock: Arc<tokio::sync::Mutex<()>>,
     pub state: Mutex<State>,
 }
 
 impl Engine {
-    /// Restores a tenant from its checkpoint and the confirmed `records` after it, without I/O.
-    pub fn recover(
-        context: &TenantContext,
-        log: TenantLog,
-        checkpoint_position: Position,
-        checkpoint_state: Bytes,
-        records: Vec<(Position, Bytes)>,
-    ) -> Result<Self, ApiError> {
-        let mut stored = CheckpointState::decode(&checkpoint_state)?;
-        if log.get_incarnation().0 > 1 && stored.last_write_position == Position::default() {
-            // This is the initial state of a recreated tenant, whose deletion was a write.
-            stored.last_write_position = checkpoint_position;
-        }
-        let objects = ObjectRegistry::new(context.deletion_queue.clone());
-        let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
-        view.last_write_position = stored.last_write_position;
-        let mut pins = BTreeMap::new();
-        for (pin, encoded_snapshot) in stored.pins {
-            let view = View::open(context, &objects, pin.position, &encoded_snapshot)?;
-            pins.insert(pin.position, Pin { expires_at: pin.expires_at, encoded_snapshot, view });
-        }
-        let checkpoint = Checkpoint::new(&objects, view.clone(), stored.snapshot, &pins);
-        let mut state = State {
-            head_view: Arc::default(),
-            recent: RecentRecords::new(checkpoint_position),
-            schema: view.snapshot.get_schema().clone(),
-            schema_position: checkpoint_position,
-            vector_history: stored.vector_history,
-            last_write_position: stored.last_write_position,
-            pins,
-            cursors: CursorSnapshots::new(&context.counters.cursor_bytes),
-            failure: None,
-            run_count: view.snapshot.get_part_statistics().len(),
-            record_count: 0,
-            record_bytes: 0,
-            query_count: 0,
-            memtable: MemoryCharge::new(&context.counters.memtable_bytes),
-            indexes: MemoryCharge::new(&context.counters.index_bytes),
-            is_job_running: Default::default(),
-            view,
-        };
-        for (position, record) in records {
-            (state.advance_head(record, None))
-                .map_err(|cause| report_corrupt_record(position, cause))?;
-        }
+    pub fn new(log: TenantLog, restored: RestoredState) -> Result<Self, ApiError> {
+        let RestoredState { context, objects, checkpoint, state } = restored;
         let (head_position, last_position) =
             (state.recent.get_head_position(), log.get_last_position());
         if head_position != last_position {
@@ -204,7 +161,7 @@ impl Engine {
             return Err(ApiError::new(ErrorCode::Internal, message));
         }
         Ok(Self {
-            context: context.clone(),
+            context,
             log,
             objects,
             cancellation: CancellationToken::new(),

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, ErrorCode, PinRequest, PinnedSnapshot, Position,
     QueryRequest, QueryResponse, RequestStatus, Schema, SnapshotList, TenantDescription,
@@ -15,7 +14,7 @@ use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    TenantContext,
+    Recovery,
     engine::{Engine, Job},
     error::Result,
     policy::RunSize,
@@ -62,19 +61,11 @@ pub struct Tenant {
 }
 
 impl Tenant {
-    /// Starts serving from a checkpoint and the `records` after it. This reads nothing, and decodes
-    /// only the request id of each record.
-    pub fn start(
-        context: &TenantContext,
-        log: TenantLog,
-        checkpoint_position: Position,
-        checkpoint_state: Bytes,
-        records: Vec<(Position, Bytes)>,
-    ) -> Result<Self, ApiError> {
-        let has_records = !records.is_empty();
+    /// Starts serving on `log`, which must end with the records of `recovery`. This reads nothing.
+    pub fn start(log: TenantLog, recovery: Recovery) -> Result<Self, ApiError> {
         let is_new = log.get_epoch().0 <= 1;
-        let engine = Engine::recover(context, log, checkpoint_position, checkpoint_state, records)?;
-        let engine = Arc::new(engine);
+        let engine = recovery.finish(log)?;
+        let has_records = engine.state.lock().record_count > 0;
         engine.start_expiry(&mut engine.state.lock());
         if !is_new {
             engine.start_orphan_collection();

@@ -160,7 +160,11 @@ impl<'a> RunScan<'a> {
             find_missing_blocks(self.run, self.index, &self.lists[start..end]);
         let speculative_end = if start == 0 { 2 * end } else { 4 * end };
         let later_lists = &self.lists[start + list_count..speculative_end.min(self.lists.len())];
-        let prefetch = || async { start_downloads(self.run, self.index, later_lists) };
+        let prefetch = || async {
+            if !self.run.has_download_backlog() {
+                start_downloads(self.run, self.index, later_lists);
+            }
+        };
         let payloads =
             overlap_prefetch(self.run.read_blocks(&addresses, QUERY_READ_OPTIONS), prefetch)
                 .await?;

@@ -160,3 +160,19 @@ async fn pin_count_is_limited() {
     let error = get_api_error(owner.tenant.pin_snapshot(PinRequest::default()).await);
     assert_eq!(error.code, ErrorCode::LimitExceeded);
 }
+
+#[tokio::test(start_paused = true)]
+async fn recovered_overwrites_are_applied_before_the_first_read() {
+    let owner = Owner::create().await;
+    owner.write_rows(100, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner.write_rows(40, 2).await;
+    owner.commit(json!([{"op": "delete", "id": "0099"}])).await;
+    owner.tenant.stop();
+    let successor = owner.take_over().await;
+    // This is less than any bucket request takes.
+    tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    assert_eq!(successor.tenant.get_statistics().row_count, 99);
+    assert_eq!(successor.count_rows(json!({"revision": 1})).await, 59);
+    assert_eq!(successor.count_rows(json!({"revision": 2})).await, 40);
+}

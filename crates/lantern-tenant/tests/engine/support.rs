@@ -7,7 +7,9 @@ use lantern_bucket::{Connectivity, FaultProfile, MemoryBucket};
 use lantern_cache::{Cache, CacheOptions};
 use lantern_log::{Log, LogOptions, NodeIdentity};
 use lantern_runtime::{Runtime, SimulatedProcess};
-use lantern_tenant::{Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state};
+use lantern_tenant::{
+    Recovery, Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state,
+};
 use serde_json::{Value, json};
 
 /// `standard` latencies without its errors and its stale listings.
@@ -97,6 +99,7 @@ impl Owner {
         let stream = log.create_stream();
         let tenant = match log.read_manifest(&get_name()).await.unwrap() {
             Some(mut manifest) if manifest.state != lantern_log::ManifestState::Deleted => {
+                let incarnation = manifest.incarnation;
                 // The old owner may publish a checkpoint between the read and the claim.
                 let claim = loop {
                     match log.claim(manifest).await {
@@ -110,13 +113,8 @@ impl Owner {
                 let (position, state) =
                     (recovered.checkpoint_position, recovered.checkpoint_state.clone());
                 let records = std::mem::take(&mut recovered.records);
-                Tenant::start(
-                    &context,
-                    recovered.open(&stream).await.unwrap(),
-                    position,
-                    state,
-                    records,
-                )
+                let recovery = Recovery::start(&context, incarnation, position, state, records);
+                Tenant::start(recovered.open(&stream).await.unwrap(), recovery.unwrap())
             }
             tombstone => {
                 let schema = json!({
@@ -127,8 +125,9 @@ impl Owner {
                 let name = get_name();
                 let created = log.create_tenant(&name, tombstone.as_ref(), state.clone(), &stream);
                 let log = created.await.unwrap();
-                let position = log.get_last_position();
-                Tenant::start(&context, log, position, state, Vec::new())
+                let (incarnation, position) = (log.get_incarnation(), log.get_last_position());
+                let recovery = Recovery::start(&context, incarnation, position, state, Vec::new());
+                Tenant::start(log, recovery.unwrap())
             }
         };
         Self { tenant: tenant.unwrap(), context, process, client, options, cache_bytes, index }

@@ -1,0 +1,179 @@
+//! Restores a tenant's state before its log is open.
+//!
+//! Opening a log waits for the old owner's read lease and for a manifest write. Meanwhile the run
+//! headers are read and the recovered records are applied, so the first query finds that done.
+//! Nothing here writes or answers, so losing the open only wastes the work.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use lantern_api::{ApiError, Epoch, Position, QueryRequest, TenantName};
+use lantern_log::TenantLog;
+use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
+use lantern_run::PartData;
+use lantern_runtime::{AbortOnDrop, Pool};
+use lantern_snapshot::Snapshot;
+
+use crate::{
+    TenantContext,
+    checkpoint::Checkpoint,
+    checkpoint_state::CheckpointState,
+    context::MemoryCharge,
+    cursors::CursorSnapshots,
+    engine::{Engine, State, View},
+    error::Result,
+    objects::ObjectRegistry,
+    pins::Pin,
+    recent::RecentRecords,
+    record::report_corrupt_record,
+};
+
+/// The parts of an [`Engine`] that do not depend on its log.
+pub(crate) struct RestoredState {
+    pub context: TenantContext,
+    pub objects: ObjectRegistry,
+    pub checkpoint: Checkpoint,
+    pub state: State,
+}
+
+/// A tenant that waits for its log. Dropping it cancels the replay.
+pub struct Recovery {
+    restored: RestoredState,
+    /// Yields the view after the recovered records, if there are any.
+    replay: Option<AbortOnDrop<Result<View>>>,
+}
+
+impl Recovery {
+    /// Restores a tenant from its checkpoint and the confirmed `records` after it. This decodes
+    /// only the request id of each record, and applies the records in a background task.
+    pub fn start(
+        context: &TenantContext,
+        incarnation: Epoch,
+        checkpoint_position: Position,
+        checkpoint_state: Bytes,
+        records: Vec<(Position, Bytes)>,
+    ) -> Result<Self, ApiError> {
+        let restored = RestoredState::new(
+            context,
+            incarnation,
+            checkpoint_position,
+            checkpoint_state,
+            &records,
+        )?;
+        let (runtime, view) = (&context.store.runtime, restored.state.view.clone());
+        let has_records = !records.is_empty();
+        let replay = async move {
+            let view = view.apply_records(&records).await?;
+            start_row_analysis(&view.snapshot).await?;
+            Ok(view)
+        };
+        let replay = has_records.then(|| runtime.spawn_on(Pool::Query, replay).abort_on_drop());
+        Ok(Self { restored, replay })
+    }
+
+    /// Starts to read the run headers and the dead marks. Errors are left to their first reader.
+    pub fn prefetch_headers(&self) {
+        let snapshot = self.restored.state.view.snapshot.clone();
+        let prefetch = async move { snapshot.prefetch_headers().await };
+        self.restored.context.store.runtime.spawn_on(Pool::Query, prefetch);
+    }
+
+    /// Runs `request` on the checkpoint until the returned task is dropped, and discards the
+    /// result. The same request then finds its blocks in the cache, or joins their downloads.
+    pub fn prefetch_query(&self, tenant: TenantName, request: QueryRequest) -> AbortOnDrop<()> {
+        let snapshot = self.restored.state.view.snapshot.clone();
+        let prefetch = async move {
+            let is_at_head = request.at_position.is_none()
+                && matches!(get_cursor_position(&tenant, &request), Ok(None));
+            if is_at_head && !snapshot.get_store().cache.has_download_backlog() {
+                let context = QueryContext { tenant: &tenant, memory_limit: DEFAULT_MEMORY_LIMIT };
+                let _ = execute_request(&snapshot, &request, &context).await;
+            }
+        };
+        self.restored.context.store.runtime.spawn_on(Pool::Query, prefetch).abort_on_drop()
+    }
+
+    /// Returns the engine on the open `log`, whose readers wait for the replay.
+    pub(crate) fn finish(self, log: TenantLog) -> Result<Arc<Engine>, ApiError> {
+        let engine = Arc::new(Engine::new(log, self.restored)?);
+        if let Some(replay) = self.replay {
+            let guard = engine.view_lock.clone().try_lock_owned().expect("the engine is new");
+            let task_engine = engine.clone();
+            engine.spawn_task(Pool::Query, async move {
+                let _guard = guard;
+                // After an error, the next reader applies the records and reports its own.
+                task_engine.replace_view(replay.await?);
+                Ok(())
+            });
+        }
+        Ok(engine)
+    }
+}
+
+/// Tokenizes the replayed rows in one task for each part. The first search would do that on a
+/// single thread, and the checkpoint after the recovery needs the terms in any case.
+async fn start_row_analysis(snapshot: &Snapshot) -> Result<()> {
+    for part in snapshot.load_parts().await? {
+        let PartData::Memory(rows) = part.get_data().clone() else { continue };
+        let (schema, dead_rows) = (snapshot.get_schema().clone(), part.get_dead_rows().clone());
+        snapshot.get_store().runtime.spawn_on(Pool::Background, async move {
+            for ordinal in dead_rows.zeroes() {
+                for field in schema.text.values() {
+                    // The row keeps the result, and its next reader reports an error.
+                    let _ = rows.get_rows()[ordinal].get_analyzed_text(&schema, field.id);
+                }
+                tokio::task::consume_budget().await;
+            }
+        });
+    }
+    Ok(())
+}
+
+impl RestoredState {
+    fn new(
+        context: &TenantContext,
+        incarnation: Epoch,
+        checkpoint_position: Position,
+        checkpoint_state: Bytes,
+        records: &[(Position, Bytes)],
+    ) -> Result<Self, ApiError> {
+        let mut stored = CheckpointState::decode(&checkpoint_state)?;
+        if incarnation.0 > 1 && stored.last_write_position == Position::default() {
+            // This is the initial state of a recreated tenant, whose deletion was a write.
+            stored.last_write_position = checkpoint_position;
+        }
+        let objects = ObjectRegistry::new(context.deletion_queue.clone());
+        let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
+        view.last_write_position = stored.last_write_position;
+        let mut pins = BTreeMap::new();
+        for (pin, encoded_snapshot) in stored.pins {
+            let view = View::open(context, &objects, pin.position, &encoded_snapshot)?;
+            pins.insert(pin.position, Pin { expires_at: pin.expires_at, encoded_snapshot, view });
+        }
+        let checkpoint = Checkpoint::new(&objects, view.clone(), stored.snapshot, &pins);
+        let mut state = State {
+            head_view: Arc::default(),
+            recent: RecentRecords::new(checkpoint_position),
+            schema: view.snapshot.get_schema().clone(),
+            schema_position: checkpoint_position,
+            vector_history: stored.vector_history,
+            last_write_position: stored.last_write_position,
+            pins,
+            cursors: CursorSnapshots::new(&context.counters.cursor_bytes),
+            failure: None,
+            run_count: view.snapshot.get_part_statistics().len(),
+            record_count: 0,
+            record_bytes: 0,
+            query_count: 0,
+            memtable: MemoryCharge::new(&context.counters.memtable_bytes),
+            indexes: MemoryCharge::new(&context.counters.index_bytes),
+            is_job_running: Default::default(),
+            view,
+        };
+        for (position, record) in records {
+            (state.advance_head(record.clone(), None))
+                .map_err(|cause| report_corrupt_record(*position, cause))?;
+        }
+        Ok(Self { context: context.clone(), objects, checkpoint, state })
+    }
+}
