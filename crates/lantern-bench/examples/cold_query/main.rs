@@ -51,6 +51,9 @@ struct Arguments {
     /// Leaves out the text side of the query.
     #[arg(long)]
     vector_only: bool,
+    /// Omits the exact search after each query, which times out on a large tenant.
+    #[arg(long)]
+    skip_recall: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -142,10 +145,15 @@ impl Workload {
 }
 
 /// Returns the GETs, the megabytes, the milliseconds and the recall of one query on a new process.
-async fn measure_query(owner: &Process, mut search: Value, is_released: bool) -> Result<[f64; 4]> {
+/// A skipped recall is NaN.
+async fn measure_query(
+    owner: &Process,
+    mut search: Value,
+    arguments: &Arguments,
+) -> Result<[f64; 4]> {
     let measure_open = async {
         // This request takes the open and one barrier, and reads no run.
-        if !is_released {
+        if !arguments.release {
             owner.send_request(TenantOperation::ListSnapshots, Vec::new()).await?;
         }
         Ok(Instant::now())
@@ -155,7 +163,8 @@ async fn measure_query(owner: &Process, mut search: Value, is_released: bool) ->
     };
     let (open_time, (ids, end_time, reads)) = futures::try_join!(measure_open, query)?;
     search["vector"]["exact"] = true.into();
-    let exact_ids = owner.find_ids(&search).await?;
+    let exact_ids =
+        if arguments.skip_recall { Vec::new() } else { owner.find_ids(&search).await? };
     let found_count = exact_ids.iter().filter(|id| ids.contains(id)).count();
     Ok([
         reads.get_count as f64,
@@ -170,6 +179,9 @@ fn print_summary(mut samples: Vec<[f64; 4]>) {
     for (column, name) in ["GETs", "MB", "ms", "Recall@10"].into_iter().enumerate() {
         samples.sort_by(|left, right| left[column].total_cmp(&right[column]));
         let mean = samples.iter().map(|sample| sample[column]).sum::<f64>() / samples.len() as f64;
+        if mean.is_nan() {
+            continue;
+        }
         let [minimum, median, maximum] =
             [0, samples.len() / 2, samples.len() - 1].map(|index| samples[index][column]);
         println!("| {name} | {mean:.3} | {minimum:.1} | {median:.1} | {maximum:.1} |");
@@ -214,7 +226,7 @@ async fn main() -> Result<()> {
         owner.process.kill();
         owner = Process::start(&store, sample_index).await?;
         let search = workload.generate_search(arguments.vector_only);
-        samples.push(measure_query(&owner, search, arguments.release).await?);
+        samples.push(measure_query(&owner, search, &arguments).await?);
     }
     print_summary(samples);
     Ok(())
