@@ -74,7 +74,7 @@ impl Node {
     /// Probes the bucket's conditional writes, joins the cluster and starts the background tasks.
     /// Peers send messages as soon as the node has joined, so bind the listener first.
     pub async fn start(
-        options: NodeOptions,
+        mut options: NodeOptions,
         runtime: Runtime,
         bucket: Bucket,
         transport: Arc<dyn PeerTransport>,
@@ -87,6 +87,8 @@ impl Node {
             disk_limit: options.cache_limit,
         };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
+        let disk_limit = options.cache_directory.as_ref().map(|_| options.cache_limit);
+        options.tenant.cache_capacity_bytes = disk_limit.unwrap_or(memory.get_cache_limit());
         let tenant_options = memory.limit_tenant_options(options.tenant.clone());
         let identity = NodeIdentity {
             address: options.advertise_url.clone(),

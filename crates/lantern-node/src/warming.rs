@@ -103,8 +103,6 @@ impl Node {
 
     /// Returns the size of the tier that holds whole objects.
     pub(crate) fn get_cache_capacity(&self) -> u64 {
-        let options = &self.0.options;
-        let disk_limit = options.cache_directory.as_ref().map(|_| options.cache_limit);
-        disk_limit.unwrap_or(self.0.memory.get_cache_limit())
+        self.0.options.tenant.cache_capacity_bytes
     }
 }

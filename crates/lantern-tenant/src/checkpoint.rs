@@ -15,11 +15,12 @@ use lantern_runtime::{AbortOnDrop, Pool};
 use lantern_snapshot::{PartId, PartKind, PartStatistics};
 
 use crate::{
-    TenantError,
+    TenantContext, TenantError,
     checkpoint_state::CheckpointState,
     compaction::reserve_parts,
     engine::{Engine, Job, State, View},
     error::Result,
+    merge_schedule::MergeSchedule,
     objects::{ObjectRegistry, ObjectSet},
     pins::Pin,
 };
@@ -41,12 +42,14 @@ pub(crate) struct Checkpoint {
     pub unmergeable_parts: BTreeSet<PartId>,
     /// The number of background merges that are running.
     pub merge_count: usize,
+    pub schedule: MergeSchedule,
     /// When the present memtable began to fill.
     memtable_start_time: Duration,
 }
 
 impl Checkpoint {
     pub fn new(
+        context: &TenantContext,
         registry: &ObjectRegistry,
         view: View,
         encoded_snapshot: Bytes,
@@ -56,6 +59,7 @@ impl Checkpoint {
             linked_objects: hold_manifest_objects(registry, &view.objects, pins),
             encoded: Some((encoded_snapshot, view.objects.clone())),
             memtable_start_time: view.snapshot.get_store().runtime.now(),
+            schedule: MergeSchedule::new(context, &view),
             view,
             is_published: true,
             new_objects: Vec::new(),
@@ -65,6 +69,7 @@ impl Checkpoint {
     }
 
     pub fn set_view(&mut self, view: View) {
+        self.schedule.record_runs(&view);
         self.new_objects.push(view.objects.clone());
         (self.view, self.encoded, self.is_published) = (view, None, false);
     }
@@ -152,6 +157,7 @@ impl Engine {
             if view.get_position() == checkpoint.view.get_position() {
                 return Ok(());
             }
+            checkpoint.schedule.record_checkpoint(view.record_bytes - checkpoint.view.record_bytes);
             let parts = view.snapshot.get_part_statistics();
             let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
             let (options, now) = (&self.context.options, self.get_runtime().now());
@@ -165,7 +171,8 @@ impl Engine {
             let mut groups = group_parts(memory_parts, run_bytes.max(options.checkpoint_run_bytes));
             let mut merged_runs = Vec::new();
             if let [group] = &mut groups[..] {
-                merged_runs = self.select_inline_runs(&parts, checkpoint);
+                merged_runs =
+                    self.select_inline_runs(&parts, checkpoint, options.max_inline_merge_bytes);
                 group.extend(&merged_runs);
             }
             let _reservation = reserve_parts(&view, &groups.concat())?;
@@ -241,7 +248,9 @@ impl Engine {
         let position = self.log.close_admission();
         self.log.wait_confirmed(position).await?;
         let mut checkpoint = self.checkpoint.lock().await;
-        // Commits are waiting for the next owner, so the builds are as parallel as they can be.
+        // Commits are waiting for the next owner, so the builds are as parallel as they can be,
+        // and include no merge.
+        checkpoint.schedule.defer_merges();
         checkpoint.memtable_start_time = self.get_runtime().now();
         self.flush_memtable(&mut checkpoint).await?;
         let pins = self.get_unexpired_pins();

@@ -153,7 +153,7 @@ impl Engine {
         for part in parts.iter().filter(|part| part.kind == PartKind::Stored) {
             let size = RunSize::estimate(part, cutoff_ms);
             if part.is_reserved || checkpoint.unmergeable_parts.contains(&part.id) {
-                other_live_bytes += if size.has_only_requests { 0 } else { size.live_bytes };
+                other_live_bytes += size.get_live_data_bytes();
             } else {
                 part_ids.push(part.id);
                 sizes.push(size);
@@ -162,21 +162,28 @@ impl Engine {
         (part_ids, sizes, other_live_bytes)
     }
 
-    /// Returns the runs that a checkpoint of `parts` should merge with the memtable.
+    /// Returns the runs that a checkpoint of `parts` should merge with the memtable, up to
+    /// `max_bytes` of live data.
     pub fn select_inline_runs(
         &self,
         parts: &[PartStatistics],
         checkpoint: &Checkpoint,
+        max_bytes: u64,
     ) -> Vec<PartId> {
-        let options = &self.context.options;
         let (part_ids, sizes, other_live_bytes) = self.list_candidates(parts, checkpoint);
+        // A tenant that is never open for long still needs a bound on its runs.
+        if self.are_merges_deferred(checkpoint)
+            && sizes.len() < self.context.options.max_run_count / 8
+        {
+            return Vec::new();
+        }
         let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored);
         let memtable_bytes = memory_parts.map(|part| RunSize::estimate(part, 0).live_bytes).sum();
-        let indexes = options.compaction.select_inline_runs(
+        let indexes = self.get_policy(checkpoint).select_inline_runs(
             &sizes,
             other_live_bytes,
             memtable_bytes,
-            options.max_inline_merge_bytes,
+            max_bytes,
         );
         indexes.into_iter().map(|index| part_ids[index]).collect()
     }
@@ -187,11 +194,13 @@ impl Engine {
         while checkpoint.merge_count < options.max_merge_count {
             let parts = checkpoint.view.snapshot.get_part_statistics();
             let (part_ids, sizes, other_live_bytes) = self.list_candidates(&parts, checkpoint);
-            let indexes = options.compaction.select_runs(&sizes, other_live_bytes);
+            let indexes = self.get_policy(checkpoint).select_runs(&sizes, other_live_bytes);
             // A small merge waits for the next checkpoint, which does it without more requests.
             let input_bytes: u64 =
                 indexes.iter().map(|&index| sizes[index].get_total_bytes()).sum();
-            let can_wait = input_bytes < options.max_inline_merge_bytes / 2
+            let is_small = input_bytes < options.max_inline_merge_bytes / 2;
+            let can_wait = (is_small && !self.is_idle(checkpoint)
+                || self.are_merges_deferred(checkpoint))
                 && parts.len() < options.max_run_count / 2;
             if indexes.is_empty() || can_wait {
                 return;
@@ -204,9 +213,13 @@ impl Engine {
                 return;
             };
             checkpoint.merge_count += 1;
-            let (engine, view) = (self.clone(), checkpoint.view.clone());
+            let engine = self.clone();
             self.spawn_task(Pool::Query, async move {
+                let permit = engine.context.merge_permits.acquire().await;
+                // The newest view saves copying the rows that died while the merge waited.
+                let view = engine.checkpoint.lock().await.view.clone();
                 let result = engine.merge_runs(view, part_ids.clone()).await;
+                drop(permit);
                 let result = engine.verify_corruption(result).await;
                 let mut checkpoint = engine.checkpoint.lock().await;
                 checkpoint.merge_count -= 1;

@@ -10,7 +10,7 @@ use lantern_cache::Cache;
 use lantern_run::RunStore;
 use lantern_runtime::Runtime;
 use lantern_snapshot::Snapshot;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
     TenantOptions,
@@ -48,6 +48,7 @@ pub(crate) struct Counters {
     pub memtable_bytes: Arc<AtomicU64>,
     pub cursor_bytes: Arc<AtomicU64>,
     pub index_bytes: Arc<AtomicU64>,
+    pub run_bytes: Arc<AtomicU64>,
 }
 
 /// One tenant's share of a node-wide total. Dropping it removes the share.
@@ -88,6 +89,8 @@ pub struct TenantContext {
     pub(crate) options: Arc<TenantOptions>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) deletion_queue: DeletionQueue,
+    /// One for each background merge that may run on this node.
+    pub(crate) merge_permits: Arc<Semaphore>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
 }
 
@@ -106,7 +109,15 @@ impl TenantContext {
             counters.clone(),
         ));
         let store = RunStore { cache, runtime };
-        Self { store, options: Arc::new(options), counters, deletion_queue, flush_requests }
+        let merge_permits = Arc::new(Semaphore::new(options.max_node_merge_count));
+        Self {
+            store,
+            options: Arc::new(options),
+            counters,
+            deletion_queue,
+            merge_permits,
+            flush_requests,
+        }
     }
 
     /// Makes one attempt to delete the queued objects now, before the process exits.

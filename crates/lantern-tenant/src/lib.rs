@@ -18,6 +18,7 @@
 
 mod checkpoint;
 mod checkpoint_state;
+mod cleaning_threshold;
 mod collection;
 mod compaction;
 mod context;
@@ -26,6 +27,7 @@ mod engine;
 mod error;
 mod evaluation;
 mod fingerprint;
+mod merge_schedule;
 mod objects;
 mod options;
 mod pins;

@@ -24,6 +24,16 @@ pub struct TenantOptions {
     pub max_run_count: usize,
     /// The number of background merges that one tenant runs at once.
     pub max_merge_count: usize,
+    /// The same for all tenants of a node. It bounds the buffers and the cache space of merges.
+    pub max_node_merge_count: usize,
+    /// A tenant that is opened with runs starts no merge for this long, because the runs are not
+    /// cached and its first queries need the network.
+    pub initial_merge_delay: Duration,
+    /// A tenant that has had no record for one to 2.5 times this delay is cleaned down to the
+    /// policy's `settled_dead_fraction`. It must be well below the node's idle timeout.
+    pub settle_delay: Duration,
+    /// The size of the cache of runs, which the node sets. Dead bytes may use only what live bytes leave free.
+    pub cache_capacity_bytes: u64,
     /// Confirmed records are applied in the background once this many are waiting, which bounds
     /// the work that the next read has to do.
     pub apply_record_count: usize,
@@ -59,6 +69,10 @@ impl Default for TenantOptions {
             max_inline_merge_bytes: 16 << 20,
             max_run_count: 128,
             max_merge_count: 6,
+            max_node_merge_count: 8,
+            initial_merge_delay: Duration::from_secs(30),
+            settle_delay: Duration::from_secs(30),
+            cache_capacity_bytes: u64::MAX,
             apply_record_count: 512,
             freeze_row_count: 2500,
             compaction: CompactionPolicy::default(),

@@ -7,6 +7,7 @@
 //! - **Cleaning** bounds space. While the tenant as a whole has too many dead bytes, the run with
 //!   the highest dead fraction is rewritten. A threshold for the tenant lets old runs become much
 //!   emptier than a threshold for each run would, which makes each reclaimed byte cheaper.
+//!   Much smaller runs join the merge, which saves them a tiering merge of their own.
 //!
 //! Runs that hold only request ids are a class of their own. Ids outlive rows by far, so counting
 //! them as live data would hide dead rows, and merging them with rows would copy them for ever.
@@ -16,6 +17,9 @@ use lantern_snapshot::PartStatistics;
 /// The typical size of an edge in both of its tables.
 const EDGE_BYTES: u64 = 40;
 
+/// A tenant with a higher dead fraction is tiered by `churn_growth_factor`.
+const MIN_CHURN_DEAD_FRACTION: f64 = 0.02;
+
 /// The size of one run, as the policy sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RunSize {
@@ -23,6 +27,8 @@ pub(crate) struct RunSize {
     pub live_bytes: u64,
     /// Bytes that a merge would reclaim.
     pub dead_bytes: u64,
+    /// The share of `live_bytes` that request ids take.
+    pub live_request_bytes: u64,
     /// Whether the run has neither rows nor edges.
     pub has_only_requests: bool,
 }
@@ -51,21 +57,33 @@ impl RunSize {
             // The size of a dropped field is unknown. This share has the run rewritten soon.
             dead_bytes += scale(data_bytes - dead_bytes, 1, 3);
         }
+        let mut live_request_bytes = summary.request_bytes;
         if let Some((oldest_ms, newest_ms)) = summary.request_time_range_ms {
             let expired_ms = request_cutoff_ms.saturating_sub(oldest_ms);
-            dead_bytes +=
+            let expired_bytes =
                 scale(summary.request_bytes, expired_ms, newest_ms.saturating_sub(oldest_ms));
+            dead_bytes += expired_bytes;
+            live_request_bytes = live_request_bytes.saturating_sub(expired_bytes);
         }
         let has_only_requests = summary.row_count == 0 && summary.edge_count == 0;
         Self {
             live_bytes: summary.byte_count.saturating_sub(dead_bytes),
             dead_bytes,
+            live_request_bytes,
             has_only_requests,
         }
     }
 
     pub fn get_total_bytes(&self) -> u64 {
         self.live_bytes + self.dead_bytes
+    }
+
+    /// Returns the size of the live rows and edges.
+    pub fn get_live_data_bytes(&self) -> u64 {
+        match self.has_only_requests {
+            true => 0,
+            false => self.live_bytes.saturating_sub(self.live_request_bytes),
+        }
     }
 
     fn get_dead_fraction(&self) -> f64 {
@@ -78,21 +96,29 @@ impl RunSize {
 pub struct CompactionPolicy {
     /// A tiering merge writes at least this many times the live bytes of its largest input.
     pub growth_factor: f64,
+    /// Replaces `growth_factor` in a tenant whose rows are overwritten or deleted. Cleaning will
+    /// rewrite its runs anyway, so a tiering merge lowers the run count only until then.
+    pub churn_growth_factor: f64,
     /// Runs below this size count as this size: their PUT costs more than their bytes.
     pub min_run_bytes: u64,
     /// Tiering never writes a run above this size, which bounds the duration of one merge.
     pub max_run_bytes: u64,
-    /// The highest tolerated ratio of dead bytes to all bytes of the tenant.
+    /// The ratio of dead bytes to all bytes above which a tenant that is being written is cleaned.
     pub max_dead_fraction: f64,
+    /// The same for an idle tenant, and on a node whose cache is full. A run without dead bytes is
+    /// about 1.22 times its data, so 0.18 bounds the stored bytes to 1.5 times the data.
+    pub settled_dead_fraction: f64,
 }
 
 impl Default for CompactionPolicy {
     fn default() -> Self {
         Self {
             growth_factor: 4.0,
+            churn_growth_factor: 8.0,
             min_run_bytes: 32 << 10,
             max_run_bytes: 4 << 30,
-            max_dead_fraction: 0.18,
+            max_dead_fraction: 0.29,
+            settled_dead_fraction: 0.18,
         }
     }
 }
@@ -104,9 +130,18 @@ impl CompactionPolicy {
         for (has_only_requests, other_live_bytes) in [(false, other_live_bytes), (true, 0)] {
             let is_candidate = |index: &usize| runs[*index].has_only_requests == has_only_requests;
             let candidates: Vec<usize> = (0..runs.len()).filter(is_candidate).collect();
-            let mut selected = self.select_for_cleaning(runs, candidates.clone(), other_live_bytes);
+            let mut tenant_size = RunSize { live_bytes: other_live_bytes, ..Default::default() };
+            for &index in &candidates {
+                let run = &runs[index];
+                tenant_size.live_bytes +=
+                    if has_only_requests { run.live_bytes } else { run.get_live_data_bytes() };
+                tenant_size.dead_bytes += run.dead_bytes;
+            }
+            let mut selected = self.select_for_cleaning(runs, candidates.clone(), tenant_size);
             if selected.is_empty() {
-                selected = self.select_for_tiering(runs, candidates);
+                selected = self.select_for_tiering(runs, candidates, tenant_size);
+            } else {
+                self.add_small_runs(runs, candidates, &mut selected);
             }
             if !selected.is_empty() {
                 return selected;
@@ -140,7 +175,16 @@ impl CompactionPolicy {
         }
     }
 
-    fn select_for_tiering(&self, runs: &[RunSize], mut indexes: Vec<usize>) -> Vec<usize> {
+    fn select_for_tiering(
+        &self,
+        runs: &[RunSize],
+        mut indexes: Vec<usize>,
+        tenant_size: RunSize,
+    ) -> Vec<usize> {
+        let growth_factor = match tenant_size.get_dead_fraction() > MIN_CHURN_DEAD_FRACTION {
+            true => self.churn_growth_factor,
+            false => self.growth_factor,
+        };
         indexes.sort_by_key(|&index| runs[index].live_bytes);
         let mut total_bytes = 0;
         let mut selected_count = 0;
@@ -150,7 +194,7 @@ impl CompactionPolicy {
             if total_bytes > self.max_run_bytes {
                 break;
             }
-            if total_bytes as f64 >= self.growth_factor * run_bytes as f64 {
+            if total_bytes as f64 >= growth_factor * run_bytes as f64 {
                 selected_count = count;
             }
         }
@@ -162,13 +206,8 @@ impl CompactionPolicy {
         &self,
         runs: &[RunSize],
         mut indexes: Vec<usize>,
-        other_live_bytes: u64,
+        mut tenant_size: RunSize,
     ) -> Vec<usize> {
-        let mut tenant_size = RunSize { live_bytes: other_live_bytes, ..Default::default() };
-        for &index in &indexes {
-            tenant_size.live_bytes += runs[index].live_bytes;
-            tenant_size.dead_bytes += runs[index].dead_bytes;
-        }
         indexes.sort_by(|&left, &right| {
             runs[right].get_dead_fraction().total_cmp(&runs[left].get_dead_fraction())
         });
@@ -185,6 +224,21 @@ impl CompactionPolicy {
         }
         selected
     }
+
+    /// Adds to `selected` those of `indexes` that are `growth_factor` times smaller than it.
+    fn add_small_runs(&self, runs: &[RunSize], mut indexes: Vec<usize>, selected: &mut Vec<usize>) {
+        let mut output_bytes: u64 = selected.iter().map(|&index| runs[index].live_bytes).sum();
+        let max_small_bytes = (output_bytes as f64 / self.growth_factor) as u64;
+        indexes.retain(|index| !selected.contains(index));
+        indexes.sort_by_key(|&index| runs[index].live_bytes);
+        for index in indexes {
+            output_bytes += runs[index].live_bytes;
+            if runs[index].live_bytes > max_small_bytes || output_bytes > self.max_run_bytes {
+                break;
+            }
+            selected.push(index);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -194,7 +248,7 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     fn create_run(live_bytes: u64, dead_bytes: u64) -> RunSize {
-        RunSize { live_bytes, dead_bytes, has_only_requests: false }
+        RunSize { live_bytes, dead_bytes, ..Default::default() }
     }
 
     /// Starts from one run of `initial_bytes`, and checkpoints 1 MiB 2,000 times, of which
@@ -245,6 +299,32 @@ mod tests {
         let requests = RunSize { has_only_requests: true, ..create_run(100 * MIB, 0) };
         let runs = [requests, create_run(MIB, MIB), create_run(MIB, 0)];
         assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), [1]);
+    }
+
+    #[test]
+    fn request_ids_in_a_run_of_rows_do_not_hide_its_dead_rows() {
+        let run = create_run(3 * MIB, MIB);
+        assert!(CompactionPolicy::default().select_runs(&[run], 0).is_empty());
+        let run = RunSize { live_request_bytes: MIB, ..run };
+        assert_eq!(CompactionPolicy::default().select_runs(&[run], 0), [0]);
+    }
+
+    #[test]
+    fn cleaning_includes_only_much_smaller_runs() {
+        let runs = [create_run(40 * MIB, 40 * MIB), create_run(11 * MIB, 0), create_run(MIB, 0)];
+        assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), [0, 2]);
+    }
+
+    #[test]
+    fn tiering_waits_for_more_runs_under_churn() {
+        let count_selected = |run_count, dead_bytes| {
+            let runs = vec![create_run(10 * MIB, dead_bytes); run_count];
+            CompactionPolicy::default().select_runs(&runs, 0).len()
+        };
+        assert_eq!(
+            [count_selected(4, 0), count_selected(7, MIB), count_selected(8, MIB)],
+            [4, 0, 8]
+        );
     }
 
     #[test]

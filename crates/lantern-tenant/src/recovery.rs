@@ -150,7 +150,7 @@ impl RestoredState {
             let view = View::open(context, &objects, pin.position, &encoded_snapshot)?;
             pins.insert(pin.position, Pin { expires_at: pin.expires_at, encoded_snapshot, view });
         }
-        let checkpoint = Checkpoint::new(&objects, view.clone(), stored.snapshot, &pins);
+        let checkpoint = Checkpoint::new(context, &objects, view.clone(), stored.snapshot, &pins);
         let mut state = State {
             head_view: Arc::default(),
             recent: RecentRecords::new(checkpoint_position),

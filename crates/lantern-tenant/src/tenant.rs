@@ -67,6 +67,7 @@ impl Tenant {
         let engine = recovery.finish(log)?;
         let has_records = engine.state.lock().record_count > 0;
         engine.start_expiry(&mut engine.state.lock());
+        engine.start_settling();
         if !is_new {
             engine.start_orphan_collection();
         }

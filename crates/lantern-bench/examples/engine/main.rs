@@ -76,6 +76,12 @@ struct Arguments {
     /// The compaction policy's `growth_factor`.
     #[arg(long)]
     growth_factor: Option<f64>,
+    /// The compaction policy's `churn_growth_factor`.
+    #[arg(long)]
+    churn_growth_factor: Option<f64>,
+    /// The size of the disk cache, which is in a temporary directory.
+    #[arg(long, default_value_t = 40)]
+    cache_gib: u64,
     /// The compaction policy's `max_dead_fraction`.
     #[arg(long)]
     max_dead_fraction: Option<f64>,
@@ -125,12 +131,15 @@ fn create_node_options(arguments: &Arguments, cache_directory: &Path) -> NodeOpt
     let mut options = NodeOptions {
         layout: Layout::Shared,
         cache_directory: Some(cache_directory.to_owned()),
+        cache_limit: arguments.cache_gib << 30,
         ..Default::default()
     };
     options.tenant.freeze_row_count =
         arguments.freeze_rows.unwrap_or(options.tenant.freeze_row_count);
     let policy = &mut options.tenant.compaction;
     policy.growth_factor = arguments.growth_factor.unwrap_or(policy.growth_factor);
+    policy.churn_growth_factor =
+        arguments.churn_growth_factor.unwrap_or(policy.churn_growth_factor);
     policy.max_dead_fraction = arguments.max_dead_fraction.unwrap_or(policy.max_dead_fraction);
     for bytes in [
         &mut policy.min_run_bytes,
@@ -140,6 +149,7 @@ fn create_node_options(arguments: &Arguments, cache_directory: &Path) -> NodeOpt
         &mut options.tenant.max_inline_merge_bytes,
         &mut options.tenant.freeze_row_count,
         &mut options.max_tail_bytes,
+        &mut options.cache_limit,
     ] {
         *bytes /= u64::from(arguments.scale_down);
     }

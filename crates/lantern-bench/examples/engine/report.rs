@@ -172,13 +172,18 @@ pub fn print_settling(start: &Sample, idle_samples: &[Sample]) {
     // A released tenant is missing from the metrics, but its request ids are still stored.
     let mut request_id_bytes = 0;
     for sample in idle_samples {
-        request_id_bytes = sample.metrics.runs.request_id_bytes.max(request_id_bytes);
+        let runs = sample.metrics.runs;
+        request_id_bytes = runs.request_id_bytes.max(request_id_bytes);
         println!(
-            "idle at {} s: uploaded/committed {:.2}, stored/live {:.2}, with request ids {:.2}",
+            "idle at {} s: uploaded/committed {:.2}, stored/live {:.2}, with request ids {:.2}; \
+             open tenants have {} runs, run bytes/live {:.2}, dead bytes/live {:.2}",
             sample.time.as_secs(),
             sample.compute_upload_ratio(start),
             sample.compute_stored_ratio(request_id_bytes),
             sample.compute_stored_ratio(0),
+            runs.run_count,
+            (runs.run_bytes - runs.request_id_bytes) as f64 / sample.live_bytes as f64,
+            runs.dead_bytes as f64 / sample.live_bytes as f64,
         );
     }
 }

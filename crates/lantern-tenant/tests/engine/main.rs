@@ -4,6 +4,7 @@ mod cases;
 mod corruption;
 mod graph;
 mod maintenance;
+mod merge_schedule;
 mod model;
 mod query_limits;
 mod reads;

@@ -1,5 +1,7 @@
 //! Checkpoints, merges, collection, release and deletion.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use lantern_api::*;
 use lantern_bucket::FaultProfile;
@@ -59,7 +61,9 @@ async fn churn_keeps_runs_and_space_bounded_and_answers_exact() {
 
 #[tokio::test(start_paused = true)]
 async fn small_checkpoint_costs_two_puts_even_when_it_merges() {
-    let owner = Owner::create().await;
+    // Settling would write the checkpoints before the test does.
+    let options = TenantOptions { settle_delay: Duration::from_secs(3600), ..Default::default() };
+    let owner = Owner::create_with(options).await;
     // Without latency there are no hedged requests.
     owner.client.set_profile(FaultProfile::NONE);
     for revision in 0..12 {
@@ -141,7 +145,7 @@ async fn idle_tenant_makes_no_requests() {
 async fn release_saves_commits_in_flight_and_admits_no_more() {
     let owner = Owner::create().await;
     let late_commit = async {
-        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        tokio::time::sleep(Duration::from_millis(5)).await;
         owner.send(json!({"operations": []})).await
     };
     let (_, released, late) =

@@ -1,0 +1,86 @@
+//! When merges start: after the initial delay, within the cache's capacity, and once idle.
+
+use std::time::Duration;
+
+use lantern_tenant::{CompactionPolicy, TenantOptions};
+use serde_json::json;
+
+use crate::support::*;
+
+/// Returns an owner with one run of 100 rows, of which 40 are deleted but not checkpointed.
+async fn create_owner_with_dead_rows(options: TenantOptions) -> Owner {
+    let compaction = CompactionPolicy { max_dead_fraction: 0.7, ..Default::default() };
+    let owner = Owner::create_with(TenantOptions { compaction, ..options }).await;
+    let create_row = |index| {
+        let padding: String =
+            (0..60).map(|_| format!("{:016x}", owner.get_runtime().random_u64())).collect();
+        upsert(&format!("{index:04}"), json!({"padding": padding}))
+    };
+    owner.commit((0..100).map(create_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let deletions = (0..40).map(|index| json!({"op": "delete", "id": format!("{index:04}")}));
+    owner.commit(deletions.collect()).await;
+    owner
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_rows_stay_while_commits_arrive_and_are_reclaimed_once_idle() {
+    // A limit of 0 leaves the merge to the background.
+    for max_inline_merge_bytes in [0, 16 << 20] {
+        let options = TenantOptions { max_inline_merge_bytes, ..Default::default() };
+        let owner = create_owner_with_dead_rows(options).await;
+        owner.tenant.checkpoint().await.unwrap();
+        let keys = owner.list_run_keys();
+        for _ in 0..10 {
+            owner.commit(json!([])).await;
+            sleep_seconds(20).await;
+        }
+        assert!(owner.tenant.get_statistics().dead_bytes > 0);
+        assert_eq!(owner.list_run_keys(), keys);
+
+        sleep_seconds(70).await;
+        let statistics = owner.tenant.get_statistics();
+        assert_eq!((statistics.dead_bytes, statistics.row_count), (0, 60));
+        assert_eq!(owner.list_run_keys().len(), statistics.run_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_cache_lowers_the_cleaning_threshold() {
+    let options = TenantOptions { cache_capacity_bytes: 1000, ..Default::default() };
+    let owner = create_owner_with_dead_rows(options).await;
+    owner.tenant.checkpoint().await.unwrap();
+    assert_eq!(owner.tenant.get_statistics().dead_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_and_first_checkpoint_of_a_successor_do_not_merge() {
+    let owner = Owner::create().await;
+    owner.write_rows(20, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner.write_rows(19, 2).await;
+    owner.tenant.release().await.unwrap();
+    let successor = owner.take_over().await;
+    assert_eq!(successor.tenant.get_statistics().run_count, 2);
+
+    successor.write_rows(18, 3).await;
+    successor.tenant.checkpoint().await.unwrap();
+    tokio::time::sleep(TenantOptions::default().initial_merge_delay - Duration::from_secs(5)).await;
+    assert_eq!(successor.tenant.get_statistics().run_count, 3);
+
+    sleep_seconds(60).await;
+    let statistics = successor.tenant.get_statistics();
+    assert_eq!((statistics.run_count, statistics.dead_bytes, statistics.row_count), (2, 0, 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_count_is_bounded_if_every_epoch_is_shorter_than_the_initial_delay() {
+    let mut owner = Owner::create().await;
+    for revision in 0..40 {
+        owner.write_rows(2, revision).await;
+        owner.commit(json!([upsert(&format!("row-{revision}"), json!({}))])).await;
+        owner.tenant.release().await.unwrap();
+        owner = owner.take_over().await;
+        assert!(owner.tenant.get_statistics().run_count <= 16);
+    }
+}
