@@ -11,8 +11,9 @@ use crate::CompactionPolicy;
 const MAX_THRESHOLD_JITTER: f64 = 0.2;
 
 /// As the node's runs grow from the first to the second fraction of its cache, the threshold falls
-/// to `settled_dead_fraction`. The rest of the cache is for the outputs of running merges.
-const CACHE_FILL_RANGE: [f64; 2] = [0.8, 0.95];
+/// to `settled_dead_fraction`. The rest of the cache is for the outputs of running merges and for
+/// the tenants of a failed node.
+const CACHE_FILL_RANGE: [f64; 2] = [0.7, 0.78];
 
 /// A tenant whose live bytes are at most this many times the records of one checkpoint keeps
 /// `settled_dead_fraction`: even a full rewrite in each checkpoint uploads only this multiple.
@@ -67,8 +68,8 @@ mod tests {
             ..Default::default()
         };
         for (conditions, expected_fraction) in [
-            (TenantConditions { cache_fill: 0.8, ..busy }, 0.3),
-            (TenantConditions { cache_fill: 0.875, ..busy }, 0.24),
+            (TenantConditions { cache_fill: 0.7, ..busy }, 0.3),
+            (TenantConditions { cache_fill: 0.74, ..busy }, 0.24),
             (TenantConditions { cache_fill: 3.0, ..busy }, 0.18),
             (TenantConditions { is_idle: true, jitter: 1.0, ..busy }, 0.18),
             (TenantConditions { jitter: -1.0, ..busy }, 0.24),
