@@ -23,6 +23,8 @@ pub enum Priority {
     Query,
     /// Checkpoints.
     Checkpoint,
+    /// Downloads that fill a cache for later reads.
+    Warming,
     /// Compaction and garbage collection.
     Background,
 }
@@ -79,8 +81,13 @@ impl Bucket {
 
     /// Says whether the node lacked CPU time in the last `duration`, about 50 ms. From the first
     /// call on, merges and cache warming are slowed down until that is rare.
-    pub fn record_congestion_sample(&self, duration: Duration, is_congested: bool) {
-        self.0.pacer.add_sample(self.0.runtime.now(), duration, is_congested);
+    pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
+        self.0.pacer.add_sample(self.0.runtime.now(), duration, is_starved);
+    }
+
+    /// Holds back the large transfers of merges for `duration`.
+    pub fn pause_merges(&self, duration: Duration) {
+        self.0.pacer.pause_merges(self.0.runtime.now() + duration);
     }
 
     /// Reads a whole object; `None` means that the key does not exist.
@@ -109,17 +116,6 @@ impl Bucket {
     ) -> Result<Option<Object>, BucketError> {
         let operation = describe_range_read(key, &range, priority);
         self.run_once(operation, self.send_get(key, Some(range))).await
-    }
-
-    /// Reads the metadata of an object; `None` means that the key does not exist.
-    pub async fn head(
-        &self,
-        key: &str,
-        priority: Priority,
-    ) -> Result<Option<ObjectMetadata>, BucketError> {
-        let operation = Operation { kind: RequestKind::Head, key, priority, size: 0 };
-        self.run_with_retries(operation, || self.send(operation.kind, self.0.backend.head(key)))
-            .await
     }
 
     /// Reads one page of a listing. Listings lag, so safety must never depend on one.

@@ -22,7 +22,7 @@ const MIN_BYTES_PER_SECOND: f64 = 32e6;
 const MIN_LOG_RATE_FACTOR: f64 = 2.5;
 const LOG_RATE_AVERAGING_TIME: Duration = Duration::from_secs(2);
 
-/// With these factors, the rate settles where about 3% of the samples are congested.
+/// With these factors, the rate settles where about 3% of the samples are starved.
 const DECREASE_FACTOR: f64 = 0.7;
 const INCREASE_FACTOR: f64 = 1.012;
 
@@ -35,6 +35,7 @@ struct State {
     log_bytes: u64,
     /// The rate rises only until this time, while it delays a transfer.
     wait_end_time: Duration,
+    merge_pause_end_time: Duration,
 }
 
 impl State {
@@ -46,7 +47,7 @@ impl State {
 #[derive(Default)]
 pub(crate) struct Pacer {
     state: Mutex<State>,
-    /// The time of the next transfer of merges, and of the next download at checkpoint priority.
+    /// The time of the next transfer of merges, and of warming.
     next_start_times: [tokio::sync::Mutex<Duration>; 2],
 }
 
@@ -60,7 +61,7 @@ impl Pacer {
             }
             _ if operation.size < MIN_PACED_BYTES => return,
             (Priority::Background, _) => 0,
-            (Priority::Checkpoint, false) => 1,
+            (Priority::Warming, _) => 1,
             _ => return,
         };
         let mut next_start_time = self.next_start_times[queue_index].lock().await;
@@ -69,16 +70,26 @@ impl Pacer {
             self.state.lock().extend_wait(*next_start_time);
             sleep(delay).await;
         }
+        if operation.priority == Priority::Background {
+            let pause = self.state.lock().merge_pause_end_time.saturating_sub(runtime.now());
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+        }
         let rate = self.state.lock().bytes_per_second.unwrap_or(f64::INFINITY);
         *next_start_time = runtime.now() + Duration::from_secs_f64(operation.size as f64 / rate);
     }
 
-    pub(crate) fn add_sample(&self, now: Duration, duration: Duration, is_congested: bool) {
+    pub(crate) fn pause_merges(&self, end_time: Duration) {
+        self.state.lock().merge_pause_end_time = end_time;
+    }
+
+    pub(crate) fn add_sample(&self, now: Duration, duration: Duration, is_starved: bool) {
         let mut state = self.state.lock();
         let weight = duration.div_duration_f64(LOG_RATE_AVERAGING_TIME).min(1.0);
         state.log_bytes_per_second = state.log_bytes_per_second * (1.0 - weight)
             + std::mem::take(&mut state.log_bytes) as f64 / LOG_RATE_AVERAGING_TIME.as_secs_f64();
-        let factor = match (is_congested, state.wait_end_time + duration > now) {
+        let factor = match (is_starved, state.wait_end_time + duration > now) {
             (true, _) => DECREASE_FACTOR,
             (false, false) => 1.0,
             (false, true) => INCREASE_FACTOR,
@@ -96,8 +107,8 @@ mod tests {
     use super::*;
     use crate::RequestKind;
 
-    /// Offers unlimited downloads for 60 s to a node that is congested above `capacity`, and returns
-    /// their rate and the share of congested samples in the second half.
+    /// Offers unlimited downloads for 60 s to a node that is starved above `capacity`, and returns
+    /// their rate and the share of starved samples in the second half.
     async fn measure_downloads(capacity: f64, log_rate: f64) -> (f64, f64) {
         let (runtime, pacer, bytes) = (Runtime::new_simulated(1), Pacer::default(), Cell::new(0));
         let create_operation = |kind, priority, size| Operation { kind, key: "", priority, size };
@@ -123,20 +134,20 @@ mod tests {
         };
         pacer.add_sample(runtime.now(), interval, false);
         let rates = tokio::select! { rates = sample => rates, () = download => unreachable!() };
-        let congested_count = rates.iter().filter(|rate| **rate > capacity).count();
-        (rates.iter().sum::<f64>() / 600.0, congested_count as f64 / 600.0)
+        let starved_count = rates.iter().filter(|rate| **rate > capacity).count();
+        (rates.iter().sum::<f64>() / 600.0, starved_count as f64 / 600.0)
     }
 
     #[tokio::test(start_paused = true)]
     async fn rate_settles_below_the_capacity() {
         for capacity in [100e6, 400e6] {
-            let (rate, congested_share) = measure_downloads(capacity, 0.0).await;
-            assert!(rate > 0.6 * capacity && congested_share < 0.05, "{rate} {congested_share}");
+            let (rate, starved_share) = measure_downloads(capacity, 0.0).await;
+            assert!(rate > 0.6 * capacity && starved_share < 0.05, "{rate} {starved_share}");
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn merges_keep_up_with_the_log_under_lasting_congestion() {
+    async fn merges_keep_up_with_the_log_under_lasting_starvation() {
         let (rate, _) = measure_downloads(0.0, 40e6).await;
         assert!((90e6..110e6).contains(&rate), "{rate}");
     }

@@ -43,14 +43,14 @@ impl Priority {
         let (max_concurrency, delays_ms, throttle_threshold) = match self {
             Self::Log => (2048, [300, 10, 500, 0], 1.0),
             Self::Query => (256, [250, 10, 500, 500], 0.25),
-            Self::Checkpoint => (48, [1000, 50, 1000, 2000], 0.15),
+            Self::Checkpoint | Self::Warming => (48, [1000, 50, 1000, 2000], 0.15),
             Self::Background => (24, [2000, 200, 4000, 4000], 0.05),
         };
         let [hedge_delay, min_backoff, max_backoff, throttle_delay] =
             delays_ms.map(Duration::from_millis);
         let tolerated_latency_ms = match self {
             Self::Log => None,
-            Self::Query | Self::Checkpoint => Some(150),
+            Self::Query | Self::Checkpoint | Self::Warming => Some(150),
             Self::Background => Some(75),
         };
         Policy {
@@ -67,15 +67,14 @@ impl Priority {
 
 /// The limits of each priority, each indexed by [`RequestKind::is_write`].
 pub(crate) struct Permits {
-    requests: [[Semaphore; 2]; 4],
-    windows: [Option<[TransferWindow; 2]>; 4],
+    requests: [[Semaphore; 2]; 5],
+    windows: [Option<[TransferWindow; 2]>; 5],
 }
 
 impl Permits {
     pub(crate) fn new() -> Self {
-        let priorities =
-            [Priority::Log, Priority::Query, Priority::Checkpoint, Priority::Background];
-        let policies = priorities.map(Priority::get_policy);
+        use Priority::*;
+        let policies = [Log, Query, Checkpoint, Warming, Background].map(Priority::get_policy);
         Self {
             requests: (policies.each_ref())
                 .map(|policy| std::array::from_fn(|_| Semaphore::new(policy.max_concurrency))),

@@ -85,7 +85,7 @@ async fn operation_completes_soon_after_a_partition_heals_and_fails_if_it_does_n
     for seed in 0..20 {
         let (store, bucket) = open_bucket(FaultProfile::STANDARD, seed);
         store.set_connectivity(Connectivity::Unreachable);
-        let error = bucket.head("key", Priority::Log).await.unwrap_err();
+        let error = bucket.get("key", Priority::Log).await.unwrap_err();
         assert_eq!((error.get_kind(), error.key.as_str()), (ErrorKind::Timeout, "key"));
         assert!(bucket.get_health().attempts_since_success > 5);
         let heal = async {
@@ -109,7 +109,7 @@ async fn late_response_does_not_hide_a_loss_of_the_bucket() {
         sleep(Duration::from_millis(100)).await;
         store.set_connectivity(Connectivity::RequestsLost);
     };
-    assert_eq!(tokio::join!(bucket.head("key", Priority::Log), partition).0.unwrap(), None);
+    assert_eq!(tokio::join!(bucket.get("key", Priority::Log), partition).0.unwrap(), None);
     assert_eq!(bucket.get_health().time_since_success.as_secs(), 5);
 }
 

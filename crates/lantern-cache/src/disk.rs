@@ -254,7 +254,8 @@ impl DiskTier {
         let number = usage.next_file_number;
         usage.next_file_number += 1;
         let file = self.register_file(usage, object, number, charge);
-        let descriptor = Arc::new(File::create_new(self.format_path(&file, PARTIAL_EXTENSION))?);
+        let descriptor =
+            disable_readahead(File::create_new(self.format_path(&file, PARTIAL_EXTENSION))?);
         self.descriptors.insert(number, descriptor.clone());
         Ok((file, descriptor))
     }
@@ -306,7 +307,7 @@ impl DiskTier {
 
     fn open_descriptor(&self, file: &CachedFile) -> io::Result<Arc<File>> {
         self.descriptors.get_or_insert_with(&file.number, || {
-            File::options().read(true).write(true).open(self.get_path(file)).map(Arc::new)
+            File::options().read(true).write(true).open(self.get_path(file)).map(disable_readahead)
         })
     }
 
@@ -338,6 +339,13 @@ fn read_object_id(path: &Path, offset: u64) -> io::Result<u128> {
 
 fn get_page_indexes(range: &Range<u64>) -> Range<usize> {
     (range.start / PAGE_SIZE) as usize..range.end.div_ceil(PAGE_SIZE) as usize
+}
+
+/// Queries read scattered blocks, and merges ask for large ranges themselves.
+fn disable_readahead(file: File) -> Arc<File> {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    Arc::new(file)
 }
 
 #[cfg(target_os = "linux")]

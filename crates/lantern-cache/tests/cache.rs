@@ -233,3 +233,16 @@ async fn unusable_directory_leaves_a_working_cache() {
     object.assert_blocks(&cache, &[9], TRANSIENT).await;
     assert_eq!(fixture.count_downloads(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn demoted_object_is_evicted_before_an_older_one() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(250_000);
+    let objects = ["old", "demoted", "new"].map(|key| fixture.store_object(key, 10));
+    for object in &objects {
+        cache.demote_objects_except(["old".to_owned()].into()).await;
+        cache.insert_object(&object.handle, object.content.clone()).await;
+    }
+    let cached_sizes = objects.map(|object| cache.get_cached_bytes(object.handle.get_key()));
+    assert_eq!(cached_sizes, [102_400, 0, 102_400]);
+}

@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 
 /// A node accepts tenants up to the first share of its cache, and sheds them above the second.
-const ACCEPTED_FILL: f64 = 0.94;
-const TOLERATED_FILL: f64 = 0.97;
+/// The rest holds the output of running merges, and runs that await deletion.
+const ACCEPTED_FILL: f64 = 0.89;
+const TOLERATED_FILL: f64 = 0.92;
 
 /// If the caches of all nodes together are fuller than this, the two bounds above grow in
 /// proportion. So some node always has room, also when the data exceeds the caches.
-const MAX_MEAN_FILL: f64 = 0.9;
+const MAX_MEAN_FILL: f64 = 0.85;
 
 /// How a node's tenants, those on their way to it included, fit its cache.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,18 +125,18 @@ mod tests {
     #[test]
     fn downloads_are_shared_equally_among_the_nodes_with_room() {
         assert_eq!(count_moves(900, true, &[100, 500, 300]), [15, 15, 15]);
-        assert_eq!(count_moves(900, true, &[100, 910, 300]), [19, 3, 19]);
+        assert_eq!(count_moves(900, true, &[100, 860, 300]), [19, 3, 19]);
     }
 
     #[test]
     fn cached_tenants_move_only_until_the_rest_fits() {
-        assert_eq!(count_moves(960, false, &[100, 100]), [0, 0]);
-        assert_eq!(count_moves(1010, false, &[100, 100]), [2, 2]);
+        assert_eq!(count_moves(910, false, &[100, 100]), [0, 0]);
+        assert_eq!(count_moves(960, false, &[100, 100]), [2, 2]);
     }
 
     #[test]
     fn data_that_exceeds_all_caches_is_evened_out_but_not_moved_for_ever() {
         assert_eq!(count_moves(3000, false, &[3000, 3000]), [0, 0]);
-        assert_eq!(count_moves(3400, false, &[2600, 3000]), [9, 8]);
+        assert_eq!(count_moves(3400, false, &[2600, 3000]), [8, 8]);
     }
 }

@@ -29,6 +29,8 @@ const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
 
+const CPU_AVERAGING_TIME: Duration = Duration::from_secs(20);
+
 /// A node that has shed load to end an overload is not given it back for this long.
 const OVERLOAD_RETENTION: Duration = Duration::from_secs(300);
 
@@ -111,6 +113,7 @@ pub(crate) struct State {
     is_stopped: bool,
     load: u64,
     cache_usage: CacheUsage,
+    starved_share: f64,
     tasks: Vec<AbortOnDrop<()>>,
 }
 
@@ -236,6 +239,13 @@ impl Cluster {
         self.0.state.lock().overload_expiry = self.0.runtime.now() + OVERLOAD_RETENTION;
     }
 
+    /// Says whether this node lacked CPU time in the last `duration`.
+    pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
+        let weight = duration.div_duration_f64(CPU_AVERAGING_TIME).min(1.0);
+        let share = &mut self.0.state.lock().starved_share;
+        *share += (f64::from(u8::from(is_starved)) - *share) * weight;
+    }
+
     /// Sets the load that this node reports. All nodes must use the same unit.
     pub fn set_load(&self, load: u64) {
         self.0.state.lock().load = load;
@@ -278,6 +288,7 @@ impl Cluster {
             was_overloaded: now < state.overload_expiry,
             load: state.load,
             cache: state.cache_usage,
+            starved_percent: (state.starved_share * 100.0) as u64,
         }
     }
 

@@ -106,7 +106,7 @@ impl MemberList {
 }
 
 fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
-    (crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32).to_le_bytes()
+    crc_fast::crc32_iscsi(bytes).to_le_bytes()
 }
 
 /// Returns whether a stored member list has a supported format and a valid checksum.

@@ -40,6 +40,8 @@ pub struct PeerReport {
     /// The sum of its tenants' loads, in the unit given to [`Cluster::set_load`].
     pub load: u64,
     pub cache: CacheUsage,
+    /// The percentage of recent time in which it lacked CPU, which shows a slow machine.
+    pub starved_percent: u64,
 }
 
 impl PeerReport {

@@ -12,6 +12,9 @@ const MIN_SUCCESSOR_COUNT: usize = 3;
 const MAX_SUCCESSOR_COUNT: usize = 6;
 const RUN_BYTES_PER_SUCCESSOR: u64 = 2 << 30;
 
+/// As a successor, a node counts as this much busier for each percent of time that it lacked CPU.
+const STARVATION_PENALTY_PERCENT: u64 = 10;
+
 /// A node whose bucket requests have all been unanswered for this long has lost the bucket.
 const BUCKET_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -179,7 +182,9 @@ impl ClusterView {
         let mut candidates: Vec<_> =
             self.iterate_available().filter(|member| member.peer.id != local.id).collect();
         candidates.sort_by_cached_key(|member| {
-            let percent = 100 + rank_peer(&local.address, &member.peer) % 50;
+            let percent = 100
+                + rank_peer(&local.address, &member.peer) % 50
+                + member.report.starved_percent * STARVATION_PENALTY_PERCENT;
             (member.report.was_overloaded, (member.report.load + 1).saturating_mul(percent))
         });
         let run_bytes =

@@ -31,6 +31,7 @@ pub struct LogOptions {
     pub trim_interval: Duration,
     /// The most segment reads in flight for all recoveries. At 50 ms each, 1,200 segments take
     /// four rounds, and three successors together stay inside one second of S3's read limit.
+    /// A large segment counts once for each 80 KiB.
     pub max_tail_read_count: usize,
 }
 

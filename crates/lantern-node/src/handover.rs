@@ -22,6 +22,7 @@ use crate::{
 };
 
 /// A larger memtable is checkpointed before the move, while the tenant still serves requests.
+/// So is any of an uncached tenant, whose first checkpoint has to wait for downloads.
 const MAX_MOVED_MEMTABLE_BYTES: u64 = 4 << 20;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -183,7 +184,9 @@ impl Node {
             is_drain,
         });
         let is_accepted = matches!(self.call_peer(target, &message, &[]).await, Ok((true, _)));
-        if is_accepted && open.tenant.get_statistics().memtable_bytes > MAX_MOVED_MEMTABLE_BYTES {
+        let max_memtable_bytes =
+            if activity.is_mostly_uncached() && !is_drain { 0 } else { MAX_MOVED_MEMTABLE_BYTES };
+        if is_accepted && open.tenant.get_statistics().memtable_bytes > max_memtable_bytes {
             // After a failure or a timeout, the release has more to write.
             let _ = timeout(CHECKPOINT_TIMEOUT, open.tenant.checkpoint()).await;
         }

@@ -37,7 +37,7 @@ const SATURATED_SAMPLE_COUNT: u32 = 2;
 
 /// Merges and cache warming slow down at the first sign of saturation, long before commits are
 /// refused: one busy interval, or a timer that is this late.
-const MAX_UNCONGESTED_DELAY: Duration = Duration::from_millis(10);
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
 
 /// With fewer requests a second, the I/O pool is busy because other processes hold the cores or because of a
 /// short burst, and refusing requests would not help.
@@ -205,8 +205,9 @@ impl Node {
             let rate = (count - std::mem::replace(&mut request_count, count)) as f64
                 / duration.as_secs_f64();
             let is_saturated = io_sampler.sample_saturation(runtime, Pool::Io);
-            let is_congested = io_sampler.busy_sample_count > 0 || delay > MAX_UNCONGESTED_DELAY;
-            self.0.cache.get_bucket().record_congestion_sample(duration, is_congested);
+            let is_starved = io_sampler.busy_sample_count > 0 || delay > MAX_TIMER_DELAY;
+            self.0.cache.get_bucket().record_cpu_sample(duration, is_starved);
+            self.0.cluster.record_cpu_sample(duration, is_starved);
             if is_saturated {
                 self.0.cold_gate.record_saturation();
             }

@@ -23,7 +23,7 @@ const MAX_BATCH_TENANT_COUNT: usize = 16;
 
 /// Queried tenants are downloaded until they take this share of the cache. The rest is for merges
 /// and range reads, which would otherwise evict what has just been downloaded.
-const MAX_FILL_PERCENT: u64 = 97;
+const MAX_FILL_PERCENT: u64 = 92;
 
 impl Node {
     pub(crate) async fn run_warming(self) {

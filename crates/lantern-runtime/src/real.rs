@@ -11,9 +11,10 @@ use crate::{Backend, Pool, Runtime};
 /// of the bucket. More threads only add work stealing and wake-ups.
 const MAX_IO_THREAD_COUNT: usize = 8;
 
-/// Background threads get about a third of the CPU weight of the others when cores are contended.
-#[cfg(target_os = "linux")]
-const BACKGROUND_NICE_INCREMENT: i32 = 5;
+/// When cores are contended, each pool gets about 40% of the CPU weight of the one before it.
+/// Starved I/O threads would refuse commits, whose retries then cost more than the queries gained.
+const QUERY_NICE_INCREMENT: i32 = 4;
+const BACKGROUND_NICE_INCREMENT: i32 = 8;
 
 /// Owns the three thread pools of a node. Dropping it cancels their tasks.
 pub struct ThreadPools {
@@ -34,9 +35,11 @@ impl ThreadPools {
         let io_thread_count = core_count.div_ceil(2).clamp(core_count.min(2), MAX_IO_THREAD_COUNT);
         Ok(Self {
             io: create_builder("io", io_thread_count).build()?,
-            query: create_builder("query", core_count).build()?,
+            query: create_builder("query", core_count)
+                .on_thread_start(|| lower_thread_priority(QUERY_NICE_INCREMENT))
+                .build()?,
             background: create_builder("background", core_count)
-                .on_thread_start(lower_thread_priority)
+                .on_thread_start(|| lower_thread_priority(BACKGROUND_NICE_INCREMENT))
                 .build()?,
         })
     }
@@ -60,11 +63,12 @@ impl ThreadPools {
     }
 }
 
-fn lower_thread_priority() {
+fn lower_thread_priority(nice_increment: i32) {
     // Only Linux applies `nice` to the calling thread instead of the whole process. A failure
     // leaves the default priority, which is still correct.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(nice_increment);
+    }
 }
 
 pub(crate) struct PoolHandles {

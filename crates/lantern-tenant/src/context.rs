@@ -156,10 +156,7 @@ impl TenantContext {
 
     /// Downloads all runs of `checkpoint_state` into the cache. Any node may call it.
     pub async fn warm_checkpoint(&self, checkpoint_state: &[u8]) -> Result<(), ApiError> {
-        Ok(self
-            .open_checkpoint(checkpoint_state)?
-            .warm(lantern_bucket::Priority::Checkpoint)
-            .await?)
+        Ok(self.open_checkpoint(checkpoint_state)?.warm(lantern_bucket::Priority::Warming).await?)
     }
 
     fn open_checkpoint(&self, checkpoint_state: &[u8]) -> Result<Snapshot, ApiError> {

@@ -161,7 +161,7 @@ impl Tenant {
     pub async fn warm(&self) -> Result<Position> {
         self.run_task(|engine| async move {
             let view = engine.read_linearizable_view().await?;
-            view.snapshot.warm(Priority::Checkpoint).await?;
+            view.snapshot.warm(Priority::Warming).await?;
             Ok(view.get_position())
         })
         .await

@@ -90,7 +90,11 @@ impl TestCluster {
             }
         });
         let transport = self.network.get_transport(&address);
-        let options = NodeOptions { advertise_url: address, ..self.options.clone() };
+        let options = NodeOptions {
+            cache_directory: self.options.cache_directory.as_ref().map(|path| path.join(&address)),
+            advertise_url: address,
+            ..self.options.clone()
+        };
         let start = Node::start(options, runtime.clone(), store.open_bucket(&runtime), transport);
         let node = runtime.spawn(start).await.unwrap();
         sender.send_replace(Some(node.clone()));

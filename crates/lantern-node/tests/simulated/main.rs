@@ -1,6 +1,7 @@
 //! Several nodes on an in-memory bucket and network, in virtual time.
 
 mod admission;
+mod caches;
 mod failures;
 mod harness;
 mod placement;
