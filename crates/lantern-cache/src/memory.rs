@@ -1,10 +1,11 @@
 //! The memory tier: verified block payloads, and whole small objects when there is no disk tier.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use quick_cache::{OptionsBuilder, Weighter, sync::DefaultLifecycle};
+use quick_cache::{Equivalent, OptionsBuilder, Weighter, sync::DefaultLifecycle};
 
 use crate::{BlockRange, ObjectHandle};
 
@@ -17,27 +18,42 @@ const MIN_SHARD_SIZE: u64 = 32 << 20;
 /// The range under which a whole, unverified object is stored.
 const WHOLE_OBJECT: BlockRange = BlockRange { offset: u64::MAX, length: 0 };
 
-type EntryKey = (u128, BlockRange);
+/// The id of an object and a range in it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct BlockId(u128, BlockRange);
 
-#[derive(Clone)]
-struct Entry {
-    bytes: Bytes,
+/// A lookup clones the value and not the key, so `object_key` costs it no reference count.
+#[derive(Clone, PartialEq, Eq)]
+struct EntryKey {
+    block_id: BlockId,
     /// Needed only for removal.
     object_key: Arc<str>,
+}
+
+impl Hash for EntryKey {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.block_id.hash(hasher);
+    }
+}
+
+impl Equivalent<EntryKey> for BlockId {
+    fn equivalent(&self, key: &EntryKey) -> bool {
+        *self == key.block_id
+    }
 }
 
 #[derive(Clone)]
 struct EntryWeighter;
 
-impl Weighter<EntryKey, Entry> for EntryWeighter {
-    fn weight(&self, _: &EntryKey, entry: &Entry) -> u64 {
-        entry.bytes.len() as u64 + ENTRY_OVERHEAD
+impl Weighter<EntryKey, Bytes> for EntryWeighter {
+    fn weight(&self, _: &EntryKey, bytes: &Bytes) -> u64 {
+        bytes.len() as u64 + ENTRY_OVERHEAD
     }
 }
 
 /// The hasher has a fixed seed and the shard count depends only on the limit, so that evictions
 /// repeat in a simulation. Keys start with a hash of a random object key.
-pub(crate) struct MemoryTier(quick_cache::sync::Cache<EntryKey, Entry, EntryWeighter, FixedState>);
+pub(crate) struct MemoryTier(quick_cache::sync::Cache<EntryKey, Bytes, EntryWeighter, FixedState>);
 
 impl MemoryTier {
     pub(crate) fn new(limit: u64) -> Self {
@@ -54,15 +70,17 @@ impl MemoryTier {
     }
 
     pub(crate) fn get_block(&self, object: &ObjectHandle, range: BlockRange) -> Option<Bytes> {
-        self.0.get(&(object.id, range)).map(|entry| entry.bytes)
+        self.0.get(&BlockId(object.id, range))
     }
 
     pub(crate) fn contains_block(&self, object: &ObjectHandle, range: BlockRange) -> bool {
-        self.0.contains_key(&(object.id, range)) || self.0.contains_key(&(object.id, WHOLE_OBJECT))
+        self.0.contains_key(&BlockId(object.id, range))
+            || self.0.contains_key(&BlockId(object.id, WHOLE_OBJECT))
     }
 
     pub(crate) fn insert_block(&self, object: &ObjectHandle, range: BlockRange, bytes: Bytes) {
-        self.0.insert((object.id, range), Entry { bytes, object_key: object.key.clone() });
+        let block_id = BlockId(object.id, range);
+        self.0.insert(EntryKey { block_id, object_key: object.key.clone() }, bytes);
     }
 
     pub(crate) fn get_object(&self, object: &ObjectHandle) -> Option<Bytes> {
@@ -71,7 +89,7 @@ impl MemoryTier {
 
     /// Returns the size of `object` if it is here as a whole, without counting as an access.
     pub(crate) fn get_object_size(&self, object: &ObjectHandle) -> u64 {
-        self.0.peek(&(object.id, WHOLE_OBJECT)).map_or(0, |entry| entry.bytes.len() as u64)
+        self.0.peek(&BlockId(object.id, WHOLE_OBJECT)).map_or(0, |bytes| bytes.len() as u64)
     }
 
     pub(crate) fn insert_object(&self, object: &ObjectHandle, bytes: Bytes) {
@@ -79,17 +97,17 @@ impl MemoryTier {
     }
 
     pub(crate) fn remove_whole_object(&self, object: &ObjectHandle) {
-        self.0.remove(&(object.id, WHOLE_OBJECT));
+        self.0.remove(&BlockId(object.id, WHOLE_OBJECT));
     }
 
     /// Scans every entry.
     pub(crate) fn remove_matching(&self, is_removed: impl Fn(&str) -> bool) {
-        self.0.retain(|_, entry| !is_removed(&entry.object_key));
+        self.0.retain(|key, _| !is_removed(&key.object_key));
     }
 
     /// Yields the object key of every entry.
     pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = Arc<str>> {
-        self.0.iter().map(|(_, entry)| entry.object_key)
+        self.0.iter().map(|(key, _)| key.object_key)
     }
 
     pub(crate) fn get_size(&self) -> u64 {

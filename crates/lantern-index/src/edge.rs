@@ -23,16 +23,6 @@ pub fn encode_components(components: &[&str]) -> Vec<u8> {
     key
 }
 
-/// Returns the smallest byte string above every key that starts with `prefix`, which
-/// [`encode_components`] made.
-pub fn get_prefix_end(prefix: &[u8]) -> Vec<u8> {
-    match prefix.split_last() {
-        Some((_terminator, head)) => [head, &[1]].concat(),
-        // The largest first byte of a UTF-8 string is 0xf4.
-        None => vec![0xff],
-    }
-}
-
 /// Returns the prefix of `key` that holds its first `component_count` components.
 #[inline]
 pub fn get_prefix(key: &[u8], component_count: usize) -> &[u8] {
@@ -76,10 +66,9 @@ mod tests {
             prop_assert_eq!(decode_key(&left_key, &mut buffer), Ok(left));
             prop_assert_eq!(left_key.cmp(&right_key), left.cmp(&right));
 
-            let prefix = get_prefix(&left_key, prefix_length).to_vec();
-            let range = prefix.clone()..get_prefix_end(&prefix);
+            let prefix = get_prefix(&left_key, prefix_length);
             let has_prefix = left[..prefix_length] == right[..prefix_length];
-            prop_assert_eq!(range.contains(&right_key), has_prefix);
+            prop_assert_eq!(right_key.starts_with(prefix), has_prefix);
         }
 
         #[test]

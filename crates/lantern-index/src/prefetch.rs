@@ -13,11 +13,21 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     let misalignment = start.addr() % CACHE_LINE_BYTES;
     let start = start.wrapping_sub(misalignment);
     for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
-        let _address = start.wrapping_add(offset);
-        // SAFETY: SSE is part of x86-64, and a prefetch neither faults nor changes any state.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address);
-        }
+        prefetch_address(start.wrapping_add(offset));
+    }
+}
+
+/// Like [`prefetch`], for only the cache line in which `value` starts.
+#[inline(always)]
+pub fn prefetch_line<T>(value: &T) {
+    prefetch_address(std::ptr::from_ref(value).cast());
+}
+
+#[inline(always)]
+fn prefetch_address(_address: *const i8) {
+    // SAFETY: SSE is part of x86-64, and a prefetch neither faults nor changes any state.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address);
     }
 }

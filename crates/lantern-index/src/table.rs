@@ -175,10 +175,30 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
                 high = middle
             }
         }
-        self.seek_restart(low)?;
-        while !self.is_at_end() && compare_keys(self.get_key(), key).is_lt() {
-            self.advance()?;
+        // Entries are compared in their front-coded form. `matched_length` is the prefix that the
+        // previous key shares with `key`, so an entry that repeats more of it is also below `key`.
+        let offset = self.get_restart_offset(low);
+        let mut reader = slice_entries(self.block.as_ref(), offset, self.restarts_offset)?;
+        let (mut matched_length, mut previous_length) = (0, 0);
+        for index in low * RESTART_INTERVAL..self.entry_count {
+            let (shared_length, suffix, value) = read_entry(&mut reader, previous_length)?;
+            previous_length = shared_length + suffix.len();
+            if shared_length > matched_length {
+                continue;
+            }
+            let length = measure_common_prefix(suffix, &key[shared_length..]);
+            matched_length = shared_length + length;
+            if suffix.get(length) >= key.get(matched_length) {
+                let end = self.restarts_offset - reader.get_remaining().len();
+                (self.index, self.value_range) = (index, end - value.len()..end);
+                self.key.clear();
+                self.key.reserve(previous_length);
+                self.key.extend_from_slice(&key[..shared_length]);
+                self.key.extend_from_slice(suffix);
+                return Ok(());
+            }
         }
+        self.index = self.entry_count;
         Ok(())
     }
 
@@ -199,17 +219,26 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
 
     fn decode_entry(&mut self, offset: usize) -> Result<(), DecodeError> {
         let mut reader = slice_entries(self.block.as_ref(), offset, self.restarts_offset)?;
-        let shared_length = reader.read_varint_u32()? as usize;
-        if shared_length > self.key.len() {
-            return Err(DecodeError("shared key prefix is longer than the previous key"));
-        }
+        let (shared_length, suffix, value) = read_entry(&mut reader, self.key.len())?;
         self.key.truncate(shared_length);
-        self.key.extend_from_slice(reader.read_bytes()?);
-        let value_length = reader.read_bytes()?.len();
+        self.key.extend_from_slice(suffix);
         let end = self.restarts_offset - reader.get_remaining().len();
-        self.value_range = end - value_length..end;
+        self.value_range = end - value.len()..end;
         Ok(())
     }
+}
+
+/// Returns the shared length, the key suffix and the value of the next entry.
+#[inline(always)]
+fn read_entry<'a>(
+    reader: &mut Reader<'a>,
+    previous_key_length: usize,
+) -> Result<(usize, &'a [u8], &'a [u8]), DecodeError> {
+    let shared_length = reader.read_varint_u32()? as usize;
+    if shared_length > previous_key_length {
+        return Err(DecodeError("shared key prefix is longer than the previous key"));
+    }
+    Ok((shared_length, reader.read_bytes()?, reader.read_bytes()?))
 }
 
 #[inline]

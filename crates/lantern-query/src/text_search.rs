@@ -6,10 +6,9 @@
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, TextQuery, check_limit, limits};
-use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_index::text::{
-    AnalyzedText, Analyzer, Bm25Scorer, Clause, ClausePostings, FieldStatistics, ParsedQuery,
-    RunSearch, ScoredRow,
+    Analyzer, Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, RowPosting, RunSearch,
+    ScoredRow,
 };
 use lantern_run::text::TextBlocks;
 use lantern_run::{
@@ -64,8 +63,8 @@ pub(crate) async fn search_text(
     order.sort_by_key(|&index| std::cmp::Reverse(parts[index].get_row_count()));
     let (mut hits, mut min_score) = (Vec::new(), 0.0);
     for part_index in order {
-        let rows = part_matches[part_index]
-            .score_rows(&scorer, &allowed[part_index], limit, min_score)
+        let rows = search
+            .score_rows(&part_matches[part_index], &scorer, &allowed[part_index], limit, min_score)
             .await?;
         if !rows.is_empty() {
             hits.extend(rows.iter().map(|row| Hit::new(part_index, row.ordinal, row.score)));
@@ -110,8 +109,8 @@ struct Statistics {
 enum PartMatches<'a> {
     /// The postings of each clause.
     Run(&'a Run, Vec<Option<ClausePostings<'a>>>),
-    /// The live rows that may have a term of the query, and for each its text of every field.
-    Memory { ordinals: Vec<u32>, texts: Vec<Option<&'a AnalyzedText>> },
+    /// The postings of the live rows.
+    Memory(&'a MemoryPart, Vec<RowPosting>),
 }
 
 impl<'a> TextSearch<'a> {
@@ -191,52 +190,31 @@ impl<'a> TextSearch<'a> {
         rows: &'b MemoryPart,
         statistics: &mut Statistics,
     ) -> Result<PartMatches<'b>, RunError> {
-        let clauses = self.query.get_clauses();
-        let (mut ordinals, mut texts) = (Vec::new(), Vec::new());
-        for (index, ordinal) in part.get_dead_rows().zeroes().enumerate() {
-            rows.get_rows()
-                .get(ordinal + ROW_PREFETCH_DISTANCE)
-                .inspect(|row| prefetch(&row.text_cache));
-            let start = texts.len();
-            for (&field_id, total) in self.field_ids.iter().zip(&mut statistics.fields) {
-                let text = rows.get_rows()[ordinal].get_analyzed_text(self.schema, field_id)?;
-                total.add_row(text.map(AnalyzedText::get_length));
-                texts.push(text);
-            }
-            let prefetch_term = |clause: &Clause| {
-                texts[start + clause.field_index]
-                    .is_some_and(|text| text.prefetch_term(clause.term))
-            };
-            if clauses.iter().fold(false, |may_match, clause| may_match | prefetch_term(clause)) {
-                ordinals.push(ordinal as u32);
-            } else {
-                texts.truncate(start);
-            }
-            if index % 32 == 31 {
-                consume_clause_budget(clauses.len()).await;
-            }
+        let (clauses, dead) = (self.query.get_clauses(), part.get_dead_rows());
+        let mut fields = Vec::with_capacity(self.field_ids.len());
+        for (&field_id, total) in self.field_ids.iter().zip(&mut statistics.fields) {
+            let columns = rows.load_text_columns(self.schema, field_id).await?;
+            *total += columns.get_live_statistics(dead);
+            fields.push((field_id, columns));
         }
-        for texts in texts.chunks(self.field_ids.len()) {
-            for (clause, total) in clauses.iter().zip(&mut statistics.document_frequencies) {
-                let has_term = |text: &AnalyzedText| !text.get_positions(clause.term).is_empty();
-                *total += u64::from(texts[clause.field_index].is_some_and(has_term));
-            }
+        let postings = rows.find_postings(self.schema, &fields, clauses, dead).await?;
+        for posting in &postings {
+            statistics.document_frequencies[posting.clause_index] += 1;
         }
-        Ok(PartMatches::Memory { ordinals, texts })
+        Ok(PartMatches::Memory(rows, postings))
     }
-}
 
-impl PartMatches<'_> {
     /// Returns at least the best `limit` rows in `allowed` that reach `min_score`.
     async fn score_rows(
         &self,
+        matches: &PartMatches<'_>,
         scorer: &Bm25Scorer<'_>,
         allowed: &FixedBitSet,
         limit: usize,
         min_score: f64,
     ) -> Result<Vec<ScoredRow>, RunError> {
-        match self {
-            Self::Run(run, postings) => {
+        match matches {
+            PartMatches::Run(run, postings) => {
                 let report = |cause| run.report_corruption(cause);
                 let mut search =
                     RunSearch::new(scorer, postings, allowed, limit, min_score).map_err(report)?;
@@ -245,15 +223,23 @@ impl PartMatches<'_> {
                 }
                 Ok(search.finish())
             }
-            Self::Memory { ordinals, texts } => {
-                let field_count = texts.len().checked_div(ordinals.len()).unwrap_or(1);
-                let rows = ordinals.iter().zip(texts.chunks(field_count));
-                let rows = rows.filter(|(ordinal, _)| allowed.contains(**ordinal as usize));
-                let score_row = |(&ordinal, texts)| {
-                    let score = scorer.score_row(texts).filter(|&score| score >= min_score)?;
-                    Some(ScoredRow { ordinal, score })
-                };
-                Ok(rows.filter_map(score_row).collect())
+            PartMatches::Memory(part, postings) => {
+                let is_allowed = |posting: &&RowPosting| allowed.contains(posting.ordinal as usize);
+                let mut rows = scorer.sum_postings(postings.iter().filter(is_allowed));
+                rows.retain(|row| row.score >= min_score);
+                if self.query.is_disjunction() {
+                    return Ok(rows);
+                }
+                let (mut matching_rows, mut texts) = (Vec::new(), Vec::new());
+                for row in rows {
+                    texts.clear();
+                    let stored_row = &part.get_rows()[row.ordinal as usize];
+                    for &field_id in &self.field_ids {
+                        texts.push(stored_row.get_analyzed_text(self.schema, field_id)?);
+                    }
+                    matching_rows.extend(scorer.score_row(&texts).map(|_| row));
+                }
+                Ok(matching_rows)
             }
         }
     }

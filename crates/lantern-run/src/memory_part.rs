@@ -24,6 +24,7 @@ pub struct MemoryPart {
     requests: Bytes,
     summary: PartSummary,
     pub(crate) attribute_cache: crate::attribute::PartCache,
+    pub(crate) text_cache: Arc<crate::text::PartCache>,
 }
 
 impl MemoryPart {
@@ -37,9 +38,18 @@ impl MemoryPart {
         edges.iter().for_each(|edge| summary.add_edge(&edge.fields));
         let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
         let requests = requests::encode_table(records, &mut summary);
-        let attribute_cache = Default::default();
-        Self { rows, keys, outgoing_edges, incoming_edges, requests, summary, attribute_cache }
-            .update_sizes()
+        let (attribute_cache, text_cache) = Default::default();
+        Self {
+            rows,
+            keys,
+            outgoing_edges,
+            incoming_edges,
+            requests,
+            summary,
+            attribute_cache,
+            text_cache,
+        }
+        .update_sizes()
     }
 
     /// Merges the live contents of `inputs`, which must be memory parts. Rows are shared, along
@@ -70,15 +80,25 @@ impl MemoryPart {
         let mut table = TableWriter::new(SectionId::Requests, None);
         requests::merge_requests(inputs, 0, &mut summary, &mut table, options).await?;
         let requests = table.finish_block();
-        let attribute_cache = Default::default();
-        Ok(Self { rows, keys, outgoing_edges, incoming_edges, requests, summary, attribute_cache }
-            .update_sizes())
+        let (attribute_cache, text_cache) = Default::default();
+        Ok(Self {
+            rows,
+            keys,
+            outgoing_edges,
+            incoming_edges,
+            requests,
+            summary,
+            attribute_cache,
+            text_cache,
+        }
+        .update_sizes())
     }
 
     /// Returns a copy without the fields `names` and without vectors that `schema` does not
     /// declare. Ordinals do not change.
     pub fn remove_fields(&self, names: &[&str], schema: &TenantSchema) -> Result<Self, RunError> {
-        let mut part = Self { attribute_cache: Default::default(), ..self.clone() };
+        let (attribute_cache, text_cache) = Default::default();
+        let mut part = Self { attribute_cache, text_cache, ..self.clone() };
         for row in &mut part.rows {
             let fields =
                 remove_fields(&row.fields, names).map_err(RunError::from_memory_corruption)?;

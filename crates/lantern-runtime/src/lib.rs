@@ -15,7 +15,7 @@ use std::{future::Future, sync::Arc, time::Duration};
 
 pub use real::ThreadPools;
 pub use simulated::SimulatedProcess;
-pub use task::{AbortOnDrop, Task};
+pub use task::{AbortOnDrop, Task, yield_to_woken_task};
 
 /// The thread pool that runs a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

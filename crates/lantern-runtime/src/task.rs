@@ -7,6 +7,23 @@ use std::{
 
 use tokio::task::JoinHandle;
 
+/// Lets the task that the caller has just woken run on this thread, and the caller on any thread.
+///
+/// Tokio puts a woken task into the waking thread's LIFO slot, which no other thread steals from.
+/// `tokio::task::yield_now` would free the thread too, but keeps the caller in a list that cannot
+/// be stolen from either.
+pub async fn yield_to_woken_task() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
 /// A spawned task. Awaiting it gives its output or resumes its panic; dropping it detaches it.
 ///
 /// A task is cancelled only through its own handle, which is then consumed, or together with its

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position, QueryRequest, QueryResponse};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
+use lantern_runtime::yield_to_woken_task;
 use tokio::sync::MutexGuard;
 
 use crate::{
@@ -42,7 +43,14 @@ impl Engine {
             return Ok(view);
         }
         drop(view);
-        Ok(Box::pin(self.lock_confirmed_view()).await?.1)
+        let (guard, view) = Box::pin(self.lock_confirmed_view()).await?;
+        drop(guard);
+        // Unlocking passes the lock to the next waiter, which cannot run before this task yields.
+        // Without the yield, queries that once queue here go on running one at a time.
+        if self.view_lock.try_lock().is_err() {
+            yield_to_woken_task().await;
+        }
+        Ok(view)
     }
 
     /// Like [`Self::apply_confirmed`]; the view stays the tenant's until the guard is dropped.

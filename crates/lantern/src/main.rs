@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod allocator;
 mod connection;
 mod dev;
 mod output;
@@ -19,7 +20,7 @@ use clap::{Parser, Subcommand};
 use crate::connection::TenantCommand;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 /// A multi-tenant database for rows, vectors, full text and graph edges on an S3 bucket.
 #[derive(Parser)]
@@ -63,6 +64,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::set_purge_delay();
     let command = Arguments::parse().command;
     process::raise_open_file_limit();
     match run_command(command) {

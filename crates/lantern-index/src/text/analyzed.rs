@@ -10,16 +10,17 @@ pub struct AnalyzedText {
     positions: Box<[u32]>,
     length: u32,
     /// A Bloom filter of the terms, which spares most absent ones a cache miss in `terms`.
-    filter: [u64; FILTER_WORD_COUNT],
+    pub(super) filter: [u64; FILTER_WORD_COUNT],
 }
 
-/// About 10% false positives at 100 distinct terms.
-const FILTER_WORD_COUNT: usize = 8;
+/// About 3% false positives at 100 distinct terms.
+pub(super) const FILTER_WORD_COUNT: usize = 16;
 
 /// Returns the index of a term's word in the filter, and its bits in that word.
 #[inline]
-fn get_filter_bits(term: Term) -> (usize, u64) {
-    ((term >> 12) as usize % FILTER_WORD_COUNT, 1 << (term % 64) | 1 << ((term >> 6) % 64))
+pub(super) fn get_filter_bits(term: Term) -> (usize, u64) {
+    let get_bit = |shift: u32| 1 << ((term >> shift) % 64);
+    ((term >> 18) as usize % FILTER_WORD_COUNT, get_bit(0) | get_bit(6) | get_bit(12))
 }
 
 impl AnalyzedText {
@@ -54,15 +55,11 @@ impl AnalyzedText {
         self.filter[index] & bits == bits
     }
 
-    /// Returns false if `term` does not occur. Otherwise starts loading what a lookup will read.
+    /// Starts loading what a lookup of `term` will read.
     #[inline]
-    pub fn prefetch_term(&self, term: Term) -> bool {
-        let may_contain = self.may_contain(term);
-        if may_contain {
-            let index = ((u128::from(term) * self.terms.len() as u128) >> 64) as usize;
-            prefetch(&self.terms[index.saturating_sub(6)..self.terms.len().min(index + 6)]);
-        }
-        may_contain
+    pub fn prefetch_term(&self, term: Term) {
+        let index = ((u128::from(term) * self.terms.len() as u128) >> 64) as usize;
+        prefetch(&self.terms[index.saturating_sub(8)..self.terms.len().min(index + 8)]);
     }
 
     /// The ascending positions of `term`; empty if it does not occur.

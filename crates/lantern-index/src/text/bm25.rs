@@ -1,7 +1,7 @@
 //! BM25 scores that depend only on the live rows, never on how they are divided into parts.
 
 use super::postings::BlockBound;
-use super::{AnalyzedText, Clause, FieldStatistics, ParsedQuery};
+use super::{AnalyzedText, Clause, FieldStatistics, ParsedQuery, ScoredRow};
 
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
@@ -40,6 +40,16 @@ impl ClauseScorer {
     }
 }
 
+/// The occurrences of one clause in a row that is in no run.
+#[derive(Clone, Copy, Debug)]
+pub struct RowPosting {
+    pub clause_index: usize,
+    pub ordinal: u32,
+    pub frequency: u32,
+    /// The length of the clause's field in the row.
+    pub length: u32,
+}
+
 /// A query with the statistics of one snapshot.
 pub struct Bm25Scorer<'a> {
     pub(super) query: &'a ParsedQuery,
@@ -69,6 +79,28 @@ impl<'a> Bm25Scorer<'a> {
         let rounding_offset = f64::from_bits(((max_total.to_bits() >> 52) + 1) << 52);
         clauses.iter_mut().for_each(|clause| clause.rounding_offset = rounding_offset);
         Self { query, clauses }
+    }
+
+    /// Returns the total score of each row in `postings`, by ordinal. Whether a row matches a
+    /// conjunction or a phrase is left to [`Self::score_row`].
+    pub fn sum_postings<'b>(
+        &self,
+        postings: impl Iterator<Item = &'b RowPosting>,
+    ) -> Vec<ScoredRow> {
+        let score_posting = |&RowPosting { clause_index, ordinal, frequency, length }| ScoredRow {
+            ordinal,
+            score: self.clauses[clause_index].compute_score(frequency, length),
+        };
+        let mut rows: Vec<ScoredRow> = postings.map(score_posting).collect();
+        // The stable sort merges the ascending sequences of the clauses.
+        rows.sort_by_key(|row| row.ordinal);
+        rows.dedup_by(|row, kept| {
+            if row.ordinal == kept.ordinal {
+                kept.score += row.score;
+            }
+            row.ordinal == kept.ordinal
+        });
+        rows
     }
 
     /// Scores a row that is not in a run, given its text of each field. Returns `None` if the row

@@ -19,7 +19,7 @@ impl FieldStatistics {
         self.total_length += u64::from(length.unwrap_or(0));
     }
 
-    fn remove_row(&mut self, length: Option<u32>) {
+    pub(super) fn remove_row(&mut self, length: Option<u32>) {
         self.row_count = self.row_count.saturating_sub(length.is_some().into());
         self.total_length = self.total_length.saturating_sub(length.unwrap_or(0).into());
     }

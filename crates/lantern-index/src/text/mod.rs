@@ -7,6 +7,7 @@
 mod analyzed;
 mod analyzer;
 mod bm25;
+mod columns;
 mod cursor;
 mod lengths;
 mod merge;
@@ -21,7 +22,8 @@ mod tests;
 
 pub use analyzed::AnalyzedText;
 pub use analyzer::{Analyzer, Term, Token, TokenKind};
-pub use bm25::Bm25Scorer;
+pub use bm25::{Bm25Scorer, RowPosting};
+pub use columns::TextColumns;
 pub use lengths::{FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
 pub use postings::PostingList;

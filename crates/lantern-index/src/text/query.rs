@@ -78,6 +78,11 @@ impl ParsedQuery {
         self.phrases.iter().map(Vec::len).max().unwrap_or(0)
     }
 
+    /// Whether every row that has one of the clauses matches.
+    pub fn is_disjunction(&self) -> bool {
+        self.phrases.is_empty() && self.groups.iter().all(|group| !group.is_required)
+    }
+
     pub fn needs_positions(&self) -> bool {
         !self.phrases.is_empty()
     }

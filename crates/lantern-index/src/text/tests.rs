@@ -108,6 +108,33 @@ fn create_scorer<'a>(query: &'a ParsedQuery, rows: &[AnalyzedText]) -> Bm25Score
 }
 
 #[test]
+fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
+    let mut random = StdRng::seed_from_u64(1);
+    let rows = generate_rows(&mut random, 1000);
+    let get_text = |ordinal: usize| Some(&rows[ordinal]).filter(|_| !ordinal.is_multiple_of(7));
+    let mut columns = TextColumns::new(rows.len());
+    (0..rows.len()).for_each(|ordinal| columns.push_row(get_text(ordinal)));
+
+    let mut dead = FixedBitSet::with_capacity(rows.len());
+    dead.extend((0..rows.len()).step_by(3));
+    let mut expected = FieldStatistics::default();
+    dead.zeroes().for_each(|ordinal| expected.add_row(get_text(ordinal).map(|t| t.get_length())));
+    assert_eq!(columns.get_live_statistics(&dead), expected);
+
+    for (term, _) in rows.iter().take(20).flat_map(AnalyzedText::iterate_occurrences) {
+        let has_term = |ordinal: &u32| {
+            get_text(*ordinal as usize).is_some_and(|text| !text.get_positions(term).is_empty())
+        };
+        let mut candidates = Vec::new();
+        columns.visit_candidates(term, |ordinal| candidates.push(ordinal));
+        let expected: Vec<u32> = (0..rows.len() as u32).filter(has_term).collect();
+        assert!(candidates.len() <= expected.len() + rows.len() / 10);
+        candidates.retain(has_term);
+        assert_eq!(candidates, expected);
+    }
+}
+
+#[test]
 fn pruned_search_equals_scoring_every_row() {
     let mut random = StdRng::seed_from_u64(1);
     let rows = generate_rows(&mut random, 20_000);

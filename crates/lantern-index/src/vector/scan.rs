@@ -12,7 +12,7 @@ use super::simd::{
 use super::transform::RotationBuffer;
 use super::{Candidate, Quantizer, QueryVector, Shortlist};
 use crate::codec::DecodeError;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// The standard deviation of an estimated dot product, in units of the code's scale times the
 /// norm of the query. For signs it is about `sqrt(1 - 2 / pi)`; both include the query's rounding.
@@ -25,7 +25,9 @@ const ROUNDING_ERROR: f32 = 1e-6;
 /// The absolute error of an estimate for a vector whose squared norm underflows.
 const UNDERFLOW_ERROR: f32 = 1e-16;
 /// The number of fine codes that are being loaded ahead of the one in use.
-const PREFETCH_DISTANCE: usize = 4;
+const PREFETCH_DISTANCE: usize = 8;
+/// The same for groups of coarse codes.
+const GROUP_PREFETCH_DISTANCE: usize = 2;
 
 /// A query in the space of one run.
 pub struct RunQuery<'a> {
@@ -180,6 +182,9 @@ impl<'a> CoarseChunk<'a> {
         let (ordinals, groups) =
             block.as_chunks().0.as_chunks().0.split_at(block.len() / group_bytes);
         prefetch(ordinals);
+        prefetch(
+            &groups[..groups.len().min(GROUP_PREFETCH_DISTANCE * group_bytes / size_of::<Lanes>())],
+        );
         let create_mask = |ordinals: &Lanes| {
             let is_allowed = |ordinal| allowed.contains(u32::from_le_bytes(ordinal) as usize);
             ordinals
@@ -228,13 +233,12 @@ impl ListQuery {
                     if mask == 0 {
                         continue;
                     }
-                    let next_index =
-                        (group_index + 1..chunk.masks.len()).find(|&i| chunk.masks[i] != 0);
-                    prefetch(
-                        next_index
-                            .map_or(&[][..], |i| &chunk.groups[i * group.len()..][..group.len()]),
-                    );
-                    let lower_bounds = self.compute_lower_bounds(group);
+                    let upcoming_index = group_index + GROUP_PREFETCH_DISTANCE;
+                    let upcoming = match chunk.masks.get(upcoming_index) {
+                        Some(1..) => &chunk.groups[upcoming_index * group.len()..][..group.len()],
+                        _ => group,
+                    };
+                    let lower_bounds = self.compute_lower_bounds(group, upcoming);
                     // A bound that overflowed to NaN rejects nothing.
                     let mut rejected = 0;
                     for (lane, &lower_bound) in lower_bounds.iter().enumerate() {
@@ -256,10 +260,13 @@ impl ListQuery {
         );
     }
 
+    /// Prefetches `upcoming` one line in each step, since a burst would stall the arithmetic.
     #[inline(always)]
-    fn compute_lower_bounds(&self, group: &[Lanes]) -> [f32; GROUP_SIZE] {
+    fn compute_lower_bounds(&self, group: &[Lanes], upcoming: &[Lanes]) -> [f32; GROUP_SIZE] {
         let mut distances = [0u32; GROUP_SIZE];
-        for (words, planes) in group[2..].iter().zip(&self.planes) {
+        upcoming[..2].iter().for_each(prefetch_line);
+        for ((words, planes), upcoming) in group[2..].iter().zip(&self.planes).zip(&upcoming[2..]) {
+            prefetch_line(upcoming);
             for lane in 0..GROUP_SIZE {
                 let word = u32::from_le_bytes(words[lane]);
                 let count = |plane: usize| (word ^ planes[plane]).count_ones() << plane;

@@ -104,7 +104,7 @@ fn deviations_predict_the_errors_of_estimates() {
 #[test]
 fn shortlist_holds_the_nearest_vectors_and_few_others() {
     for metric in METRICS {
-        for (count, dimension_count) in [(3000, 768), (3000, 3), (17_000, 48)] {
+        for (count, dimension_count) in [(3000, 768), (3000, 3), (9000, 48), (17_000, 48)] {
             let vectors = generate_vectors(count, dimension_count, 0.5, 1.0);
             let index = build_index(metric, &vectors);
             let (mut found_count, mut candidate_count) = (0, 0);

@@ -7,8 +7,11 @@ use super::centroids::{ByteVectors, Centroids, TILE_SIZE};
 use super::simd::{BYTE_BIAS, dispatch};
 use super::transform::{RotationBuffer, Transform};
 
-/// Below this many vectors, scanning all codes is as fast as choosing lists, and misses nothing.
-const MIN_CLUSTERED_VECTOR_COUNT: usize = 16_384;
+/// Below this many vectors, training costs more than lists save in a run's short life.
+const MIN_CLUSTERED_VECTOR_COUNT: usize = 8192;
+/// A run with fewer vectors gets half as many lists, because each list that a query opens has
+/// a fixed cost.
+const MIN_FULLY_CLUSTERED_VECTOR_COUNT: usize = 16_384;
 const MAX_LIST_COUNT: usize = 4096;
 const SAMPLE_COUNT_PER_LIST: usize = 48;
 const ITERATION_COUNT: usize = 8;
@@ -41,6 +44,9 @@ impl Trainer {
     pub fn new(metric: Metric, dimension_count: usize, vector_count: usize) -> Self {
         let list_count = match vector_count {
             ..MIN_CLUSTERED_VECTOR_COUNT => 0,
+            MIN_CLUSTERED_VECTOR_COUNT..MIN_FULLY_CLUSTERED_VECTOR_COUNT => {
+                (vector_count.isqrt() / 2).next_multiple_of(TILE_SIZE)
+            }
             _ => vector_count.isqrt().next_multiple_of(TILE_SIZE).min(MAX_LIST_COUNT),
         };
         Self {

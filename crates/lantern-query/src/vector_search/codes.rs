@@ -7,16 +7,19 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use futures::FutureExt;
 use futures::future::try_join_all;
+use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{
     Candidate, CoarseChunk, MIN_OBSERVED_ROW_COUNT, ProbePlan, QueryVector, RunQuery, Shortlist,
 };
-use lantern_run::vector::VectorIndex;
+use lantern_run::vector::{ChunkAddress, VectorIndex};
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
 
 use crate::prefetch::overlap_prefetch;
 
 /// The codes that one step downloads from one run, which it holds until they are scanned.
 const MAX_DOWNLOAD_BYTES: usize = 48 << 20;
+/// The ordinals of a full chunk and, at 768 dimensions, most of its first group of codes.
+const PREFETCHED_COARSE_BYTES: usize = 2 << 10;
 
 /// The scan of one run.
 pub(super) struct RunScan<'a> {
@@ -185,6 +188,18 @@ impl<'a> RunScan<'a> {
         }
     }
 
+    /// Starts loading the start of the block into the CPU cache. Returns no bytes for `None`.
+    async fn read_coarse_block(
+        &self,
+        chunk: Option<&ChunkAddress>,
+        downloads: &Downloads,
+    ) -> Result<Bytes, RunError> {
+        let Some(chunk) = chunk else { return Ok(Bytes::new()) };
+        let block = self.read_block(chunk.coarse, downloads).await?;
+        prefetch(&block[..block.len().min(PREFETCHED_COARSE_BYTES)]);
+        Ok(block)
+    }
+
     async fn scan_lists(
         &mut self,
         downloads: &Downloads,
@@ -192,16 +207,22 @@ impl<'a> RunScan<'a> {
     ) -> Result<(), RunError> {
         let report = |cause| self.run.report_corruption(cause);
         let mut matches = Vec::new();
-        for rank in self.pending_ranks.start..downloads.end_rank {
+        let ranks = self.pending_ranks.start..downloads.end_rank;
+        // Each coarse block is looked up one step early, and loads while its predecessor is scanned.
+        let get_chunks = |rank: usize| self.index.get_chunks(self.lists[rank]);
+        let mut chunks = ranks.clone().flat_map(get_chunks);
+        let mut next_coarse = self.read_coarse_block(chunks.next(), downloads).await?;
+        for rank in ranks {
             let template = Candidate {
                 part_index: self.part_index,
                 list_rank: rank as u32,
                 ..Candidate::default()
             };
             let (mut list_query, mut allowed_count) = (None, 0);
-            for address in self.index.get_chunks(self.lists[rank]) {
+            for address in get_chunks(rank) {
                 tokio::task::consume_budget().await;
-                let coarse = self.read_block(address.coarse, downloads).await?;
+                let coarse = next_coarse;
+                next_coarse = self.read_coarse_block(chunks.next(), downloads).await?;
                 let chunk = CoarseChunk::decode(&coarse, self.index.get_quantizer(), self.allowed)
                     .map_err(report)?;
                 if chunk.count_allowed() == 0 {

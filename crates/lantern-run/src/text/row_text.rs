@@ -20,7 +20,7 @@ type AnalyzedFields = SmallVec<[(FieldId, AnalyzedText); 1]>;
 pub struct RowCache(OnceLock<Result<AnalyzedFields, DecodeError>>);
 
 impl Row {
-    /// Returns the terms of a text field of a live row, or `None` unless its value is a string.
+    /// Returns the terms of a text field, or `None` unless its value is a string.
     #[inline]
     pub fn get_analyzed_text(
         &self,

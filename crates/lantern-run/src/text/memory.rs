@@ -1,0 +1,87 @@
+//! Finds the postings of terms among the rows of a memory part.
+
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
+use lantern_index::text::{Clause, RowPosting, TextColumns};
+use parking_lot::Mutex;
+use tokio::task::consume_budget;
+
+use crate::{FieldId, MemoryPart, RunError, TenantSchema};
+
+/// The clauses whose rows are loaded together, so that their cache misses overlap.
+const CLAUSE_BATCH_SIZE: usize = 4;
+
+/// The columns of the text fields that queries have used in one memory part.
+#[derive(Default)]
+pub(crate) struct PartCache(Mutex<Vec<(FieldId, Arc<TextColumns>)>>);
+
+impl PartCache {
+    fn find_columns(&self, field_id: FieldId) -> Option<Arc<TextColumns>> {
+        self.0.lock().iter().find(|(id, _)| *id == field_id).map(|(_, columns)| columns.clone())
+    }
+}
+
+impl MemoryPart {
+    /// Returns the columns of a text field. The first call analyzes the rows and builds them.
+    pub async fn load_text_columns(
+        &self,
+        schema: &TenantSchema,
+        field_id: FieldId,
+    ) -> Result<Arc<TextColumns>, RunError> {
+        if let Some(columns) = self.text_cache.find_columns(field_id) {
+            return Ok(columns);
+        }
+        let rows = self.get_rows();
+        let mut columns = TextColumns::new(rows.len());
+        for (ordinal, row) in rows.iter().enumerate() {
+            rows.get(ordinal + ROW_PREFETCH_DISTANCE).inspect(|row| prefetch(&row.text_cache));
+            columns.push_row(row.get_analyzed_text(schema, field_id)?);
+            if ordinal % 32 == 31 {
+                consume_budget().await;
+            }
+        }
+        let (columns, mut cache) = (Arc::new(columns), self.text_cache.0.lock());
+        cache.retain(|(id, _)| *id != field_id);
+        cache.push((field_id, columns.clone()));
+        Ok(columns)
+    }
+
+    /// Returns the postings of `clauses` in the rows outside `dead`, by clause and then by ordinal.
+    /// `fields` has the id and the columns of each field that the clauses refer to.
+    pub async fn find_postings(
+        &self,
+        schema: &TenantSchema,
+        fields: &[(FieldId, Arc<TextColumns>)],
+        clauses: &[Clause],
+        dead: &FixedBitSet,
+    ) -> Result<Vec<RowPosting>, RunError> {
+        let (rows, mut postings, mut candidates) = (self.get_rows(), Vec::new(), Vec::new());
+        for start in (0..clauses.len()).step_by(CLAUSE_BATCH_SIZE) {
+            for (clause_index, clause) in (start..).zip(&clauses[start..]).take(CLAUSE_BATCH_SIZE) {
+                fields[clause.field_index].1.visit_candidates(clause.term, |ordinal| {
+                    if !dead.contains(ordinal as usize) {
+                        prefetch(&rows[ordinal as usize].text_cache);
+                        candidates.push((clause_index, ordinal, None));
+                    }
+                });
+            }
+            for (clause_index, ordinal, text) in &mut candidates {
+                let Clause { field_index, term, .. } = clauses[*clause_index];
+                *text = rows[*ordinal as usize].get_analyzed_text(schema, fields[field_index].0)?;
+                text.inspect(|text| text.prefetch_term(term));
+            }
+            postings.reserve(candidates.len());
+            postings.extend(candidates.drain(..).filter_map(|(clause_index, ordinal, text)| {
+                let frequency = text?.get_positions(clauses[clause_index].term).len() as u32;
+                let length = text?.get_length();
+                (frequency > 0).then_some(RowPosting { clause_index, ordinal, frequency, length })
+            }));
+            if start > 0 {
+                consume_budget().await;
+            }
+        }
+        Ok(postings)
+    }
+}
