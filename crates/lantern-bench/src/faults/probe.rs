@@ -23,6 +23,10 @@ const PROBE_POLICY: RetryPolicy = RetryPolicy {
     max_backoff: Duration::from_millis(400),
 };
 
+/// A query is resent only after an error or from a silent node. Every copy that a live node holds
+/// would run on the cold cache, and together they would exceed the workload's own queries.
+const QUERY_PROBE_POLICY: RetryPolicy = RetryPolicy { always_resends: false, ..PROBE_POLICY };
+
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Marks exactly the tenants that `nodes` own as affected, and returns them.
@@ -81,7 +85,7 @@ pub(super) async fn probe_tenants(
                     driver.send_random_commit(tenant, PROBE_POLICY, &mut random).await
                 }),
                 measure_longest_wait(time, repeat_until, |mut random| async move {
-                    driver.send_hybrid_query(tenant, PROBE_POLICY, &mut random).await
+                    driver.send_hybrid_query(tenant, QUERY_PROBE_POLICY, &mut random).await
                 }),
             )
         })
