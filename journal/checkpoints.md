@@ -14,6 +14,8 @@ of `churn`.
 
 ## Space against upload
 
+These figures are for 2 million rows. [merge-policy.md](merge-policy.md) has the policy for larger tenants.
+
 Cleaning starts from the dead fraction of the whole tenant and takes the emptiest runs. A threshold
 of 25% for each run would copy three live bytes for each one reclaimed.
 
