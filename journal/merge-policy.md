@@ -2,7 +2,7 @@
 
 **Problem.** The target allows 5 bytes uploaded for each byte committed, hedges aside, and 1.5 bytes stored for each
 live byte after settling, request ids aside. Nothing measured it that way. Once the metrics existed, a node's share of 2
-million rows met both limits (4.0 and 1.39), and its share of 40 million uploaded 7.1 to 7.4.
+million rows uploaded 3.9 and settled at 1.51, and its share of 40 million uploaded 7.1 to 7.4.
 
 **The budget.** The log uploads about 1.08. A run without dead rows is 1.22 to 1.3 times its data, so 5 leaves the first
 write of a row and about 2.1 rewrites. Overwrites hit rows uniformly, and cleaning at 18% dead then costs 2.0 rewrites even
