@@ -5,14 +5,14 @@ assumptions. This check was written afterwards, from the requirements and the ma
 wrote none of the product and did not read `lantern-check` or `lantern-bench`.
 
 ```sh
-LANTERN_EXECUTABLE=target/release/lantern python3 -m tests.audit --seed 1 --duration 600 [--layout dedicated]
+LANTERN_EXECUTABLE=target/release/lantern python3 -m tests.audit --seed 1 --duration 600 [--layout dedicated] [--large-tenants]
 ```
 
 It prints a verdict for each promise and exits with 1 on a violation, leaving the record, the logs and the
 bucket in a directory that it names. `--record FILE` checks a saved record again. The seed fixes the order
 of the faults and each client's random choices, not the timing. All faults take about 5 minutes, and the
 wait for deleted bytes up to 15 more; `--erasure-timeout 0` skips it. The record takes about 350 MB of
-memory for each minute of load.
+memory for each minute of load, and several times that with `--large-tenants`.
 
 ## The promises
 
@@ -33,6 +33,7 @@ memory for each minute of load.
 | `schema`, `deletion` | Declared and dropped fields; deleted and recreated tenants | Sequential clients take names through three incarnations. Busy tenants have a field dropped every few seconds |
 | `erasure` | A deleted tenant's bytes leave the bucket and live caches within 15 minutes | The files are searched for a marker string of each. A live tenant's marker must be found |
 | `sigterm` | No commit fails in a drain, which ends within 30 s | Clients stop choosing the node when `/readyz` fails, as a load balancer would |
+| `moves` | No commit fails in a planned move | With `--large-tenants`: every commit from 10 to 60 s after a node was replaced, while tenants move for the caches |
 | `errors` | No crash, `internal` or `corruption`; commit errors have an outcome | Every reply |
 
 Checked by hand, once: every route, key, default, limit, error code and scope of the API reference, the
@@ -53,9 +54,31 @@ A general linearizability search was not needed. After the last `resolve` every 
 aborted, so the checker replays the commits in position order on two dictionaries and compares each read
 with them. The cost is linear, and every byte of a reply is checked.
 
-`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 24 ways, at least one for
+`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 25 ways, at least one for
 each verdict; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
 enforces neither of the two verdicts that depend on the machine's speed.
+
+### Large tenants
+
+With the default 10 GiB cache, the audit's tenants were always cached and never moved except in a drain. Most
+had cursors, which forbid a move, and none had a run large enough to be clustered or read by range.
+
+`--large-tenants` adds 24 tenants of 9,000 passages and limits each cache to 20 MiB. They get the whole workload
+but cursors and pins, and each commit also replaces, patches or deletes passages. Each read adds a text search
+(`any`, `all` or `phrase`) and a vector search (approximate or exact), with a limit of 5 and with or without a
+filter. `corpus.py` checks every returned row and score, and that an exact search omits no better row. At the
+end all passages are read from empty caches. Four more faults run:
+
+| Fault | Reaches |
+|---|---|
+| `kill_and_settle` | Cold moves in the 30 s after a failure, and then the moves of overfull nodes |
+| `kill_in_spreading`, `pause_in_spreading` | A second failure, of a source or of the new node, right after the first cold move |
+| `query_after_release` | Queries on all nodes at once for a released tenant, whose reads overlap the opening manifest write |
+
+The run prints the moves that `lantern_moves_total` showed for each rule. In the first run (seed 51, these four
+faults, 65,767 exchanges, no violation) it counted 3 cold moves and 9 of overfull nodes. The logs agreed: moves
+came 2 to 4 s after their tenants' takeovers and 30 s after a failure, and the idle tenant was released.
+Cold moves are few, because a tenant of this size is often downloaded before they may start.
 
 ## Runs
 
@@ -116,4 +139,5 @@ The longest gaps that are the cluster's come with three nodes of four paused.
   elsewhere. Every run of its busy tenants has all four models. Tenants with sparse runs were added for
   that, but 70 s of them did not trigger the bug on the old build either: it needs a rare order of merges.
 - A run sends only a few hundred requests a second, on tenants of at most some 10,000 rows, so it reaches
-  neither overload nor the clustered vector index.
+  neither overload nor runs of several objects. The cold query gate and the transfer pacer run, but nothing
+  shows that they ever make a request wait, and the nodes use static credentials.

@@ -42,3 +42,25 @@ is a limit of the product and not of the test, so `docs/guarantees.md` states it
 One test was changed without having failed. `sealer_outruns_a_writer_at_full_speed` was the only caller of
 `Log::probe_stream`, with which it showed that the writer advances. That function is removed, and the test
 now requires more than 250 confirmed records in 500 ms before the takeover. Its limits and seeds are the same.
+The independent check agrees, and finds it stricter: the old assertion passed with one new segment, and the
+new one needs half of the offered records. The removed probes cached nothing that the seal could have used.
+
+## Two changes to the measurement of takeovers
+
+Both are in `crates/lantern-bench/src/faults`, and were checked by reading, as of `f3cbc4f`.
+
+**`observe.rs` dates a fault from a node's commits, not from `/healthz`.** That is right: `/healthz` ignores
+the bucket and the log, so a node could stop committing and never be measured. It finds more faults than
+before, but is less strict in three ways.
+
+| Difference | Effect |
+|---|---|
+| The origin is the first commit sent after the last acknowledgement. The old one, the last successful poll, was up to 50 ms before the fault | A takeover measures up to 50 ms plus one interval between commits shorter. That interval is under 1 ms at peak load, but not on a quiet node |
+| A surviving node that stalls for 0.7 s counts as a fault, and each fault replaces the set of affected tenants | Its slow tenants leave the latencies of the unaffected ones. Those are valid only if the run has one fault report for each injected fault |
+| A commit that the node forwards with success also ends its stall | A node that lost only the bucket can be dated late. A killed or paused one cannot |
+
+**`probe.rs` resends a query probe only after an error or from a silent node.** That is right: the copies
+were load that the workload does not specify, and the workload's own clients do not send them. The origin, the
+timeout, the query and the commit probe are the same, and fewer attempts cannot by themselves bring an earlier
+answer, so the measurement is as strict. The successors have less to do, though, so a time to the first query
+is not comparable with one from before this change, and the difference is no gain of the product.

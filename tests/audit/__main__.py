@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .checks import check_record
 from .faults import FAULT_KINDS
+from .placement import PLACEMENT_FAULT_KINDS
 from .record import Record
 from .scenario import Options, run_scenario
 
@@ -21,13 +22,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="selects the order of the faults and the requests")
     parser.add_argument("--duration", type=float, default=0, help="seconds of load; each fault runs at least once")
     parser.add_argument("--layout", choices=["shared", "dedicated"], default="shared")
-    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
+    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS + PLACEMENT_FAULT_KINDS)
+    parser.add_argument(
+        "--large-tenants", action="store_true", help="add tenants that exceed the caches, and faults that move them"
+    )
     parser.add_argument(
         "--erasure-timeout", type=float, default=900, help="seconds to wait for deleted bytes to leave; 0 skips this"
     )
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket of a clean run too")
     parser.add_argument("--record", type=Path, help="check this record.json instead of starting a cluster")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    fault_kinds = FAULT_KINDS + PLACEMENT_FAULT_KINDS if arguments.large_tenants else FAULT_KINDS
+    arguments.faults = arguments.faults or fault_kinds
+    if unsupported_kinds := set(arguments.faults) - set(fault_kinds):
+        parser.error(f"--faults {' '.join(sorted(unsupported_kinds))} requires --large-tenants")
+    return arguments
 
 
 def main() -> int:
@@ -50,6 +59,7 @@ def main() -> int:
             arguments.layout,
             arguments.faults,
             arguments.erasure_timeout,
+            arguments.large_tenants,
         )
         record = run_scenario(options)
         record.save(directory / "record.json")
@@ -62,6 +72,8 @@ def main() -> int:
     outcomes["unanswered"] = outcomes.pop(None, 0)
     print(f"{len(record.exchanges)} exchanges, {len(record.faults)} faults; commit attempts: {dict(outcomes)}")
     print(f"Longest time without a commit, in seconds: {report.longest_gaps}")
+    if record.large_tenants:
+        print(f"Observed moves, by placement rule: {record.move_counts}")
     print(report.format_verdicts())
     if directory and not (arguments.keep or report.get_violated_promises()):
         shutil.rmtree(directory)

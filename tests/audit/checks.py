@@ -246,6 +246,7 @@ def check_availability(record: Record, exchanges: list[Exchange], report: Report
 
 def check_errors(record: Record, report: Report) -> None:
     drains = [fault for fault in record.faults if fault.kind == "sigterm"]
+    settlings = [fault for fault in record.faults if fault.kind == "kill_and_settle"]
     for drain in drains:
         report.check("sigterm", drain.exit_seconds <= MAX_DRAIN_SECONDS, f"the exit took {drain.exit_seconds} s")
     report.check("errors", not record.unexpected_exits, f"{record.unexpected_exits}")
@@ -259,6 +260,10 @@ def check_errors(record: Record, report: Report) -> None:
         if any(drain.start_time - 0.5 < exchange.start_time < drain.end_time for drain in drains):
             holds = exchange.status == NOT_DELIVERED or 200 <= exchange.status < 429
             report.check("sigterm", holds, "a commit failed", exchange)
+        if any(
+            fault.start_time + MAX_UNAVAILABLE_SECONDS < exchange.start_time < fault.end_time for fault in settlings
+        ):
+            report.check("moves", 200 <= exchange.status < 429, "a commit failed", exchange)
 
 
 def check_record(record: Record) -> Report:

@@ -83,10 +83,12 @@ class Node:
 class Cluster:
     """`lantern dev` with one node, and more nodes from `lantern serve`, each with its own access key."""
 
-    def __init__(self, executable: str, directory: Path, layout: str) -> None:
+    def __init__(self, executable: str, directory: Path, layout: str, cache_limit: int | None) -> None:
         self.executable = executable
         self.directory = directory
         self.serve_flags = ["--layout", layout, "--cores", "2", "--memory-limit", "1GiB"]
+        if cache_limit:
+            self.serve_flags += ["--cache-limit", str(cache_limit)]
         self.nodes: list[Node] = []
         self.bucket: Json = {}
         arguments = ["dev", "--nodes", "1", "--port", "0", "--data-dir", str(directory), "--", *self.serve_flags]

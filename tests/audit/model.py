@@ -5,9 +5,8 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
+from .corpus import PASSAGE_PREFIX, SCORE_TOLERANCE, Corpus, compute_bm25_score, is_corpus_query
 from .record import Json
-
-SCORE_TOLERANCE = 1e-4
 
 
 @dataclass(frozen=True)
@@ -29,6 +28,7 @@ class Model:
         self.edges: dict[tuple[str, str, str], Json] = {}
         # Each commit writes one receipt row. They are kept apart so that no query has to scan them.
         self.receipts: dict[str, Json] = {}
+        self.corpus = Corpus()
         self.last_write_position = 0
 
     def get_version(self, row_id: str) -> int | None:
@@ -44,9 +44,12 @@ class Model:
                 return Abort("precondition_failed", precondition["id"], self.get_version(precondition["id"]))
         draft = Model()
         draft.rows, draft.edges = dict(self.rows), dict(self.edges)
-        affected = []
+        affected, passage_operations = [], []
         for operation in request["operations"]:
             row_ids = [operation.get("id", "")]
+            if row_ids[0].startswith(PASSAGE_PREFIX):
+                passage_operations.append(operation)
+                continue
             if "filter" in operation:
                 row_ids = [row["id"] for row in draft.find_rows(operation["filter"])]
                 if len(row_ids) > operation.get("max_rows", 1000):
@@ -59,6 +62,8 @@ class Model:
         if not dry_run:
             self.rows, self.edges, self.last_write_position = draft.rows, draft.edges, position
             self.receipts.update(draft.receipts)
+            for operation in passage_operations:
+                self.corpus.apply_operation(operation, position)
         return affected
 
     def apply_operation(self, operation: Json, row_id: str, position: int) -> None:
@@ -101,11 +106,9 @@ class Model:
         scores: dict[str, float] = {}
         for term in terms:
             matches = {row_id: words for row_id, words in documents.items() if term in words}
-            idf = math.log(1 + (len(documents) - len(matches) + 0.5) / (len(matches) + 0.5))
             for row_id, words in matches.items():
-                frequency = words.count(term)
-                saturation = frequency * 2.2 / (frequency + 1.2 * (0.25 + 0.75 * len(words) / average_length))
-                scores[row_id] = scores.get(row_id, 0.0) + idf * saturation
+                score = compute_bm25_score(words.count(term), len(words), average_length, len(matches), len(documents))
+                scores[row_id] = scores.get(row_id, 0.0) + score
         return scores
 
     def score_vector(self, value: list[float]) -> dict[str, float]:
@@ -114,6 +117,8 @@ class Model:
 
     def find_difference(self, query: Json, result: Json, ignored_fields: set[str]) -> str | None:
         """Compares an unpaged `result` with the model. Searches must have a limit above the row count."""
+        if is_corpus_query(query):
+            return self.corpus.find_difference(query, result)
         expected: Any
         actual: Any
         match query["type"]:

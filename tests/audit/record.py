@@ -57,8 +57,12 @@ class Fault:
 @dataclass
 class Record:
     tenants: list[str] = field(default_factory=list)
-    # Each has one sequential client, whose commits have no receipts.
+    # Each has one sequential client, and neither its receipts nor its availability are checked.
     sparse_tenants: list[str] = field(default_factory=list)
+    # Those of `tenants` that start with thousands of passages.
+    large_tenants: list[str] = field(default_factory=list)
+    # The planned moves that the nodes' metrics showed, by the placement rule that caused them.
+    move_counts: dict[str, int] = field(default_factory=dict)
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     load_start_time: float = 0.0
@@ -109,6 +113,7 @@ PROMISES = {
     "deletion": "a deleted tenant is gone at once, and is empty at later positions when recreated",
     "erasure": "a deleted tenant's bytes leave the bucket and the caches",
     "sigterm": "no commit fails during a drain, and the node exits within 30 s",
+    "moves": "no commit fails while tenants move for the sake of the caches",
     "errors": "no crash, internal error or corruption, and every commit error has an outcome",
 }
 

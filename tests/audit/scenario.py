@@ -14,12 +14,15 @@ from .checks import get_outcome
 from .client import LONG_TIMEOUT, SHORT_TIMEOUT, SharedState
 from .cluster import Cluster, Recorder
 from .faults import Injector
+from .large_workload import PASSAGE_SCAN, PASSAGE_SCHEMA, LargeWorkload
 from .lifecycle import MARKER_PATTERN, Lifecycle
+from .placement import CACHE_LIMIT_BYTES, PlacementInjector
 from .record import Record
 from .workload import RECEIPT_SCAN, Workload
 
 INITIAL_NODE_COUNT = 4
 TENANT_COUNT = 6
+LARGE_TENANT_COUNT = 24
 MAX_ITERATION_COUNT = 1_000_000
 SETTLE_SECONDS = 4
 FINAL_LOOKUP_COUNT = 500
@@ -36,6 +39,8 @@ class Options:
     fault_kinds: list[str]
     # 0 skips the erasure check.
     erasure_timeout: float
+    # Adds tenants that together exceed the caches, which are then limited to `CACHE_LIMIT_BYTES`.
+    has_large_tenants: bool = False
 
 
 def build_client_loops(state: SharedState, seed: int) -> list[tuple[Callable[[], None], float]]:
@@ -55,10 +60,17 @@ def build_client_loops(state: SharedState, seed: int) -> list[tuple[Callable[[],
             loops.append((functools.partial(method, client), interval))
     for index in range(4):
         loops.append((Lifecycle(state, f"{seed}-lifecycle-{index}").run_lifecycle, 0.1))
-    for tenant in state.recorder.record.tenants:
-        loops.append((functools.partial(Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT).send_probe, tenant), 0.2))
-    for tenant in state.recorder.record.sparse_tenants:
-        loops.append((functools.partial(Workload(state, f"{seed}-{tenant}", LONG_TIMEOUT).run_sparse_step, tenant), 0))
+    record = state.recorder.record
+    for tenant in record.tenants:
+        client = Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT)
+        loops.append((functools.partial(client.send_probe, tenant), 0.2))
+    for tenant in record.sparse_tenants:
+        client = Workload(state, f"{seed}-{tenant}", LONG_TIMEOUT)
+        loops.append((functools.partial(client.run_sparse_step, tenant), 0))
+    for index in range(len(record.large_tenants) // 3):
+        for method in (LargeWorkload.run_writer, LargeWorkload.run_reader):
+            client = LargeWorkload(state, f"{seed}-large-{method.__name__}-{index}", LONG_TIMEOUT)
+            loops.append((functools.partial(method, client), 0.2))
     return loops
 
 
@@ -140,17 +152,40 @@ def read_final_state(state: SharedState, client: Workload) -> None:
     for tenant in record.tenants:
         if not any(client.read_pages(tenant, RECEIPT_SCAN, {}, 0) for _ in range(3)):
             raise RuntimeError(f"the final scan of {tenant} failed: {record.exchanges[-1].format_summary()}")
+    for tenant in record.large_tenants:
+        if not client.read_pages(tenant, PASSAGE_SCAN, {}, 0):
+            raise RuntimeError(f"the passage scan of {tenant} failed: {record.exchanges[-1].format_summary()}")
+
+
+def create_large_tenants(state: SharedState, seed: int) -> None:
+    record = state.recorder.record
+    record.large_tenants = [f"large-{index}" for index in range(LARGE_TENANT_COUNT)]
+    record.tenants += record.large_tenants
+    with ThreadPoolExecutor(4) as executor:
+        futures = [
+            executor.submit(LargeWorkload(state, f"{seed}-load-{tenant}", LONG_TIMEOUT).create_tenant, tenant)
+            for tenant in record.large_tenants
+        ]
+    for future in futures:
+        future.result()
 
 
 def run_scenario(options: Options) -> Record:
     record = Record(tenants=[f"tenant-{index}" for index in range(TENANT_COUNT)])
     record.sparse_tenants = [f"sparse-{index}" for index in range(TENANT_COUNT)]
-    with contextlib.closing(Cluster(options.executable, options.directory, options.layout)) as cluster:
+    cache_limit = CACHE_LIMIT_BYTES if options.has_large_tenants else None
+    with contextlib.closing(Cluster(options.executable, options.directory, options.layout, cache_limit)) as cluster:
         cluster.start_nodes(INITIAL_NODE_COUNT)
         state = SharedState(cluster, Recorder(record))
         injector = Injector(state, f"{options.seed}-injector", LONG_TIMEOUT)
         for tenant in record.tenants + record.sparse_tenants:
             injector.create_tenant(tenant)
+        if options.has_large_tenants:
+            # The injector's bursts write and search passages in every tenant.
+            for tenant in record.tenants + record.sparse_tenants:
+                injector.send_until_answered(tenant, "PUT", "", PASSAGE_SCHEMA)
+            create_large_tenants(state, options.seed)
+            injector = PlacementInjector(state, f"{options.seed}-placement", LONG_TIMEOUT)
         apply_load_and_faults(state, injector, options)
         if options.erasure_timeout:
             wait_for_erasure(state, injector, options)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import pytest
 
 from .checks import check_record
-from .record import PROMISES, Exchange, Json, Record
+from .record import PROMISES, Exchange, Fault, Json, Record
 from .scenario import Options, run_scenario
 from .workload import RECEIPT_SCAN
 
@@ -183,6 +183,12 @@ def fail_commit_during_drain(record: Record) -> None:
     append_failure(record, edit_commit(record), 503, error, {"start_time": drain.start_time})
 
 
+def fail_commit_during_moves(record: Record) -> None:
+    commit = edit_commit(record)
+    record.faults = [*record.faults, Fault("kill_and_settle", commit.start_time - 11, commit.end_time)]
+    append_failure(record, commit, 503, {"code": "unavailable", "outcome": "refused"}, {})
+
+
 def fail_internally(record: Record) -> None:
     append_failure(record, edit_read(record), 500, {"code": "internal"}, {})
 
@@ -211,6 +217,7 @@ FALSIFICATIONS: dict[Callable[[Record], None], str] = {
     restore_deleted_rows: "deletion",
     retain_deleted_bytes: "erasure",
     fail_commit_during_drain: "sigterm",
+    fail_commit_during_moves: "moves",
     fail_internally: "errors",
 }
 

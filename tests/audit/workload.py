@@ -24,7 +24,8 @@ class Workload(Client):
         self.settled_requests: deque[tuple[str, Json]] = deque(maxlen=2000)
 
     def choose_tenant(self) -> str:
-        tenants = self.state.recorder.record.tenants
+        record = self.state.recorder.record
+        tenants = [tenant for tenant in record.tenants if tenant not in record.large_tenants]
         return self.random.choices(tenants, [1 / (rank + 1) ** 1.5 for rank in range(len(tenants))])[0]
 
     def create_tenant(self, tenant: str) -> None:
