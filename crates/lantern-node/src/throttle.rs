@@ -43,6 +43,11 @@ const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
 /// short burst, and refusing requests would not help.
 const MIN_SATURATING_REQUEST_RATE: f64 = 1000.0;
 
+/// Below this many requests a second for each thread, a busy I/O pool mostly waits for a core. Its
+/// backlog is at most as old as its busy period, so commits are refused only after a long one.
+const MIN_SELF_SATURATING_THREAD_RATE: f64 = 2500.0;
+const STARVED_SAMPLE_COUNT: u32 = 14;
+
 /// A refusal costs about a third of a commit's I/O time, and clients retry it. Past this ratio, a
 /// lower limit would not end the saturation but only trade goodput for retries.
 const MAX_REFUSALS_PER_ADMISSION: u64 = 3;
@@ -135,6 +140,16 @@ impl Throttle {
     }
 }
 
+/// Returns whether refusing commits would help an I/O pool that has been busy for
+/// `busy_sample_count` intervals with `rate` requests a second, or `thread_rate` for each thread.
+fn is_past_capacity(busy_sample_count: u32, rate: f64, thread_rate: f64) -> bool {
+    let min_sample_count = match thread_rate >= MIN_SELF_SATURATING_THREAD_RATE {
+        true => SATURATED_SAMPLE_COUNT,
+        false => STARVED_SAMPLE_COUNT,
+    };
+    rate >= MIN_SATURATING_REQUEST_RATE && busy_sample_count >= min_sample_count
+}
+
 /// Detects a standing queue in a thread pool.
 #[derive(Default)]
 struct SaturationSampler {
@@ -211,7 +226,12 @@ impl Node {
             if is_saturated {
                 self.0.cold_gate.record_saturation();
             }
-            throttle.adjust_cpu_commit_rate(is_saturated && rate >= MIN_SATURATING_REQUEST_RATE);
+            let thread_rate = rate / runtime.get_thread_count(Pool::Io) as f64;
+            throttle.adjust_cpu_commit_rate(is_past_capacity(
+                io_sampler.busy_sample_count,
+                rate,
+                thread_rate,
+            ));
             if throttle.is_overloaded() {
                 self.0.cluster.record_overload();
             }
@@ -223,6 +243,14 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pool_that_waits_for_a_core_is_throttled_later_than_one_that_is_full() {
+        assert!(is_past_capacity(2, 14_000.0, 7_000.0));
+        assert!(!is_past_capacity(10, 2_400.0, 1_200.0));
+        assert!(is_past_capacity(20, 2_400.0, 1_200.0));
+        assert!(!is_past_capacity(100, 300.0, 150.0));
+    }
 
     /// Offers one busy and one quiet tenant to a CPU that saturates above 5,000 commits/s.
     #[test]
