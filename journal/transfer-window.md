@@ -45,8 +45,8 @@ cold queries. They saturated and refused commits, and the cluster had not recove
 
 Cold queries are now limited while commits are throttled. The only run with that limit started on the same
 overloaded, partly cold cluster, so it is no clean comparison: over 150 s, 13% of one generator's
-commits and 36% of its queries failed, and its history was clean. The problem is open. The next options are to warm indexes without
-rows, to warm into a full cache, and to spread a node's tenants over more successors.
+commits and 36% of its queries failed, and its history was clean. [cold-takeover.md](cold-takeover.md) continues
+from here.
 
 ## What did not help
 
