@@ -259,6 +259,7 @@ impl Node {
             is_used: true.into(),
             query_queue: self.0.query_gate.create_tenant_queue(),
             cold_queries: Default::default(),
+            query_cancellation: Default::default(),
             activity: Mutex::new(activity),
         }))
     }

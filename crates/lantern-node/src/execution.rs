@@ -45,6 +45,9 @@ impl Node {
                 let message = format!("the request was not confirmed within {max_wait:?}");
                 Err(ApiError::new(ErrorCode::Timeout, message).into())
             })
+        } else if request.operation == TenantOperation::Query {
+            let result = open.query_cancellation.run_until_cancelled(execution).await;
+            result.unwrap_or(Err(TenantError::NotOwner))
         } else {
             execution.await
         };

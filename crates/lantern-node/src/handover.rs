@@ -154,7 +154,9 @@ impl Node {
         max_load: u64,
     ) -> bool {
         let max_run_bytes = placement.get_max_run_bytes(&target.report.cache);
-        let is_accepted = self.announce_move(&open, &target.peer, max_load, max_run_bytes).await;
+        // A cursor may have been opened while the target was warming.
+        let is_accepted = self.announce_move(&open, &target.peer, max_load, max_run_bytes).await
+            && self.is_movable(&open);
         if is_accepted {
             self.move_tenant(open, Some(target.peer.clone())).await;
         }

@@ -20,6 +20,9 @@ const LEASE_RENEWAL_TICK_COUNT: u64 = 100;
 /// A release can cost two PUTs, so this bounds their rate to 200 a second on a node.
 const MAX_RELEASES_PER_SAMPLE: usize = 100;
 
+/// Commits wait for a release, so a backlog of queries competes with it for no longer than this.
+const QUERY_CANCELLATION_DELAY: Duration = Duration::from_millis(300);
+
 /// A tenant is released to make room only if it has been idle for this long.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 
@@ -117,7 +120,14 @@ impl Node {
 
     /// Releases a tenant that has been taken out of service, and returns whether that succeeded.
     pub(crate) async fn release_tenant(&self, open: &OpenTenant) -> bool {
-        let result = open.tenant.release().await;
+        let mut release = std::pin::pin!(open.tenant.release());
+        let result = match tokio::time::timeout(QUERY_CANCELLATION_DELAY, &mut release).await {
+            Ok(result) => result,
+            Err(_elapsed) => {
+                open.query_cancellation.cancel();
+                release.await
+            }
+        };
         if let Err(error) = &result {
             self.abandon_tenant(open, &format!("its release failed: {error}"));
         }

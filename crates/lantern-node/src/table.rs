@@ -12,6 +12,7 @@ use lantern_cluster::Peer;
 use lantern_tenant::Tenant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     acquisition::Acquisition, activity::Activity, cold_gate::TenantColdQueries,
@@ -29,6 +30,8 @@ pub(crate) struct OpenTenant {
     pub is_used: AtomicBool,
     pub query_queue: TenantQueries,
     pub cold_queries: TenantColdQueries,
+    /// Sends the unanswered queries of a tenant that is being released on to its next owner.
+    pub query_cancellation: CancellationToken,
     pub activity: Mutex<Activity>,
 }
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::FaultKind;
-use super::probe::{Onset, mark_affected_tenants, probe_tenants};
+use super::probe::{Onset, list_owned_tenants, mark_affected_tenants, probe_tenants};
 use crate::report::FaultReport;
 use crate::session::Session;
 
@@ -15,25 +15,30 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// Watches until `end` for nodes that own tenants and stop acknowledging commits, whatever the
-/// cause. A fault dates from the first commit after the last acknowledgement.
+/// cause. A fault dates from the last acknowledgement.
 pub(super) async fn observe_failures(
     session: &Session,
     start: Instant,
     end: Instant,
 ) -> Vec<FaultReport> {
     let endpoints = session.driver.router.get_endpoints();
+    let first_fault = &tokio::sync::Mutex::new(());
     let observers = endpoints.iter().enumerate().map(|(index, endpoint)| async move {
         let mut reports = Vec::new();
         let mut reported_stall_start = None;
         while Instant::now() < end {
-            let stall_start = *endpoint.stall_start.lock();
+            let stall_start = endpoint.commit_progress.lock().stall_start;
             if let Some(time) = stall_start.filter(|time| time.elapsed() >= STALL_TIMEOUT)
                 && reported_stall_start.replace(time) != Some(time)
-                && (session.driver.tenants.iter())
-                    .any(|tenant| tenant.route.get_owner() == Some(index))
+                && !list_owned_tenants(&session.driver, &[index]).is_empty()
             {
                 session.progress.println(format!("{} stopped committing", endpoint.url));
-                let tenants = mark_affected_tenants(&session.driver, &[index]);
+                // A survivor that stalls during a fault still counts among the other tenants.
+                let first_fault_guard = first_fault.try_lock();
+                let tenants = match first_fault_guard {
+                    Ok(_) => mark_affected_tenants(&session.driver, &[index]),
+                    Err(_) => list_owned_tenants(&session.driver, &[index]),
+                };
                 let onset = Onset {
                     kind: FaultKind::Observe,
                     nodes: vec![index],

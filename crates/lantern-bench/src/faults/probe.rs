@@ -29,14 +29,20 @@ const QUERY_PROBE_POLICY: RetryPolicy = RetryPolicy { always_resends: false, ..P
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 
+fn is_owned(tenant: &Tenant, nodes: &[usize]) -> bool {
+    tenant.route.get_owner().is_some_and(|owner| nodes.contains(&owner))
+}
+
+pub(super) fn list_owned_tenants(driver: &Driver, nodes: &[usize]) -> Vec<Arc<Tenant>> {
+    driver.tenants.iter().filter(|tenant| is_owned(tenant, nodes)).cloned().collect()
+}
+
 /// Marks exactly the tenants that `nodes` own as affected, and returns them.
 pub(super) fn mark_affected_tenants(driver: &Driver, nodes: &[usize]) -> Vec<Arc<Tenant>> {
-    let mark_tenant = |tenant: &&Arc<Tenant>| {
-        let is_affected = tenant.route.get_owner().is_some_and(|owner| nodes.contains(&owner));
-        tenant.is_affected.store(is_affected, Ordering::Relaxed);
-        is_affected
-    };
-    driver.tenants.iter().filter(mark_tenant).cloned().collect()
+    for tenant in &driver.tenants {
+        tenant.is_affected.store(is_owned(tenant, nodes), Ordering::Relaxed);
+    }
+    list_owned_tenants(driver, nodes)
 }
 
 /// The time and nodes of a fault.

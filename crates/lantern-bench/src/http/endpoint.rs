@@ -35,6 +35,28 @@ pub struct Credentials {
     pub tls: Option<TlsConnector>,
 }
 
+/// The commits that were sent to a node as their tenant's owner.
+#[derive(Default)]
+pub struct CommitProgress {
+    last_acknowledgement_time: Option<Instant>,
+    /// The last acknowledgement, if a commit has been sent since.
+    pub stall_start: Option<Instant>,
+}
+
+impl CommitProgress {
+    /// A stall of a node that had nothing to acknowledge starts at most this long before a commit.
+    const MAX_IDLE_TIME: Duration = Duration::from_millis(100);
+
+    pub fn record_attempt(&mut self) {
+        let earliest_start = Instant::now().checked_sub(Self::MAX_IDLE_TIME);
+        self.stall_start = self.stall_start.or(self.last_acknowledgement_time.max(earliest_start));
+    }
+
+    pub fn record_acknowledgement(&mut self) {
+        *self = Self { last_acknowledgement_time: Some(Instant::now()), stall_start: None };
+    }
+}
+
 pub struct Endpoint {
     pub url: String,
     /// The value of `Lantern-Owner` that names this node.
@@ -44,8 +66,7 @@ pub struct Endpoint {
     /// Simulates a partition between the clients and the node: requests get no answer.
     pub is_partitioned: AtomicBool,
     pub reply_count: AtomicU64,
-    /// When the first commit since the last acknowledgement was sent.
-    pub stall_start: Mutex<Option<Instant>>,
+    pub commit_progress: Mutex<CommitProgress>,
     origin: Uri,
     credentials: Credentials,
     connections: Vec<Connection>,
@@ -69,7 +90,7 @@ impl Endpoint {
             is_suspected: AtomicBool::new(false),
             is_partitioned: AtomicBool::new(false),
             reply_count: AtomicU64::new(0),
-            stall_start: Mutex::default(),
+            commit_progress: Mutex::default(),
             origin,
             credentials,
             connections: (0..=worker_count).map(|_| Connection::default()).collect(),
@@ -97,19 +118,12 @@ impl Endpoint {
         headers.insert(CONTENT_LENGTH, request.body.len().into());
         headers.extend(self.credentials.authorization.clone().map(|value| (AUTHORIZATION, value)));
 
-        let is_commit = request.path.path().ends_with("/commit");
-        if is_commit {
-            self.stall_start.lock().get_or_insert_with(Instant::now);
-        }
         self.stall_if_partitioned().await;
         let connection = &self.connections[get_thread_index() % self.connections.len()];
         let result = connection
             .send_request(head, request.body.clone(), self.credentials.tls.as_ref())
             .await;
         self.stall_if_partitioned().await;
-        if is_commit && result.as_ref().is_ok_and(|response| response.status().is_success()) {
-            *self.stall_start.lock() = None;
-        }
         match result {
             Ok(_) => drop(self.reply_count.fetch_add(1, Ordering::Relaxed)),
             Err(_) => self.is_suspected.store(true, Ordering::Relaxed),

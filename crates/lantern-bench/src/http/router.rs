@@ -160,12 +160,21 @@ impl Router {
         observer: Arc<O>,
     ) -> Result<O::Output, Option<Duration>> {
         let sent_at = Instant::now();
+        let is_direct_commit = request.path.path().ends_with("/commit")
+            && (route.get_owner())
+                .is_some_and(|index| Arc::ptr_eq(&self.endpoints.read()[index], &endpoint));
+        if is_direct_commit {
+            endpoint.commit_progress.lock().record_attempt();
+        }
         let result = endpoint.send_request(&request).await;
         let mut pause = None;
         if let Ok(response) = &result {
             let owner = response.headers().get("lantern-owner").and_then(|url| url.to_str().ok());
             if let Some(owner) = owner.filter(|_| response.status().is_success()) {
                 self.update_route(&route, owner);
+                if is_direct_commit {
+                    endpoint.commit_progress.lock().record_acknowledgement();
+                }
             }
             if response.status() == StatusCode::TOO_MANY_REQUESTS {
                 pause = Some(OVERLOAD_BACKOFF);
