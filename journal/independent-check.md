@@ -120,6 +120,9 @@ The longest gaps that are the cluster's come with three nodes of four paused.
 | Medium | A recreated tenant started at the deleted one's last position. An old cursor ended early with a 200, and an old `position` precondition passed | By hand | Fixed and retested |
 | Medium | A cache file with another run's valid blocks was served, so one tenant read another's row. It takes a misdirected write or a restored disk | Reading, then by hand | Fixed and retested |
 | Medium | A late forwarded copy of a commit could commit again in a recreated tenant | Reading; never reproduced | Fixed by a fence; the fix was read |
+| Medium | A node of `0be4373` cannot join nodes of `cbbeb68`, so the documented rolling upgrade stops at the first node. The probes gained fields, and peer messages have no version | Reading, then by hand | Open |
+| Low | A cursor that was opened while a move's target warmed its cache expired with the move | Reading | Fixed; the fix was read |
+| Low | A query's wait for the cold query gate, up to 5 s, does not count towards `timeout_ms` | Reading | Open |
 | Low | An expired pin of an idle tenant kept deleted rows in the bucket | By hand | A tenant with pins is no longer released when idle; the fix was read. After another kind of release they stay until its next use, as documented |
 | Low | A `position` precondition beyond the end of the log passed | By hand | Fixed and retested |
 | Low | Two transient S3 errors were not retried, proxy variables were ignored, and a failed bulk delete lost its cause | Reading | Fixed; the fix was read |
@@ -138,6 +141,8 @@ The longest gaps that are the cluster's come with three nodes of four paused.
 - It missed a deleted edge that came back after a merge with a run without edges, which was found and fixed
   elsewhere. Every run of its busy tenants has all four models. Tenants with sparse runs were added for
   that, but 70 s of them did not trigger the bug on the old build either: it needs a rare order of merges.
+- The first run of all faults with large tenants ended in the audit's own error: it kept its connections to
+  dead nodes, and `select` rejects descriptors above 1,023. It now closes them and uses `poll`.
 - A run sends only a few hundred requests a second, on tenants of at most some 10,000 rows, so it reaches
   neither overload nor runs of several objects. The cold query gate and the transfer pacer run, but nothing
   shows that they ever make a request wait, and the nodes use static credentials.

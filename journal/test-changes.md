@@ -45,19 +45,36 @@ now requires more than 250 confirmed records in 500 ms before the takeover. Its 
 The independent check agrees, and finds it stricter: the old assertion passed with one new segment, and the
 new one needs half of the offered records. The removed probes cached nothing that the seal could have used.
 
+## Tests that the merge schedule changed
+
+`c452576` defers merges for 30 s after a tenant is opened and merges idle tenants. It changed the setup of three
+tests and none of their assertions.
+
+| Change | Right? | As strict? |
+|---|---|---|
+| `damaged_rows_stop_merges_of_their_run_but_no_checkpoint` first waits for `initial_merge_delay` | Yes. Without the wait no merge would meet the damage | Yes. It still requires the checkpoint, exactly one failed merge, and `corruption` from a compaction |
+| `small_checkpoint_costs_two_puts_even_when_it_merges` raises `settle_delay` to an hour | Yes. Settling would write the checkpoint during the test's 60 s sleep, outside the counted interval | Yes: exactly two PUTs twelve times, and one run. Settling calls the same `write_checkpoint` |
+| The simulation derives both delays from `orphan_collection_delay` | Yes. Otherwise short runs would hardly merge after a takeover | Yes. It draws no new random value, and the seeds with the production delay get the production 30 s |
+
 ## Two changes to the measurement of takeovers
 
 Both are in `crates/lantern-bench/src/faults`, and were checked by reading, as of `f3cbc4f`.
 
 **`observe.rs` dates a fault from a node's commits, not from `/healthz`.** That is right: `/healthz` ignores
 the bucket and the log, so a node could stop committing and never be measured. It finds more faults than
-before, but is less strict in three ways.
+before, but its first version was less strict in three ways.
 
 | Difference | Effect |
 |---|---|
 | The origin is the first commit sent after the last acknowledgement. The old one, the last successful poll, was up to 50 ms before the fault | A takeover measures up to 50 ms plus one interval between commits shorter. That interval is under 1 ms at peak load, but not on a quiet node |
 | A surviving node that stalls for 0.7 s counts as a fault, and each fault replaces the set of affected tenants | Its slow tenants leave the latencies of the unaffected ones. Those are valid only if the run has one fault report for each injected fault |
 | A commit that the node forwards with success also ends its stall | A node that lost only the bucket can be dated late. A killed or paused one cannot |
+
+`a079917` corrects them, and was read again. The origin is now the last acknowledgement, but at most 100 ms
+before the next commit; only commits sent to their tenant's owner count; and a stall does not replace the affected
+tenants while another fault is being measured. Takeover times are now as strict as before, to within the latency
+of one reply. A survivor that stalls after the last probe was answered still replaces the affected tenants, so
+the condition in the second row still applies to such a stall.
 
 **`probe.rs` resends a query probe only after an error or from a silent node.** That is right: the copies
 were load that the workload does not specify, and the workload's own clients do not send them. The origin, the

@@ -26,6 +26,12 @@ def wait_until(condition: Callable[[], bool], timeout: float, description: str) 
         time.sleep(0.02)
 
 
+def wait_until_readable(descriptor: int, timeout: float) -> bool:
+    poller = select.poll()
+    poller.register(descriptor, select.POLLIN)
+    return bool(poller.poll(timeout * 1000))
+
+
 def send_request(
     connection: http.client.HTTPConnection, method: str, path: str, body: Json, timeout: float
 ) -> tuple[int, Json]:
@@ -119,7 +125,7 @@ class Cluster:
             process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=log, text=True)
         assert process.stdout is not None
         with process.stdout as output:
-            line = output.readline() if select.select([output], [], [], STARTUP_TIMEOUT)[0] else ""
+            line = output.readline() if wait_until_readable(output.fileno(), STARTUP_TIMEOUT) else ""
         if not line.startswith("listening on "):
             process.kill()
             process.wait()
@@ -169,12 +175,10 @@ class Recorder:
         if node.pid not in connections:
             connections[node.pid] = http.client.HTTPConnection(node.url.removeprefix("http://"))
         connection = connections[node.pid]
-        if connection.sock is not None:
-            poller = select.poll()
-            poller.register(connection.sock, select.POLLIN)
-            # An idle connection is readable only if the server has closed it.
-            if poller.poll(0):
-                connection.close()
+        # An idle connection is readable only if the server has closed it.
+        for other in connections.values():
+            if other.sock is not None and wait_until_readable(other.sock.fileno(), 0):
+                other.close()
         start_time = self.get_time()
         status, reply = send_request(connection, method, f"/v1/tenants/{tenant}{route}", body, timeout)
         exchange = Exchange(tenant, method, route, body, node.url, start_time, self.get_time(), status, reply, label)
