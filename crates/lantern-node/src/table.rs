@@ -197,3 +197,30 @@ impl<T: Clone> BoundedMap<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lantern_runtime::Runtime;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn waiters_of_a_transition_wake_in_arrival_order() {
+        let name = TenantName::new("lab").unwrap();
+        let Opening::Started(transition) = TenantTable::default().begin_opening(&name) else {
+            panic!("an empty table did not start a transition");
+        };
+        let (runtime, wake_order) = (Runtime::new_simulated(1), Arc::new(Mutex::new(Vec::new())));
+        for index in 0..20 {
+            let (waiter, wake_order) = (transition.create_waiter(), wake_order.clone());
+            runtime.spawn(async move {
+                waiter.wait_result().await;
+                wake_order.lock().push(index);
+            });
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        transition.finish(Acquisition::Declined);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(*wake_order.lock(), Vec::from_iter(0..20));
+    }
+}
