@@ -58,4 +58,4 @@ query path alone has not been compared on an idle machine, and is not in the cod
 
 Idle 8-core machines then settled it. With one tenant at 2,900 commits/s, query p99 in ms without and
 with the yield, alternated, was 21/12, 23/26 and 18/19 at 290 queries/s, and 37/59, 52/42 and 16/30 at
-600. That is noise, so the code has no yield.
+600. That is noise, so that yield was not kept. [A later one](cpu-time.md#the-view-lock) gains about 2 ms at p99.

@@ -13,6 +13,7 @@ mod build;
 mod container;
 mod edges;
 mod error;
+mod field_cache;
 mod field_section;
 mod keys;
 mod memory_part;

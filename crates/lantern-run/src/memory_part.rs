@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_index::codec::DecodeError;
 use lantern_index::table::BlockBuilder;
+use lantern_index::text::TextColumns;
 
+use crate::field_cache::FieldCache;
 use crate::row::remove_fields;
 use crate::table::TableWriter;
 use crate::{
@@ -24,7 +26,13 @@ pub struct MemoryPart {
     requests: Bytes,
     summary: PartSummary,
     pub(crate) attribute_cache: crate::attribute::PartCache,
-    pub(crate) text_cache: Arc<crate::text::PartCache>,
+    pub(crate) field_caches: Arc<FieldCaches>,
+}
+
+#[derive(Default)]
+pub(crate) struct FieldCaches {
+    pub text: FieldCache<TextColumns>,
+    pub coarse_blocks: FieldCache<Vec<Vec<u8>>>,
 }
 
 impl MemoryPart {
@@ -38,7 +46,7 @@ impl MemoryPart {
         edges.iter().for_each(|edge| summary.add_edge(&edge.fields));
         let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
         let requests = requests::encode_table(records, &mut summary);
-        let (attribute_cache, text_cache) = Default::default();
+        let (attribute_cache, field_caches) = Default::default();
         Self {
             rows,
             keys,
@@ -47,7 +55,7 @@ impl MemoryPart {
             requests,
             summary,
             attribute_cache,
-            text_cache,
+            field_caches,
         }
         .update_sizes()
     }
@@ -80,7 +88,7 @@ impl MemoryPart {
         let mut table = TableWriter::new(SectionId::Requests, None);
         requests::merge_requests(inputs, 0, &mut summary, &mut table, options).await?;
         let requests = table.finish_block();
-        let (attribute_cache, text_cache) = Default::default();
+        let (attribute_cache, field_caches) = Default::default();
         Ok(Self {
             rows,
             keys,
@@ -89,7 +97,7 @@ impl MemoryPart {
             requests,
             summary,
             attribute_cache,
-            text_cache,
+            field_caches,
         }
         .update_sizes())
     }
@@ -97,8 +105,8 @@ impl MemoryPart {
     /// Returns a copy without the fields `names` and without vectors that `schema` does not
     /// declare. Ordinals do not change.
     pub fn remove_fields(&self, names: &[&str], schema: &TenantSchema) -> Result<Self, RunError> {
-        let (attribute_cache, text_cache) = Default::default();
-        let mut part = Self { attribute_cache, text_cache, ..self.clone() };
+        let (attribute_cache, field_caches) = Default::default();
+        let mut part = Self { attribute_cache, field_caches, ..self.clone() };
         for row in &mut part.rows {
             let fields =
                 remove_fields(&row.fields, names).map_err(RunError::from_memory_corruption)?;

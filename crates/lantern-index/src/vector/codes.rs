@@ -17,13 +17,14 @@ use super::simd::{
     DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
 };
 use super::transform::{RotationBuffer, get_normalization};
+use crate::prefetch::prefetch;
 
 pub(super) const GROUP_SIZE: usize = 16;
 /// One 32-bit value for each vector of a group.
 pub(super) type Lanes = [[u8; 4]; GROUP_SIZE];
 
 /// A fine block of 768 dimensions is then 97 KiB, which bounds what one candidate costs to read.
-const CHUNK_VECTOR_COUNT: usize = 256;
+pub const CHUNK_VECTOR_COUNT: usize = 256;
 
 /// A 4-bit level `u` stands for `u - LEVEL_CENTER` steps.
 pub(super) const LEVEL_CENTER: f32 = 7.5;
@@ -41,6 +42,8 @@ pub struct EncodedChunk {
 #[derive(Debug)]
 pub struct RowCode {
     pub(super) offset: f32,
+    /// The scale of the sign code, whose bits are the high bits of the levels in `code`.
+    sign_scale: f32,
     pub(super) code: Box<[u8]>,
 }
 
@@ -49,7 +52,7 @@ impl RowCode {
         let length = (vector.len() / 4).next_multiple_of(DIMENSION_ALIGNMENT);
         let (mut buffer, mut levels) = (RotationBuffer::new(length), vec![0; length]);
         let mut code = Vec::with_capacity(4 + length / 2);
-        let squared_norm = dispatch(
+        let (squared_norm, sign_scale) = dispatch(
             #[inline(always)]
             || {
                 let factor = get_normalization(metric, vector);
@@ -57,10 +60,30 @@ impl RowCode {
                     .rotate(decode_values(vector).map(|value| (f64::from(value) * factor) as f32));
                 let squared_norm = quantize_residual(&buffer.values, &mut levels);
                 append_fine_code(&buffer.values, squared_norm, &mut levels, &mut code);
-                squared_norm
+                (squared_norm, compute_sign_scale(&buffer.values, squared_norm))
             },
         );
-        Self { offset: if metric == Metric::Dot { 0.0 } else { squared_norm }, code: code.into() }
+        let offset = if metric == Metric::Dot { 0.0 } else { squared_norm };
+        Self { offset, sign_scale, code: code.into() }
+    }
+
+    /// Returns the coarse block of at most [`CHUNK_VECTOR_COUNT`] `rows`, given their ordinals and
+    /// codes, or `None` if there are none.
+    pub fn encode_coarse_block(rows: &[(u32, &Self)]) -> Option<Vec<u8>> {
+        let mut list = ListBuffer::default();
+        for (index, &(ordinal, row)) in rows.iter().enumerate() {
+            rows.get(index + 4).inspect(|(_, row)| prefetch(&*row.code));
+            let levels = row.code[4..].as_chunks().0;
+            let (words, lane) =
+                list.push_lane(ordinal, row.offset, row.sign_scale, 2 * levels.len());
+            let (low_words, high_words) = words.split_at_mut(levels.len());
+            for ((low, high), levels) in low_words.iter_mut().zip(high_words).zip(levels) {
+                low[lane] = extract_bit_plane(levels, 3).to_le_bytes();
+                high[lane] = extract_bit_plane(levels, 7).to_le_bytes();
+            }
+        }
+        list.finish_chunk();
+        list.full_chunks.pop().map(|chunk| chunk.coarse)
     }
 }
 
@@ -76,6 +99,12 @@ fn quantize_residual(residual: &[f32], levels: &mut [u8]) -> f32 {
 #[inline(always)]
 fn compute_scale(squared_norm: f32, code_dot: f32) -> f32 {
     if squared_norm == 0.0 { 0.0 } else { squared_norm / code_dot }
+}
+
+#[inline(always)]
+fn compute_sign_scale(residual: &[f32], squared_norm: f32) -> f32 {
+    let sign_dot = fold_lanes(residual, residual, |value, _| value.abs(), |sum, term| sum + term);
+    compute_scale(squared_norm, sign_dot)
 }
 
 /// Appends the scale, then the first half of `levels` in low nibbles and the second in high ones.
@@ -114,6 +143,27 @@ impl ListBuffer {
         self.full_chunks.push(EncodedChunk { coarse, fine: std::mem::take(&mut self.fine) });
     }
 
+    /// Adds a vector to the coarse block. Returns the `word_count` words of its group and its lane
+    /// in them, to which the caller writes the sign bits.
+    #[inline(always)]
+    fn push_lane(
+        &mut self,
+        ordinal: u32,
+        offset: f32,
+        scale: f32,
+        word_count: usize,
+    ) -> (&mut [Lanes], usize) {
+        let lane = self.ordinals.len() % GROUP_SIZE;
+        if lane == 0 {
+            self.groups.resize(self.groups.len() + 2 + word_count, Lanes::default());
+        }
+        self.ordinals.push(ordinal);
+        let group_start = self.groups.len() - (2 + word_count);
+        let group = &mut self.groups[group_start..];
+        (group[0][lane], group[1][lane]) = (offset.to_le_bytes(), scale.to_le_bytes());
+        (&mut group[2..], lane)
+    }
+
     /// `levels` is scratch space.
     #[inline(always)]
     fn push_residual(
@@ -124,22 +174,16 @@ impl ListBuffer {
         levels: &mut [u8],
     ) {
         let squared_norm = quantize_residual(residual, levels);
-        let sign_dot =
-            fold_lanes(residual, residual, |value, _| value.abs(), |sum, term| sum + term);
-        let (lane, group_length) = (self.ordinals.len() % GROUP_SIZE, 2 + levels.len() / 32);
-        if lane == 0 {
-            self.groups.resize(self.groups.len() + group_length, Lanes::default());
-            self.fine.reserve(GROUP_SIZE * (4 + levels.len() / 2));
-        }
-        let group_start = self.groups.len() - group_length;
-        let group = &mut self.groups[group_start..];
-        group[0][lane] = offset.unwrap_or(squared_norm).to_le_bytes();
-        group[1][lane] = compute_scale(squared_norm, sign_dot).to_le_bytes();
-        for (words, levels) in group[2..].iter_mut().zip(levels.as_chunks().0) {
+        let (offset, scale) =
+            (offset.unwrap_or(squared_norm), compute_sign_scale(residual, squared_norm));
+        let (words, lane) = self.push_lane(ordinal, offset, scale, levels.len() / 32);
+        for (words, levels) in words.iter_mut().zip(levels.as_chunks().0) {
             words[lane] = extract_bit_plane(levels, 3).to_le_bytes();
         }
+        if lane == 0 {
+            self.fine.reserve(GROUP_SIZE * (4 + levels.len() / 2));
+        }
         append_fine_code(residual, squared_norm, levels, &mut self.fine);
-        self.ordinals.push(ordinal);
         if self.ordinals.len() == CHUNK_VECTOR_COUNT {
             self.finish_chunk();
         }

@@ -18,7 +18,7 @@ mod tests;
 mod training;
 mod transform;
 
-pub use codes::{EncodedChunk, ListEncoder, RowCode};
+pub use codes::{CHUNK_VECTOR_COUNT, EncodedChunk, ListEncoder, RowCode};
 pub use distance::QueryVector;
 pub use probe::{MIN_OBSERVED_ROW_COUNT, ProbePlan, count_common_rows};
 pub use quantizer::Quantizer;

@@ -209,6 +209,12 @@ pub struct CoarseMatch {
     lower_bound: f32,
 }
 
+impl CoarseMatch {
+    pub fn get_ordinal(&self) -> u32 {
+        self.ordinal
+    }
+}
+
 impl ListQuery {
     fn convert_threshold(&self, shortlist: &Shortlist) -> f32 {
         (((shortlist.get_threshold() - self.key_base) / self.key_unit) as f32).next_up()
@@ -336,6 +342,7 @@ impl ListQuery {
         dispatch(
             #[inline(always)]
             || {
+                rows.iter().take(PREFETCH_DISTANCE).for_each(|(_, row)| prefetch(&*row.code));
                 for (index, &(ordinal, row)) in rows.iter().enumerate() {
                     rows.get(index + PREFETCH_DISTANCE).inspect(|(_, row)| prefetch(&*row.code));
                     let template = Candidate { ordinal, ..template };

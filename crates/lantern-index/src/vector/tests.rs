@@ -154,13 +154,22 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
             let codes: Vec<_> =
                 vectors[..300].iter().map(|vector| RowCode::new(metric, vector)).collect();
             let mut shortlist = Shortlist::new(5);
-            let list_query =
-                RunQuery::new(&Quantizer::for_row_codes(metric, 100), &query).prepare_list(0);
-            list_query.scan_row_codes(
-                &(0..).zip(&codes).collect::<Vec<_>>(),
-                Candidate::default(),
-                &mut shortlist,
-            );
+            let quantizer = Quantizer::for_row_codes(metric, 100);
+            let list_query = RunQuery::new(&quantizer, &query).prepare_list(0);
+            let mut allowed = FixedBitSet::with_capacity(300);
+            allowed.insert_range(..);
+            let (mut matches, mut refined_count) = (Vec::new(), 0);
+            for rows in (0..).zip(&codes).collect::<Vec<_>>().chunks(50) {
+                let block = RowCode::encode_coarse_block(rows).unwrap();
+                let chunk = CoarseChunk::decode(&block, &quantizer, &allowed).unwrap();
+                list_query.scan_chunk(&chunk, &shortlist, &mut matches);
+                let ordinals = matches.iter().map(CoarseMatch::get_ordinal);
+                let rows: Vec<_> =
+                    ordinals.map(|ordinal| (ordinal, &codes[ordinal as usize])).collect();
+                list_query.scan_row_codes(&rows, Candidate::default(), &mut shortlist);
+                refined_count += rows.len();
+            }
+            assert!(scale != 1.0 || refined_count < 250, "{metric:?}: {refined_count} refined");
             let found: Vec<u32> = shortlist.sort_candidates().iter().map(|c| c.ordinal).collect();
             let mut expected: Vec<u32> = (0..300).collect();
             let get_key = |ordinal: &u32| query.compute_key(&vectors[*ordinal as usize]);

@@ -5,16 +5,15 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, VectorQuery};
-use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
-use lantern_index::vector::{Candidate, Quantizer, QueryVector, RunQuery, Shortlist};
+use lantern_index::vector::{Candidate, QueryVector, Shortlist};
 use lantern_run::vector::VectorIndex;
 use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, VectorField};
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 
+use super::memory::MemoryScan;
+
 /// The vectors that are read at once, and compared before the task yields.
 const BATCH_BYTES: usize = 4 << 20;
-/// The codes of rows in memory that are gathered, and perhaps first computed, in one step.
-const ROW_BATCH_SIZE: usize = 128;
 
 /// One query vector and one field of a snapshot.
 pub(super) struct VectorSearch<'a> {
@@ -93,34 +92,17 @@ impl<'a> VectorSearch<'a> {
         part_indexes: &[usize],
         allowed: &[FixedBitSet],
         shortlist: &mut Shortlist,
-    ) {
-        let mut list_query = None;
+    ) -> Result<(), RunError> {
+        let mut scan = None;
         for &part_index in part_indexes {
             let PartData::Memory(part) = self.parts[part_index].get_data() else { continue };
-            let list_query = list_query.get_or_insert_with(|| {
-                let quantizer = Quantizer::for_row_codes(self.field.metric, self.field.dimensions);
-                RunQuery::new(&quantizer, &self.query).prepare_list(0)
-            });
-            let (rows, schema) = (part.get_rows(), self.snapshot.get_schema());
-            let ordinals: Vec<usize> = allowed[part_index].ones().collect();
+            let create_scan =
+                || MemoryScan::new(self.snapshot.get_schema(), self.field, &self.query);
             let template = Candidate { part_index: part_index as u32, ..Candidate::default() };
-            for start in (0..ordinals.len()).step_by(ROW_BATCH_SIZE) {
-                let get_code = |index: usize| {
-                    ordinals
-                        .get(index + ROW_PREFETCH_DISTANCE)
-                        .inspect(|&&next| prefetch(&rows[next].vector_cache));
-                    Some((
-                        ordinals[index] as u32,
-                        rows[ordinals[index]].get_vector_code(schema, self.field.id)?,
-                    ))
-                };
-                let codes: Vec<_> = (start..ordinals.len().min(start + ROW_BATCH_SIZE))
-                    .filter_map(get_code)
-                    .collect();
-                list_query.scan_row_codes(&codes, template, shortlist);
-                tokio::task::consume_budget().await;
-            }
+            let scan = scan.get_or_insert_with(create_scan);
+            scan.scan_part(part, &allowed[part_index], template, shortlist).await?;
         }
+        Ok(())
     }
 
     /// Returns the `allowed` rows of the parts `part_indexes` that may be among the nearest `limit`.

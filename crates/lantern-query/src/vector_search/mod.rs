@@ -5,6 +5,7 @@
 
 mod codes;
 mod exact;
+mod memory;
 
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
@@ -127,7 +128,7 @@ async fn find_candidates(
     for candidate in exact_candidates {
         nearest.offer_candidate(candidate);
     }
-    search.scan_row_codes(&memory_parts, allowed, &mut nearest).await;
+    search.scan_row_codes(&memory_parts, allowed, &mut nearest).await?;
     Ok(std::mem::take(nearest.sort_candidates()))
 }
 

@@ -5,23 +5,12 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_index::text::{Clause, RowPosting, TextColumns};
-use parking_lot::Mutex;
 use tokio::task::consume_budget;
 
 use crate::{FieldId, MemoryPart, RunError, TenantSchema};
 
 /// The clauses whose rows are loaded together, so that their cache misses overlap.
 const CLAUSE_BATCH_SIZE: usize = 4;
-
-/// The columns of the text fields that queries have used in one memory part.
-#[derive(Default)]
-pub(crate) struct PartCache(Mutex<Vec<(FieldId, Arc<TextColumns>)>>);
-
-impl PartCache {
-    fn find_columns(&self, field_id: FieldId) -> Option<Arc<TextColumns>> {
-        self.0.lock().iter().find(|(id, _)| *id == field_id).map(|(_, columns)| columns.clone())
-    }
-}
 
 impl MemoryPart {
     /// Returns the columns of a text field. The first call analyzes the rows and builds them.
@@ -30,7 +19,7 @@ impl MemoryPart {
         schema: &TenantSchema,
         field_id: FieldId,
     ) -> Result<Arc<TextColumns>, RunError> {
-        if let Some(columns) = self.text_cache.find_columns(field_id) {
+        if let Some(columns) = self.field_caches.text.find_value(field_id) {
             return Ok(columns);
         }
         let rows = self.get_rows();
@@ -42,10 +31,7 @@ impl MemoryPart {
                 consume_budget().await;
             }
         }
-        let (columns, mut cache) = (Arc::new(columns), self.text_cache.0.lock());
-        cache.retain(|(id, _)| *id != field_id);
-        cache.push((field_id, columns.clone()));
-        Ok(columns)
+        Ok(self.field_caches.text.insert_value(field_id, columns))
     }
 
     /// Returns the postings of `clauses` in the rows outside `dead`, by clause and then by ordinal.

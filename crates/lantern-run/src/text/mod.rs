@@ -21,7 +21,6 @@ use lantern_index::text::{ClausePostings, FieldStatistics, RowLengths, Term, Ter
 use parking_lot::Mutex;
 
 pub(crate) use build::build_section;
-pub(crate) use memory::PartCache;
 pub use row_text::RowCache;
 
 use crate::field_section::{FieldIndex, load_field_index};

@@ -1,11 +1,12 @@
-//! The vector codes of a row in memory.
+//! The vector codes of the rows in memory.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use lantern_index::vector::RowCode;
+use lantern_index::prefetch::prefetch;
+use lantern_index::vector::{CHUNK_VECTOR_COUNT, RowCode};
 use smallvec::SmallVec;
 
-use crate::{FieldId, Row, TenantSchema};
+use crate::{FieldId, MemoryPart, Row, TenantSchema};
 
 /// The codes of a row's vectors, computed when a search first needs them. They are an eighth of
 /// the size, and a scan of rows in memory is bound by memory bandwidth.
@@ -13,7 +14,7 @@ use crate::{FieldId, Row, TenantSchema};
 pub struct RowCache(OnceLock<SmallVec<[(FieldId, RowCode); 1]>>);
 
 impl Row {
-    /// Returns the code of a live row's vector, or `None` if it lacks the field.
+    /// Returns the code of the row's vector, or `None` if it lacks the field.
     #[inline]
     pub fn get_vector_code(&self, schema: &TenantSchema, field_id: FieldId) -> Option<&RowCode> {
         let encode_field = |field: &crate::VectorField| {
@@ -24,5 +25,33 @@ impl Row {
             .0
             .get_or_init(|| schema.vectors.values().filter_map(encode_field).collect());
         codes.iter().find(|(id, _)| *id == field_id).map(|(_, code)| code)
+    }
+}
+
+impl MemoryPart {
+    /// Returns the sign codes of a vector field of all rows, as the coarse blocks of one list. The
+    /// first call builds them.
+    pub async fn load_coarse_blocks(
+        &self,
+        schema: &TenantSchema,
+        field_id: FieldId,
+    ) -> Arc<Vec<Vec<u8>>> {
+        if let Some(blocks) = self.field_caches.coarse_blocks.find_value(field_id) {
+            return blocks;
+        }
+        let mut blocks = Vec::new();
+        for (start, rows) in
+            (0..).step_by(CHUNK_VECTOR_COUNT).zip(self.get_rows().chunks(CHUNK_VECTOR_COUNT))
+        {
+            rows.iter().for_each(|row| prefetch(&row.vector_cache));
+            let codes: Vec<_> = ((start..).zip(rows))
+                .filter_map(|(ordinal, row)| {
+                    Some((ordinal, row.get_vector_code(schema, field_id)?))
+                })
+                .collect();
+            blocks.extend(RowCode::encode_coarse_block(&codes));
+            tokio::task::consume_budget().await;
+        }
+        self.field_caches.coarse_blocks.insert_value(field_id, blocks)
     }
 }
