@@ -21,7 +21,8 @@ const SLOW_WAKE_UP_COUNT: u32 = 4;
 /// The least time between two probes of one peer, however many are requested.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// What a node says about itself in every probe and every reply to one.
+/// What a node says about itself in every probe and every reply to one. Its encoding has no
+/// version, so a change of its fields rules out a rolling upgrade and belongs in the changelog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerReport {
     /// Rises with each report of one process, so that a delayed one replaces no newer one.

@@ -28,7 +28,7 @@ const TENANT_PERMIT_COUNT: usize = NODE_PERMIT_COUNT / 2;
 
 /// While the I/O threads are saturated and for a while after, a query takes this many times the
 /// permits, unless it is its tenant's first. Otherwise commits would be refused in its favour.
-const SATURATED_PERMIT_FACTOR: u64 = 4;
+const SATURATED_PERMIT_FACTOR: u64 = 2;
 const SATURATION_RETENTION: Duration = Duration::from_secs(2);
 
 /// The gate applies to a tenant for this long after it was opened, and to all tenants for this long
@@ -36,8 +36,10 @@ const SATURATION_RETENTION: Duration = Duration::from_secs(2);
 const LIMIT_RETENTION: Duration = Duration::from_secs(5);
 const MAX_UNLIMITED_MISS_COUNT: u64 = 500;
 
-/// Waiting costs nothing but request memory, and the tenant may be cached meanwhile.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A query waits for this share of its `timeout_ms`, and at most this long. Waiting costs only request
+/// memory, while a refused query comes back at the end of the queue.
+const QUEUE_TIMEOUT_SHARE: f64 = 0.8;
+const MAX_QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// One tenant's part of the gate.
 pub(crate) struct TenantColdQueries {
@@ -106,6 +108,7 @@ impl ColdGate {
         &'a self,
         tenant: &'a TenantColdQueries,
         activity: &Mutex<Activity>,
+        get_query_timeout: impl FnOnce() -> Duration,
     ) -> Result<Option<[SemaphorePermit<'a>; 2]>, ApiError> {
         let count_permits =
             || Some(self.count_permits(&activity.lock())).filter(|count| *count > 0);
@@ -118,7 +121,8 @@ impl ColdGate {
             let tenant_permit = tenant.permits.acquire_many(permit_count).await.ok()?;
             Some([tenant_permit, self.permits.acquire_many(permit_count).await.ok()?])
         };
-        timeout(QUEUE_TIMEOUT, acquisition).await.map_err(|_elapsed| {
+        let max_wait = get_query_timeout().mul_f64(QUEUE_TIMEOUT_SHARE).min(MAX_QUEUE_TIMEOUT);
+        timeout(max_wait, acquisition).await.map_err(|_elapsed| {
             let message = "the tenant is not cached, and too many queries wait for the bucket";
             ApiError::new(ErrorCode::Overloaded, message)
         })
@@ -132,6 +136,7 @@ mod tests {
 
     use super::*;
 
+    const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
     const QUERY_TIME: Duration = Duration::from_millis(400);
 
     fn create_tenant(uncached_bytes: u64) -> (TenantColdQueries, Mutex<Activity>) {
@@ -146,7 +151,7 @@ mod tests {
         (queries, activity): &(TenantColdQueries, Mutex<Activity>),
     ) -> Option<Duration> {
         let start_time = gate.runtime.now();
-        let _permits = gate.admit_query(queries, activity).await.ok()?;
+        let _permits = gate.admit_query(queries, activity, || QUERY_TIMEOUT).await.ok()?;
         let wait_time = gate.runtime.now() - start_time;
         sleep(QUERY_TIME).await;
         Some(wait_time)
@@ -170,6 +175,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn query_is_refused_before_its_timeout_expires() {
+        let (gate, tenant) = (ColdGate::new(Runtime::new_simulated(1)), create_tenant(100 << 20));
+        gate.record_miss_count(MAX_UNLIMITED_MISS_COUNT + 1);
+        let start_time = gate.runtime.now();
+        let waits = join_all((0..100).map(|_| run_query(&gate, &tenant))).await;
+        assert!(waits[63].is_some() && waits[99].is_none(), "{waits:?}");
+        assert!(gate.runtime.now() - start_time <= QUERY_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn limit_follows_cache_misses_and_saturation() {
         let (gate, tenant) = (ColdGate::new(Runtime::new_simulated(1)), create_tenant(100 << 20));
         let count_immediate_queries = async || {
@@ -182,6 +197,6 @@ mod tests {
         gate.record_saturation();
         assert_eq!(count_immediate_queries().await, 8);
         tenant.1.lock().last_query_time = Some(gate.runtime.now());
-        assert_eq!(count_immediate_queries().await, 2);
+        assert_eq!(count_immediate_queries().await, 4);
     }
 }

@@ -1,16 +1,19 @@
 //! Executes a request on a tenant that is open here.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, CommitRequest, ErrorCode, Outcome, PinRequest, Position, PositionResponse,
-    QueryRequest, ResolveRequest, Schema, TenantOperation, Validate, check_request_id,
-    estimate_parsed_bytes, parse_request,
+    ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
+    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantOperation, Validate,
+    check_request_id, estimate_parsed_bytes, parse_request,
 };
 use lantern_runtime::Pool;
 use lantern_tenant::TenantError;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
 use crate::{
@@ -78,7 +81,6 @@ impl Node {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
     ) -> Result<Bytes, TenantError> {
-        let mut _query_permit = None;
         match request.operation {
             TenantOperation::Commit => {
                 self.admit_commit(request)?;
@@ -86,23 +88,40 @@ impl Node {
                     return self.execute_commit(open, request).await;
                 }
             }
-            TenantOperation::Query => {
-                let admission = async {
-                    let Shared { cold_gate, query_gate, .. } = &*self.0;
-                    let pending_permit = open.query_queue.count_pending_query()?;
-                    let cold_permits =
-                        cold_gate.admit_query(&open.cold_queries, &open.activity).await?;
-                    let thread_permits = query_gate.admit_query(&open.query_queue).await?;
-                    Ok::<_, ApiError>((pending_permit, cold_permits, thread_permits))
-                };
-                _query_permit = Some(Box::pin(admission).await?)
-            }
+            TenantOperation::Query => return Box::pin(self.dispatch_query(open, request)).await,
             _ => {}
         }
+        self.spawn_operation(open, request, Duration::ZERO).await
+    }
+
+    async fn dispatch_query(
+        &self,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+    ) -> Result<Bytes, TenantError> {
+        let Shared { cold_gate, query_gate, runtime, throttle, .. } = &*self.0;
+        let (_pending_permit, start_time) =
+            (open.query_queue.count_pending_query()?, runtime.now());
+        let get_timeout = || read_query_timeout(&request.body);
+        let _cold_permits =
+            cold_gate.admit_query(&open.cold_queries, &open.activity, get_timeout).await?;
+        let _thread_permits = (query_gate.admit_query(&open.query_queue).await)
+            .inspect_err(|_| throttle.record_refused_query())?;
+        self.spawn_operation(open, request, runtime.now().saturating_sub(start_time)).await
+    }
+
+    /// `queue_time` is how long a query has waited for admission, which counts towards its timeout.
+    async fn spawn_operation(
+        &self,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+        queue_time: Duration,
+    ) -> Result<Bytes, TenantError> {
         let is_bulk = request.body.len() > MAX_INTERACTIVE_BODY_BYTES;
         let pool = if is_bulk { Pool::Background } else { Pool::Query };
         let (node, open, request) = (self.clone(), open.clone(), request.clone());
-        let execution = Box::pin(async move { node.execute_operation(&open, &request).await });
+        let execution =
+            Box::pin(async move { node.execute_operation(&open, &request, queue_time).await });
         self.0.runtime.spawn_on(pool, execution).abort_on_drop().await
     }
 
@@ -121,12 +140,15 @@ impl Node {
         &self,
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
+        queue_time: Duration,
     ) -> Result<Bytes, TenantError> {
         let (tenant, address) = (&open.tenant, &self.get_local().address);
         match &request.operation {
             TenantOperation::Commit => self.execute_commit(open, request).await,
             TenantOperation::Query => {
-                let (query, _reservation) = self.parse_body::<QueryRequest>(request)?;
+                let (mut query, _reservation) = self.parse_body::<QueryRequest>(request)?;
+                let remaining_time = query.get_timeout().saturating_sub(queue_time);
+                query.timeout_ms = Some((remaining_time.as_micros() as u64).div_ceil(1000).max(1));
                 self.0.has_leased_read.fetch_or(query.min_position.is_some(), Relaxed);
                 let response = tenant.query(query).await;
                 open.activity.lock().last_query_time = Some(self.0.runtime.now());
@@ -208,6 +230,18 @@ impl Node {
             _ => {}
         }
     }
+}
+
+/// Returns the timeout of a query that has not been parsed yet. A large or invalid body gets the default.
+fn read_query_timeout(body: &[u8]) -> Duration {
+    #[derive(Deserialize)]
+    struct Timeout {
+        timeout_ms: Option<u64>,
+    }
+    let parsed =
+        (body.len() <= MAX_INLINE_BODY_BYTES).then(|| serde_json::from_slice::<Timeout>(body));
+    let timeout_ms = parsed.and_then(|parsed| parsed.ok()?.timeout_ms);
+    Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS))
 }
 
 /// Converts the failure of an operation that may already have taken effect.

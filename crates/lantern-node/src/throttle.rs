@@ -6,7 +6,7 @@
 //! fairness.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -65,6 +65,7 @@ pub(crate) struct Throttle {
     /// The decisions since the last sample.
     admitted_count: AtomicU64,
     refused_count: AtomicU64,
+    has_refused_query: AtomicBool,
     /// Rises with each sample that has refusals, and falls with each other one.
     throttled_sample_count: AtomicU64,
     scheduling_delay_micros: AtomicU64,
@@ -78,6 +79,7 @@ impl Throttle {
             backlog_commit_rate: MAX_COMMIT_RATE.to_bits().into(),
             admitted_count: 0.into(),
             refused_count: 0.into(),
+            has_refused_query: false.into(),
             throttled_sample_count: 0.into(),
             scheduling_delay_micros: 0.into(),
         }
@@ -87,7 +89,12 @@ impl Throttle {
         Duration::from_micros(self.scheduling_delay_micros.load(Relaxed))
     }
 
-    /// Returns whether commits have been refused for several seconds.
+    /// Records that the query threads had no time for a query.
+    pub fn record_refused_query(&self) {
+        self.has_refused_query.store(true, Relaxed);
+    }
+
+    /// Returns whether commits or queries have been refused for several seconds.
     pub fn is_overloaded(&self) -> bool {
         self.throttled_sample_count.load(Relaxed) >= SUSTAINED_SAMPLE_COUNT
     }
@@ -107,8 +114,9 @@ impl Throttle {
     fn adjust_cpu_commit_rate(&self, is_saturated: bool) {
         let [admitted_count, refused_count] =
             [&self.admitted_count, &self.refused_count].map(|count| count.swap(0, Relaxed));
+        let has_refusals = self.has_refused_query.swap(false, Relaxed) || refused_count > 0;
         let sample_count = match self.throttled_sample_count.load(Relaxed) {
-            count if refused_count > 0 => (count + 1).min(2 * SUSTAINED_SAMPLE_COUNT),
+            count if has_refusals => (count + 1).min(2 * SUSTAINED_SAMPLE_COUNT),
             count => count.saturating_sub(1),
         };
         self.throttled_sample_count.store(sample_count, Relaxed);
@@ -250,6 +258,18 @@ mod tests {
         assert!(!is_past_capacity(10, 2_400.0, 1_200.0));
         assert!(is_past_capacity(20, 2_400.0, 1_200.0));
         assert!(!is_past_capacity(100, 300.0, 150.0));
+    }
+
+    #[test]
+    fn refused_queries_are_an_overload_but_limit_no_commit() {
+        let throttle = Throttle::new();
+        for _ in 0..SUSTAINED_SAMPLE_COUNT {
+            assert!(!throttle.is_overloaded());
+            throttle.record_refused_query();
+            throttle.adjust_cpu_commit_rate(false);
+        }
+        assert!(throttle.is_overloaded());
+        assert_eq!(throttle.get_cpu_commit_rate(), MAX_COMMIT_RATE);
     }
 
     /// Offers one busy and one quiet tenant to a CPU that saturates above 5,000 commits/s.
