@@ -47,8 +47,9 @@ pub(crate) struct Activity {
     pub query_rate: f64,
     pub run_bytes: u64,
     pub uncached_bytes: u64,
-    /// The tenant's query count when its runs were last downloaded.
-    pub warming_query_count: u64,
+    /// The tenant's query count when its runs were last downloaded, or `None` if it had queries on
+    /// the node that it has just come from.
+    pub warming_query_count: Option<u64>,
     /// The address of the node that it was last taken over from, whose cache may still hold it.
     pub failed_owner: Option<Arc<str>>,
     /// Whether this node took it over, and did not get it by a move or open it after a release.
@@ -74,6 +75,7 @@ impl Activity {
             last_use_time: now,
             last_query_time: profile.has_queries.then_some(now),
             load: (profile.load as f64 / LOAD_SCALE).max(BASE_LOAD),
+            warming_query_count: (!profile.has_queries).then_some(0),
             is_taken_over: failed_owner.is_some(),
             failed_owner: failed_owner.or(profile.failed_owner),
             sample_time: now,

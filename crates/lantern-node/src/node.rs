@@ -58,6 +58,8 @@ pub(crate) struct Shared {
     pub shared_stream: SharedStream,
     pub unsettled: UnsettledTenants,
     pub incoming: IncomingTenants,
+    /// Wakes the warming task when a tenant has arrived, whose newest run is never cached.
+    pub warming_request: tokio::sync::Notify,
     pub memory: MemoryBudget,
     pub throttle: Throttle,
     pub query_gate: QueryGate,
@@ -114,6 +116,7 @@ impl Node {
             shared_stream: SharedStream::default(),
             unsettled: UnsettledTenants::default(),
             incoming: IncomingTenants::default(),
+            warming_request: Default::default(),
             memory,
             throttle: Throttle::new(),
             query_gate: QueryGate::new(runtime.clone()),

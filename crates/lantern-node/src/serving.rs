@@ -49,7 +49,9 @@ impl Node {
             Message::FinishMove { tenant } => {
                 let (waiter, _) =
                     self.start_acquisition(&tenant, Intent { is_move: true, ..Intent::default() });
-                encode_message(&matches!(waiter.await, Acquisition::Opened(_)), &[])
+                let is_opened = matches!(waiter.await, Acquisition::Opened(_));
+                self.0.warming_request.notify_one();
+                encode_message(&is_opened, &[])
             }
             Message::GetStatus => encode_message(&self.create_report(), &[]),
         }

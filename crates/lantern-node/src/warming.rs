@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Node, table::OpenTenant};
 
@@ -31,7 +31,7 @@ impl Node {
         loop {
             let (tenants, batch_bytes) = self.take_warming_batch();
             if tenants.is_empty() {
-                sleep(IDLE_INTERVAL).await;
+                let _ = timeout(IDLE_INTERVAL, self.0.warming_request.notified()).await;
                 continue;
             }
             self.make_cache_room(batch_bytes).await;
@@ -80,11 +80,13 @@ impl Node {
             let query_count = open.tenant.get_statistics().query_count;
             let mut activity = open.activity.lock();
             let min_query_count = MIN_QUERY_COUNT.max(activity.uncached_bytes / BYTES_PER_QUERY);
-            if query_count >= activity.warming_query_count + min_query_count
+            if activity
+                .warming_query_count
+                .is_none_or(|count| query_count >= count + min_query_count)
                 && batch_bytes + activity.uncached_bytes <= free_bytes
             {
                 batch_bytes += activity.uncached_bytes;
-                activity.warming_query_count = query_count;
+                activity.warming_query_count = Some(query_count);
                 batch.push(open.clone());
             }
         }

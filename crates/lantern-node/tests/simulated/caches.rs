@@ -65,7 +65,9 @@ async fn successors_pass_cold_tenants_to_all_nodes_which_then_download_them() {
     sleep_seconds(10).await;
     let tenant_counts = list_tenant_counts(&cluster);
     assert!(tenant_counts.iter().all(|count| (1..=5).contains(count)), "{tenant_counts:?}");
-    assert!(cluster.sum_metric(|metrics| metrics.cold_bytes) > 20_000_000);
+    // A moved tenant is downloaded at once, and the others after more queries.
+    let cold_bytes = cluster.sum_metric(|metrics| metrics.cold_bytes);
+    assert!((1..12_000_000).contains(&cold_bytes), "{cold_bytes}");
 
     let move_count = cluster.sum_metric(|metrics| metrics.moves_total);
     assert!(move_count < TENANT_COUNT as u64, "{move_count}");
