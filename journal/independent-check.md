@@ -82,7 +82,7 @@ Cold moves are few, because a tenant of this size is often downloaded before the
 
 ## Runs
 
-All but the last ran on a shared 32-core machine with a load average of 30 to 170, which inflates the gaps. A probing
+All but those of `fa9f44b` ran on a shared 32-core machine with a load average of 10 to 170, which inflates the gaps. A probing
 client's 3 s timeout can add to them too. The counts of faults grew with the audit.
 
 | Build | Seed, layout | Faults | Exchanges | Longest gap | Violated |
@@ -105,9 +105,16 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `ba975d5` | 32, dedicated | 18 | 84,344 | 8.8 s | none; erasure skipped |
 | `0b6c4f3` | 41, shared; 42, dedicated | 18 each | 84,313; 82,030 | 6.3 s; 6.2 s | none; erasure skipped |
 | `fa9f44b`, on machines of their own | 34, shared; 35, dedicated | 18 each | 86,815; 87,346 | under 10 s | none; erasure skipped |
+| `f3cbc4f` | 52, dedicated, large tenants | 22 | 195,171 | 6.8 s | none; erasure skipped |
+| `7cab01b` | 61, shared; 62, dedicated | 18 each | 82,752; 90,300 | 6.2 s; 6.5 s | none; erasure skipped |
+| `7cab01b` | 63, shared; 64, dedicated; large tenants | 22 each | 202,911; 204,057 | 8.0 s; 6.3 s | none; erasure skipped |
+| `7cab01b` | 65, shared | deletion around a drain, a kill | 12,673 | 1.6 s | none. All 32 deleted tenants were erased within 272 s of the load's end |
+
+The five runs of `7cab01b` ran side by side, once each. Seeds 63 and 64 together showed 14 cold moves and 15 moves
+of overfull nodes. On that build, erasure was checked neither after all faults nor with large tenants.
 
 No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
-The longest gaps that are the cluster's come with three nodes of four paused.
+The longest gaps that are the cluster's come with three nodes of four paused; with large tenants, a single kill took about 2 s.
 
 ## Findings
 
@@ -120,13 +127,13 @@ The longest gaps that are the cluster's come with three nodes of four paused.
 | Medium | A recreated tenant started at the deleted one's last position. An old cursor ended early with a 200, and an old `position` precondition passed | By hand | Fixed and retested |
 | Medium | A cache file with another run's valid blocks was served, so one tenant read another's row. It takes a misdirected write or a restored disk | Reading, then by hand | Fixed and retested |
 | Medium | A late forwarded copy of a commit could commit again in a recreated tenant | Reading; never reproduced | Fixed by a fence; the fix was read |
-| Medium | A node of `0be4373` cannot join nodes of `cbbeb68`, so the documented rolling upgrade stops at the first node. The probes gained fields, and peer messages have no version | Reading, then by hand | Open |
+| Medium | A node of `0be4373` cannot join nodes of `cbbeb68`, so the documented rolling upgrade stops at the first node. The probes gained fields, and peer messages have no version | Reading, then by hand | Not fixed, since neither build was released. The manual now says that such a release needs all nodes stopped |
 | Low | A cursor that was opened while a move's target warmed its cache expired with the move | Reading | Fixed; the fix was read |
-| Low | A query's wait for the cold query gate, up to 5 s, does not count towards `timeout_ms` | Reading | Open |
+| Low | A query's wait for the cold query gate, up to 5 s, does not count towards `timeout_ms` | Reading | Fixed; the fix was read. The timeout's message now names the time that remained, not the requested `timeout_ms` |
 | Low | An expired pin of an idle tenant kept deleted rows in the bucket | By hand | A tenant with pins is no longer released when idle; the fix was read. After another kind of release they stay until its next use, as documented |
 | Low | A `position` precondition beyond the end of the log passed | By hand | Fixed and retested |
 | Low | Two transient S3 errors were not retried, proxy variables were ignored, and a failed bulk delete lost its cause | Reading | Fixed; the fix was read |
-| Low | `object_store` refreshes credentials 5 minutes early and fails every request while that refresh fails, although the old ones are valid | Reading | Open. It costs availability only |
+| Low | `object_store` refreshes credentials 5 minutes early and fails every request while that refresh fails, although the old ones are valid | Reading | Fixed by a refresh in the background; the fix was read |
 | Low | `DELETE /fields/a.b` returns 200 and leaves the nested value | By hand | Documented: only top-level fields are dropped |
 
 ## What this check got wrong or missed
