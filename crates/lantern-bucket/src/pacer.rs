@@ -15,7 +15,8 @@ use crate::{Priority, retry::Operation};
 /// Smaller transfers are not paced.
 const MIN_PACED_BYTES: u64 = 256 << 10;
 
-const INITIAL_BYTES_PER_SECOND: f64 = 128e6;
+/// The rate starts at this, and returns to it while nothing is transferred.
+const INITIAL_BYTES_PER_SECOND: f64 = 400e6;
 const MIN_BYTES_PER_SECOND: f64 = 32e6;
 
 /// The rate stays above this multiple of the log's upload rate, so that merges keep up with commits.
@@ -26,6 +27,10 @@ const LOG_RATE_AVERAGING_TIME: Duration = Duration::from_secs(2);
 const DECREASE_FACTOR: f64 = 0.7;
 const INCREASE_FACTOR: f64 = 1.012;
 
+/// After this long without a starved sample, the limit is far away and the rate rises faster.
+const FAST_INCREASE_DELAY: Duration = Duration::from_millis(1500);
+const FAST_INCREASE_FACTOR: f64 = 1.05;
+
 #[derive(Default)]
 struct State {
     /// The limit of each queue, or `None` until the first sample.
@@ -33,9 +38,10 @@ struct State {
     log_bytes_per_second: f64,
     /// Since the last sample.
     log_bytes: u64,
-    /// The rate rises only until this time, while it delays a transfer.
+    /// Above its initial value, the rate rises only until this time, while it delays a transfer.
     wait_end_time: Duration,
     merge_pause_end_time: Duration,
+    last_starved_time: Duration,
 }
 
 impl State {
@@ -89,14 +95,19 @@ impl Pacer {
         let weight = duration.div_duration_f64(LOG_RATE_AVERAGING_TIME).min(1.0);
         state.log_bytes_per_second = state.log_bytes_per_second * (1.0 - weight)
             + std::mem::take(&mut state.log_bytes) as f64 / LOG_RATE_AVERAGING_TIME.as_secs_f64();
-        let factor = match (is_starved, state.wait_end_time + duration > now) {
-            (true, _) => DECREASE_FACTOR,
-            (false, false) => 1.0,
-            (false, true) => INCREASE_FACTOR,
+        let rate = state.bytes_per_second.unwrap_or(INITIAL_BYTES_PER_SECOND);
+        let factor = if is_starved {
+            state.last_starved_time = now;
+            DECREASE_FACTOR
+        } else if rate >= INITIAL_BYTES_PER_SECOND && state.wait_end_time + duration <= now {
+            1.0
+        } else if now < state.last_starved_time + FAST_INCREASE_DELAY {
+            INCREASE_FACTOR
+        } else {
+            FAST_INCREASE_FACTOR
         };
         let min_rate = MIN_BYTES_PER_SECOND.max(state.log_bytes_per_second * MIN_LOG_RATE_FACTOR);
-        let rate = state.bytes_per_second.unwrap_or(INITIAL_BYTES_PER_SECOND) * factor;
-        state.bytes_per_second = Some(rate.max(min_rate));
+        state.bytes_per_second = Some((rate * factor).max(min_rate));
     }
 }
 

@@ -26,9 +26,9 @@ const MAX_QUERY_PERMIT_COUNT: u64 = 16;
 const NODE_PERMIT_COUNT: usize = 256;
 const TENANT_PERMIT_COUNT: usize = NODE_PERMIT_COUNT / 2;
 
-/// While the I/O threads are saturated and for a while after, a query takes this many times the
-/// permits, unless it is its tenant's first. Otherwise commits would be refused in its favour.
-const SATURATED_PERMIT_FACTOR: u64 = 2;
+/// A tenant's first query downloads indexes that the later ones reuse, so they take this fraction
+/// of the permits. That does not apply while the I/O threads are saturated, and for a while after.
+const LATER_QUERY_DIVISOR: u64 = 4;
 const SATURATION_RETENTION: Duration = Duration::from_secs(2);
 
 /// The gate applies to a tenant for this long after it was opened, and to all tenants for this long
@@ -95,12 +95,9 @@ impl ColdGate {
         }
         let (now, signals) = (self.runtime.now(), self.signals.lock());
         let is_limited = now < signals.miss_expiry.max(open_time + LIMIT_RETENTION);
-        let factor = if now < signals.saturation_expiry && last_query_time.is_some() {
-            SATURATED_PERMIT_FACTOR
-        } else {
-            1
-        };
-        if is_limited { (permit_count * factor) as u32 } else { 0 }
+        let is_discounted = last_query_time.is_some() && now >= signals.saturation_expiry;
+        let divisor = if is_discounted { LATER_QUERY_DIVISOR } else { 1 };
+        if is_limited { permit_count.div_ceil(divisor) as u32 } else { 0 }
     }
 
     /// Returns the permits that the query must hold while it runs, if it needs any.
@@ -188,15 +185,15 @@ mod tests {
     async fn limit_follows_cache_misses_and_saturation() {
         let (gate, tenant) = (ColdGate::new(Runtime::new_simulated(1)), create_tenant(100 << 20));
         let count_immediate_queries = async || {
-            let waits = join_all((0..12).map(|_| run_query(&gate, &tenant))).await;
+            let waits = join_all((0..40).map(|_| run_query(&gate, &tenant))).await;
             waits.iter().filter(|wait| **wait == Some(Duration::ZERO)).count()
         };
-        assert_eq!(count_immediate_queries().await, 12);
+        assert_eq!(count_immediate_queries().await, 40);
         gate.record_miss_count(MAX_UNLIMITED_MISS_COUNT + 1);
         assert_eq!(count_immediate_queries().await, 8);
+        tenant.1.lock().last_query_time = Some(gate.runtime.now());
+        assert_eq!(count_immediate_queries().await, 32);
         gate.record_saturation();
         assert_eq!(count_immediate_queries().await, 8);
-        tenant.1.lock().last_query_time = Some(gate.runtime.now());
-        assert_eq!(count_immediate_queries().await, 4);
     }
 }
