@@ -38,7 +38,8 @@ memory for each minute of load, and several times that with `--large-tenants`.
 
 Checked by hand, once: every route, key, default, limit, error code and scope of the API reference, the
 flags and variables of `dev`, `serve` and `s3sim`, a cursor after 590 s, and erasure after `/compact`.
-Not checked here: recall, performance, TLS, wrong clocks, and partitions between nodes.
+Not checked here: recall, performance, TLS, wrong clocks, partitions between nodes, the 24-hour retention of
+request ids, damaged objects in the bucket, and a takeover of 200 tenants at once.
 
 ## Method
 
@@ -109,9 +110,14 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `7cab01b` | 61, shared; 62, dedicated | 18 each | 82,752; 90,300 | 6.2 s; 6.5 s | none; erasure skipped |
 | `7cab01b` | 63, shared; 64, dedicated; large tenants | 22 each | 202,911; 204,057 | 8.0 s; 6.3 s | none; erasure skipped |
 | `7cab01b` | 65, shared | deletion around a drain, a kill | 12,673 | 1.6 s | none. All 32 deleted tenants were erased within 272 s of the load's end |
+| `83edeac` | 71, shared; 72, dedicated | 18 each | 84,120; 85,116 | 6.1 s; 6.1 s | none; erasure skipped |
+| `83edeac` | 73, shared; 74, dedicated; large tenants | 22 each | 198,637; 205,428 | 6.3 s; 8.7 s | none; erasure skipped |
+| `83edeac` | 75, shared | deletion around a drain, a kill | 12,576 | 1.6 s | none. All 31 deleted tenants were erased within 272 s of the load's end |
 
-The five runs of `7cab01b` ran side by side, once each. Seeds 63 and 64 together showed 14 cold moves and 15 moves
-of overfull nodes. On that build, erasure was checked neither after all faults nor with large tenants.
+The five runs of `7cab01b` ran side by side, once each, and so did those of `83edeac`. The latter used the default
+`--duration`, which injects each fault once, and seed 75 used `--faults deletion_in_drain kill`. Seeds 63 and 64
+together showed 14 cold moves and 15 moves of overfull nodes; seeds 73 and 74 showed 15 and 12, the 12 all in seed 73.
+On both builds, erasure was checked neither after all faults nor with large tenants.
 
 No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
 The longest gaps that are the cluster's come with three nodes of four paused; with large tenants, a single kill took about 2 s.
@@ -152,4 +158,6 @@ The longest gaps that are the cluster's come with three nodes of four paused; wi
   dead nodes, and `select` rejects descriptors above 1,023. It now closes them and uses `poll`.
 - A run sends only a few hundred requests a second, on tenants of at most some 10,000 rows, so it reaches
   neither overload nor runs of several objects. The cold query gate and the transfer pacer run, but nothing
-  shows that they ever make a request wait, and the nodes use static credentials.
+  shows that they ever make a request wait, and the nodes use static credentials. `83edeac` changes only the
+  limits of those two, so its runs do not measure its effect. By reading, it admits twice as many later queries
+  as before while the I/O threads are saturated; whether commits are then refused more often was not tested here.
