@@ -153,30 +153,34 @@ impl SealedStream {
             });
         }
         let read = segments.entry(slot).or_insert_with(|| {
-            let (store, id, window) = (self.store.clone(), self.id, self.read_window.clone());
+            let stream = self.clone();
             let task = self.runtime.spawn(async move {
-                let _permits = window.acquire_permits().await;
-                match store.read_slot(id, slot).await? {
-                    Some(SlotObject::Segment(segment)) => {
-                        window.record_segment(&segment);
-                        Ok(Some(Arc::new(segment)))
-                    }
-                    Some(SlotObject::Seal) | None => Ok(None),
+                let result = stream.download_segment(slot).await;
+                if let Err(LogError::Bucket(_)) = result {
+                    // A later recovery must not inherit the failure, even if nobody has seen it.
+                    stream.segments.lock().remove(&slot);
                 }
+                result
             });
             task.boxed().shared()
         });
         read.clone()
     }
 
+    async fn download_segment(&self, slot: Slot) -> Result<Option<Arc<Segment>>, LogError> {
+        let _permits = self.read_window.acquire_permits().await;
+        match self.store.read_slot(self.id, slot).await? {
+            Some(SlotObject::Segment(segment)) => {
+                self.read_window.record_segment(&segment);
+                Ok(Some(Arc::new(segment)))
+            }
+            Some(SlotObject::Seal) | None => Ok(None),
+        }
+    }
+
     async fn read_segment(self: &Arc<Self>, slot: Slot) -> Result<Option<Arc<Segment>>, LogError> {
         let read = self.start_read(&mut self.segments.lock(), slot);
-        let result = read.clone().await;
-        if let Err(LogError::Bucket(_)) = result {
-            // Forget every failed read, so that the next recovery repeats them together.
-            self.segments.lock().retain(|_, read| !matches!(read.peek(), Some(Err(_))));
-        }
-        result
+        read.await
     }
 }
 
@@ -184,12 +188,11 @@ impl SealedStream {
 pub(crate) struct TailReader<'a> {
     stream: &'a Arc<SealedStream>,
     slots: Range<Slot>,
-    first_unrequested_slot: Slot,
 }
 
 impl<'a> TailReader<'a> {
     pub(crate) fn new(stream: &'a Arc<SealedStream>, slots: Range<Slot>) -> Self {
-        Self { stream, slots, first_unrequested_slot: Slot(0) }
+        Self { stream, slots }
     }
 
     /// Returns the next slot with its segment, or with the corruption found there.
@@ -202,9 +205,9 @@ impl<'a> TailReader<'a> {
                 return Ok(None);
             }
             self.slots.start = slot + 1;
-            if slot >= self.first_unrequested_slot {
+            // The read is missing at the end of the last prefetch, after a failure, or on expiry.
+            if !self.stream.segments.lock().contains_key(&slot) {
                 self.stream.prefetch_segments(slot..self.slots.end);
-                self.first_unrequested_slot = slot + MAX_READ_AHEAD;
             }
             let corruption = match self.stream.read_segment(slot).await {
                 Ok(Some(segment)) => return Ok(Some((slot, Ok(segment)))),

@@ -1,11 +1,17 @@
 //! A backend that stops chosen requests just before or just after they take effect.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use async_trait::async_trait;
 use lantern_bucket::{
-    Backend, BackendError, Condition, Etag, ListPage, ListRequest, Object, ObjectMetadata, Payload,
-    RequestKind, simulated::MemoryBucket,
+    Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
+    ObjectMetadata, Payload, RequestKind, simulated::MemoryBucket,
 };
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
@@ -43,11 +49,18 @@ pub struct GatedBackend {
     /// Not the client's own process: a held write lands even after the client has died.
     network: Runtime,
     gates: Arc<Mutex<Vec<Gate>>>,
+    /// While set, every download of a whole slot fails at once and is not retried.
+    pub rejects_slot_reads: Arc<AtomicBool>,
 }
 
 impl GatedBackend {
     pub fn new(bucket: MemoryBucket) -> Self {
-        Self { bucket, network: Runtime::new_simulated(0), gates: Arc::default() }
+        Self {
+            bucket,
+            network: Runtime::new_simulated(0),
+            gates: Arc::default(),
+            rejects_slot_reads: Arc::default(),
+        }
     }
 
     pub fn add_gate(&self, kind: RequestKind, key_part: &str, stage: Stage) -> Gate {
@@ -102,6 +115,10 @@ impl Backend for GatedBackend {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, BackendError> {
+        let is_slot = key.starts_with("streams/") && !key.ends_with("trim");
+        if is_slot && range.is_none() && self.rejects_slot_reads.load(Relaxed) {
+            return Err(ErrorKind::Rejected.into());
+        }
         let (bucket, owned_key) = (self.bucket.clone(), key.to_owned());
         self.send(RequestKind::Get, key, async move { bucket.get(&owned_key, range).await }).await
     }

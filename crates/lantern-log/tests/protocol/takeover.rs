@@ -1,6 +1,6 @@
 //! Takeovers that are stopped at each step, releases and deletes.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -183,6 +183,25 @@ async fn f2_two_hundred_tenants_share_one_tail_read_and_open_within_two_seconds(
             assert!(new_log.get_last_position() >= old_log.get_confirmed_position());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_tail_reads_neither_fail_nor_slow_the_next_recovery() {
+    let [old, new] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
+    let log = old.create_tenant("t").await;
+    while old.stream.get_tail().segment_count < 600 {
+        append_text(&log, "record");
+        sleep(Duration::from_millis(5)).await;
+    }
+    old.process.kill();
+    new.backend.rejects_slot_reads.store(true, Relaxed);
+    assert!(matches!(new.claim("t").await.recover().await, Err(LogError::Bucket(_))));
+    sleep(Duration::from_millis(500)).await;
+    new.backend.rejects_slot_reads.store(false, Relaxed);
+    let start_time = Instant::now();
+    let (new_log, _) = new.take_over("t").await;
+    assert!(new_log.get_last_position() >= log.get_confirmed_position());
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
