@@ -113,11 +113,16 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `83edeac` | 71, shared; 72, dedicated | 18 each | 84,120; 85,116 | 6.1 s; 6.1 s | none; erasure skipped |
 | `83edeac` | 73, shared; 74, dedicated; large tenants | 22 each | 198,637; 205,428 | 6.3 s; 8.7 s | none; erasure skipped |
 | `83edeac` | 75, shared | deletion around a drain, a kill | 12,576 | 1.6 s | none. All 31 deleted tenants were erased within 272 s of the load's end |
+| `bfc99a5` | 81, shared; 82, dedicated | 18 each | 83,338; 81,008 | 6.1 s; 6.4 s | none; erasure skipped |
+| `bfc99a5` | 83, shared; 84, dedicated; large tenants | 22 each | 207,935; 195,472 | 6.9 s; 6.8 s | none; erasure skipped |
+| `bfc99a5` | 85, shared | deletion around a drain, a kill | 9,033 | 1.7 s | none. All 25 deleted tenants were erased within 723 s of the load's end |
 
-The five runs of `7cab01b` ran side by side, once each, and so did those of `83edeac`. The latter used the default
-`--duration`, which injects each fault once, and seed 75 used `--faults deletion_in_drain kill`. Seeds 63 and 64
-together showed 14 cold moves and 15 moves of overfull nodes; seeds 73 and 74 showed 15 and 12, the 12 all in seed 73.
-On both builds, erasure was checked neither after all faults nor with large tenants.
+The five runs of `7cab01b` ran side by side, once each, and so did those of `83edeac` and `bfc99a5`. The last two
+builds used the default `--duration`, which injects each fault once, and seeds 75 and 85 used
+`--faults deletion_in_drain kill`. Seeds 63 and 64 together showed 14 cold moves and 15 moves of overfull nodes;
+seeds 73 and 74 showed 15 and 12, the 12 all in seed 73; seeds 83 and 84 showed 24 and 16. In seed 85 the last
+marker was in the cache of a former owner, which drops such objects only after 10 minutes.
+On these three builds, erasure was checked neither after all faults nor with large tenants.
 
 No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
 The longest gaps that are the cluster's come with three nodes of four paused; with large tenants, a single kill took about 2 s.
@@ -128,6 +133,7 @@ The longest gaps that are the cluster's come with three nodes of four paused; wi
 |---|---|---|---|
 | High | A 404 from the credential endpoint or a proxy was taken for a missing key. An existing tenant got `tenant_not_found`; a missing `trim` would defeat the verification of a seal | Reading `object_store`, then a mock endpoint | Fixed and retested. A HEAD still cannot tell a proxy's 404 |
 | High | A tenant deleted just before its owner drained kept its runs in the bucket, and former owners kept them in their caches, indefinitely | `erasure` | Fixed and retested |
+| High | A takeover makes almost no progress if the tail downloads too slowly: no tenant opened in 125 s with a 197 MiB tail at 100 Mbit/s. See [below](#a-tail-that-downloads-slowly) | Reading `bfc99a5`, then by hand | Open in `bfc99a5`; `7cab01b` fails too |
 | Medium | A node whose PUTs failed while its GETs worked kept its tenants, which could not commit | Reading, then `P5-10s` | Fixed and retested: 4.1 s |
 | Medium | A longer probe timeout under congestion added to the challenge of a minority, so a takeover took up to 10.1 s | Reading the change, then `P5-10s` | Fixed and retested: 7.7 s |
 | Medium | A recreated tenant started at the deleted one's last position. An old cursor ended early with a 200, and an old `position` precondition passed | By hand | Fixed and retested |
@@ -141,6 +147,30 @@ The longest gaps that are the cluster's come with three nodes of four paused; wi
 | Low | Two transient S3 errors were not retried, proxy variables were ignored, and a failed bulk delete lost its cause | Reading | Fixed; the fix was read |
 | Low | `object_store` refreshes credentials 5 minutes early and fails every request while that refresh fails, although the old ones are valid | Reading | Fixed by a refresh in the background; the fix was read |
 | Low | `DELETE /fields/a.b` returns 200 and leaves the nested value | By hand | Documented: only top-level fields are dropped |
+
+### A tail that downloads slowly
+
+`bfc99a5` changes how `lantern-log/src/tail.rs` forgets failed reads. By reading, it loses no record and caches no
+stale absence: errors still reach the reader, only slots that are known to have held a segment are read, and an
+absence is still checked against the trim. No lock on the segment map is held across an await.
+
+But `SEGMENT_RETENTION` clears that map after 10 s, including reads that still wait in the `ReadWindow`, and does not
+cancel them. The reader then prefetches the remainder again, behind those reads. If the remainder takes over 10 s,
+the new entries expire before they start, and the reader advances one slot for each download of the remainder. That
+puts the threshold at about 20 s for the whole tail, hedges included. Before `bfc99a5`, a reader continued one slot
+at a time instead. The cause is from reading; the table is measured, once for each cell.
+
+One node with 40 tenants was killed, and a new one was sent commits for at most 125 s. The sizes are the simulator's
+`bytes_out`, which includes hedges.
+
+| Tail | Limit on downloads | `7cab01b` | `bfc99a5` |
+|---|---|---|---|
+| 122 MiB, 137 segments | 170 kB/s for each request | Commit after 10.1 s; 324 MiB | Commit after 10.4 s; 324 MiB |
+| 197 MiB, 966 segments | 55 kB/s for each request | No tenant opened; 925 MiB | No tenant opened; 1,990 MiB |
+| The same | 100 Mbit/s in total, by a proxy; one copy takes 17 s | No tenant opened; 1,216 MiB | No tenant opened; 2,242 MiB |
+
+Expiring only completed reads should remove the repeated downloads; that was not tried. The audit's own runs do not
+limit bandwidth, so they cannot show this.
 
 ## What this check got wrong or missed
 

@@ -81,3 +81,20 @@ were load that the workload does not specify, and the workload's own clients do 
 timeout, the query and the commit probe are the same, and fewer attempts cannot by themselves bring an earlier
 answer, so the measurement is as strict. The successors have less to do, though, so a time to the first query
 is not comparable with one from before this change, and the difference is no gain of the product.
+
+## The partition proxy's lookup of ports
+
+"Look up a partitioned node's ports once for all connections" changes `crates/lantern-bench/src/cluster/proxy.rs`.
+Each connection used to read `/proc` on a runtime thread; now all share one set of ports for each process. It was
+checked by reading only.
+
+**It blocks the same connections.** The condition is still that the partitioned process holds a TCP socket with the
+connection's source port, and `blocks_all` is unchanged. A set is reused only if its read began after the connection
+was accepted, when the source socket already existed. No byte is forwarded during a lookup, and a change of the rules
+during one is seen before the copy resumes.
+
+| Difference | Effect |
+|---|---|
+| A socket that the node closes after the lookup stays in the set | Its connection stays blocked if the rules change again, where it used to be released. That is stricter |
+| `/proc/net/tcp` is not read atomically, and one read now serves many connections | A skipped row leaves its connection unblocked, as before, but a second partition of that process can reuse the same set |
+| Lookups no longer block the runtime's threads | Connections between the other nodes wait only for their own lookup. The old stall was not part of the specified fault, but times from before and after the change are not comparable, and the difference is no gain of the product |
