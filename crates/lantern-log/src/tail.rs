@@ -29,6 +29,7 @@ use crate::{
 };
 
 /// How long segments stay in memory after their first read, for tenants that are claimed later.
+/// It starts again if reads are still pending then.
 const SEGMENT_RETENTION: Duration = Duration::from_secs(10);
 
 /// How many slots a reader requests ahead. A tail within its bound is requested at once.
@@ -97,6 +98,7 @@ impl TailCache {
             store: self.store.clone(),
             runtime: self.runtime.clone(),
             read_window: self.read_window.clone(),
+            pending_read_count: AtomicU64::new(0),
             known_trim: AtomicU64::new(0),
             end: Mutex::default(),
             segments: Mutex::default(),
@@ -111,6 +113,7 @@ pub(crate) struct SealedStream {
     pub(crate) store: Store,
     pub(crate) runtime: Runtime,
     read_window: Arc<ReadWindow>,
+    pending_read_count: AtomicU64,
     known_trim: AtomicU64,
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
     /// `None` inside stands for a slot that is empty or holds a seal.
@@ -149,13 +152,19 @@ impl SealedStream {
             let stream = self.clone();
             self.runtime.spawn(async move {
                 sleep(SEGMENT_RETENTION).await;
+                // On a slow link, forgetting queued reads would queue them again behind themselves.
+                while stream.pending_read_count.load(Ordering::Relaxed) > 0 {
+                    sleep(SEGMENT_RETENTION).await;
+                }
                 let _expired = std::mem::take(&mut *stream.segments.lock());
             });
         }
         let read = segments.entry(slot).or_insert_with(|| {
             let stream = self.clone();
+            self.pending_read_count.fetch_add(1, Ordering::Relaxed);
             let task = self.runtime.spawn(async move {
                 let result = stream.download_segment(slot).await;
+                stream.pending_read_count.fetch_sub(1, Ordering::Relaxed);
                 if let Err(LogError::Bucket(_)) = result {
                     // A later recovery must not inherit the failure, even if nobody has seen it.
                     stream.segments.lock().remove(&slot);

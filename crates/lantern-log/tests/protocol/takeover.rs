@@ -205,6 +205,25 @@ async fn failed_tail_reads_neither_fail_nor_slow_the_next_recovery() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn tail_that_takes_longer_than_its_retention_is_read_once() {
+    let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+    let old = TestNode::start(&bucket, 1, LogOptions::default());
+    let options = LogOptions { max_tail_read_count: 1, ..LogOptions::default() };
+    let new = TestNode::start(&bucket, 2, options);
+    let log = old.create_tenant("t").await;
+    while old.stream.get_tail().segment_count < 600 {
+        append_text(&log, "record");
+        sleep(Duration::from_millis(5)).await;
+    }
+    old.process.kill();
+    let takeover = tokio::time::timeout(Duration::from_secs(60), new.take_over("t"));
+    let (new_log, _) = takeover.await.unwrap();
+    assert!(new_log.get_last_position() >= log.get_confirmed_position());
+    let requests = new.bucket.get_metrics().requests;
+    assert!(requests.get < 600 + 200, "{requests:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn released_tenant_moves_with_one_write_and_no_seal() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let (log, neighbour) = (old.create_tenant("t").await, old.create_tenant("u").await);
