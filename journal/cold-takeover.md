@@ -17,6 +17,11 @@ and only the observations below it belong to single changes. No run had a wrong 
 | | power cut | 15 s | none |
 | No merges just after opening, checkpoint before a cold move | partition from peers | 35 s | |
 | | partition from the bucket | 5 s | |
+| | clock an hour ahead, then a full disk elsewhere | 105 s | 0.2% of the whole run |
+| No refusals for short waits for a core | partition from peers | 5 s | none |
+| | clock an hour ahead | 5 s | none |
+| Faster warming and cheaper later queries (below) | six faults | 5 to 10 s each | none |
+| | clock an hour ahead | 40 s | 257 |
 
 ## What the samples showed
 
@@ -66,3 +71,29 @@ reading the code, and the old behaviour was not measured.
 Each query probe was resent every 500 ms until it was answered. Nodes hold requests during a takeover, so up to
 eight copies for each tenant then ran on the cold caches: over twice the workload's own queries. A probe is now
 resent only after an error or from a silent node.
+
+The partition proxy of `lantern bench` read `/proc/net/tcp` once for each connection, on its runtime's threads. That
+stalled all traffic between 15 nodes for over 0.6 s, so they used the 3 s failure timeout from then on, and five partitions
+took 4.1 to 5.6 s. I first suspected the successors. The ports are now read once.
+
+The independent check then found that a tail which takes over 10 s to download was never finished: its reads expired from the
+cache while they were queued, and were requested again behind themselves. They now expire only when none is pending.
+
+## What it cost elsewhere
+
+| Regression | Cause | Fix |
+|---|---|---|
+| In `peak`, query p99.9 rose from 30 to 190 ms | A moved tenant's newest run was read by range until its second query | Warm on arrival: 27 ms |
+| After a crash of the hottest node in `peak`, query p99.9 was 20 s and the first query took up to 4.4 s | The pacer's rate never rose while it was idle, so it sat at its floor, and the gate charged each query like a tenant's first | The rate returns to 400 MB/s, and later queries cost a quarter: 5.0 s and 3.1 s. Not measured apart |
+
+Both were found only by repeating the one-machine benchmarks.
+
+## Still open
+
+The first queries of a failed node's tenants wait for the bucket. 200 tenants need 66 GETs each, and the queries that were
+held or arrive meanwhile about 30 each, against a limit of 5,500 a second. Fewer GETs need a layout in which one read serves
+a small tenant's indexes, or a standby that keeps them cached.
+
+The last change helped `peak`, but probably hurt here. The worst first query took 11 and 26 s in the two faults before it, and
+10 to 44 s in the seven after it, with 419 reads a second throttled against 40. More queries in flight only share the same
+read limit, and slow the warming that would end the backlog. The gate should narrow when the bucket throttles. That is not built.
