@@ -116,6 +116,8 @@ client's 3 s timeout can add to them too. The counts of faults grew with the aud
 | `bfc99a5` | 81, shared; 82, dedicated | 18 each | 83,338; 81,008 | 6.1 s; 6.4 s | none; erasure skipped |
 | `bfc99a5` | 83, shared; 84, dedicated; large tenants | 22 each | 207,935; 195,472 | 6.9 s; 6.8 s | none; erasure skipped |
 | `bfc99a5` | 85, shared | deletion around a drain, a kill | 9,033 | 1.7 s | none. All 25 deleted tenants were erased within 723 s of the load's end |
+| `9545d8b` | 91, shared; 92, dedicated | 18 each | 80,526; 91,467 | 6.2 s; 6.7 s | none; erasure skipped |
+| `9545d8b` | 93, shared; 94, dedicated; large tenants | 22 each | 200,823; 203,778 | 6.9 s; 7.0 s | none; erasure skipped |
 
 The five runs of `7cab01b` ran side by side, once each, and so did those of `83edeac` and `bfc99a5`. The last two
 builds used the default `--duration`, which injects each fault once, and seeds 75 and 85 used
@@ -123,6 +125,8 @@ builds used the default `--duration`, which injects each fault once, and seeds 7
 seeds 73 and 74 showed 15 and 12, the 12 all in seed 73; seeds 83 and 84 showed 24 and 16. In seed 85 the last
 marker was in the cache of a former owner, which drops such objects only after 10 minutes.
 On these three builds, erasure was checked neither after all faults nor with large tenants.
+The four runs of `9545d8b` also ran side by side, once each, with the default `--duration` and beside CI. Erasure was
+not checked on that build. Seeds 93 and 94 showed 22 cold moves and 1 move of an overfull node.
 
 No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
 The longest gaps that are the cluster's come with three nodes of four paused; with large tenants, a single kill took about 2 s.
@@ -133,7 +137,7 @@ The longest gaps that are the cluster's come with three nodes of four paused; wi
 |---|---|---|---|
 | High | A 404 from the credential endpoint or a proxy was taken for a missing key. An existing tenant got `tenant_not_found`; a missing `trim` would defeat the verification of a seal | Reading `object_store`, then a mock endpoint | Fixed and retested. A HEAD still cannot tell a proxy's 404 |
 | High | A tenant deleted just before its owner drained kept its runs in the bucket, and former owners kept them in their caches, indefinitely | `erasure` | Fixed and retested |
-| High | A takeover makes almost no progress if the tail downloads too slowly: no tenant opened in 125 s with a 197 MiB tail at 100 Mbit/s. See [below](#a-tail-that-downloads-slowly) | Reading `bfc99a5`, then by hand | Open in `bfc99a5`; `7cab01b` fails too |
+| High | A takeover makes almost no progress if the tail downloads too slowly: no tenant opened in 125 s with a 197 MiB tail at 100 Mbit/s. See [below](#a-tail-that-downloads-slowly) | Reading `bfc99a5`, then by hand | Fixed in `9545d8b` and retested once: the first commit came after 46.7 s |
 | Medium | A node whose PUTs failed while its GETs worked kept its tenants, which could not commit | Reading, then `P5-10s` | Fixed and retested: 4.1 s |
 | Medium | A longer probe timeout under congestion added to the challenge of a minority, so a takeover took up to 10.1 s | Reading the change, then `P5-10s` | Fixed and retested: 7.7 s |
 | Medium | A recreated tenant started at the deleted one's last position. An old cursor ended early with a 200, and an old `position` precondition passed | By hand | Fixed and retested |
@@ -169,8 +173,16 @@ One node with 40 tenants was killed, and a new one was sent commits for at most 
 | 197 MiB, 966 segments | 55 kB/s for each request | No tenant opened; 925 MiB | No tenant opened; 1,990 MiB |
 | The same | 100 Mbit/s in total, by a proxy; one copy takes 17 s | No tenant opened; 1,216 MiB | No tenant opened; 2,242 MiB |
 
-Expiring only completed reads should remove the repeated downloads; that was not tried. The audit's own runs do not
-limit bandwidth, so they cannot show this.
+`9545d8b` postpones the expiry while any read of the stream is pending. The last row was repeated on it, once: the
+first commit came after 46.7 s and 757 MiB. That is still 3.8 times the tail, and far over the 10 s of `P5-10s`, which
+one copy's 17 s already rules out. `bytes_out` grew faster than the proxy's limit, so it includes responses that were
+never delivered, probably cancelled hedges; that was not verified. The script stops at the first commit, when 2 of the
+40 tenants had opened. The other two rows were not repeated. The audit's own runs do not limit bandwidth, so they
+cannot show this.
+
+By reading, the fix changes only how long results stay in memory, and the count of pending reads falls on success and
+on error. A tail now stays in memory for as long as it downloads. The count is checked every 10 s, so the expiry can
+come right after the last read, and a tenant that is claimed later then downloads the tail again.
 
 ## What this check got wrong or missed
 
