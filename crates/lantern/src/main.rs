@@ -4,6 +4,7 @@
 
 mod allocator;
 mod connection;
+#[cfg(feature = "tools")]
 mod dev;
 mod output;
 mod process;
@@ -34,12 +35,15 @@ struct Arguments {
 #[allow(clippy::large_enum_variant)]
 enum Command {
     /// Start a cluster, kill a writer under load, and print the takeover time and an audit
+    #[cfg(feature = "tools")]
     Demo(lantern_bench::DemoArguments),
     /// Run the S3 simulator and several nodes on this machine
+    #[cfg(feature = "tools")]
     Dev(dev::DevArguments),
     /// Run one node
     Serve(serve::ServeArguments),
     /// Run an S3 server that injects latency and faults
+    #[cfg(feature = "tools")]
     S3sim(lantern_s3sim::Arguments),
     /// Load rows and edges from a JSONL, CSV or Parquet file
     Import(TenantCommand<lantern_transfer::ImportArguments>),
@@ -50,6 +54,7 @@ enum Command {
     /// Show the nodes, the busiest tenants and recent takeovers
     Status(status::StatusArguments),
     /// Run a workload, check every answer, and report latency, cost and CPU
+    #[cfg(feature = "tools")]
     Bench(lantern_bench::BenchArguments),
     /// Check the objects in a bucket, without changing it, and name the damaged ones
     Verify {
@@ -79,14 +84,18 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
+        #[cfg(feature = "tools")]
         Command::Demo(arguments) => run_async(lantern_bench::run_demo(arguments)),
+        #[cfg(feature = "tools")]
         Command::Dev(arguments) => run_async(dev::run_cluster(arguments)),
         Command::Serve(arguments) => serve::run_node(arguments),
+        #[cfg(feature = "tools")]
         Command::S3sim(arguments) => run_async(lantern_s3sim::run_command(arguments)),
         Command::Import(command) => run_async(command.run(lantern_transfer::import_file)),
         Command::Export(command) => run_async(command.run(lantern_transfer::export_tenant)),
         Command::Query(command) => run_async(command.run(query::run_query)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
+        #[cfg(feature = "tools")]
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),
         Command::Verify { location, options } => run_async(async {
             let bucket = location.create_bucket(&lantern_runtime::Runtime::from_current())?;
