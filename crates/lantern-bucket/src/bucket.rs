@@ -193,7 +193,9 @@ impl Bucket {
     ) -> Result<Option<Object>, BackendError> {
         let object = self.send(RequestKind::Get, self.0.backend.get(key, range)).await?;
         let size = object.as_ref().map_or(0, |object| object.bytes.len() as u64);
-        self.0.monitor.lock().metrics.downloaded_bytes += size;
+        let mut monitor = self.0.monitor.lock();
+        monitor.metrics.downloaded_bytes += size;
+        monitor.downloads.record_success(size);
         Ok(object)
     }
 

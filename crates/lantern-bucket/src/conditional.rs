@@ -155,8 +155,19 @@ impl Bucket {
         payload: &Payload,
         condition: Condition,
     ) -> Result<Etag, BackendError> {
-        self.0.monitor.lock().metrics.uploaded_bytes += payload.get_size();
-        self.send(RequestKind::Put, self.0.backend.put(key, payload.clone(), condition)).await
+        let (size, now) = (payload.get_size(), self.0.runtime.now());
+        {
+            let mut monitor = self.0.monitor.lock();
+            monitor.metrics.uploaded_bytes += size;
+            monitor.uploads.record_attempt(size, now);
+        }
+        let request = self.0.backend.put(key, payload.clone(), condition);
+        let result = self.send(RequestKind::Put, request).await;
+        let error = result.as_ref().err().map(|error| error.kind);
+        if matches!(error, None | Some(ErrorKind::PreconditionFailed | ErrorKind::Conflict)) {
+            self.0.monitor.lock().uploads.record_success(size);
+        }
+        result
     }
 }
 

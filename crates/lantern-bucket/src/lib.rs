@@ -17,6 +17,7 @@ mod pacer;
 mod retry;
 mod s3;
 pub mod simulated;
+mod transfer_check;
 mod window;
 
 pub use backend::{
@@ -29,3 +30,4 @@ pub use error::{BackendError, BucketError, ErrorKind};
 pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};
 pub use s3::{S3Backend, S3ConfigurationError, S3Credentials, S3Options};
 pub use simulated::{Connectivity, FaultProfile, MemoryBucket};
+pub use transfer_check::PendingTransfer;

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorKind, RequestKind};
+use crate::{
+    ErrorKind, PendingTransfer, RequestKind,
+    transfer_check::{MAX_CHECKED_BYTES, PendingTransfers},
+};
 
 /// The weight of one response in a throttle ratio. At the background rate of 1%, a single 503
 /// stays below the threshold of every priority.
@@ -68,6 +71,9 @@ pub struct BucketHealth {
     /// The same two for PUTs alone, which can fail while reads work.
     pub time_since_put_success: Duration,
     pub puts_since_success: u64,
+    /// The oldest pending transfer in each direction.
+    pub pending_upload: Option<PendingTransfer>,
+    pub pending_download: Option<PendingTransfer>,
     /// The recent fraction of writes that were throttled.
     pub write_throttle_ratio: f64,
 }
@@ -94,6 +100,8 @@ impl ThrottleRatio {
 
 pub(crate) struct Monitor {
     pub(crate) metrics: BucketMetrics,
+    pub(crate) uploads: PendingTransfers,
+    pub(crate) downloads: PendingTransfers,
     last_success_time: Duration,
     attempts_since_success: u64,
     last_put_success_time: Duration,
@@ -106,6 +114,8 @@ impl Monitor {
     pub(crate) fn new(now: Duration) -> Self {
         Self {
             metrics: BucketMetrics::default(),
+            uploads: PendingTransfers::default(),
+            downloads: PendingTransfers::default(),
             last_success_time: now,
             attempts_since_success: 0,
             last_put_success_time: now,
@@ -134,6 +144,10 @@ impl Monitor {
     ) {
         let is_throttled = error == Some(ErrorKind::Throttled);
         self.throttle_ratios[usize::from(kind.is_write())].add_sample(is_throttled, now);
+        // The size of a download is often unknown, so it is pending only after a timeout.
+        if (kind, error) == (RequestKind::Get, Some(ErrorKind::Timeout)) {
+            self.downloads.record_attempt(MAX_CHECKED_BYTES, now);
+        }
         match error {
             Some(ErrorKind::Throttled) => self.metrics.throttled_count += 1,
             Some(ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Rejected) => {
@@ -162,6 +176,8 @@ impl Monitor {
             attempts_since_success: self.attempts_since_success,
             time_since_put_success: now.saturating_sub(self.last_put_success_time),
             puts_since_success: self.puts_since_success,
+            pending_upload: self.uploads.find_oldest(now),
+            pending_download: self.downloads.find_oldest(now),
             write_throttle_ratio: self.get_throttle_ratio(RequestKind::Put, now),
         }
     }

@@ -27,6 +27,9 @@ use crate::{
 /// The number of concurrent GETs of one prefetch.
 const PREFETCH_CONCURRENCY: usize = 8;
 
+/// A disk on which this many writes in a row have failed is full or broken.
+const MAX_FAILED_WRITE_COUNT: u64 = 8;
+
 /// The limits of a [`Cache`].
 #[derive(Clone, Debug)]
 pub struct CacheOptions {
@@ -79,6 +82,8 @@ pub(crate) struct CacheState {
     pub(crate) disk_hit_count: AtomicU64,
     pub(crate) miss_count: AtomicU64,
     disk_error_count: AtomicU64,
+    /// Failed disk writes since the last successful one.
+    failed_write_count: AtomicU64,
 }
 
 impl Cache {
@@ -99,12 +104,24 @@ impl Cache {
             disk_hit_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
             disk_error_count: AtomicU64::new(0),
+            failed_write_count: AtomicU64::new(0),
         }))
     }
 
     /// Returns the bucket behind the cache.
     pub fn get_bucket(&self) -> &Bucket {
         &self.0.bucket
+    }
+
+    /// Returns how many bytes the cache can hold at present. A disk that accepts no writes counts
+    /// only with its content.
+    pub fn get_capacity(&self) -> u64 {
+        let accepts_writes = self.0.failed_write_count.load(Relaxed) < MAX_FAILED_WRITE_COUNT;
+        match &self.0.disk {
+            Some(disk) if accepts_writes => disk.limit,
+            Some(disk) => disk.get_size().max(self.0.memory.get_capacity()).min(disk.limit),
+            None => self.0.memory.get_capacity(),
+        }
     }
 
     /// Returns the payload of a block if it is in memory, without I/O or allocation.
@@ -231,8 +248,11 @@ impl Cache {
             result.inspect_err(|_| disk.remove_object(&handle.key))
         };
         match self.run_on_disk(write).await {
-            Some(Ok(())) => return,
-            Some(Err(error)) => self.report_disk_error(object, &error),
+            Some(Ok(())) => return self.0.failed_write_count.store(0, Relaxed),
+            Some(Err(error)) => {
+                self.0.failed_write_count.fetch_add(1, Relaxed);
+                self.report_disk_error(object, &error);
+            }
             None => {}
         }
         if payload.get_size() == object.size && object.size <= MAX_WHOLE_OBJECT_SIZE {

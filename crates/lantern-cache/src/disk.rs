@@ -33,7 +33,7 @@ const PARTIAL_EXTENSION: &str = "partial";
 
 pub(crate) struct DiskTier {
     directory: PathBuf,
-    limit: u64,
+    pub(crate) limit: u64,
     files: RwLock<foldhash::HashMap<u128, Arc<CachedFile>>>,
     /// Serializes every insertion and removal. Acquired before `files`. It is held while a file is
     /// created or renamed, which a busy device can stall, so no read and no metric takes it.

@@ -110,6 +110,10 @@ impl MemoryTier {
         self.0.iter().map(|(key, _)| key.object_key)
     }
 
+    pub(crate) fn get_capacity(&self) -> u64 {
+        self.0.capacity()
+    }
+
     pub(crate) fn get_size(&self) -> u64 {
         self.0.weight()
     }

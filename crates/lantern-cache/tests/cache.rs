@@ -246,3 +246,25 @@ async fn demoted_object_is_evicted_before_an_older_one() {
     let cached_sizes = objects.map(|object| cache.get_cached_bytes(object.handle.get_key()));
     assert_eq!(cached_sizes, [102_400, 0, 102_400]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn capacity_excludes_a_disk_that_is_disabled_or_accepts_no_writes() {
+    let fixture = Fixture::new();
+    let (cache, path) = (fixture.open_cache(1 << 30), fixture.directory.path().join("objects"));
+    let insert_object = async |index: usize| {
+        let object = fixture.store_object(&format!("runs/{index}"), 1);
+        cache.insert_object(&object.handle, object.content).await;
+    };
+    assert_eq!(cache.get_capacity(), 1 << 30);
+
+    fs::remove_dir(&path).unwrap();
+    fs::write(&path, "not a directory").unwrap();
+    assert_eq!(fixture.open_cache(1 << 30).get_capacity(), 4 << 20);
+    join_all((0..8).map(insert_object)).await;
+    assert_eq!(cache.get_capacity(), 4 << 20);
+
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    insert_object(8).await;
+    assert_eq!(cache.get_capacity(), 1 << 30);
+}

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_bucket::{Bucket, BucketError, RequestCounts};
-use lantern_runtime::{AbortOnDrop, Runtime};
+use lantern_runtime::{AbortOnDrop, Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -152,9 +152,9 @@ impl Cluster {
         joined.inspect_err(|_| cluster.stop())?;
         let runtime = &cluster.0.runtime;
         cluster.0.state.lock().tasks = vec![
-            runtime.spawn(cluster.clone().run_poller()).abort_on_drop(),
-            runtime.spawn(cluster.clone().run_membership()).abort_on_drop(),
-            runtime.spawn(cluster.clone().run_view_updates()).abort_on_drop(),
+            runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
+            runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
+            runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),
         ];
         Ok(cluster)
     }
@@ -325,7 +325,7 @@ impl Cluster {
                     has_replied: false,
                     has_other_reply: false,
                     probe_request,
-                    _prober: self.0.runtime.spawn(prober).abort_on_drop(),
+                    _prober: self.0.runtime.spawn_critical(Pool::Io, prober).abort_on_drop(),
                 }
             });
         }

@@ -7,6 +7,7 @@
 // This crate is the one that wraps the ambient clock, generator and executor.
 #![allow(clippy::disallowed_methods)]
 
+mod critical;
 mod real;
 mod simulated;
 mod task;

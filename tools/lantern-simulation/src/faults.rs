@@ -30,6 +30,8 @@ pub enum Fault {
     Partition { links: Vec<(usize, usize)> },
     /// Cuts a node off from the bucket.
     BucketPartition { node: usize, connectivity: Connectivity },
+    /// A node's uploads, or else its downloads, of more than `max_bytes` never complete.
+    TransferLimit { node: usize, max_bytes: usize, affects_uploads: bool },
     /// Holds a node's bucket requests for `steps`, or only their responses, until the fault ends.
     Stall { node: usize, steps: Vec<Step>, holds_responses: bool },
     /// The bucket answers this share of a node's requests with 403, which is not retried.

@@ -120,6 +120,17 @@ impl Interceptor {
         task.await
     }
 
+    /// Never completes if a [`Fault::TransferLimit`] applies to the transfer.
+    async fn apply_transfer_limit(&self, size: usize, is_upload: bool) {
+        let is_exceeded = |fault: &Fault| {
+            matches!(*fault, Fault::TransferLimit { node, max_bytes, affects_uploads }
+                if node == self.node_index && size > max_bytes && affects_uploads == is_upload)
+        };
+        if self.cluster.find_fault(is_exceeded).is_some() {
+            std::future::pending::<()>().await;
+        }
+    }
+
     async fn crash<T>(&self, duration: Duration) -> T {
         let fault =
             Fault::Crash { node: self.node_index, disk: DiskState::Old, loses_power: false };
@@ -176,6 +187,7 @@ impl Backend for Interceptor {
             _ => "other PUTs",
         };
         recorder.add_count(counter_name, 1);
+        self.apply_transfer_limit(content.len(), true).await;
         let start = |store: MemoryBucket, key: String| async move {
             store.put(&key, content.into(), condition).await
         };
@@ -189,6 +201,8 @@ impl Backend for Interceptor {
     ) -> Result<Option<Object>, BackendError> {
         let start = |store: MemoryBucket, key: String| async move { store.get(&key, range).await };
         let object = self.send(Step::classify_read(key), key, start, describe_presence).await?;
+        let size = object.as_ref().map_or(0, |object| object.bytes.len());
+        self.apply_transfer_limit(size, false).await;
         if key != MEMBER_LIST_KEY {
             return Ok(object);
         }

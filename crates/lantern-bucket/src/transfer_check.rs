@@ -1,0 +1,83 @@
+//! Detects and tests transfers that fail while smaller ones succeed, as behind a wrong MTU.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+
+use crate::{Bucket, BucketError, Priority};
+
+/// Larger transfers count as this size. It spans many packets and exceeds common socket and proxy
+/// buffers, and a test of this size still takes only 0.1 s at 10 Mbit/s.
+pub(crate) const MAX_CHECKED_BYTES: u64 = 128 << 10;
+
+/// A test sends this much more than the transfer that it stands for, whose headers may be longer.
+const HEADER_MARGIN_BYTES: u64 = 1 << 10;
+
+/// A transfer of `size` bytes was attempted `age` ago, and none at least as large has succeeded since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PendingTransfer {
+    pub size: u64,
+    pub age: Duration,
+}
+
+/// The sizes and start times of the pending transfers in one direction. Both ascend.
+#[derive(Default)]
+pub(crate) struct PendingTransfers(VecDeque<(u64, Duration)>);
+
+impl PendingTransfers {
+    pub(crate) fn record_attempt(&mut self, size: u64, now: Duration) {
+        let size = size.min(MAX_CHECKED_BYTES);
+        if self.0.back().is_none_or(|(largest_size, _)| *largest_size < size) {
+            self.0.push_back((size, now));
+        }
+    }
+
+    pub(crate) fn record_success(&mut self, size: u64) {
+        self.0.drain(..self.0.partition_point(|(pending_size, _)| *pending_size <= size));
+    }
+
+    pub(crate) fn find_oldest(&self, now: Duration) -> Option<PendingTransfer> {
+        let &(size, start_time) = self.0.front()?;
+        Some(PendingTransfer { size, age: now.saturating_sub(start_time) })
+    }
+}
+
+impl Bucket {
+    /// Uploads a temporary object that stands for a transfer of `size` bytes, and downloads it if
+    /// `includes_download`. A process always passes the same `id`, so it leaves at most one behind.
+    pub async fn test_transfer(
+        &self,
+        id: u64,
+        size: u64,
+        includes_download: bool,
+    ) -> Result<(), BucketError> {
+        let key = format!("probes/{id:032x}");
+        let body = vec![0; (size.min(MAX_CHECKED_BYTES) + HEADER_MARGIN_BYTES) as usize];
+        self.create(&key, Bytes::from(body), Priority::Log).await?;
+        if includes_download {
+            self.get(&key, Priority::Log).await?;
+        }
+        // A store may reject a create of an existing key before it has received the body.
+        let bucket = self.clone();
+        self.0.runtime.spawn(async move { bucket.delete_many(&[key], Priority::Log).await });
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_success_of_at_least_the_same_size_ends_a_pending_transfer() {
+        let (mut transfers, now) = (PendingTransfers::default(), Duration::from_secs(10));
+        for (seconds, size) in [(1, 100), (2, 5000), (3, 200), (4, 8 << 20)] {
+            transfers.record_attempt(size, Duration::from_secs(seconds));
+        }
+        transfers.record_success(4999);
+        let expected = PendingTransfer { size: 5000, age: Duration::from_secs(8) };
+        assert_eq!(transfers.find_oldest(now), Some(expected));
+        transfers.record_success(MAX_CHECKED_BYTES);
+        assert_eq!(transfers.find_oldest(now), None);
+    }
+}
