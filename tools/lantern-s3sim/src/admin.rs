@@ -157,6 +157,8 @@ impl Admin {
             let mut profile = settings.profile;
             profile.max_writes_per_second /= self.shard_count;
             profile.max_reads_per_second /= self.shard_count;
+            profile.link_bytes_per_second /= self.shard_count;
+            profile.shared_link_bytes_per_second /= self.shard_count;
             match client.as_str() {
                 ALL_CLIENTS => self.store.set_profile(profile),
                 _ => self.store.set_client_profile(client, Some(profile)),

@@ -37,6 +37,9 @@ pub(super) struct RequestPlan {
     /// The request takes effect, but this error replaces its response.
     pub(super) response_error: Option<StoreError>,
     pub(super) conflicts_if_racing: bool,
+    pub(super) conflicts_if_overlapped: bool,
+    /// The request is delayed on its way, so it causes no mutual conflict meanwhile.
+    pub(super) is_held: bool,
     pub(super) deletes_partially: bool,
 }
 
@@ -80,7 +83,8 @@ impl FaultInjector {
         } else {
             None
         };
-        if is_write && rejection.is_none() && self.draw(profile.held_write_probability) {
+        let is_held = is_write && rejection.is_none() && self.draw(profile.held_write_probability);
+        if is_held {
             effect_delay +=
                 convert_milliseconds(profile.max_hold_ms * self.generator.random::<f64>());
         }
@@ -94,6 +98,8 @@ impl FaultInjector {
             rejection,
             response_error,
             conflicts_if_racing: self.draw(profile.conflict_probability),
+            conflicts_if_overlapped: self.draw(profile.mutual_conflict_probability),
+            is_held,
             deletes_partially: self.draw(profile.partial_delete_probability),
         }
     }

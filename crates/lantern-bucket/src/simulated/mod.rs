@@ -4,7 +4,9 @@
 //! and the deterministic simulation; the S3 simulator exposes the same model over HTTP.
 
 mod catalog;
+mod contention;
 mod injector;
+mod link;
 mod memory;
 mod profile;
 mod store;

@@ -31,6 +31,10 @@ pub struct FaultProfile {
     pub latency_correlation_time_ms: f64,
     /// The transfer rate of one request; 0 is unlimited.
     pub bytes_per_second: f64,
+    /// The bandwidth of each client's link, and of one link that all clients share, in each
+    /// direction; 0 is unlimited. An abandoned transfer still crosses the links whole.
+    pub link_bytes_per_second: f64,
+    pub shared_link_bytes_per_second: f64,
     /// The rate limits of the whole bucket, with a burst of one second; 0 is unlimited.
     pub max_writes_per_second: f64,
     pub max_reads_per_second: f64,
@@ -46,6 +50,11 @@ pub struct FaultProfile {
     pub max_hold_ms: f64,
     /// The probability of 409 for a conditional PUT that races with another one on its key.
     pub conflict_probability: f64,
+    /// The probability of 409 for each of the conditional PUTs that overlap on a key, the last
+    /// included, so that none of them may succeed.
+    pub mutual_conflict_probability: f64,
+    /// PUTs on a key are throttled for this long after it was written. Cloudflare R2 has 1000.
+    pub key_write_interval_ms: f64,
     /// The probability that a bulk delete fails for about half of its keys.
     pub partial_delete_probability: f64,
     /// How long creates and deletes take to appear in listings.
@@ -74,6 +83,8 @@ impl FaultProfile {
         latency_correlation: 0.0,
         latency_correlation_time_ms: 200.0,
         bytes_per_second: 0.0,
+        link_bytes_per_second: 0.0,
+        shared_link_bytes_per_second: 0.0,
         max_writes_per_second: 0.0,
         max_reads_per_second: 0.0,
         throttle_probability: 0.0,
@@ -82,6 +93,8 @@ impl FaultProfile {
         held_write_probability: 0.0,
         max_hold_ms: 60_000.0,
         conflict_probability: 0.0,
+        mutual_conflict_probability: 0.0,
+        key_write_interval_ms: 0.0,
         partial_delete_probability: 0.0,
         listing_lag_ms: 0.0,
     };
@@ -124,6 +137,8 @@ impl FaultProfile {
             ("latency_correlation", self.latency_correlation, 1.0),
             ("latency_correlation_time_ms", self.latency_correlation_time_ms, MAX_DELAY_MS),
             ("bytes_per_second", self.bytes_per_second, 1e15),
+            ("link_bytes_per_second", self.link_bytes_per_second, 1e15),
+            ("shared_link_bytes_per_second", self.shared_link_bytes_per_second, 1e15),
             ("max_writes_per_second", self.max_writes_per_second, 1e15),
             ("max_reads_per_second", self.max_reads_per_second, 1e15),
             ("throttle_probability", self.throttle_probability, 1.0),
@@ -132,6 +147,8 @@ impl FaultProfile {
             ("held_write_probability", self.held_write_probability, 1.0),
             ("max_hold_ms", self.max_hold_ms, MAX_DELAY_MS),
             ("conflict_probability", self.conflict_probability, 1.0),
+            ("mutual_conflict_probability", self.mutual_conflict_probability, 1.0),
+            ("key_write_interval_ms", self.key_write_interval_ms, MAX_DELAY_MS),
             ("partial_delete_probability", self.partial_delete_probability, 1.0),
             ("listing_lag_ms", self.listing_lag_ms, MAX_DELAY_MS),
         ];

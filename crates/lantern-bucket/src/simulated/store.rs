@@ -12,7 +12,9 @@ use tokio::{
 use super::{
     CatalogPage, Connectivity, FaultProfile, StoreError, StoredObject,
     catalog::Catalog,
+    contention::{KeyRateLimiter, OverlapTracker},
     injector::{FaultInjector, RequestPlan, convert_milliseconds},
+    link::{CHUNK_BYTES, Direction, HEADER_BYTES, Links},
 };
 use crate::{Condition, ListRequest, RequestCounts, RequestKind};
 
@@ -101,8 +103,11 @@ struct StoreState<B> {
     injector: FaultInjector,
     profile: FaultProfile,
     client_profiles: BTreeMap<String, FaultProfile>,
-    /// The number of conditional PUTs on each key that have not taken effect yet.
-    pending_put_counts: BTreeMap<String, usize>,
+    pending_puts: OverlapTracker,
+    /// The pending PUTs that are neither held nor rejected.
+    active_puts: OverlapTracker,
+    key_rate_limiter: KeyRateLimiter,
+    links: Links,
     statistics: StoreStatistics,
 }
 
@@ -119,7 +124,10 @@ impl<P: Persistence> SimulatedStore<P> {
             injector: FaultInjector::new(seed),
             profile,
             client_profiles: BTreeMap::new(),
-            pending_put_counts: BTreeMap::new(),
+            pending_puts: OverlapTracker::default(),
+            active_puts: OverlapTracker::default(),
+            key_rate_limiter: KeyRateLimiter::default(),
+            links: Links::default(),
             statistics: StoreStatistics::default(),
         });
         Arc::new(Self { persistence, state, partitions: watch::Sender::default() })
@@ -167,19 +175,23 @@ impl<P: Persistence> SimulatedStore<P> {
 
     /// Receives the headers of a request whose body has `upload_size` bytes, and draws its faults.
     pub async fn admit_request(
-        &self,
+        self: &Arc<Self>,
         client: &str,
         kind: RequestKind,
         upload_size: u64,
     ) -> Result<Request, StoreError> {
         let blocking = [Connectivity::Unreachable, Connectivity::RequestsLost];
         self.wait_for_connectivity(client, &blocking).await?;
-        let state = &mut *self.state.lock();
-        let profile = *state.client_profiles.get(client).unwrap_or(&state.profile);
-        let plan = state.injector.plan_request(kind, &profile);
-        state.statistics.requests.increment(kind);
-        state.statistics.throttled += u64::from(plan.rejection == Some(StoreError::Throttled));
-        state.statistics.bytes_in += upload_size;
+        let (profile, plan) = {
+            let state = &mut *self.state.lock();
+            let profile = state.get_profile(client);
+            let plan = state.injector.plan_request(kind, &profile);
+            state.statistics.requests.increment(kind);
+            state.statistics.throttled += u64::from(plan.rejection == Some(StoreError::Throttled));
+            state.statistics.bytes_in += upload_size;
+            (profile, plan)
+        };
+        self.cross_links(client, &profile, Direction::Upload, upload_size).await;
         let effect_time = Instant::now() + plan.effect_delay;
         let mut request = Request { client: client.to_owned(), plan, profile, effect_time };
         request.effect_time += request.get_transfer_time(upload_size);
@@ -187,7 +199,7 @@ impl<P: Persistence> SimulatedStore<P> {
     }
 
     /// Completes a request that has no effect on the store with `error`, after its latency.
-    pub async fn fail_request(&self, request: Request, error: StoreError) -> StoreError {
+    pub async fn fail_request(self: &Arc<Self>, request: Request, error: StoreError) -> StoreError {
         self.respond(&request, 0).await.err().unwrap_or(error)
     }
 
@@ -200,14 +212,25 @@ impl<P: Persistence> SimulatedStore<P> {
         condition: Condition,
     ) -> Result<(), StoreError> {
         let is_conditional = condition != Condition::None;
+        let is_active = is_conditional && !request.plan.is_held && request.plan.rejection.is_none();
         if is_conditional {
-            *self.state.lock().pending_put_counts.entry(key.clone()).or_default() += 1;
+            self.state.lock().pending_puts.start_put(&key);
+        }
+        if is_active {
+            self.state.lock().active_puts.start_put(&key);
         }
         self.run_write(request, move |store, state, request, admission| {
-            let is_racing = is_conditional && state.finish_pending_put(&key);
+            let is_racing = is_conditional && state.pending_puts.finish_put(&key).is_ongoing;
+            let has_overlapped = is_active && state.active_puts.finish_put(&key).has_occurred;
             admission?;
-            if is_racing && request.plan.conflicts_if_racing {
+            if (is_racing && request.plan.conflicts_if_racing)
+                || (has_overlapped && request.plan.conflicts_if_overlapped)
+            {
                 return Err(StoreError::Conflict);
+            }
+            if state.key_rate_limiter.is_limited(&key) {
+                state.statistics.throttled += 1;
+                return Err(StoreError::Throttled);
             }
             match (&condition, state.catalog.objects.get(&key)) {
                 (Condition::Absent, Some(_)) => Err(StoreError::PreconditionFailed),
@@ -215,7 +238,11 @@ impl<P: Persistence> SimulatedStore<P> {
                 (Condition::Matches(etag), Some(current)) if *etag != current.etag => {
                     Err(StoreError::PreconditionFailed)
                 }
-                _ => Ok(((), Vec::from_iter(store.apply_change(state, &key, Some(object))?))),
+                _ => {
+                    let interval = convert_milliseconds(request.profile.key_write_interval_ms);
+                    state.key_rate_limiter.record_write(&key, interval);
+                    Ok(((), Vec::from_iter(store.apply_change(state, &key, Some(object))?)))
+                }
             }
         })
         .await
@@ -245,7 +272,7 @@ impl<P: Persistence> SimulatedStore<P> {
 
     /// Completes a GET or HEAD. `get_download_size` maps the object's size to the bytes sent.
     pub async fn read(
-        &self,
+        self: &Arc<Self>,
         request: Request,
         key: &str,
         get_download_size: impl FnOnce(u64) -> u64,
@@ -258,7 +285,7 @@ impl<P: Persistence> SimulatedStore<P> {
 
     /// Completes a LIST.
     pub async fn list(
-        &self,
+        self: &Arc<Self>,
         request: Request,
         selection: &ListRequest,
     ) -> Result<CatalogPage, StoreError> {
@@ -328,14 +355,51 @@ impl<P: Persistence> SimulatedStore<P> {
         Ok(state.catalog.replace(key, object, listing_lag).map(|previous| previous.body))
     }
 
-    async fn respond(&self, request: &Request, download_size: u64) -> Result<(), StoreError> {
+    async fn respond(
+        self: &Arc<Self>,
+        request: &Request,
+        download_size: u64,
+    ) -> Result<(), StoreError> {
         if download_size > 0 {
             self.state.lock().statistics.bytes_out += download_size;
         }
         let delay = request.plan.response_delay + request.get_transfer_time(download_size);
         wait_until(request.effect_time + delay).await;
+        self.cross_links(&request.client, &request.profile, Direction::Download, download_size)
+            .await;
         let blocking = [Connectivity::Unreachable, Connectivity::ResponsesLost];
         self.wait_for_connectivity(&request.client, &blocking).await
+    }
+
+    /// Waits until a message with a body of `size` bytes has crossed the links of `client`.
+    async fn cross_links(
+        self: &Arc<Self>,
+        client: &str,
+        profile: &FaultProfile,
+        direction: Direction,
+        size: u64,
+    ) {
+        if profile.link_bytes_per_second == 0.0 && profile.shared_link_bytes_per_second == 0.0 {
+            return;
+        }
+        let (store, client) = (self.clone(), client.to_owned());
+        // The task outlives the client, as the bytes in socket buffers and proxies do.
+        #[allow(clippy::disallowed_methods)]
+        let task = tokio::spawn(async move {
+            let (mut remaining_bytes, mut time) = (HEADER_BYTES + size, Instant::now());
+            while remaining_bytes > 0 {
+                let chunk_bytes = remaining_bytes.min(CHUNK_BYTES);
+                remaining_bytes -= chunk_bytes;
+                time = {
+                    let mut state = store.state.lock();
+                    let profile = state.get_profile(&client);
+                    state.links.send_chunk(&client, &profile, direction, chunk_bytes, time)
+                };
+                wait_until(time).await;
+            }
+        });
+        // The task fails only when the runtime shuts down.
+        let _ = task.await;
     }
 
     /// Waits while `client` is in one of the states `blocking`.
@@ -362,18 +426,8 @@ impl<P: Persistence> SimulatedStore<P> {
 }
 
 impl<B> StoreState<B> {
-    /// Returns whether another conditional PUT on `key` is pending.
-    fn finish_pending_put(&mut self, key: &str) -> bool {
-        match self.pending_put_counts.get_mut(key) {
-            Some(count @ 2..) => {
-                *count -= 1;
-                true
-            }
-            _ => {
-                self.pending_put_counts.remove(key);
-                false
-            }
-        }
+    fn get_profile(&self, client: &str) -> FaultProfile {
+        *self.client_profiles.get(client).unwrap_or(&self.profile)
     }
 }
 
