@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lantern_api::{ApiError, TextQuery};
-use lantern_index::text::{Analyzer, SpanFinder};
+use lantern_index::text::SpanFinder;
 use lantern_run::{Row, TenantSchema};
 
 use crate::text_search::get_text_field;
@@ -21,8 +21,10 @@ impl Highlighter {
     ) -> Result<Self, ApiError> {
         let mut finders = BTreeMap::new();
         for name in fields {
-            let analyzer = Analyzer::new(get_text_field(schema, name)?.language);
-            finders.entry(name.clone()).or_insert_with(|| SpanFinder::new(analyzer, &query.query));
+            let analyzer = get_text_field(schema, name)?.get_analyzer();
+            finders
+                .entry(name.clone())
+                .or_insert_with(|| SpanFinder::new(analyzer, &query.query, query.match_mode));
         }
         Ok(Self { finders })
     }

@@ -7,8 +7,7 @@ use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, TextQuery, check_limit, limits};
 use lantern_index::text::{
-    Analyzer, Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, RowPosting, RunSearch,
-    ScoredRow,
+    Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, RowPosting, RunSearch, ScoredRow,
 };
 use lantern_run::text::TextBlocks;
 use lantern_run::{
@@ -119,7 +118,7 @@ impl<'a> TextSearch<'a> {
         for (name, weight) in query.get_weighted_fields() {
             let field = get_text_field(schema, name)?;
             field_ids.push(field.id);
-            analyzers.push((Analyzer::new(field.language), weight));
+            analyzers.push((field.get_analyzer(), weight));
         }
         let byte_count = query.query.len() * field_ids.len();
         let description = "the byte count of text.query times its field count";

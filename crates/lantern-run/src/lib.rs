@@ -46,5 +46,5 @@ pub use memory_part::MemoryPart;
 pub use part_data::{PartData, PartSummary};
 pub use requests::{RequestKey, RequestRecord};
 pub use row::{Row, RowVectors};
-pub use schema::{FieldId, TenantSchema, TextField, VectorField};
+pub use schema::{FieldId, TenantSchema, TenantSchemaV1, TextField, VectorField};
 pub use table::FilterUse;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lantern_api::{ApiError, ErrorCode, Language, Metric, Schema, Validate};
+use lantern_index::text::{Analyzer, AnalyzerVersion};
 use serde::{Deserialize, Serialize};
 
 /// Identifies one declaration of a vector or text field. It is never reused, so a field that is
@@ -27,6 +28,14 @@ impl VectorField {
 pub struct TextField {
     pub id: FieldId,
     pub language: Language,
+    /// The latest version when the field was declared. All its rows and queries use this one.
+    pub analyzer_version: AnalyzerVersion,
+}
+
+impl TextField {
+    pub fn get_analyzer(&self) -> Analyzer {
+        Analyzer::new(self.language, self.analyzer_version)
+    }
 }
 
 /// The declared fields by name, and the names that have been dropped.
@@ -59,7 +68,8 @@ impl TenantSchema {
         for (name, field) in &additions.text {
             if current.text.get(name) != Some(field) {
                 let id = schema.allocate_field_id(name)?;
-                schema.text.insert(name.clone(), TextField { id, language: field.language });
+                let (language, analyzer_version) = (field.language, AnalyzerVersion::LATEST);
+                schema.text.insert(name.clone(), TextField { id, language, analyzer_version });
             }
         }
         schema.get_declarations().validate()?;
@@ -110,5 +120,26 @@ impl TenantSchema {
         }
         self.next_field_id += 1;
         Ok(FieldId(self.next_field_id - 1))
+    }
+}
+
+/// The stored form of a schema in Lantern 0.1, whose text fields have no analyzer version.
+#[derive(Deserialize)]
+pub struct TenantSchemaV1 {
+    vectors: BTreeMap<String, VectorField>,
+    text: BTreeMap<String, (FieldId, Language)>,
+    next_field_id: u32,
+    drop_generation: u64,
+    dropped_fields: BTreeMap<String, u64>,
+}
+
+impl From<TenantSchemaV1> for TenantSchema {
+    fn from(schema: TenantSchemaV1) -> Self {
+        let TenantSchemaV1 { vectors, text, next_field_id, drop_generation, dropped_fields } =
+            schema;
+        let text = text.into_iter().map(|(name, (id, language))| {
+            (name, TextField { id, language, analyzer_version: AnalyzerVersion::V1 })
+        });
+        Self { vectors, text: text.collect(), next_field_id, drop_generation, dropped_fields }
     }
 }

@@ -10,7 +10,8 @@ use lantern_api::Position;
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, verify_block};
 use lantern_run::{
-    DecodeError, PartData, Run, RunError, RunReference, RunStore, TenantSchema, verify_run,
+    DecodeError, PartData, Run, RunError, RunReference, RunStore, TenantSchema, TenantSchemaV1,
+    verify_run,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,13 +19,14 @@ use crate::snapshot::SnapshotState;
 use crate::stored_marks::{self, StoredMarks};
 use crate::{PartId, Snapshot};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
 const MAX_INLINE_MARK_BYTES: usize = 64 << 10;
 
+/// Version 1 differs only in its schema.
 #[derive(Serialize, Deserialize)]
-struct StoredState {
-    schema: Arc<TenantSchema>,
+struct StoredState<Schema = Arc<TenantSchema>> {
+    schema: Schema,
     request_horizon_ms: Option<u64>,
     runs: Vec<StoredRun>,
     marks: MarksLocation,
@@ -47,6 +49,13 @@ impl StoredState {
     fn encode(&self) -> Bytes {
         let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
         bytes.expect("postcard can encode every type in the state").into()
+    }
+}
+
+impl From<StoredState<TenantSchemaV1>> for StoredState {
+    fn from(state: StoredState<TenantSchemaV1>) -> Self {
+        let StoredState { schema, request_horizon_ms, runs, marks } = state;
+        Self { schema: Arc::new(schema.into()), request_horizon_ms, runs, marks }
     }
 }
 
@@ -171,6 +180,9 @@ pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
 fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
     let stored: StoredState = match state {
         [] => return Ok(None),
+        [1, encoded @ ..] => postcard::from_bytes::<StoredState<TenantSchemaV1>>(encoded)
+            .map_err(|_| report_corruption(DecodeError("invalid encoding")))?
+            .into(),
         [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?,
         _ => return Err(report_corruption(DecodeError("unknown format version"))),

@@ -3,7 +3,8 @@
 //!
 //! ```text
 //! record  = 0x01 request_id:bytes fingerprint:16 effect* 0x00 outcome
-//!         | 0x02 schema                                    postcard
+//!         | 0x02 schema                                    postcard; written by 0.1
+//!         | 0x03 schema                                    postcard
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -22,14 +23,15 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use lantern_api::{ApiError, Epoch, ErrorCode, Position};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
-use lantern_run::{Edge, FieldId, RequestRecord, Row, RowVectors, TenantSchema};
+use lantern_run::{Edge, FieldId, RequestRecord, Row, RowVectors, TenantSchema, TenantSchemaV1};
 use lantern_snapshot::{Change, Effect};
 use serde::Serialize;
 
 use crate::fingerprint::Fingerprint;
 
 const REQUEST_RECORD: u8 = 1;
-const SCHEMA_RECORD: u8 = 2;
+const SCHEMA_V1_RECORD: u8 = 2;
+const SCHEMA_RECORD: u8 = 3;
 const END_OF_LIST: u8 = 0;
 const PUT_ROW: u8 = 1;
 const DELETE_ROW: u8 = 2;
@@ -199,6 +201,9 @@ pub(crate) fn decode_header(record: &[u8]) -> Result<RecordHeader<'_>, DecodeErr
             reader.read_slice(size_of::<Fingerprint>())?;
             Ok(RecordHeader::Request { id, has_effects: reader.read_u8()? != END_OF_LIST })
         }
+        SCHEMA_V1_RECORD => postcard::from_bytes::<TenantSchemaV1>(reader.get_remaining())
+            .map(|schema| RecordHeader::Schema(Arc::new(schema.into())))
+            .map_err(|_| DecodeError("invalid schema")),
         SCHEMA_RECORD => (postcard::from_bytes(reader.get_remaining()).map(RecordHeader::Schema))
             .map_err(|_| DecodeError("invalid schema")),
         _ => Err(DecodeError("unknown record type")),

@@ -11,6 +11,7 @@ mod columns;
 mod cursor;
 mod lengths;
 mod merge;
+mod phrase;
 mod postings;
 mod query;
 mod search;
@@ -21,7 +22,10 @@ mod term_block;
 mod tests;
 
 pub use analyzed::AnalyzedText;
-pub use analyzer::{Analyzer, Term, Token, TokenKind};
+pub use analyzer::{
+    Analyzer, AnalyzerVersion, LEADING_FRAGMENT_OFFSET, QueryWord, TRAILING_FRAGMENT_OFFSET, Term,
+    Token, TokenKind, TokenText,
+};
 pub use bm25::{Bm25Scorer, RowPosting};
 pub use columns::TextColumns;
 pub use lengths::{FieldStatistics, RowLengths};

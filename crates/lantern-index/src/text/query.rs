@@ -5,14 +5,15 @@ use std::ops::Range;
 
 use lantern_api::MatchMode;
 
-use super::{Analyzer, Term};
+use super::phrase::{PhraseWord, contains_phrase};
+use super::{Analyzer, QueryWord, Term};
 
 /// One term in one field.
 #[derive(Clone, Copy, Debug)]
 pub struct Clause {
     pub field_index: usize,
     pub term: Term,
-    /// The weight of the field times the number of times that the query has the token.
+    /// The weight of the field times the sum of the weights that the term has in the query.
     pub weight: f64,
 }
 
@@ -28,40 +29,46 @@ pub(super) struct ClauseGroup {
 pub struct ParsedQuery {
     pub(super) clauses: Vec<Clause>,
     pub(super) groups: Vec<ClauseGroup>,
-    /// For each field that has tokens, their clause indexes and positions. Empty unless the mode
-    /// is [`MatchMode::Phrase`].
-    pub(super) phrases: Vec<Vec<(usize, u32)>>,
+    /// The words of each field that has any. Empty unless the mode is [`MatchMode::Phrase`].
+    pub(super) phrases: Vec<Vec<PhraseWord>>,
 }
 
 impl ParsedQuery {
     /// `fields` are the analyzer and the non-negative weight of each queried field.
     pub fn new(text: &str, fields: &[(Analyzer, f64)], mode: MatchMode) -> Self {
-        let mut terms_by_position: BTreeMap<u32, Vec<(usize, Term)>> = BTreeMap::new();
+        // Analyzer versions split a text differently, so their positions are not comparable.
+        let mut words_by_offset: BTreeMap<usize, Vec<(usize, QueryWord)>> = BTreeMap::new();
         for (field_index, (analyzer, _)) in fields.iter().enumerate() {
-            for token in analyzer.analyze_query(text) {
-                terms_by_position
-                    .entry(token.position)
-                    .or_default()
-                    .push((field_index, token.term));
+            for word in analyzer.analyze_query(text, mode) {
+                words_by_offset.entry(word.byte_offset).or_default().push((field_index, word));
             }
         }
         let (mut clauses, mut groups) = (Vec::new(), Vec::new());
         let mut phrases = vec![Vec::new(); fields.len()];
         let mut first_clause_indexes = BTreeMap::new();
-        for (&position, terms) in &terms_by_position {
-            let first_index = *first_clause_indexes.entry(terms).or_insert_with(|| {
+        for words in words_by_offset.values() {
+            let key: Vec<_> = words.iter().map(|(index, word)| (*index, &word.terms)).collect();
+            let mut clause_index = *first_clause_indexes.entry(key).or_insert_with_key(|key| {
                 let start = clauses.len();
-                let create_clause =
-                    |&(field_index, term)| Clause { field_index, term, weight: 0.0 };
-                clauses.extend(terms.iter().map(create_clause));
+                for &(field_index, terms) in key {
+                    clauses.extend(terms.iter().map(|&term| Clause {
+                        field_index,
+                        term,
+                        weight: 0.0,
+                    }));
+                }
                 // A stop word of any field cannot be required, since that field may contain it.
-                let is_required = mode != MatchMode::Any && terms.len() == fields.len();
+                let is_required = mode != MatchMode::Any && words.len() == fields.len();
                 groups.push(ClauseGroup { clauses: start..clauses.len(), is_required });
                 start
             });
-            for (clause_index, &(field_index, _)) in (first_index..).zip(terms) {
-                clauses[clause_index].weight += fields[field_index].1;
-                phrases[field_index].push((clause_index, position));
+            for (field_index, word) in words {
+                let range = clause_index..clause_index + word.terms.len();
+                for clause in &mut clauses[range.clone()] {
+                    clause.weight += fields[*field_index].1 * word.term_weight;
+                }
+                clause_index = range.end;
+                phrases[*field_index].push(PhraseWord { clauses: range, position: word.position });
             }
         }
         phrases.retain(|phrase| mode == MatchMode::Phrase && !phrase.is_empty());
@@ -90,15 +97,7 @@ impl ParsedQuery {
     /// Whether a row satisfies the phrase condition, if there is one, given the positions of each
     /// clause in it.
     pub(super) fn matches_phrase<'a>(&self, get_positions: impl Fn(usize) -> &'a [u32]) -> bool {
-        let contains_phrase = |phrase: &Vec<(usize, u32)>| {
-            let (first_clause, first_position) = phrase[0];
-            get_positions(first_clause).iter().any(|start| {
-                phrase[1..].iter().all(|&(clause, position)| {
-                    let expected = start.saturating_add(position - first_position);
-                    get_positions(clause).binary_search(&expected).is_ok()
-                })
-            })
-        };
-        self.phrases.is_empty() || self.phrases.iter().any(contains_phrase)
+        self.phrases.is_empty()
+            || self.phrases.iter().any(|phrase| contains_phrase(phrase, &get_positions))
     }
 }

@@ -1,5 +1,7 @@
 //! Finds where the tokens of a query occur in a text.
 
+use lantern_api::MatchMode;
+
 use super::{Analyzer, Term};
 
 pub struct SpanFinder {
@@ -9,9 +11,11 @@ pub struct SpanFinder {
 }
 
 impl SpanFinder {
-    pub fn new(analyzer: Analyzer, query: &str) -> Self {
+    /// Finds the words of `query` that add to the score under `mode`.
+    pub fn new(analyzer: Analyzer, query: &str, mode: MatchMode) -> Self {
+        let words = analyzer.analyze_query(query, mode).into_iter();
         let mut terms: Vec<Term> =
-            analyzer.analyze_query(query).iter().map(|token| token.term).collect();
+            words.filter(|word| word.term_weight > 0.0).flat_map(|word| word.terms).collect();
         terms.sort_unstable();
         Self { analyzer, terms }
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, fence};
 
 use super::Term;
 
-/// The sixteenth byte of a key holds the language.
+/// The sixteenth byte of a key holds the language and the analyzer version.
 pub(super) const MAX_CACHED_WORD_BYTES: usize = 15;
 
 /// 131,072 entries in 4 MiB.

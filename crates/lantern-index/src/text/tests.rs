@@ -10,7 +10,7 @@ use super::*;
 use crate::codec::DecodeError;
 
 fn get_analyzer() -> Analyzer {
-    Analyzer::new(Language::English)
+    Analyzer::new(Language::English, AnalyzerVersion::LATEST)
 }
 
 /// Words with a skewed distribution, so that lists range from one posting to many blocks.
@@ -139,7 +139,8 @@ fn pruned_search_equals_scoring_every_row() {
     let mut random = StdRng::seed_from_u64(1);
     let rows = generate_rows(&mut random, 20_000);
     let (blocks, lengths) = (index_rows(&rows), get_lengths(&rows));
-    let fields = [(get_analyzer(), 1.0), (Analyzer::new(Language::None), 0.3)];
+    let fields =
+        [(get_analyzer(), 1.0), (Analyzer::new(Language::None, AnalyzerVersion::LATEST), 0.3)];
     for index in 0..300 {
         let mode = [MatchMode::Any, MatchMode::All, MatchMode::Phrase][index % 3];
         let text = generate_text(&mut random, 1 + index % 5);
@@ -170,10 +171,11 @@ fn score_follows_the_bm25_formula() {
 }
 
 #[test]
-fn phrase_requires_the_same_gaps() {
+fn stop_word_in_a_phrase_of_version_1_matches_any_word() {
+    let analyzer = Analyzer::new(Language::English, AnalyzerVersion::V1);
     let rows = ["seal the log", "seal log", "log the seal", "seal one log"]
-        .map(|text| get_analyzer().analyze(text));
-    let query = ParsedQuery::new("sealing a log", &[(get_analyzer(), 1.0)], MatchMode::Phrase);
+        .map(|text| analyzer.analyze(text));
+    let query = ParsedQuery::new("sealing a log", &[(analyzer, 1.0)], MatchMode::Phrase);
     let scorer = create_scorer(&query, &rows);
     let matches = rows.each_ref().map(|row| scorer.score_row(&[Some(row)]).is_some());
     assert_eq!(matches, [true, false, false, true]);
@@ -181,8 +183,8 @@ fn phrase_requires_the_same_gaps() {
 
 #[test]
 fn spans_are_in_code_points_and_join_overlapping_bigrams() {
-    let spans =
-        SpanFinder::new(get_analyzer(), "the log 向量检索").find_spans("😀 The logs加速向量检索");
+    let spans = SpanFinder::new(get_analyzer(), "the log 向量检索", MatchMode::Any)
+        .find_spans("😀 The logs加速向量检索");
     assert_eq!(spans, [[6, 10], [12, 16]]);
 }
 

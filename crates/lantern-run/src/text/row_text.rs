@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use lantern_index::codec::DecodeError;
-use lantern_index::text::{AnalyzedText, Analyzer};
+use lantern_index::text::AnalyzedText;
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
@@ -37,7 +37,7 @@ impl Row {
         for (name, value) in split_fields(&self.fields)? {
             if let Some(field) = schema.text.get(name.as_str()) {
                 visit_string(value, |text| {
-                    fields.push((field.id, Analyzer::new(field.language).analyze(text)));
+                    fields.push((field.id, field.get_analyzer().analyze(text)));
                 });
             }
         }

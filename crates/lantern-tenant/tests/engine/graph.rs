@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::{Value, json};
 
 use crate::cases::check_every_state;
-use crate::support::{Owner, find_test_directory, upsert};
+use crate::support::{Owner, get_test_directory, upsert};
 
 type Adjacency<'a> = BTreeMap<&'a str, BTreeSet<&'a str>>;
 
@@ -30,8 +30,9 @@ fn search_breadth_first<'a>(
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "needs LANTERN_TEST_DATA"]
 async fn cora_traversals_equal_a_breadth_first_search() {
-    let Some(directory) = find_test_directory("LANTERN_TEST_DATA", "Cora") else { return };
+    let directory = get_test_directory("LANTERN_TEST_DATA");
     let text = std::fs::read_to_string(directory.join("cora_citations.csv")).unwrap();
     let citations: Vec<_> =
         text.lines().skip(1).map(|line| line.split_once(",cites,").unwrap()).collect();

@@ -1,11 +1,12 @@
-//! Ranking quality on the Cranfield collection, against the figures of other implementations.
+//! Ranking quality: irregular text, and the Cranfield collection against the figures of other
+//! implementations.
 
 use std::path::Path;
 
 use serde_json::{Value, json};
 
 use crate::cases::check_every_state;
-use crate::support::{Owner, find_test_directory, parse, upsert};
+use crate::support::{Owner, get_test_directory, parse, upsert};
 
 const DIMENSION_COUNT: usize = 384;
 /// A ranking may fall this far short of its reference.
@@ -67,8 +68,9 @@ async fn compute_ndcg(owner: &Owner, queries: &[Value], sides: &[&str]) -> f64 {
 
 /// The reference is bm25s with English stemming and stop words.
 #[tokio::test(start_paused = true)]
+#[ignore = "needs LANTERN_TEST_DATA"]
 async fn cranfield_bm25_reaches_the_reference_ndcg() {
-    let Some(data) = find_test_directory("LANTERN_TEST_DATA", "Cranfield BM25") else { return };
+    let data = get_test_directory("LANTERN_TEST_DATA");
     let queries = read_records(&data, "queries");
     check_every_state(load_documents(&read_records(&data, "documents")).await, async |owner| {
         assert!(compute_ndcg(owner, &queries, &["text"]).await >= 0.376 - TOLERANCE);
@@ -78,13 +80,10 @@ async fn cranfield_bm25_reaches_the_reference_ndcg() {
 
 /// The references are an exact search with all-MiniLM-L6-v2, and its fusion with bm25s.
 #[tokio::test(start_paused = true)]
+#[ignore = "needs LANTERN_TEST_DATA and LANTERN_TEST_EMBEDDINGS"]
 async fn cranfield_vector_and_hybrid_search_reach_the_reference_ndcg() {
-    let directories = ["LANTERN_TEST_DATA", "LANTERN_TEST_EMBEDDINGS"];
-    let [Some(data), Some(embeddings)] =
-        directories.map(|name| find_test_directory(name, "Cranfield hybrid"))
-    else {
-        return;
-    };
+    let [data, embeddings] =
+        ["LANTERN_TEST_DATA", "LANTERN_TEST_EMBEDDINGS"].map(get_test_directory);
     let [documents, queries] = ["documents", "queries"].map(|name| {
         let mut records = read_records(&data, name);
         add_embeddings(&mut records, &embeddings, name);
@@ -93,6 +92,53 @@ async fn cranfield_vector_and_hybrid_search_reach_the_reference_ndcg() {
     check_every_state(load_documents(&documents).await, async |owner| {
         assert!(compute_ndcg(owner, &queries, &["vector"]).await >= 0.395 - TOLERANCE);
         assert!(compute_ndcg(owner, &queries, &["vector", "text"]).await >= 0.424 - TOLERANCE);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_search_finds_exactly_the_rows_with_an_equivalent_spelling() {
+    let owner = Owner::create().await;
+    let schema = json!({"text": {"turkish": {"language": "turkish"}}});
+    owner.tenant.update_schema(parse(schema)).await.unwrap();
+    let rows = json!({
+        "city": {"turkish": "İzmir IŞIK"},
+        "soft": {"body": "naïve photo\u{ad}synthesis"},
+        "split": {"body": "a well-\nknown photosyn-\nthesis rate, well measured"},
+        "thai": {"body": "ฉันชอบอ่านหนังสือมาก"},
+        "c": {"body": "C"},
+        "c#": {"body": "C# guide"},
+        "c++": {"body": "the long C++ guide"},
+        "a": {"body": "vitamin A deficiency"},
+        "d": {"body": "a vitamin D deficiency"},
+        "hamlet": {"body": "To be, or not to be"},
+    });
+    let rows = rows.as_object().unwrap().iter();
+    owner.commit(rows.map(|(id, fields)| upsert(id, fields.clone())).collect()).await;
+    let cases: [(_, _, _, &[&str]); 11] = [
+        ("turkish", "izmir", "any", &["city"]),
+        ("turkish", "ışık", "any", &["city"]),
+        ("body", "naive", "any", &["soft"]),
+        ("body", "photosynthesis", "any", &["soft", "split"]),
+        ("body", "a well-known photosynthesis rate", "phrase", &["split"]),
+        ("body", "หนังสือ", "any", &["thai"]),
+        ("body", "C++", "any", &["c++"]),
+        ("body", "C", "any", &["c"]),
+        ("body", "vitamin A deficiency", "phrase", &["a"]),
+        ("body", "to be or not to be", "phrase", &["hamlet"]),
+        ("body", "the", "any", &[]),
+    ];
+    check_every_state(owner, async |owner| {
+        let mut mismatches = Vec::new();
+        for (field, query, mode, expected) in cases {
+            let text = json!({"field": field, "query": query, "match": mode});
+            let rows = owner.query_one(json!({"type": "search", "text": text})).await.rows.unwrap();
+            let ids: Vec<_> = rows.into_iter().map(|row| row.id).collect();
+            if ids != expected {
+                mismatches.push((query, ids));
+            }
+        }
+        assert_eq!(mismatches, []);
     })
     .await;
 }

@@ -46,15 +46,10 @@ pub fn get_api_error<T: std::fmt::Debug>(result: Result<T, TenantError>) -> ApiE
     }
 }
 
-/// Returns the directory in the environment variable `variable`, or reports that a test is skipped.
-pub fn find_test_directory(variable: &str, test_name: &str) -> Option<std::path::PathBuf> {
-    let directory = std::env::var_os(variable);
-    if directory.is_none() {
-        // The test harness captures `eprintln!`, but not a direct write.
-        let message = format!("skipped the {test_name} test: {variable} is not set\n");
-        std::io::Write::write_all(&mut std::io::stderr(), message.as_bytes()).unwrap();
-    }
-    directory.map(Into::into)
+/// Returns the directory that the environment `variable` names. A test that needs one is marked
+/// `#[ignore]`, and `scripts/test.sh` runs it if the variable is set.
+pub fn get_test_directory(variable: &str) -> std::path::PathBuf {
+    std::env::var_os(variable).unwrap_or_else(|| panic!("{variable} is not set")).into()
 }
 
 pub async fn sleep_seconds(seconds: u64) {

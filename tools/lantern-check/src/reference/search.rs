@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_api::*;
-use lantern_index::text::{Analyzer, Token, TokenKind};
+use lantern_index::text::{
+    Analyzer, AnalyzerVersion, LEADING_FRAGMENT_OFFSET, QueryWord, TRAILING_FRAGMENT_OFFSET, Term,
+    Token,
+};
 use serde_json::Value;
 
 use super::query::{View, create_row_result};
@@ -38,28 +41,41 @@ fn tokenize_text(analyzer: Analyzer, text: &str) -> Vec<Token> {
     tokens
 }
 
-fn count_term(document: &[Token], query_token: &Token) -> f64 {
-    document.iter().filter(|token| token.term == query_token.term).count() as f64
+fn count_terms(document: &[Token], terms: &[Term]) -> f64 {
+    document.iter().filter(|token| terms.contains(&token.term)).count() as f64
 }
 
 fn get_document_length(document: &[Token]) -> f64 {
-    document.iter().filter(|token| token.kind != TokenKind::Bigram).count() as f64
+    document.iter().filter(|token| token.kind.counts_toward_length()).count() as f64
 }
 
-fn contains_phrase(document: &[Token], phrase: &[Token]) -> bool {
-    let Some(first) = phrase.first() else { return false };
-    document.iter().any(|start| {
-        phrase.iter().all(|required| {
-            let position = start.position + required.position - first.position;
-            document.iter().any(|token| token.term == required.term && token.position == position)
-        })
-    })
+/// Tracks every position at which the phrase so far can end. A word with fragments is either one
+/// word, or its leading fragment followed by its trailing one.
+fn contains_phrase(document: &[Token], phrase: &[QueryWord]) -> bool {
+    let find_positions = |word: &QueryWord| -> Vec<u32> {
+        let tokens = document.iter().filter(|token| word.terms.contains(&token.term));
+        tokens.map(|token| token.position).collect()
+    };
+    let mut ends = phrase.first().map(find_positions).unwrap_or_default();
+    for pair in phrase.windows(2) {
+        let get_successors = |&end: &u32| {
+            let word_position = end % LEADING_FRAGMENT_OFFSET;
+            let next = word_position + pair[1].position - pair[0].position;
+            match end - word_position {
+                LEADING_FRAGMENT_OFFSET => vec![word_position + TRAILING_FRAGMENT_OFFSET],
+                _ => vec![next, next + LEADING_FRAGMENT_OFFSET],
+            }
+        };
+        let positions = find_positions(&pair[1]);
+        ends = ends.iter().flat_map(get_successors).filter(|end| positions.contains(end)).collect();
+    }
+    !ends.is_empty()
 }
 
 /// One queried text field: the query's tokens and those of every live row that has the field.
 struct TextCorpus<'a> {
     weight: f64,
-    query: Vec<Token>,
+    query: Vec<QueryWord>,
     documents: BTreeMap<&'a str, Vec<Token>>,
 }
 
@@ -72,18 +88,21 @@ impl<'a> TextCorpus<'a> {
         let documents = || self.documents.values();
         let document_count = documents().count() as f64;
         let total_length: f64 = documents().map(|document| get_document_length(document)).sum();
-        for token in &self.query {
-            let matching_count = documents().filter(|text| count_term(text, token) > 0.0).count();
+        let terms = (self.query.iter())
+            .flat_map(|word| word.terms.iter().map(|&term| (term, self.weight * word.term_weight)));
+        for (term, weight) in terms {
+            let matching_count =
+                documents().filter(|text| count_terms(text, &[term]) > 0.0).count();
             let matching_count = matching_count as f64;
             let idf =
                 f64::ln(1.0 + (document_count - matching_count + 0.5) / (matching_count + 0.5));
             for (id, document) in &self.documents {
-                let frequency = count_term(document, token);
+                let frequency = count_terms(document, &[term]);
                 if frequency > 0.0 {
                     let length = get_document_length(document) / (total_length / document_count);
                     let saturation = frequency + BM25_K1 * (1.0 - BM25_B + BM25_B * length);
                     *scores.entry(id).or_default() +=
-                        self.weight * idf * frequency * (BM25_K1 + 1.0) / saturation;
+                        weight * idf * frequency * (BM25_K1 + 1.0) / saturation;
                 }
             }
         }
@@ -95,8 +114,8 @@ fn contains_all_words(corpora: &[TextCorpus], id: &str) -> bool {
     corpora[0].query.iter().all(|word| {
         let mut is_found = false;
         for corpus in corpora {
-            match corpus.query.iter().find(|token| token.position == word.position) {
-                Some(token) => is_found |= count_term(corpus.get_document(id), token) > 0.0,
+            match corpus.query.iter().find(|other| other.byte_offset == word.byte_offset) {
+                Some(word) => is_found |= count_terms(corpus.get_document(id), &word.terms) > 0.0,
                 None => return true,
             }
         }
@@ -180,7 +199,7 @@ impl<'a> View<'a> {
 
     fn get_analyzer(&self, field: &str) -> Result<Analyzer, ApiError> {
         (self.state.schema.text.get(field))
-            .map(|declaration| Analyzer::new(declaration.language))
+            .map(|declaration| Analyzer::new(declaration.language, AnalyzerVersion::LATEST))
             .ok_or_else(|| ApiError::invalid_request(format!("{field:?} is not a text field")))
     }
 
@@ -195,7 +214,7 @@ impl<'a> View<'a> {
             let documents = self.state.rows.iter().filter_map(|(id, row)| {
                 Some((id.as_str(), tokenize_text(analyzer, row.fields.get(field)?.as_str()?)))
             });
-            let query = analyzer.analyze_query(&query.query);
+            let query = analyzer.analyze_query(&query.query, query.match_mode);
             corpora.push(TextCorpus { weight, query, documents: documents.collect() });
         }
         let mut scores = Scores::new();
@@ -223,11 +242,14 @@ impl<'a> View<'a> {
         let mut highlights = Highlights::new();
         for field in &query.highlight {
             let analyzer = self.get_analyzer(field)?;
-            let query_tokens = analyzer.analyze_query(&text_query.query);
+            let words = analyzer.analyze_query(&text_query.query, text_query.match_mode);
             let text = self.state.rows[id].fields.get(field).and_then(Value::as_str).unwrap_or("");
             let mut ranges: Vec<[usize; 2]> = Vec::new();
             for token in tokenize_text(analyzer, text) {
-                if count_term(&query_tokens, &token) > 0.0 {
+                if words
+                    .iter()
+                    .any(|word| word.term_weight > 0.0 && word.terms.contains(&token.term))
+                {
                     let [start, end] =
                         [token.span.start, token.span.end].map(|end| text[..end].chars().count());
                     match ranges.last_mut() {

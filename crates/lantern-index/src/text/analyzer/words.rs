@@ -1,0 +1,190 @@
+//! Finds the words of scripts that separate them, with the interruptions of text from PDFs.
+
+use std::ops::Range;
+
+use icu_properties::CodePointSetData;
+use icu_properties::props::DefaultIgnorableCodePoint;
+use unicode_normalization::char::is_combining_mark;
+
+use super::tokenizer::{TextRole, Tokenizer};
+use super::{Analyzer, LEADING_FRAGMENT_OFFSET, TRAILING_FRAGMENT_OFFSET, Term, Token, TokenKind};
+
+pub(super) const ZERO_WIDTH_SPACE: char = '\u{200b}';
+const SOFT_HYPHEN: char = '\u{ad}';
+/// Stretches an Arabic word to justify a line.
+const TATWEEL: char = '\u{640}';
+
+impl Analyzer {
+    pub(super) fn is_word_start(self, character: char) -> bool {
+        character.is_alphanumeric() && is_word_content(character) && !self.is_unspaced(character)
+    }
+
+    fn is_fragment_character(self, character: char) -> bool {
+        (is_word_content(character) && !self.is_unspaced(character) && !is_superscript(character))
+            || is_ignorable(character)
+    }
+}
+
+impl<V: FnMut(Token)> Tokenizer<'_, V> {
+    /// Visits the run of letters, digits and marks at byte `start`, and returns its end.
+    pub fn visit_version_1_word(&mut self, start: usize) -> usize {
+        let analyzer = self.analyzer;
+        let end = self.skip_while(start, |c| {
+            (c.is_alphanumeric() && !analyzer.is_cjk(c)) || is_combining_mark(c)
+        });
+        let term = analyzer.get_term(&analyzer.normalize_word(&self.text[start..end]));
+        self.visit_word_term(term, start..end);
+        end
+    }
+
+    /// Visits the word at byte `start` with its variants and fragments, and returns its end.
+    pub fn visit_word(&mut self, start: usize) -> usize {
+        let mut leading_fragments = Vec::new();
+        let mut last_fragment = self.find_fragment(start);
+        while let Some(next_start) = self.find_continuation(last_fragment.end) {
+            leading_fragments.push(last_fragment);
+            last_fragment = self.find_fragment(next_start);
+        }
+        let (base_span, position) = (start..last_fragment.end, self.position);
+        let end = base_span.end
+            + get_suffix_length(&self.text[base_span.clone()], &self.text[base_span.end..]);
+        let word = self.analyzer.normalize_word(&self.text[start..end]);
+        let term = self.analyzer.get_term(&word);
+        self.visit_word_term(term, start..end);
+        // `count++` is an occurrence of `count`, but `C++` is none of `C`.
+        let base = word.trim_end_matches(['+', '#']);
+        if base.len() > 1 && (end > base_span.end || !base.is_ascii()) {
+            self.visit_variant(base, term, position, base_span);
+        }
+        if !leading_fragments.is_empty() {
+            for span in leading_fragments {
+                self.visit_fragment(span, position + LEADING_FRAGMENT_OFFSET);
+            }
+            self.visit_fragment(last_fragment.start..end, position + TRAILING_FRAGMENT_OFFSET);
+        }
+        end
+    }
+
+    fn visit_fragment(&mut self, span: Range<usize>, position: u32) {
+        let word = self.analyzer.normalize_word(&self.text[span.clone()]);
+        let term = self.analyzer.get_term(&word);
+        (self.visit)(Token { term, position, span: span.clone(), kind: TokenKind::Fragment });
+        self.visit_variant(&word, term, position, span);
+    }
+
+    /// Visits the term that `word` has when it is typed without accents, unless it is `main_term`.
+    fn visit_variant(&mut self, word: &str, main_term: Term, position: u32, span: Range<usize>) {
+        let term = self.analyzer.get_term(&self.analyzer.remove_accents(word));
+        if term != main_term && !self.analyzer.is_stop_term(term) {
+            (self.visit)(Token { term, position, span, kind: TokenKind::Variant });
+        }
+    }
+
+    /// Returns the uninterrupted part of a word at `start`, without trailing invisible characters.
+    fn find_fragment(&self, start: usize) -> Range<usize> {
+        let mut end = self.skip_while(start, is_superscript);
+        if end == start {
+            end = self.skip_while(start, |c| self.analyzer.is_fragment_character(c));
+        }
+        start..self.text[..end].trim_end_matches(is_ignorable).len()
+    }
+
+    /// Returns the start of the next fragment, if the word may continue after byte `end`.
+    fn find_continuation(&self, end: usize) -> Option<usize> {
+        let gap_end = self.skip_while(end, |c| is_ignorable(c) || is_ambiguous_separator(c));
+        let next_start = self.skip_hyphenation(end).unwrap_or(gap_end);
+        self.text[next_start..]
+            .starts_with(|c| self.analyzer.is_word_start(c))
+            .then_some(next_start)
+    }
+
+    /// Skips a hyphen and a line break between two letters. In a document a space is enough,
+    /// since extraction often replaces line breaks with spaces.
+    fn skip_hyphenation(&self, start: usize) -> Option<usize> {
+        let rest = self.text[start..].strip_prefix(['-', '\u{2010}', '\u{2011}', SOFT_HYPHEN])?;
+        let space_start = self.text.len() - rest.len();
+        let end = self.skip_while(space_start, |c| c.is_whitespace() || is_ignorable(c));
+        let is_line_end = match self.role {
+            TextRole::Document => char::is_whitespace,
+            TextRole::Query => is_line_break,
+        };
+        let is_letter = |c: char| c.is_alphabetic() || is_combining_mark(c);
+        (self.text[space_start..end].contains(is_line_end)
+            && self.text[..start].ends_with(is_letter)
+            && self.text[end..].starts_with(is_letter))
+        .then_some(end)
+    }
+}
+
+/// Whether an ASCII word may extend past the ASCII separator at `bytes[end]`.
+#[inline]
+pub(super) fn may_continue_word(bytes: &[u8], end: usize) -> bool {
+    matches!(bytes.get(end), Some(b'-' | b'+' | b'#' | 2))
+        && !(bytes[end] == b'-' && bytes.get(end + 1).is_some_and(u8::is_ascii_alphanumeric))
+}
+
+/// Returns the byte count of the symbols at the start of `rest` that belong to `word`: `++` after
+/// a letter, or `#` after a single letter, unless a Latin letter follows.
+fn get_suffix_length(word: &str, rest: &str) -> usize {
+    let mut characters = rest.chars();
+    let mut read_symbol = || characters.next().and_then(normalize_suffix_symbol);
+    let is_suffix = match read_symbol() {
+        Some('+') => read_symbol() == Some('+'),
+        Some(_) => word.chars().nth(1).is_none(),
+        None => false,
+    };
+    let remainder = characters.as_str();
+    let is_name = is_suffix
+        && word.ends_with(char::is_alphabetic)
+        && !remainder.starts_with(|c: char| c.is_ascii_alphabetic());
+    if is_name { rest.len() - remainder.len() } else { 0 }
+}
+
+pub(super) fn normalize_suffix_symbol(character: char) -> Option<char> {
+    match character {
+        '+' | '＋' => Some('+'),
+        '#' | '＃' | '♯' => Some('#'),
+        _ => None,
+    }
+}
+
+/// Whether `character` is a letter, digit, mark or Kangxi radical that normalization keeps.
+pub(super) fn is_word_content(character: char) -> bool {
+    if character.is_ascii() {
+        return character.is_ascii_alphanumeric();
+    }
+    (character.is_alphanumeric() || is_combining_mark(character) || is_kangxi_radical(character))
+        && !is_ignorable(character)
+        && !is_ambiguous_separator(character)
+        // This apostrophe is a letter in Unicode, but separates words like the other apostrophes.
+        && character != '\u{2bc}'
+}
+
+/// PDF fonts often map a Han character to the radical with the same glyph. NFKC maps it back.
+pub(super) fn is_kangxi_radical(character: char) -> bool {
+    matches!(character, '\u{2f00}'..='\u{2fd5}')
+}
+
+/// Whether `character` neither separates nor changes a word, such as a soft hyphen or a joiner.
+pub(super) fn is_ignorable(character: char) -> bool {
+    !character.is_ascii()
+        && character != ZERO_WIDTH_SPACE
+        && (character == TATWEEL
+            || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character))
+}
+
+/// Whether `character` occurs both inside and between words: a zero-width space, a placeholder for
+/// a removed hyphen, an okina, or a spacing accent, as in the `Schr¨odinger` of a PDF from TeX.
+fn is_ambiguous_separator(character: char) -> bool {
+    matches!(character, ZERO_WIDTH_SPACE | '\u{2}' | '\u{fffe}' | '\u{2bb}')
+        || matches!(character, '¨' | '¯' | '´' | '¸' | 'ˆ' | 'ˇ' | '˘'..='˝')
+}
+
+/// A superscript digit is a part of `m²`, but a footnote number in `result²`.
+fn is_superscript(character: char) -> bool {
+    matches!(character, '¹' | '²' | '³' | '⁰' | '⁴'..='⁹')
+}
+
+pub(super) fn is_line_break(character: char) -> bool {
+    matches!(character, '\n'..='\r' | '\u{85}' | '\u{2028}' | '\u{2029}')
+}
