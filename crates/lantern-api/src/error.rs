@@ -33,6 +33,8 @@ pub enum ErrorCode {
     Corruption,
     Internal,
     Timeout,
+    /// Stored data is intact, but a later release of Lantern has written it.
+    NewerFormat,
 }
 
 impl ErrorCode {
@@ -49,10 +51,15 @@ impl ErrorCode {
             Self::PreconditionFailed | Self::RequestAborted => 412,
             Self::LimitExceeded => 413,
             Self::Overloaded => 429,
-            Self::Corruption | Self::Internal => 500,
+            Self::Corruption | Self::NewerFormat | Self::Internal => 500,
             Self::Unavailable => 503,
             Self::Timeout => 504,
         }
+    }
+
+    /// Returns whether this build cannot read some stored data, however often it tries.
+    pub fn is_unreadable_data(self) -> bool {
+        matches!(self, Self::Corruption | Self::NewerFormat)
     }
 }
 
@@ -155,6 +162,43 @@ impl fmt::Display for ApiError {
 }
 
 impl std::error::Error for ApiError {}
+
+/// Intact data whose format version is higher than this build reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NewerFormat {
+    pub format: &'static str,
+    pub version: u32,
+    pub max_version: u32,
+}
+
+impl fmt::Display for NewerFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { format, version, max_version } = self;
+        write!(
+            formatter,
+            "{format} format {version} needs a newer Lantern; this build reads up to {max_version}"
+        )
+    }
+}
+
+impl std::error::Error for NewerFormat {}
+
+impl From<NewerFormat> for ApiError {
+    fn from(cause: NewerFormat) -> Self {
+        Self::new(ErrorCode::NewerFormat, cause.to_string())
+    }
+}
+
+/// Fails if `version` exceeds `max_version`. A checksum must have verified `version`, so that
+/// damage is not taken for a newer format.
+pub fn check_format_version<V: Into<u32>>(
+    format: &'static str,
+    version: V,
+    max_version: V,
+) -> Result<(), NewerFormat> {
+    let (version, max_version) = (version.into(), max_version.into());
+    if version <= max_version { Ok(()) } else { Err(NewerFormat { format, version, max_version }) }
+}
 
 /// Shortens user-supplied text to at most 300 characters for an error message.
 pub fn abbreviate_text(text: &str) -> String {

@@ -124,7 +124,7 @@ impl Log {
         Ok(streams.filter(|id: &StreamId| id.is_dedicated()).collect())
     }
 
-    /// A missing or damaged manifest is `None`, which covers nothing.
+    /// A missing or unreadable manifest is `None`, which covers nothing.
     async fn read_manifests(
         &self,
         tenants: Vec<TenantName>,
@@ -132,7 +132,9 @@ impl Log {
         let read_manifest = |tenant: TenantName| async move {
             match self.0.store.read_manifest(&tenant, Priority::Background).await {
                 Ok(stored) => Ok((tenant, stored.map(|stored| stored.manifest))),
-                Err(LogError::Corruption { .. }) => Ok((tenant, None)),
+                Err(LogError::Corruption { .. } | LogError::NewerFormat { .. }) => {
+                    Ok((tenant, None))
+                }
                 Err(error) => Err(error),
             }
         };

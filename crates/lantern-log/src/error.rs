@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use lantern_api::{Epoch, TenantName};
+use lantern_api::{Epoch, NewerFormat, TenantName};
 use lantern_bucket::BucketError;
 
-use crate::StreamId;
+use crate::{StreamId, format::DecodeError};
 
 /// A failure of a log operation.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -32,12 +32,22 @@ pub enum LogError {
     /// A stored object is damaged or missing.
     #[error("object {key} is damaged: {reason}")]
     Corruption { key: String, reason: String },
+    /// A stored object is intact, but a later release has written it. Nothing may pass over it.
+    #[error("object {key}: {cause}")]
+    NewerFormat { key: String, cause: NewerFormat },
     /// The bucket failed after all retries.
     #[error(transparent)]
     Bucket(Arc<BucketError>),
 }
 
 impl LogError {
+    pub(crate) fn from_decode_error(key: impl Into<String>, error: DecodeError) -> Self {
+        match error {
+            DecodeError::NewerFormat(cause) => Self::NewerFormat { key: key.into(), cause },
+            error => Self::new_corruption(key, error),
+        }
+    }
+
     pub(crate) fn new_corruption(key: impl Into<String>, reason: impl ToString) -> Self {
         Self::Corruption { key: key.into(), reason: reason.to_string() }
     }

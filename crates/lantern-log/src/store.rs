@@ -54,14 +54,14 @@ pub(crate) struct Store {
 
 fn decode_stored_manifest(tenant: &TenantName, object: Object) -> Result<StoredManifest, LogError> {
     let manifest = format::decode_manifest(tenant, &object.bytes)
-        .map_err(|error| LogError::new_corruption(get_manifest_key(tenant), error))?;
+        .map_err(|error| LogError::from_decode_error(get_manifest_key(tenant), error))?;
     Ok(StoredManifest { manifest, etag: object.etag })
 }
 
 fn decode_trim_version(stream: StreamId, object: Option<Object>) -> Result<TrimVersion, LogError> {
     let Some(object) = object else { return Ok(TrimVersion::default()) };
     let slot = format::decode_trim(stream, &object.bytes)
-        .map_err(|error| LogError::new_corruption(stream.get_trim_key(), error))?;
+        .map_err(|error| LogError::from_decode_error(stream.get_trim_key(), error))?;
     Ok(TrimVersion { slot, etag: Some(object.etag) })
 }
 
@@ -158,7 +158,7 @@ impl Store {
             return Ok(None);
         };
         let header = SlotHeader::decode(stream, slot, &bytes);
-        header.map(Some).map_err(|error| LogError::new_corruption(key, error))
+        header.map(Some).map_err(|error| LogError::from_decode_error(key, error))
     }
 
     pub(crate) async fn read_slot(
@@ -169,7 +169,7 @@ impl Store {
         let key = stream.get_slot_key(slot);
         let object = self.bucket.get(&key, Priority::Log).await?;
         let decoded = object.map(|object| SlotObject::decode(stream, slot, &object.bytes));
-        decoded.transpose().map_err(|error| LogError::new_corruption(key, error))
+        decoded.transpose().map_err(|error| LogError::from_decode_error(key, error))
     }
 
     /// Creates a seal in `slot` unless it is occupied, and returns what occupies it.
@@ -205,7 +205,8 @@ impl Store {
         // A range tells the bucket the size, which scales its hedge delay. It ends past the object.
         let bytes = self.read_prefix(key, reference.length.saturating_add(HEADER_BYTES as u64));
         let bytes = bytes.await?.ok_or(LogError::new_corruption(key, "it is missing"))?;
-        format::decode_blob(reference, &bytes).map_err(|error| LogError::new_corruption(key, error))
+        format::decode_blob(reference, &bytes)
+            .map_err(|error| LogError::from_decode_error(key, error))
     }
 
     pub(crate) async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, LogError> {

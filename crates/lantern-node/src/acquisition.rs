@@ -193,6 +193,11 @@ impl Node {
             Ok(output) => output,
             Err(error) => return handle_log_error(error),
         };
+        if let Err(error) = &recovery
+            && error.code == ErrorCode::NewerFormat
+        {
+            return Err(error.clone());
+        }
         let stream = shared_stream?.unwrap_or_else(|| self.0.log.create_dedicated_stream());
         let (recovery_time, lease_wait) = (runtime.now(), recovered.get_lease_wait());
         let log = match recovered.open(&stream).await {
@@ -317,6 +322,7 @@ fn handle_log_error(error: LogError) -> Result<Acquisition, ApiError> {
 pub(crate) fn convert_log_error(error: LogError) -> ApiError {
     match error {
         LogError::Corruption { .. } => ApiError::new(ErrorCode::Corruption, error.to_string()),
+        LogError::NewerFormat { .. } => ApiError::new(ErrorCode::NewerFormat, error.to_string()),
         error => create_retryable_error(error),
     }
 }

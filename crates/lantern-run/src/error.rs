@@ -1,6 +1,6 @@
 //! Why a part could not be read or built.
 
-use lantern_api::{ApiError, ErrorCode};
+use lantern_api::{ApiError, ErrorCode, NewerFormat};
 use lantern_bucket::BucketError;
 use lantern_cache::CacheError;
 use lantern_index::codec::DecodeError;
@@ -14,6 +14,8 @@ pub enum RunError {
     NotFound { key: String },
     #[error("object {key:?} is corrupt: {cause}")]
     Corrupt { key: String, cause: DecodeError },
+    #[error("object {key:?}: {cause}")]
+    NewerFormat { key: String, cause: NewerFormat },
     #[error("the run exceeds a limit of the format: {0}")]
     TooLarge(DecodeError),
     #[error(transparent)]
@@ -47,6 +49,7 @@ impl From<RunError> for ApiError {
     fn from(error: RunError) -> Self {
         let code = match error {
             RunError::NotFound { .. } | RunError::Corrupt { .. } => ErrorCode::Corruption,
+            RunError::NewerFormat { .. } => ErrorCode::NewerFormat,
             RunError::Bucket(_) => ErrorCode::Unavailable,
             RunError::TooLarge(_) | RunError::InvalidArgument(_) => ErrorCode::Internal,
         };

@@ -112,7 +112,7 @@ impl Engine {
                     Ok(_) | Err(TenantError::NotOwner) => return result.map(drop),
                     Err(error) => {
                         engine.report_failure("Checkpoint", &error);
-                        engine.state.lock().failure = error.get_corruption().cloned();
+                        engine.state.lock().failure = error.get_unreadable_data_error().cloned();
                     }
                 }
                 tokio::time::sleep(retry_delay).await;
@@ -195,7 +195,9 @@ impl Engine {
                     return Ok(());
                 }
                 // A corrupt run that only a merge reads must not stop checkpoints.
-                Err(error) if error.get_corruption().is_some() && !merged_runs.is_empty() => {
+                Err(error)
+                    if error.get_unreadable_data_error().is_some() && !merged_runs.is_empty() =>
+                {
                     self.log.take_barrier().await?;
                     self.report_failure("Merge", &error);
                     checkpoint.unmergeable_parts.extend(merged_runs);

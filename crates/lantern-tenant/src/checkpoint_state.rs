@@ -2,7 +2,7 @@
 //! postcard encoding. The manifest has the magic number and the checksum.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, ErrorCode, PinnedSnapshot, Position, Schema};
+use lantern_api::{ApiError, PinnedSnapshot, Position, Schema, check_format_version};
 use lantern_bucket::Bucket;
 use lantern_run::{DecodeError, RunError, TenantSchema};
 use lantern_snapshot::{encode_empty_state, verify_state};
@@ -29,17 +29,18 @@ impl CheckpointState {
         bytes.expect("postcard can encode a checkpoint state").into()
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, ApiError> {
-        let state = match bytes {
-            [] => Ok(Self::default()),
-            [FORMAT_VERSION, encoded @ ..] => {
-                postcard::from_bytes(encoded).map_err(|error| error.to_string())
-            }
-            [version, ..] => Err(format!("unknown format version {version}")),
+    pub fn decode(bytes: &[u8]) -> Result<Self, RunError> {
+        let Some((&version, encoded)) = bytes.split_first() else { return Ok(Self::default()) };
+        let key = "(checkpoint state)";
+        check_format_version("checkpoint state", version, FORMAT_VERSION)
+            .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
+        let state = match version {
+            FORMAT_VERSION => postcard::from_bytes(encoded).ok(),
+            _ => None,
         };
-        state.map_err(|cause| {
-            let message = format!("the checkpoint state in the manifest is corrupt: {cause}");
-            ApiError::new(ErrorCode::Corruption, message)
+        state.ok_or_else(|| RunError::Corrupt {
+            key: key.into(),
+            cause: DecodeError("invalid encoding"),
         })
     }
 }
@@ -55,9 +56,9 @@ pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
 /// Reads every object that `checkpoint_state` references, those of pinned snapshots included, and
 /// returns an error for each reference to a missing or damaged one.
 pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<RunError> {
-    let Ok(state) = CheckpointState::decode(checkpoint_state) else {
-        let cause = DecodeError("invalid encoding or unknown format version");
-        return vec![RunError::Corrupt { key: "(checkpoint state)".to_owned(), cause }];
+    let state = match CheckpointState::decode(checkpoint_state) {
+        Ok(state) => state,
+        Err(error) => return vec![error],
     };
     let mut snapshots: Vec<Bytes> = state.pins.into_iter().map(|(_, snapshot)| snapshot).collect();
     snapshots.push(state.snapshot);
@@ -71,6 +72,7 @@ pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<
 
 #[cfg(test)]
 mod tests {
+    use lantern_api::ErrorCode;
     use proptest::prelude::*;
 
     use super::*;
@@ -87,11 +89,12 @@ mod tests {
             let pins = vec![(PinnedSnapshot { position, expires_at: 5 }, snapshot.clone())];
             let state = CheckpointState { snapshot, last_write_position: position, pins, ..Default::default() };
             let mut bytes = state.encode().to_vec();
-            prop_assert_eq!(CheckpointState::decode(&bytes), Ok(state));
+            prop_assert_eq!(CheckpointState::decode(&bytes).unwrap(), state);
             let length = bytes.len();
             bytes[index % length] = byte;
             if let Err(error) = CheckpointState::decode(&bytes) {
-                prop_assert_eq!(error.code, ErrorCode::Corruption);
+                let expected_code = if bytes[0] > FORMAT_VERSION { ErrorCode::NewerFormat } else { ErrorCode::Corruption };
+                prop_assert_eq!(ApiError::from(error).code, expected_code);
             }
         }
     }

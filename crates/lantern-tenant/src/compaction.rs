@@ -229,7 +229,7 @@ impl Engine {
                     // The next checkpoint starts the merge again, unless its inputs are corrupt.
                     Err(error) => {
                         engine.report_failure("Merge", &error);
-                        if error.get_corruption().is_some() {
+                        if error.get_unreadable_data_error().is_some() {
                             checkpoint.unmergeable_parts.extend(part_ids);
                         }
                     }

@@ -247,7 +247,7 @@ impl Engine {
 
     /// A missing object is corruption only if no successor can have collected it.
     pub async fn verify_corruption<T>(&self, result: Result<T>) -> Result<T> {
-        if result.as_ref().is_err_and(|error| error.get_corruption().is_some()) {
+        if result.as_ref().is_err_and(|error| error.get_unreadable_data_error().is_some()) {
             Box::pin(self.log.take_barrier()).await?;
         }
         result

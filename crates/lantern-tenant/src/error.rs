@@ -18,9 +18,9 @@ pub enum TenantError {
 }
 
 impl TenantError {
-    pub(crate) fn get_corruption(&self) -> Option<&ApiError> {
+    pub(crate) fn get_unreadable_data_error(&self) -> Option<&ApiError> {
         match self {
-            Self::Api(error) if error.code == ErrorCode::Corruption => Some(error),
+            Self::Api(error) if error.code.is_unreadable_data() => Some(error),
             _ => None,
         }
     }
@@ -43,6 +43,7 @@ impl From<LogError> for TenantError {
             LogError::Overloaded { .. } => ErrorCode::Overloaded,
             LogError::Bucket(_) => ErrorCode::Unavailable,
             LogError::Corruption { .. } => ErrorCode::Corruption,
+            LogError::NewerFormat { .. } => ErrorCode::NewerFormat,
             LogError::InvalidArgument { .. } => ErrorCode::Internal,
         };
         ApiError::new(code, error.to_string()).into()

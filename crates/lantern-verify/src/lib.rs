@@ -63,6 +63,8 @@ pub enum VerifyError {
         "the check failed: {damaged_count} damaged objects, {unchecked_count} unchecked tenants"
     )]
     Failed { damaged_count: usize, unchecked_count: usize },
+    #[error("checking {object_count} of the objects needs a newer Lantern")]
+    NewerFormat { object_count: usize },
     #[error("cannot print the report")]
     Output(#[from] std::io::Error),
 }
@@ -80,7 +82,8 @@ pub async fn run_command(bucket: &Bucket, arguments: Arguments) -> Result<(), Ve
     };
     writeln!(std::io::stdout(), "{text}")?;
     match (report.damaged_objects.len(), report.unchecked_tenants.len()) {
-        (0, 0) => Ok(()),
+        (0, 0) if report.newer_objects.is_empty() => Ok(()),
+        (0, 0) => Err(VerifyError::NewerFormat { object_count: report.newer_objects.len() }),
         (damaged_count, unchecked_count) => {
             Err(VerifyError::Failed { damaged_count, unchecked_count })
         }
@@ -133,7 +136,7 @@ impl Verifier<'_> {
             None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),
             Some(object) if !is_valid_member_list(&object.bytes) => {
                 let problem = "checksum mismatch or unknown format version";
-                self.report.add_damage(Finding::new_invalid(MEMBER_LIST_KEY, problem), None);
+                self.report.add_finding(Finding::new_invalid(MEMBER_LIST_KEY, problem), None);
             }
             _ => {}
         }
@@ -146,11 +149,11 @@ impl Verifier<'_> {
         let manifests = self.read_manifests(earlier_misses.keys().cloned().collect()).await?;
         let scans = scan_streams(bucket, &manifests).await?;
         for finding in scans.values().flat_map(|scan| scan.list_findings()) {
-            self.report.add_damage(finding, None);
+            self.report.add_finding(finding, None);
         }
         let checks = futures::stream::iter(&manifests).map(async |manifest| {
             let check = check_tenant(bucket, manifest, &scans).await?;
-            let is_current = check.findings.iter().all(|finding| !finding.is_missing)
+            let is_current = check.findings.iter().all(|finding| !finding.is_missing())
                 || read_manifest(bucket, &manifest.tenant).await?.is_some_and(|current| {
                     current.is_ok_and(|current| current.counter == manifest.counter)
                 });
@@ -160,11 +163,11 @@ impl Verifier<'_> {
         while let Some((tenant, check, is_current)) = checks.try_next().await? {
             let mut misses = Vec::new();
             for finding in check.findings {
-                if !finding.is_missing
+                if !finding.is_missing()
                     || is_current
                     || earlier_misses[tenant].contains(&finding.key)
                 {
-                    self.report.add_damage(finding, Some(tenant));
+                    self.report.add_finding(finding, Some(tenant));
                 } else {
                     misses.push(finding.key);
                 }
@@ -197,7 +200,7 @@ impl Verifier<'_> {
                 Ok(manifest) if manifest.state == ManifestState::Deleted => self.progress.inc(1),
                 Ok(manifest) => manifests.push(manifest),
                 Err(finding) => {
-                    self.report.add_damage(finding, Some(&tenant));
+                    self.report.add_finding(finding, Some(&tenant));
                     self.count_tenant(0);
                 }
             }

@@ -6,7 +6,8 @@ use std::{
 };
 
 use indicatif::HumanBytes;
-use lantern_api::TenantName;
+use lantern_api::{ApiError, ErrorCode, TenantName};
+use lantern_log::format::DecodeError;
 use serde::Serialize;
 
 /// A problem with one object.
@@ -14,17 +15,46 @@ use serde::Serialize;
 pub(crate) struct Finding {
     pub key: String,
     pub problem: String,
+    pub kind: FindingKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FindingKind {
+    Invalid,
     /// Collection under a newer manifest would explain it too.
-    pub is_missing: bool,
+    Missing,
+    NewerFormat,
 }
 
 impl Finding {
     pub fn new_invalid(key: impl Into<String>, problem: impl ToString) -> Self {
-        Self { key: key.into(), problem: problem.to_string(), is_missing: false }
+        Self { key: key.into(), problem: problem.to_string(), kind: FindingKind::Invalid }
     }
 
     pub fn new_missing(key: String) -> Self {
-        Self { key, problem: "the object is missing".to_owned(), is_missing: true }
+        Self { key, problem: "the object is missing".to_owned(), kind: FindingKind::Missing }
+    }
+
+    pub fn from_newer_format(key: impl Into<String>, problem: impl ToString) -> Self {
+        Self { kind: FindingKind::NewerFormat, ..Self::new_invalid(key, problem) }
+    }
+
+    pub fn from_decode_error(key: impl Into<String>, error: DecodeError) -> Self {
+        match error {
+            DecodeError::NewerFormat(cause) => Self::from_newer_format(key, cause),
+            error => Self::new_invalid(key, error),
+        }
+    }
+
+    pub fn from_record_error(key: impl Into<String>, error: ApiError) -> Self {
+        match error.code {
+            ErrorCode::NewerFormat => Self::from_newer_format(key, error.message),
+            _ => Self::new_invalid(key, error.message),
+        }
+    }
+
+    pub fn is_missing(&self) -> bool {
+        self.kind == FindingKind::Missing
     }
 }
 
@@ -46,23 +76,31 @@ pub struct Report {
     pub read_bytes: u64,
     /// By key, relative to the prefix of the database.
     pub damaged_objects: BTreeMap<String, Damage>,
+    /// Intact objects that only a later release can read and check, by key.
+    pub newer_objects: BTreeMap<String, Damage>,
     /// Tenants whose objects were replaced faster than they could be read.
     pub unchecked_tenants: Vec<TenantName>,
 }
 
 impl Report {
-    pub(crate) fn add_damage(&mut self, finding: Finding, tenant: Option<&TenantName>) {
+    pub(crate) fn add_finding(&mut self, finding: Finding, tenant: Option<&TenantName>) {
         let damage = Damage { problem: finding.problem, tenants: BTreeSet::new() };
-        self.damaged_objects.entry(finding.key).or_insert(damage).tenants.extend(tenant.cloned());
+        let objects = match finding.kind {
+            FindingKind::NewerFormat => &mut self.newer_objects,
+            FindingKind::Invalid | FindingKind::Missing => &mut self.damaged_objects,
+        };
+        objects.entry(finding.key).or_insert(damage).tenants.extend(tenant.cloned());
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (key, Damage { problem, tenants }) in &self.damaged_objects {
+        let damaged = self.damaged_objects.iter().map(|entry| ("DAMAGED", entry));
+        let newer = self.newer_objects.iter().map(|entry| ("NEWER", entry));
+        for (label, (key, Damage { problem, tenants })) in damaged.chain(newer) {
             let names: Vec<&str> = tenants.iter().map(TenantName::as_str).collect();
             let names = if names.is_empty() { "(none)".to_owned() } else { names.join(", ") };
-            writeln!(formatter, "DAMAGED {key}: {problem}\n  affected tenants: {names}")?;
+            writeln!(formatter, "{label} {key}: {problem}\n  affected tenants: {names}")?;
         }
         for tenant in &self.unchecked_tenants {
             writeln!(formatter, "UNCHECKED {tenant}: it changed during every attempt")?;

@@ -150,7 +150,8 @@ impl Scanner<'_> {
     async fn read_trim(&self) -> Result<Result<Slot, Finding>, BucketError> {
         let key = self.id.get_trim_key();
         let Some(object) = self.bucket.get(&key, PRIORITY).await? else { return Ok(Ok(Slot(0))) };
-        Ok(decode_trim(self.id, &object.bytes).map_err(|error| Finding::new_invalid(key, error)))
+        Ok(decode_trim(self.id, &object.bytes)
+            .map_err(|error| Finding::from_decode_error(key, error)))
     }
 
     async fn read_slots(&self, slots: Vec<Slot>) -> Result<Vec<(Slot, SlotContent)>, BucketError> {
@@ -169,14 +170,16 @@ impl Scanner<'_> {
         let first_unconfirmed_slot = match SlotHeader::decode(self.id, slot, object) {
             Ok(SlotHeader::Segment { first_unconfirmed_slot, .. }) => first_unconfirmed_slot,
             Ok(SlotHeader::Seal) => return SlotContent::Seal,
-            Err(error) => return SlotContent::DamagedHeader(Finding::new_invalid(key, error)),
+            Err(error) => {
+                return SlotContent::DamagedHeader(Finding::from_decode_error(key, error));
+            }
         };
         let batches = match SlotObject::decode(self.id, slot, object) {
             Ok(SlotObject::Segment(segment)) => {
                 Ok(segment.batches.iter().map(|batch| summarize_batch(&key, batch)).collect())
             }
             Ok(SlotObject::Seal) => return SlotContent::Seal,
-            Err(error) => Err(Finding::new_invalid(key, error)),
+            Err(error) => Err(Finding::from_decode_error(key, error)),
         };
         SlotContent::Segment { first_unconfirmed_slot, batches }
     }
@@ -185,11 +188,14 @@ impl Scanner<'_> {
 fn summarize_batch(key: &str, batch: &StoredBatch) -> BatchSummary {
     let list_blobs = || {
         let mut blobs = Vec::new();
-        for (position, record) in batch.decode_records().map_err(|error| error.to_string())? {
+        for (position, record) in
+            batch.decode_records().map_err(|error| Finding::from_decode_error(key, error))?
+        {
             match record {
                 StoredRecord::Blob(reference) => blobs.push((position, reference)),
                 StoredRecord::Inline(record) => {
-                    verify_record(position, &record).map_err(|error| error.message)?;
+                    verify_record(position, &record)
+                        .map_err(|error| Finding::from_record_error(key, error))?;
                 }
             }
         }
@@ -200,6 +206,6 @@ fn summarize_batch(key: &str, batch: &StoredBatch) -> BatchSummary {
         epoch: batch.epoch,
         first_position: batch.first_position,
         last_position: batch.last_position,
-        blobs: list_blobs().map_err(|problem: String| Finding::new_invalid(key, problem)),
+        blobs: list_blobs(),
     }
 }

@@ -12,7 +12,11 @@ use lantern_log::{
 use lantern_run::RunError;
 use lantern_tenant::{verify_checkpoint, verify_record};
 
-use crate::{PRIORITY, report::Finding, stream::StreamScan};
+use crate::{
+    PRIORITY,
+    report::{Finding, FindingKind},
+    stream::StreamScan,
+};
 
 /// Returns `None` if the tenant has no manifest.
 pub(crate) async fn read_manifest(
@@ -21,8 +25,9 @@ pub(crate) async fn read_manifest(
 ) -> Result<Option<Result<Manifest, Finding>>, BucketError> {
     let key = get_manifest_key(tenant);
     Ok(bucket.get(&key, PRIORITY).await?.map(|object| {
-        let manifest = decode_manifest(tenant, &object.bytes).map_err(|error| error.to_string());
-        manifest.and_then(check_consistency).map_err(|problem| Finding::new_invalid(key, problem))
+        let manifest = decode_manifest(tenant, &object.bytes)
+            .map_err(|error| Finding::from_decode_error(&key, error))?;
+        check_consistency(manifest).map_err(|problem| Finding::new_invalid(key, problem))
     }))
 }
 
@@ -80,6 +85,12 @@ pub(crate) async fn check_tenant(
             RunError::Corrupt { key, cause } if key.contains('/') => {
                 Finding::new_invalid(key, cause)
             }
+            RunError::NewerFormat { key, cause } if key.contains('/') => {
+                Finding::from_newer_format(key, cause)
+            }
+            RunError::NewerFormat { cause, .. } => {
+                Finding::from_newer_format(get_manifest_key(&manifest.tenant), cause)
+            }
             other => Finding::new_invalid(get_manifest_key(&manifest.tenant), other),
         });
     }
@@ -88,7 +99,7 @@ pub(crate) async fn check_tenant(
 
 fn describe_gap(binding: Binding, last_position: Position) -> Finding {
     let problem = format!("records after position {last_position} are missing");
-    Finding { key: binding.stream.get_prefix(), problem, is_missing: true }
+    Finding { key: binding.stream.get_prefix(), problem, kind: FindingKind::Missing }
 }
 
 impl TenantCheck {
@@ -105,6 +116,9 @@ impl TenantCheck {
             let batches = match content {
                 Ok(batches) => batches,
                 Err(finding) => {
+                    if finding.kind == FindingKind::NewerFormat {
+                        self.findings.push(finding.clone());
+                    }
                     unreadable_segments.push(finding.clone());
                     continue;
                 }
@@ -147,11 +161,11 @@ impl TenantCheck {
                 self.findings.push(Finding::new_missing(key));
                 continue;
             };
-            let problem = match decode_blob(reference, &object.bytes) {
-                Ok(record) => verify_record(position, &record).err().map(|error| error.message),
-                Err(error) => Some(error.to_string()),
-            };
-            self.findings.extend(problem.map(|problem| Finding::new_invalid(key, problem)));
+            self.findings.extend(match decode_blob(reference, &object.bytes) {
+                Ok(record) => (verify_record(position, &record).err())
+                    .map(|error| Finding::from_record_error(key, error)),
+                Err(error) => Some(Finding::from_decode_error(key, error)),
+            });
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 mod segment;
 
 use bytes::Bytes;
+use lantern_api::{NewerFormat, check_format_version};
 pub use segment::{
     Batch, BlobReference, HEADER_BYTES, Segment, SlotHeader, SlotObject, StoredBatch, StoredRecord,
     encode_seal, encode_segment,
@@ -13,14 +14,21 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Manifest, Slot, StreamId};
 
-const FORMAT_VERSION: u32 = 1;
-
-/// Magic, format version and the checksum of the payload, four bytes each.
+/// Magic, format version and checksum, four bytes each. No version of any format changes them.
 const ENVELOPE_BYTES: usize = 12;
 
-const MANIFEST_MAGIC: [u8; 4] = *b"LNMF";
-const TRIM_MAGIC: [u8; 4] = *b"LNTR";
-const BLOB_MAGIC: [u8; 4] = *b"LNBL";
+/// A kind of object. This build writes `version`, and reads every version from 1 up to it.
+#[derive(Clone, Copy)]
+struct Format {
+    name: &'static str,
+    magic: [u8; 4],
+    version: u32,
+}
+
+/// Version 2 has the fields of version 1. It keeps nodes of Lantern 0.1 from acting on the tenant.
+const MANIFEST_FORMAT: Format = Format { name: "manifest", magic: *b"LNMF", version: 2 };
+const TRIM_FORMAT: Format = Format { name: "trim", magic: *b"LNTR", version: 1 };
+const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 };
 
 /// The reason why bytes are not a valid object.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,8 +37,8 @@ pub enum DecodeError {
     Length,
     #[error("unexpected magic {0:02x?}")]
     Magic([u8; 4]),
-    #[error("format version {0} is not supported; this build reads version {FORMAT_VERSION}")]
-    Version(u32),
+    #[error(transparent)]
+    NewerFormat(#[from] NewerFormat),
     #[error("checksum mismatch")]
     Checksum,
     #[error("the content belongs to another key")]
@@ -47,41 +55,48 @@ fn verify_checksum(bytes: &[u8], expected: u32) -> Result<(), DecodeError> {
     if compute_checksum(bytes) == expected { Ok(()) } else { Err(DecodeError::Checksum) }
 }
 
-fn encode_envelope(magic: [u8; 4], checksum: u32) -> Vec<u8> {
-    [magic, FORMAT_VERSION.to_le_bytes(), checksum.to_le_bytes()].concat()
+/// Returns what the envelope's checksum is XORed with. It makes the checksum cover `version`, so
+/// a damaged version is not taken for a newer one. The factor is odd, so no two masks are equal.
+fn compute_version_mask(version: u32) -> u32 {
+    version.wrapping_sub(1).wrapping_mul(0x9e37_79b1)
 }
 
-fn wrap_payload(magic: [u8; 4], payload: &[u8]) -> Vec<u8> {
-    [&encode_envelope(magic, compute_checksum(payload)), payload].concat()
+fn encode_envelope(format: Format, payload_checksum: u32) -> Vec<u8> {
+    let checksum = payload_checksum ^ compute_version_mask(format.version);
+    [format.magic, format.version.to_le_bytes(), checksum.to_le_bytes()].concat()
+}
+
+fn wrap_payload(format: Format, payload: &[u8]) -> Vec<u8> {
+    [&encode_envelope(format, compute_checksum(payload)), payload].concat()
 }
 
 /// Returns the verified payload and its checksum.
-fn unwrap_payload(expected_magic: [u8; 4], object: &[u8]) -> Result<(&[u8], u32), DecodeError> {
+fn unwrap_payload(format: Format, object: &[u8]) -> Result<(&[u8], u32), DecodeError> {
     let (envelope, payload) = object.split_at_checked(ENVELOPE_BYTES).ok_or(DecodeError::Length)?;
     let (&[magic, version, checksum], _) = envelope.as_chunks::<4>() else {
         return Err(DecodeError::Length);
     };
     let (version, checksum) = (u32::from_le_bytes(version), u32::from_le_bytes(checksum));
-    if magic != expected_magic {
+    if magic != format.magic {
         return Err(DecodeError::Magic(magic));
     }
-    if version != FORMAT_VERSION {
-        return Err(DecodeError::Version(version));
-    }
-    verify_checksum(payload, checksum).map(|()| (payload, checksum))
+    let payload_checksum = checksum ^ compute_version_mask(version);
+    verify_checksum(payload, payload_checksum)?;
+    check_format_version(format.name, version, format.version)?;
+    Ok((payload, payload_checksum))
 }
 
 fn serialize_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the log's types have known lengths and always serialize")
 }
 
-fn decode_value<T: DeserializeOwned>(magic: [u8; 4], object: &[u8]) -> Result<T, DecodeError> {
-    Ok(postcard::from_bytes(unwrap_payload(magic, object)?.0)?)
+fn decode_value<T: DeserializeOwned>(format: Format, object: &[u8]) -> Result<T, DecodeError> {
+    Ok(postcard::from_bytes(unwrap_payload(format, object)?.0)?)
 }
 
 /// Encodes a manifest object.
 pub fn encode_manifest(manifest: &Manifest) -> Bytes {
-    wrap_payload(MANIFEST_MAGIC, &serialize_value(manifest)).into()
+    wrap_payload(MANIFEST_FORMAT, &serialize_value(manifest)).into()
 }
 
 /// Decodes the manifest object of `tenant`.
@@ -89,18 +104,18 @@ pub fn decode_manifest(
     tenant: &lantern_api::TenantName,
     object: &[u8],
 ) -> Result<Manifest, DecodeError> {
-    let manifest: Manifest = decode_value(MANIFEST_MAGIC, object)?;
+    let manifest: Manifest = decode_value(MANIFEST_FORMAT, object)?;
     if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
 }
 
 /// Encodes a trim object. The trim only rises, so its bytes never repeat and need no nonce.
 pub fn encode_trim(stream: StreamId, trim: Slot) -> Bytes {
-    wrap_payload(TRIM_MAGIC, &serialize_value(&(stream, trim))).into()
+    wrap_payload(TRIM_FORMAT, &serialize_value(&(stream, trim))).into()
 }
 
 /// Decodes the trim object of `stream`.
 pub fn decode_trim(stream: StreamId, object: &[u8]) -> Result<Slot, DecodeError> {
-    let (stored_stream, trim): (StreamId, Slot) = decode_value(TRIM_MAGIC, object)?;
+    let (stored_stream, trim): (StreamId, Slot) = decode_value(TRIM_FORMAT, object)?;
     if stored_stream == stream { Ok(trim) } else { Err(DecodeError::Misplaced) }
 }
 
@@ -108,12 +123,12 @@ pub fn decode_trim(stream: StreamId, object: &[u8]) -> Result<Slot, DecodeError>
 pub fn encode_blob(record: Bytes) -> ([Bytes; 2], BlobReference) {
     let checksum = compute_checksum(&record);
     let reference = BlobReference { length: record.len() as u64, checksum };
-    ([encode_envelope(BLOB_MAGIC, checksum).into(), record], reference)
+    ([encode_envelope(BLOB_FORMAT, checksum).into(), record], reference)
 }
 
 /// Returns the record in the blob object that `reference` describes.
 pub fn decode_blob(reference: BlobReference, object: &Bytes) -> Result<Bytes, DecodeError> {
-    let (record, checksum) = unwrap_payload(BLOB_MAGIC, object)?;
+    let (record, checksum) = unwrap_payload(BLOB_FORMAT, object)?;
     if (BlobReference { length: record.len() as u64, checksum }) != reference {
         return Err(DecodeError::Misplaced);
     }

@@ -8,13 +8,13 @@ use lantern_api::{Epoch, Position, TenantName};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DecodeError, ENVELOPE_BYTES, compute_checksum, serialize_value, unwrap_payload,
+    DecodeError, ENVELOPE_BYTES, Format, compute_checksum, serialize_value, unwrap_payload,
     verify_checksum, wrap_payload,
 };
 use crate::{Slot, StreamId};
 
-const SEGMENT_MAGIC: [u8; 4] = *b"LNSG";
-const SEAL_MAGIC: [u8; 4] = *b"LNSL";
+const SEGMENT_FORMAT: Format = Format { name: "segment", magic: *b"LNSG", version: 1 };
+const SEAL_FORMAT: Format = Format { name: "seal", magic: *b"LNSL", version: 1 };
 
 /// The length of the header of a segment, and of a whole seal.
 pub const HEADER_BYTES: usize = ENVELOPE_BYTES + 40;
@@ -122,9 +122,9 @@ impl SlotHeader {
     /// Decodes the header at the start of the object in `slot` of `stream`.
     pub fn decode(stream: StreamId, slot: Slot, object: &[u8]) -> Result<Self, DecodeError> {
         let header = object.get(..HEADER_BYTES).ok_or(DecodeError::Length)?;
-        let is_seal = header.starts_with(&SEAL_MAGIC);
+        let is_seal = header.starts_with(&SEAL_FORMAT.magic);
         let (mut fields, _) =
-            unwrap_payload(if is_seal { SEAL_MAGIC } else { SEGMENT_MAGIC }, header)?;
+            unwrap_payload(if is_seal { SEAL_FORMAT } else { SEGMENT_FORMAT }, header)?;
         if (StreamId::from_bits(fields.get_u128_le()), Slot(fields.get_u64_le())) != (stream, slot)
         {
             return Err(DecodeError::Misplaced);
@@ -181,7 +181,7 @@ impl SlotObject {
 }
 
 fn encode_header(
-    magic: [u8; 4],
+    format: Format,
     stream: StreamId,
     slot: Slot,
     first_unconfirmed_slot: Slot,
@@ -193,12 +193,12 @@ fn encode_header(
     fields.put_u64_le(first_unconfirmed_slot.0);
     fields.put_u32_le(directory.len() as u32);
     fields.put_u32_le(compute_checksum(directory));
-    wrap_payload(magic, &fields)
+    wrap_payload(format, &fields)
 }
 
 /// Encodes a seal. All seals for one slot are identical, so it does not matter whose lands.
 pub fn encode_seal(stream: StreamId, slot: Slot) -> Bytes {
-    encode_header(SEAL_MAGIC, stream, slot, Slot(0), &[]).into()
+    encode_header(SEAL_FORMAT, stream, slot, Slot(0), &[]).into()
 }
 
 /// Encodes a segment as two parts: the header with the directory, and the payloads.
@@ -240,7 +240,7 @@ pub fn encode_segment(
         });
     }
     let directory = serialize_value(&directory);
-    let mut head = encode_header(SEGMENT_MAGIC, stream, slot, first_unconfirmed_slot, &directory);
+    let mut head = encode_header(SEGMENT_FORMAT, stream, slot, first_unconfirmed_slot, &directory);
     head.put_slice(&directory);
     [head.into(), payloads.into()]
 }

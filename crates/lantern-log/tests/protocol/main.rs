@@ -6,6 +6,7 @@ mod corruption;
 mod format;
 mod gate;
 mod harness;
+mod newer_formats;
 mod random_faults;
 mod reads;
 mod takeover;

@@ -1,6 +1,7 @@
 //! Checks a run in the bucket against its reference.
 
 use futures::{StreamExt, stream};
+use lantern_api::check_format_version;
 use lantern_bucket::{Bucket, Priority};
 use lantern_index::codec::DecodeError;
 
@@ -29,14 +30,33 @@ async fn verify_object(
     let Some(object) = bucket.get(&key, Priority::Background).await? else {
         return Err(RunError::NotFound { key });
     };
-    let cause = if !object.bytes.starts_with(OBJECT_PREFIX) {
-        "unknown magic number or format version"
-    } else if object.bytes.len() as u64 != descriptor.get_length() {
+    let cause = if object.bytes.len() as u64 != descriptor.get_length() {
         "size differs from the size in the manifest"
     } else if twox_hash::XxHash3_64::oneshot(&object.bytes) != descriptor.checksum {
         "checksum differs from the checksum in the manifest"
     } else {
-        return Ok(());
+        return strip_object_prefix("run", OBJECT_PREFIX, &key, &object.bytes).map(drop);
     };
     Err(RunError::Corrupt { key, cause: DecodeError(cause) })
+}
+
+/// Returns what follows the magic number and the version in `content`, whose checksum has been
+/// verified. `prefix` holds the two as this build writes them.
+pub fn strip_object_prefix<'a>(
+    format: &'static str,
+    prefix: &[u8; 8],
+    key: &str,
+    content: &'a [u8],
+) -> Result<&'a [u8], RunError> {
+    let versioned = content.strip_prefix(&prefix[..4]).and_then(<[u8]>::split_first_chunk);
+    let Some((version, remainder)) = versioned else {
+        return Err(RunError::Corrupt {
+            key: key.into(),
+            cause: DecodeError("unknown magic number"),
+        });
+    };
+    let max_version = (u64::from_le_bytes(*prefix) >> 32) as u32;
+    check_format_version(format, u32::from_le_bytes(*version), max_version)
+        .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
+    Ok(remainder)
 }
