@@ -8,6 +8,7 @@ mod tagged;
 
 mod cluster;
 mod commit;
+mod conditions;
 mod error;
 mod filter;
 mod identifiers;
@@ -23,6 +24,7 @@ mod vector;
 
 pub use cluster::*;
 pub use commit::*;
+pub use conditions::*;
 pub use error::*;
 pub use filter::*;
 pub use identifiers::*;

@@ -36,6 +36,10 @@ pub enum TenantOperation {
     ListSnapshots,
     /// `DELETE /snapshots/{position}`: returns [`PositionResponse`].
     UnpinSnapshot { position: Position },
+    /// `GET /incarnation`: returns [`crate::TenantIncarnation`] from the owner's memory.
+    GetIncarnation,
+    /// `GET /generation`: returns [`crate::TenantGeneration`], linearizably.
+    GetGeneration,
 }
 
 /// The state of a tenant.

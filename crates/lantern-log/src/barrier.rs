@@ -121,6 +121,17 @@ impl TenantLog {
         }
     }
 
+    /// Returns whether a proof was issued after `time`. If not, the next barrier waits for a new one.
+    pub fn require_proof_after(&self, time: Duration) -> bool {
+        let writer = self.get_writer();
+        let mut state = writer.state.lock();
+        let has_proof = state.queue.proof_time > Some(time);
+        if !has_proof && !self.is_deposed() {
+            state.demand.request_segment(writer);
+        }
+        has_proof
+    }
+
     /// Returns whether a snapshot taken before this call may be served without a barrier.
     ///
     /// A call also renews an ageing lease, with an empty segment if there are no records, so the

@@ -32,7 +32,7 @@ async fn get_reply(
     body: Value,
 ) -> NodeReply {
     let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
-    node.handle_request(NodeRequest { tenant, operation, body, trace_id: 0 }).await
+    node.handle_request(NodeRequest::new(tenant, operation, body)).await
 }
 
 async fn send_request(node: &Node, tenant: &str, operation: TenantOperation, body: Value) {

@@ -243,10 +243,8 @@ impl Node {
     async fn settle_tenants(&self, tenants: Vec<TenantName>) -> bool {
         let settle_tenant = |tenant: TenantName| async move {
             let request = NodeRequest {
-                tenant,
-                operation: TenantOperation::Checkpoint,
-                body: Bytes::new(),
                 trace_id: self.0.runtime.random_u128(),
+                ..NodeRequest::new(tenant, TenantOperation::Checkpoint, Bytes::new())
             };
             let reply = timeout(SETTLE_TIMEOUT, self.handle_request(request)).await;
             reply.is_ok_and(|reply| matches!(reply.status, 200 | 404))

@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use lantern_api::{
     ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
-    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantOperation, Validate,
-    check_request_id, estimate_parsed_bytes, parse_request,
+    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantIncarnation, TenantOperation,
+    Validate, check_request_id, estimate_parsed_bytes, parse_request,
 };
 use lantern_runtime::Pool;
 use lantern_tenant::TenantError;
@@ -41,7 +41,9 @@ impl Node {
         request: &NodeRequest,
     ) -> Option<Step> {
         open.is_used.store(true, Relaxed);
-        let execution = self.dispatch_request(open, request);
+        let mut clock = None;
+        let execution = self
+            .run_conditionally(open, request, &mut clock, || self.dispatch_request(open, request));
         let result = if has_commit_timeout(&request.operation) {
             let max_wait = self.0.options.commit_timeout;
             timeout(max_wait, execution).await.unwrap_or_else(|_elapsed| {
@@ -55,7 +57,7 @@ impl Node {
             execution.await
         };
         let reply = match result {
-            Ok(body) => NodeReply { status: 200, body, owner: None },
+            Ok(body) => NodeReply { status: 200, body, owner: None, clock },
             Err(TenantError::NotOwner) => {
                 self.remove_deposed_tenant(open);
                 return None;
@@ -89,6 +91,10 @@ impl Node {
                 }
             }
             TenantOperation::Query => return Box::pin(self.dispatch_query(open, request)).await,
+            // A client's first commit waits for this, so it must not queue behind queries.
+            TenantOperation::GetIncarnation => {
+                return Box::pin(self.execute_operation(open, request, Duration::ZERO)).await;
+            }
             _ => {}
         }
         self.spawn_operation(open, request, Duration::ZERO).await
@@ -143,6 +149,7 @@ impl Node {
         queue_time: Duration,
     ) -> Result<Bytes, TenantError> {
         let (tenant, address) = (&open.tenant, &self.get_local().address);
+        let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
         match &request.operation {
             TenantOperation::Commit => self.execute_commit(open, request).await,
             TenantOperation::Query => {
@@ -166,13 +173,19 @@ impl Node {
             }
             TenantOperation::PutSchema => {
                 let (schema, _reservation) = self.parse_body::<Schema>(request)?;
-                tenant.update_schema(schema).await?;
+                tenant.update_schema_once(schema, drop_generation).await?;
                 let description = tenant.describe(address).await;
                 encode_response(&description.map_err(mark_outcome_unknown)?)
             }
             TenantOperation::Describe => encode_response(&tenant.describe(address).await?),
+            TenantOperation::GetIncarnation => encode_response(&TenantIncarnation {
+                incarnation: tenant.get_log().get_incarnation(),
+            }),
+            TenantOperation::GetGeneration => encode_response(&tenant.read_generation().await?),
             TenantOperation::Delete => encode_position(self.delete_tenant(open).await?),
-            TenantOperation::DropField { name } => encode_position(tenant.drop_field(name).await?),
+            TenantOperation::DropField { name } => {
+                encode_position(tenant.drop_field_once(name, drop_generation).await?)
+            }
             TenantOperation::Checkpoint => encode_position(tenant.checkpoint().await?),
             TenantOperation::Compact => encode_position(tenant.compact().await?),
             TenantOperation::Warm => encode_position(tenant.warm().await?),

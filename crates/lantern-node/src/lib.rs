@@ -1,6 +1,7 @@
 //! One node of a cluster: tenant table, routing, takeovers, tail bound, memory budget, admission.
 //!
-//! A request passes through these modules:
+//! `fencing` ties a change to one incarnation of its tenant, so that a second copy, or one that
+//! waited through one of the node's `pauses`, does nothing. A request then passes these modules:
 //!
 //! 1. `routing` picks the node that should serve it, and repeats that until one does. It is the only
 //!    loop between nodes, and it remembers whether any attempt has an unknown outcome.
@@ -14,15 +15,17 @@
 //! take over and collect what failed nodes leave (`collection`),
 //! and remove deleted data from the cache (`erasure`).
 //!
-//! No decision in this crate affects safety: a wrong one costs a redirect or a needless takeover,
+//! No decision on placement affects safety: a wrong one costs a redirect or a needless takeover,
 //! and the log decides who owns a tenant.
 
 mod acquisition;
 mod activity;
+mod clock_echo;
 mod cold_gate;
 mod collection;
 mod erasure;
 mod execution;
+mod fencing;
 mod handover;
 mod listing;
 mod maintenance;
@@ -31,6 +34,7 @@ mod message;
 mod metrics;
 mod node;
 mod options;
+mod pauses;
 mod query_gate;
 mod rebalancing;
 mod request;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{Epoch, TenantName, TenantOperation};
+use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
 use lantern_cluster::{NodeId, Peer, TransportError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -15,7 +15,13 @@ const MESSAGE_TAG: u8 = 1;
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Serve the request whose body follows. The reply is a [`Step`] and its body.
-    Serve { tenant: TenantName, operation: TenantOperation, trace_id: u128, directive: Directive },
+    Serve {
+        tenant: TenantName,
+        operation: TenantOperation,
+        conditions: RequestConditions,
+        trace_id: u128,
+        directive: Directive,
+    },
     /// Warm the cache for a tenant that is about to move. The reply says whether it is accepted.
     PrepareMove(MoveProposal),
     /// Open a tenant that the sender has just released. The reply says whether it is open.
@@ -41,7 +47,7 @@ pub(crate) struct Directive {
 pub(crate) enum Fence {
     #[default]
     Absent,
-    /// For a change without a request id, which must not cross a takeover.
+    /// For a change that has neither a request id nor a generation, and must not cross a takeover.
     Epoch(Option<Epoch>),
     /// For a change with a request id, which must not reach a recreated tenant: that has no record
     /// of the id, and would commit it a second time.
@@ -93,6 +99,7 @@ struct ReplyHeader {
     #[serde(skip)]
     body: Bytes,
     owner: Option<Arc<str>>,
+    clock: Option<ClockSample>,
 }
 
 impl Step {
@@ -162,13 +169,14 @@ mod tests {
             let header = Message::Serve {
                 tenant: TenantName::new("tenant").unwrap(),
                 operation: TenantOperation::GetRequest { request_id },
+                conditions: RequestConditions { incarnation: Some(Epoch(3)), ..Default::default() },
                 trace_id,
                 directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None) },
             };
             let message = encode_message(&header, &body);
             prop_assert_eq!(decode_message(&message), Some((header, Bytes::from(body.clone()))));
 
-            let step = Step::Reply(NodeReply { status: 200, body: body.into(), owner: None });
+            let step = Step::Reply(NodeReply { status: 200, body: body.into(), owner: None, clock: None });
             let (decoded, reply_body) = decode_message::<Step>(&step.encode()).unwrap();
             prop_assert_eq!(decoded.attach_body(reply_body), step);
 

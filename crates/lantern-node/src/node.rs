@@ -26,6 +26,7 @@ use crate::{
     handover::IncomingTenants,
     memory::MemoryBudget,
     metrics::Counters,
+    pauses::PauseDetector,
     query_gate::QueryGate,
     table::{BoundedMap, Route, TenantTable},
     throttle::Throttle,
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub collected_tombstones: BoundedMap<Epoch>,
     /// When the latest of those collections started.
     pub last_tombstone_time: Mutex<Option<Duration>>,
+    pub pauses: Arc<PauseDetector>,
     pub shared_stream: SharedStream,
     pub unsettled: UnsettledTenants,
     pub incoming: IncomingTenants,
@@ -103,8 +105,10 @@ impl Node {
             bucket.clone(),
             transport.clone(),
         );
+        let cluster = cluster.await?;
+        let pauses = PauseDetector::new(runtime.clone(), options.min_pause);
         let node = Self(Arc::new(Shared {
-            cluster: cluster.await?,
+            cluster,
             log: Log::new(bucket, runtime.clone(), identity, options.log.clone()),
             tenant_context: TenantContext::new(runtime.clone(), cache.clone(), tenant_options),
             cache,
@@ -113,6 +117,7 @@ impl Node {
             incarnations: BoundedMap::default(),
             last_tombstone_time: Mutex::default(),
             collected_tombstones: BoundedMap::default(),
+            pauses,
             shared_stream: SharedStream::default(),
             unsettled: UnsettledTenants::default(),
             incoming: IncomingTenants::default(),
@@ -130,6 +135,7 @@ impl Node {
             transport,
             options,
         }));
+        runtime.spawn(node.0.pauses.clone().run_sampling());
         runtime.spawn(node.clone().run_maintenance());
         runtime.spawn(node.clone().run_failure_watcher());
         runtime.spawn(node.clone().run_collection());

@@ -46,6 +46,9 @@ pub struct NodeOptions {
     pub hold_timeout: Duration,
     /// How long the owner works on a commit before it answers `timeout`.
     pub commit_timeout: Duration,
+    /// After a pause of the process of this length, changes that waited through it are refused.
+    /// No client or proxy is expected to abandon a request sooner.
+    pub min_pause: Duration,
     /// Whether tenants move between healthy nodes to even out the load.
     pub is_rebalancing_enabled: bool,
     pub cluster: ClusterOptions,
@@ -69,6 +72,7 @@ impl Default for NodeOptions {
             max_open_tenant_count: 2000,
             hold_timeout: Duration::from_secs(8),
             commit_timeout: Duration::from_secs(20),
+            min_pause: Duration::from_secs(1),
             is_rebalancing_enabled: true,
             cluster: ClusterOptions::default(),
             log: LogOptions::default(),

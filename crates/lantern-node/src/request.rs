@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{ApiError, TenantName, TenantOperation};
+use lantern_api::{ApiError, ClockSample, RequestConditions, TenantName, TenantOperation};
 
 /// A request under `/v1/tenants/{tenant}`. Only the tenant's owner parses the body.
 #[derive(Clone, Debug)]
@@ -11,8 +11,16 @@ pub struct NodeRequest {
     pub tenant: TenantName,
     pub operation: TenantOperation,
     pub body: Bytes,
+    pub conditions: RequestConditions,
     /// Appears in the log lines of every node that handles the request.
     pub trace_id: u128,
+}
+
+impl NodeRequest {
+    /// Creates a request without conditions or a trace id.
+    pub fn new(tenant: TenantName, operation: TenantOperation, body: Bytes) -> Self {
+        Self { tenant, operation, body, conditions: RequestConditions::default(), trace_id: 0 }
+    }
 }
 
 /// The reply to a [`NodeRequest`].
@@ -24,11 +32,13 @@ pub struct NodeReply {
     pub body: Bytes,
     /// The URL of the owner, if the request reached it.
     pub owner: Option<Arc<str>>,
+    /// The owner's clock, for a query with `clock_echoes`.
+    pub clock: Option<ClockSample>,
 }
 
 impl From<ApiError> for NodeReply {
     fn from(error: ApiError) -> Self {
         let status = error.code.get_http_status();
-        Self { status, body: error.encode_response().into(), owner: None }
+        Self { status, body: error.encode_response().into(), owner: None, clock: None }
     }
 }

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use crate::{
     Node, NodeReply, NodeRequest,
     execution::has_commit_timeout,
+    fencing::create_incarnation_error,
     message::{Directive, Fence, Message, Step},
     table::Route,
 };
@@ -25,25 +26,33 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const FORWARD_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// Executes a request here or on the tenant's owner. It always ends with a reply.
-    pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
+    /// Executes a request that this node read at `arrival_time`, here or on the tenant's owner.
+    pub(crate) async fn deliver_request(
+        &self,
+        request: NodeRequest,
+        arrival_time: Duration,
+    ) -> NodeReply {
         let (mut first_step, mut incarnation) = (None, None);
         if let Some(open) = self.0.table.find_open(&request.tenant) {
+            incarnation = Some(open.tenant.get_log().get_incarnation());
+            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
+                return error.into();
+            }
             match self.execute_request(&open, &request).await {
                 Some(Step::Reply(reply)) => return reply,
                 step => first_step = step,
             }
-            incarnation = Some(open.tenant.get_log().get_incarnation());
         }
         let incarnation = incarnation.or_else(|| self.0.incarnations.find_value(&request.tenant));
-        let fence = create_fence(&request.operation, incarnation);
+        let fence = create_fence(&request, incarnation);
         // Boxing the rest keeps the future of the owner's path small.
-        Box::pin(self.route_request(request, fence, first_step)).await
+        Box::pin(self.route_request(request, arrival_time, fence, first_step)).await
     }
 
     async fn route_request(
         &self,
         request: NodeRequest,
+        arrival_time: Duration,
         mut fence: Fence,
         mut step: Option<Step>,
     ) -> NodeReply {
@@ -67,11 +76,10 @@ impl Node {
                     Some("no node can take it".to_owned())
                 }
                 Some(Step::Fenced(value)) => {
-                    if let Fence::Incarnation(_) = fence {
+                    if let Fence::Incarnation(expected) = fence {
                         self.0.incarnations.insert_value(&request.tenant, value);
-                        if is_outcome_unknown {
-                            let reason = "it was deleted and recreated during the request";
-                            break create_unavailable_error(&request.tenant, reason).into();
+                        if let Some(expected) = expected.filter(|_| is_outcome_unknown) {
+                            break create_incarnation_error(&request.tenant, expected).into();
                         }
                         fence = Fence::Incarnation(Some(value));
                     } else {
@@ -105,6 +113,10 @@ impl Node {
             else {
                 break create_unavailable_error(&request.tenant, "no node can take it").into();
             };
+            let incarnation = if let Fence::Incarnation(value) = fence { value } else { None };
+            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
+                break error.into();
+            }
             let directive = Directive { fence, ..directive };
             let result = if target.id == self.get_local().id {
                 Box::pin(self.serve_request(&request, directive)).await
@@ -122,6 +134,29 @@ impl Node {
             step = Some(result);
         };
         if is_outcome_unknown { mark_outcome_unknown(reply) } else { reply }
+    }
+
+    /// Fails if `request` may have waited through a pause, and could do harm if it was abandoned.
+    /// `incarnation` is the one that a commit is about to reach. Call this after every lookup: a
+    /// pause that follows it leaves the request with the values from before the pause.
+    pub(crate) fn refuse_late_copy(
+        &self,
+        request: &NodeRequest,
+        incarnation: Option<Epoch>,
+        arrival_time: Duration,
+    ) -> Result<(), ApiError> {
+        let is_harmful = match request.operation {
+            // The request id covers every copy, unless an earlier incarnation has its record.
+            TenantOperation::Commit | TenantOperation::Resolve => {
+                request.conditions.incarnation.is_none() && incarnation > Some(Epoch(1))
+            }
+            _ => has_effect(&request.operation),
+        };
+        if is_harmful && self.0.pauses.may_be_late(arrival_time) {
+            let message = "the node was paused, and the request may be older than the pause";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
     }
 
     /// Returns the node for the next attempt, and its role.
@@ -156,6 +191,7 @@ impl Node {
         let message = Message::Serve {
             tenant: request.tenant.clone(),
             operation: request.operation.clone(),
+            conditions: request.conditions.clone(),
             trace_id: request.trace_id,
             directive,
         };
@@ -200,18 +236,23 @@ fn mark_outcome_unknown(reply: NodeReply) -> NodeReply {
 /// Returns whether the operation changes what a client can read.
 fn has_effect(operation: &TenantOperation) -> bool {
     use TenantOperation::*;
-    matches!(operation, Commit | Resolve | PutSchema) || !is_repeatable(operation)
+    matches!(operation, Commit | Resolve | PutSchema | Delete | DropField { .. })
+        || !is_repeatable(operation)
 }
 
 /// Returns whether a second execution is harmless when the first may have taken effect.
 fn is_repeatable(operation: &TenantOperation) -> bool {
     use TenantOperation::*;
-    !matches!(operation, Delete | DropField { .. } | PinSnapshot | UnpinSnapshot { .. })
+    !matches!(operation, PinSnapshot | UnpinSnapshot { .. })
 }
 
-fn create_fence(operation: &TenantOperation, incarnation: Option<Epoch>) -> Fence {
-    match operation {
-        TenantOperation::Commit | TenantOperation::Resolve => Fence::Incarnation(incarnation),
+fn create_fence(request: &NodeRequest, incarnation: Option<Epoch>) -> Fence {
+    use TenantOperation::*;
+    match &request.operation {
+        operation if is_repeatable(operation) && request.conditions.incarnation.is_some() => {
+            Fence::Absent
+        }
+        Commit | Resolve => Fence::Incarnation(incarnation),
         operation if has_effect(operation) => Fence::Epoch(None),
         _ => Fence::Absent,
     }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, ErrorCode, Schema, TenantOperation};
+use lantern_api::{ErrorCode, Schema, TenantOperation};
 use lantern_cluster::{Health, PROBE_TAG, Peer};
 use lantern_log::StoredManifest;
 use tokio::time::timeout;
@@ -12,6 +12,7 @@ use crate::{
     Node, NodeReply, NodeRequest,
     acquisition::{Acquisition, Intent},
     execution::MAX_INLINE_BODY_BYTES,
+    fencing::answer_absent_tenant,
     message::{Directive, Message, Step, decode_message, encode_message},
 };
 
@@ -33,11 +34,15 @@ impl Node {
         }
         let Some((header, body)) = decode_message(&message) else { return Bytes::new() };
         match header {
-            Message::Serve { tenant, operation, trace_id, directive } => {
+            Message::Serve { tenant, operation, conditions, trace_id, directive } => {
                 let step = match self.reserve_request(&tenant, body.len()) {
                     Ok(_reservation) => {
-                        let request = NodeRequest { tenant, operation, body, trace_id };
-                        self.serve_request(&request, directive).await
+                        let request = NodeRequest { tenant, operation, body, conditions, trace_id };
+                        // The sender has fenced a commit already.
+                        match self.refuse_late_copy(&request, None, self.0.runtime.now()) {
+                            Ok(()) => self.serve_request(&request, directive).await,
+                            Err(error) => Step::Retry { reason: error.message },
+                        }
                     }
                     Err(error) => Step::Reply(error.into()),
                 };
@@ -120,9 +125,7 @@ impl Node {
             Acquisition::Opened(_) | Acquisition::Changed => None,
             // Only a manifest read that was issued after the request arrived is a read barrier.
             Acquisition::Absent(_) if !is_initiator && !is_later => None,
-            Acquisition::Absent(tombstone) => {
-                self.serve_absent_tenant(request, directive, tombstone).await
-            }
+            Acquisition::Absent(tombstone) => self.serve_absent_tenant(request, tombstone).await,
             Acquisition::OwnedBy(owner) if Some(owner.id) == directive.unusable_owner => {
                 self.relay_request(&owner, request, directive).await
             }
@@ -130,6 +133,12 @@ impl Node {
             Acquisition::Declined => Some(Step::Declined),
             Acquisition::Failed(error) if error.retryable => {
                 Some(Step::Retry { reason: error.message })
+            }
+            Acquisition::Failed(error)
+                if error.code == ErrorCode::Corruption
+                    && request.operation == TenantOperation::GetGeneration =>
+            {
+                Some(Step::Reply(self.read_damaged_generation(tenant).await))
             }
             Acquisition::Failed(error) => Some(Step::Reply(error.into())),
         }
@@ -162,22 +171,16 @@ impl Node {
     async fn serve_absent_tenant(
         &self,
         request: &NodeRequest,
-        directive: Directive,
         tombstone: Option<Arc<StoredManifest>>,
     ) -> Option<Step> {
         let tenant = &request.tenant;
-        if request.operation != TenantOperation::PutSchema {
-            let message = format!("tenant {tenant} does not exist");
-            return Some(Step::Reply(ApiError::new(ErrorCode::TenantNotFound, message).into()));
+        if let Some(reply) = answer_absent_tenant(request, tombstone.as_deref()) {
+            return Some(Step::Reply(reply));
         }
         let schema = match self.parse_body::<Schema>(request) {
             Ok((schema, _reservation)) => schema,
             Err(error) => return Some(Step::Reply(error.into())),
         };
-        let epoch = tombstone.as_ref().map(|manifest| manifest.epoch).unwrap_or_default();
-        if let Some(epoch) = directive.fence.find_mismatch(epoch, epoch) {
-            return Some(Step::Fenced(epoch));
-        }
         let intent = Intent { creation: Some((schema, tombstone)), ..Intent::default() };
         let (waiter, is_initiator) = self.start_acquisition(tenant, intent);
         if !is_initiator {

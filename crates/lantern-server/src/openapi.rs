@@ -41,6 +41,23 @@ fn describe_body(description: &str, content_type: &str, schema: Value) -> Value 
     json!({"description": description, "content": {content_type: {"schema": schema}}})
 }
 
+/// Returns the conditional headers that the tenant route `route_name` evaluates.
+fn describe_headers(route_name: &str) -> impl Iterator<Item = Value> {
+    let incarnation = ("Lantern-Incarnation", "integer", "Apply only to this incarnation");
+    let other_header = match route_name {
+        "put_tenant" | "drop_field" => Some((
+            "Lantern-Drop-Generation",
+            "integer",
+            "Skip fields dropped after this generation",
+        )),
+        "query" => Some(("Lantern-Clock", "string", "The client's estimates of the nodes' clocks")),
+        _ => None,
+    };
+    [incarnation].into_iter().chain(other_header).map(|(name, value_type, description)| {
+        json!({"name": name, "in": "header", "description": description, "schema": {"type": value_type}})
+    })
+}
+
 /// Returns the OpenAPI 3.1 document of the HTTP API.
 pub fn create_openapi_document() -> Value {
     let mut schemas = NamedSchemas::new();
@@ -69,7 +86,8 @@ pub fn create_openapi_document() -> Value {
             };
             json!({"name": name, "in": "path", "required": true, "schema": schema})
         };
-        operation["parameters"] = names.map(describe_parameter).collect();
+        operation["parameters"] =
+            names.map(describe_parameter).chain(describe_headers(route.name)).collect();
         if let Some(request) = route.request {
             let schema = request.register(&mut schemas);
             operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, schema);

@@ -5,7 +5,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::Response,
 };
-use lantern_api::ApiError;
+use lantern_api::{ApiError, CLOCK_HEADER};
 use lantern_node::NodeReply;
 use serde::Serialize;
 
@@ -29,6 +29,10 @@ pub(crate) fn convert_reply(reply: NodeReply) -> Response {
     let headers = response.headers_mut();
     if let Some(owner) = reply.owner.and_then(|owner| HeaderValue::from_str(&owner).ok()) {
         headers.insert("lantern-owner", owner);
+    }
+    if let Some(clock) = reply.clock {
+        let value = HeaderValue::try_from(clock.to_string()).expect("digits are a header value");
+        headers.insert(CLOCK_HEADER, value);
     }
     match reply.status {
         401 => headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),

@@ -16,7 +16,8 @@ use axum::{
 };
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lantern_api::{
-    ApiError, ErrorCode, TenantList, TenantName, abbreviate_text, limits::MAX_REQUEST_BYTES,
+    ApiError, ErrorCode, RequestConditions, TenantList, TenantName, abbreviate_text,
+    limits::MAX_REQUEST_BYTES,
 };
 use lantern_node::NodeRequest;
 use serde::Deserialize;
@@ -154,9 +155,11 @@ async fn execute_route(
             let tenant = TenantName::new(values.next().unwrap_or_default())?;
             claims.authorize(route.scope, Some(&tenant))?;
             let operation = (route.create_operation)(values.next().unwrap_or_default())?;
+            let find_header = |name| Some(request.headers.get(name)?.to_str().unwrap_or_default());
+            let conditions = RequestConditions::parse_headers(find_header)?;
             let reserve = |byte_count| state.node.reserve_request(&tenant, byte_count);
             let (body, _reservations) = read_body(body, MAX_REQUEST_BYTES, reserve).await?;
-            let request = NodeRequest { tenant, operation, body, trace_id };
+            let request = NodeRequest { tenant, operation, body, conditions, trace_id };
             Ok(convert_reply(state.node.handle_request(request).await))
         }
         Route::TenantList => {

@@ -57,6 +57,10 @@ define_routes! {
         (Schema) -> TenantDescription, |_| Ok(TenantOperation::PutSchema);
     "get_tenant": GET "", Read, "Describe a tenant",
         () -> TenantDescription, |_| Ok(TenantOperation::Describe);
+    "get_incarnation": GET "/incarnation", Write, "Look up the incarnation for commits",
+        () -> TenantIncarnation, |_| Ok(TenantOperation::GetIncarnation);
+    "get_generation": GET "/generation", Admin, "Look up the generation for one other change",
+        () -> TenantGeneration, |_| Ok(TenantOperation::GetGeneration);
     "delete_tenant": DELETE "", Admin, "Delete a tenant and its data",
         () -> PositionResponse, |_| Ok(TenantOperation::Delete);
     "drop_field": DELETE "/fields/{name}", Admin, "Drop a field and its values",

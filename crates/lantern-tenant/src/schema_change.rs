@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position, Schema};
+use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position, Schema, TenantGeneration};
 use lantern_query::count_matching_rows;
 use lantern_run::TenantSchema;
 
@@ -13,13 +13,17 @@ use crate::{
 };
 
 impl Engine {
-    pub async fn update_schema(self: &Arc<Self>, additions: &Schema) -> Result<Position> {
+    pub async fn update_schema(
+        self: &Arc<Self>,
+        additions: &Schema,
+        drop_generation: u64,
+    ) -> Result<Position> {
         // The first pass reads the bucket while commits go on, and settles a request that changes
         // nothing. The second finds what it needs in the cache.
-        let (mut position, mut result) = self.derive_schema(additions).await?;
+        let (mut position, mut result) = self.derive_schema(additions, drop_generation).await?;
         if matches!(result, Ok(Some(_))) {
             let exclusive_guard = self.append_gate.write().await;
-            (position, result) = self.derive_schema(additions).await?;
+            (position, result) = self.derive_schema(additions, drop_generation).await?;
             if let Ok(Some(schema)) = &result {
                 let record = encode_schema_record(schema);
                 position = self.append_record(&mut self.state.lock(), record, None)?;
@@ -28,10 +32,27 @@ impl Engine {
                 return Ok(position);
             }
         }
+        self.confirm_head(position).await?;
+        Ok(result.map(|_| position)?)
+    }
+
+    /// Waits until an answer from the head at `position` is both durable and not stale.
+    async fn confirm_head(&self, position: Position) -> Result<()> {
         let barrier = self.log.take_barrier();
         self.log.wait_confirmed(position).await?;
-        barrier.await?;
-        Ok(result.map(|_| position)?)
+        Ok(barrier.await?)
+    }
+
+    fn get_head_schema(&self) -> (Position, Arc<TenantSchema>) {
+        let state = self.state.lock();
+        (state.recent.get_head_position(), state.schema.clone())
+    }
+
+    pub async fn read_generation(&self) -> Result<TenantGeneration> {
+        let (position, schema) = self.get_head_schema();
+        self.confirm_head(position).await?;
+        let incarnation = self.log.get_incarnation();
+        Ok(TenantGeneration { incarnation, drop_generation: schema.get_drop_generation() })
     }
 
     /// Returns the head position, and the schema with `additions` or their conflict at that
@@ -39,15 +60,15 @@ impl Engine {
     async fn derive_schema(
         self: &Arc<Self>,
         additions: &Schema,
+        drop_generation: u64,
     ) -> Result<(Position, Result<Option<TenantSchema>, ApiError>)> {
-        let (position, schema) = {
-            let state = self.state.lock();
-            (state.recent.get_head_position(), state.schema.clone())
-        };
+        let (position, schema) = self.get_head_schema();
+        let additions = &remove_dropped_fields(additions, &schema, drop_generation);
         if schema.add_fields(additions).is_ok_and(|new_schema| new_schema == *schema) {
             return Ok((position, Ok(None)));
         }
         let (view, schema) = self.fork_head().await?;
+        let additions = &remove_dropped_fields(additions, &schema, drop_generation);
         let names = additions.vectors.keys().chain(additions.text.keys());
         for name in names.filter(|name| !schema.is_declared(name)) {
             let filter = Filter::Field { path: name.clone(), condition: Condition::Exists };
@@ -64,14 +85,39 @@ impl Engine {
         Ok((view.get_position(), new_schema.map(|new| (new != *schema).then_some(new))))
     }
 
-    pub async fn drop_field(self: &Arc<Self>, name: &str) -> Result<Position> {
-        let position = {
+    pub async fn drop_field(
+        self: &Arc<Self>,
+        name: &str,
+        drop_generation: u64,
+    ) -> Result<Position> {
+        let (position, is_repeated) = {
             let _shared_guard = self.append_gate.read().await;
             let mut state = self.state.lock();
-            let record = encode_schema_record(&state.schema.drop_field(name));
-            self.append_record(&mut state, record, None)?
+            if state.schema.get_fields_dropped_after(drop_generation).contains(&name) {
+                (state.schema_position, true)
+            } else {
+                let record = encode_schema_record(&state.schema.drop_field(name));
+                (self.append_record(&mut state, record, None)?, false)
+            }
         };
-        self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?;
+        match is_repeated {
+            true => self.confirm_head(position).await?,
+            false => self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?,
+        }
         Ok(position)
     }
+}
+
+/// A declaration that began before a drop of its field is ordered before that drop.
+fn remove_dropped_fields(
+    additions: &Schema,
+    schema: &TenantSchema,
+    drop_generation: u64,
+) -> Schema {
+    let mut additions = additions.clone();
+    for name in schema.get_fields_dropped_after(drop_generation) {
+        additions.vectors.remove(name);
+        additions.text.remove(name);
+    }
+    additions
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, ErrorCode, PinRequest, PinnedSnapshot, Position,
     QueryRequest, QueryResponse, RequestStatus, Schema, SnapshotList, TenantDescription,
-    check_limit, limits::MAX_ID_BYTES,
+    TenantGeneration, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
@@ -134,13 +134,35 @@ impl Tenant {
 
     /// Declares the fields of `additions` that are new, and returns a position that has them all.
     pub async fn update_schema(&self, additions: Schema) -> Result<Position> {
-        self.run_task(|engine| async move { engine.update_schema(&additions).await }).await
+        self.update_schema_once(additions, u64::MAX).await
+    }
+
+    /// Like [`Self::update_schema`], but skips the fields dropped after `drop_generation`.
+    pub async fn update_schema_once(
+        &self,
+        additions: Schema,
+        drop_generation: u64,
+    ) -> Result<Position> {
+        self.run_task(
+            |engine| async move { engine.update_schema(&additions, drop_generation).await },
+        )
+        .await
     }
 
     /// Removes the top-level field `name` from the schema and from every row.
     pub async fn drop_field(&self, name: &str) -> Result<Position> {
+        self.drop_field_once(name, u64::MAX).await
+    }
+
+    /// Like [`Self::drop_field`], but changes nothing if `name` was dropped after `drop_generation`.
+    pub async fn drop_field_once(&self, name: &str, drop_generation: u64) -> Result<Position> {
         check_limit("the length in bytes of the field name", name.len(), MAX_ID_BYTES)?;
-        self.engine.drop_field(name).await
+        self.engine.drop_field(name, drop_generation).await
+    }
+
+    /// Returns the present generation, linearizably. This reads no run.
+    pub async fn read_generation(&self) -> Result<TenantGeneration> {
+        self.engine.read_generation().await
     }
 
     /// Writes every confirmed record to runs, and returns the checkpoint position.

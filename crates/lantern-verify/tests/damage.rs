@@ -36,7 +36,7 @@ impl TestNode {
 
     async fn send_request(&self, tenant: &str, operation: TenantOperation, body: Value) -> Value {
         let (tenant, body) = (tenant.parse().unwrap(), body.to_string().into());
-        let request = NodeRequest { tenant, operation, body, trace_id: 0 };
+        let request = NodeRequest::new(tenant, operation, body);
         serde_json::from_slice(&self.node.handle_request(request).await.body).unwrap()
     }
 

@@ -339,7 +339,7 @@ impl SimulatedCluster {
         let instance = self.get_instance(node).ok_or(SendError::ConnectionRefused)?;
         let (tenant, body) = (tenant.clone(), Bytes::copy_from_slice(body));
         let request =
-            NodeRequest { tenant: tenant.clone(), operation: operation.clone(), body, trace_id };
+            NodeRequest { trace_id, ..NodeRequest::new(tenant.clone(), operation.clone(), body) };
         let (sender, receiver) = oneshot::channel();
         let task = instance.process.get_runtime().spawn(async move {
             let node = instance.wait_for_node().await;
@@ -355,7 +355,7 @@ impl SimulatedCluster {
             self.recorder.record_event(format_args!("reply {trace_id}: none"));
             return Err(SendError::Unanswered);
         };
-        let NodeReply { status, body, owner } = &reply;
+        let NodeReply { status, body, owner, .. } = &reply;
         let text = String::from_utf8_lossy(if *status == 200 {
             &body[..body.len().min(60)]
         } else {

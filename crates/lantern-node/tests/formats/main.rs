@@ -24,7 +24,7 @@ fn load_objects(store: &MemoryBucket, root: &Path, directory: &Path) {
 
 async fn send_request(node: &Node, tenant: &str, operation: TenantOperation, body: Value) -> Value {
     let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
-    let reply = node.handle_request(NodeRequest { tenant, operation, body, trace_id: 0 }).await;
+    let reply = node.handle_request(NodeRequest::new(tenant, operation, body)).await;
     serde_json::from_slice(&reply.body).unwrap()
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_api::{TenantName, TenantOperation};
+use lantern_api::{ClockSample, RequestConditions, TenantName, TenantOperation};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_cluster::MemoryNetwork;
 use lantern_node::{Layout, Node, NodeMetrics, NodeOptions, NodeRequest};
@@ -26,6 +26,7 @@ pub struct Reply {
     pub body: Value,
     /// The index of the owner.
     pub owner: Option<usize>,
+    pub clock: Option<ClockSample>,
 }
 
 #[derive(Clone)]
@@ -147,9 +148,20 @@ impl TestCluster {
         operation: TenantOperation,
         body: &Value,
     ) -> Option<Reply> {
+        self.send_conditional_request(index, tenant, operation, body, Default::default()).await
+    }
+
+    pub async fn send_conditional_request(
+        &self,
+        index: usize,
+        tenant: &str,
+        operation: TenantOperation,
+        body: &Value,
+        conditions: RequestConditions,
+    ) -> Option<Reply> {
         let TestNode { node, process, .. } = self.get_node(index);
         let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
-        let request = NodeRequest { tenant, operation, body, trace_id: 0 };
+        let request = NodeRequest { tenant, operation, body, conditions, trace_id: 0 };
         let (sender, receiver) = oneshot::channel();
         let _task = process.get_runtime().spawn(async move {
             sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
@@ -160,6 +172,7 @@ impl TestCluster {
         let reply = receiver.await.ok()?;
         Some(Reply {
             status: reply.status,
+            clock: reply.clock,
             body: serde_json::from_slice(&reply.body).unwrap(),
             owner: reply.owner.map(|address| address["node".len()..].parse().unwrap()),
         })

@@ -4,6 +4,7 @@ mod admission;
 mod caches;
 mod failures;
 mod harness;
+mod late_requests;
 mod placement;
 mod tenants;
 mod traffic;

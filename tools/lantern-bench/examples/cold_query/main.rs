@@ -82,7 +82,7 @@ impl Process {
 
     async fn send_request(&self, operation: TenantOperation, body: Vec<u8>) -> Result<Vec<u8>> {
         let tenant = TenantName::new("tenant")?;
-        let request = NodeRequest { tenant, operation, body: body.into(), trace_id: 0 };
+        let request = NodeRequest::new(tenant, operation, body.into());
         let reply = self.node.handle_request(request).await;
         ensure!(reply.status < 300, "{}", String::from_utf8_lossy(&reply.body));
         Ok(reply.body.to_vec())

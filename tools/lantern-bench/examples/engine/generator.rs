@@ -203,11 +203,6 @@ impl Generator {
         operation: TenantOperation,
         body: Vec<u8>,
     ) -> NodeRequest {
-        NodeRequest {
-            tenant: self.tenants[index].name.clone(),
-            operation,
-            body: body.into(),
-            trace_id: 0,
-        }
+        NodeRequest::new(self.tenants[index].name.clone(), operation, body.into())
     }
 }

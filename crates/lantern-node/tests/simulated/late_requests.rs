@@ -1,0 +1,182 @@
+//! Requests that arrive twice or late, and reads from an owner whose clock has stopped.
+
+use lantern_api::{
+    ClockEcho, Position, RequestConditions, TenantGeneration,
+    TenantOperation::{self, *},
+};
+use lantern_node::Layout;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::harness::*;
+
+const TENANT: &str = "library";
+
+/// Returns a cluster with one tenant, its owner and another node.
+async fn start_cluster() -> (TestCluster, usize, usize) {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    let owner = cluster.create_tenant(0, TENANT).await;
+    (cluster, owner, (owner + 1) % 3)
+}
+
+fn create_drop() -> TenantOperation {
+    DropField { name: "body".into() }
+}
+
+fn list_changes() -> [(TenantOperation, Value); 6] {
+    [
+        (Delete, json!({})),
+        (create_drop(), json!({})),
+        (PutSchema, json!({"text": {"title": {"language": "english"}}})),
+        (Commit, create_commit("erased")),
+        (Resolve, json!({"request_id": "erased"})),
+        (PinSnapshot, json!({})),
+    ]
+}
+
+impl TestCluster {
+    async fn look_up_generation(&self, index: usize) -> RequestConditions {
+        let reply = self.call_operation(index, TENANT, GetGeneration).await;
+        serde_json::from_value::<TenantGeneration>(reply.body).unwrap().into()
+    }
+
+    async fn send_copy(
+        &self,
+        index: usize,
+        (operation, body): (TenantOperation, Value),
+        conditions: &RequestConditions,
+    ) -> Reply {
+        let conditions = conditions.clone();
+        self.send_conditional_request(index, TENANT, operation, &body, conditions).await.unwrap()
+    }
+
+    /// Deletes and creates the tenant, commits one row, and returns its position.
+    async fn recreate_tenant(&self, index: usize) -> Value {
+        assert_eq!(self.call_operation(index, TENANT, Delete).await.status, 200);
+        self.create_tenant(index, TENANT).await;
+        self.commit_row(index, TENANT, "new").await.body["position"].clone()
+    }
+
+    async fn assert_unchanged(&self, index: usize, position: &Value) {
+        let description = self.call_operation(index, TENANT, Describe).await.body;
+        assert_eq!(&description["position"], position, "{description}");
+        let pins = self.call_operation(index, TENANT, ListSnapshots).await.body;
+        assert_eq!(pins["snapshots"], json!([]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_that_names_a_deleted_incarnation_leaves_the_new_one_alone() {
+    let (cluster, owner, _) = start_cluster().await;
+    let conditions = cluster.look_up_generation(owner).await;
+    let position = cluster.recreate_tenant(owner).await;
+    for index in 0..3 {
+        for change in list_changes() {
+            let error = &cluster.send_copy(index, change, &conditions).await.body["error"];
+            assert_eq!(error["code"], "tenant_not_found");
+            assert_eq!((&error["retryable"], &error["incarnation"]), (&json!(false), &json!(2)));
+        }
+    }
+    cluster.assert_unchanged(owner, &position).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_delete_has_the_first_reply_and_a_late_put_creates_nothing() {
+    let (cluster, owner, other) = start_cluster().await;
+    cluster.commit_row(owner, TENANT, "a").await;
+    let conditions = cluster.look_up_generation(other).await;
+    for index in [other, owner, other] {
+        let reply = cluster.send_copy(index, (Delete, json!({})), &conditions).await;
+        assert_eq!(reply.body, json!({"position": 1}));
+    }
+    assert_eq!(cluster.send_copy(other, (PutSchema, json!({})), &conditions).await.status, 404);
+    assert_eq!(cluster.call_operation(other, TENANT, Delete).await.status, 404);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_schema_changes_do_not_undo_later_ones_even_after_a_takeover() {
+    let (cluster, owner, other) = start_cluster().await;
+    let conditions = cluster.look_up_generation(other).await;
+    let drop_field = (create_drop(), json!({}));
+    assert_eq!(cluster.send_copy(other, drop_field.clone(), &conditions).await.status, 200);
+    let declaration = (PutSchema, json!({"text": {"body": {"language": "english"}}}));
+    assert_eq!(cluster.send_copy(other, declaration, &conditions).await.body["position"], 1);
+    let position = cluster.commit_row(other, TENANT, "a").await.body["position"].clone();
+    assert_eq!(cluster.send_copy(other, drop_field.clone(), &conditions).await.body["position"], 1);
+    cluster.call_operation(other, TENANT, Compact).await;
+    cluster.kill_node(owner);
+    assert_eq!(cluster.send_copy(other, drop_field, &conditions).await.status, 200);
+    cluster.assert_unchanged(other, &position).await;
+    assert_eq!(cluster.call_operation(other, TENANT, create_drop()).await.body["position"], 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconditional_change_that_waited_through_a_pause_does_nothing() {
+    for (is_owner_paused, stops_clock) in [(false, false), (true, false), (false, true)] {
+        for change in list_changes() {
+            // The pause begins before the request is read, or between any two of its steps.
+            for poll_count in 0..if stops_clock { 1 } else { 12 } {
+                let (cluster, owner, other) = start_cluster().await;
+                let (paused, live) = if is_owner_paused { (owner, other) } else { (other, owner) };
+                let process = cluster.get_node(paused).process;
+                match stops_clock {
+                    true => process.pause_with_stopped_clock(),
+                    false => process.pause_after_polls(poll_count),
+                }
+                let conditions = RequestConditions::default();
+                let late_copy = cluster.send_copy(paused, change.clone(), &conditions);
+                let (_, position) = tokio::join!(late_copy, async {
+                    sleep_seconds(15).await;
+                    let position = cluster.recreate_tenant(live).await;
+                    sleep_seconds(15).await;
+                    process.resume();
+                    position
+                });
+                sleep_seconds(10).await;
+                cluster.assert_unchanged(live, &position).await;
+                let reply = cluster.send_copy(paused, change.clone(), &conditions).await;
+                assert_eq!(reply.status, 200, "a new request: {reply:?}");
+                (0..3).for_each(|index| cluster.kill_node(index));
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoes_it() {
+    let (cluster, owner, other) = start_cluster().await;
+    let read_position = async |clock_echoes| {
+        let query = (Query, json!({"min_position": 0, "queries": [{"type": "count"}]}));
+        let conditions = RequestConditions { clock_echoes, ..Default::default() };
+        let reply = cluster.send_copy(owner, query, &conditions).await;
+        (Position(reply.body["position"].as_u64().unwrap()), reply.clock)
+    };
+    let send_time = Instant::now();
+    let sample = read_position(Some(Vec::new())).await.1.unwrap();
+    let create_echoes = || {
+        let (sample_ms, elapsed_ms) = (sample.sample_ms?, send_time.elapsed().as_millis() as u64);
+        Some(vec![ClockEcho { node_id: sample.node_id, sample_ms, elapsed_ms }])
+    };
+    let start_time = Instant::now();
+    let (_, clock) = read_position(create_echoes()).await;
+    assert!(start_time.elapsed().is_zero() && clock.unwrap().sample_ms.is_none(), "a leased read");
+
+    let process = cluster.get_node(owner).process;
+    process.pause_with_stopped_clock();
+    // No message tells it of the takeover.
+    cluster.network.isolate_address(&get_address(owner));
+    sleep_seconds(10).await;
+    assert_eq!(cluster.commit_row(other, TENANT, "a").await.body["position"], 1);
+    let (without_header, with_sample, without_sample, ()) = tokio::join!(
+        read_position(None),
+        read_position(create_echoes()),
+        read_position(Some(Vec::new())),
+        async {
+            process.resume();
+            sleep_seconds(1).await;
+            cluster.network.heal_partitions();
+        },
+    );
+    assert_eq!(without_header.0, Position(0), "the owner's own clock shows a valid lease");
+    assert_eq!((with_sample.0, without_sample.0), (Position(1), Position(1)));
+}
