@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use lantern_api::Position;
+use lantern_api::{Position, check_format_version};
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, verify_block};
 use lantern_run::{
@@ -20,6 +20,8 @@ use crate::stored_marks::{self, StoredMarks};
 use crate::{PartId, Snapshot};
 
 const FORMAT_VERSION: u8 = 2;
+/// What errors name in place of an object key.
+const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
 const MAX_INLINE_MARK_BYTES: usize = 64 << 10;
 
@@ -170,8 +172,10 @@ pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
         errors.extend(match bucket.get(&key, Priority::Background).await {
             Err(error) => Some(error.into()),
             Ok(None) => Some(RunError::NotFound { key }),
-            Ok(Some(object)) => (verify_block(object.bytes).is_none())
-                .then_some(RunError::Corrupt { key, cause: DecodeError("wrong checksum") }),
+            Ok(Some(object)) => match verify_block(object.bytes) {
+                Some(payload) => stored_marks::decode_object(&key, &payload).err(),
+                None => Some(RunError::Corrupt { key, cause: DecodeError("wrong checksum") }),
+            },
         });
     }
     errors
@@ -185,7 +189,11 @@ fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
             .into(),
         [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?,
-        _ => return Err(report_corruption(DecodeError("unknown format version"))),
+        [version, ..] => {
+            check_format_version("snapshot state", *version, FORMAT_VERSION)
+                .map_err(|cause| RunError::NewerFormat { key: STATE_KEY.to_owned(), cause })?;
+            return Err(report_corruption(DecodeError("invalid format version")));
+        }
     };
     let is_consistent = |run: &StoredRun| {
         let summary = &run.reference.summary;
@@ -201,5 +209,5 @@ fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
 }
 
 fn report_corruption(cause: DecodeError) -> RunError {
-    RunError::Corrupt { key: "(checkpoint state)".to_owned(), cause }
+    RunError::Corrupt { key: STATE_KEY.to_owned(), cause }
 }

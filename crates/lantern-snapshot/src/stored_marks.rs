@@ -9,7 +9,7 @@
 use futures::future::try_join_all;
 use lantern_cache::{BlockRange, ObjectHandle, ReadOptions, finish_block};
 use lantern_index::codec::{DecodeError, Reader, write_bytes};
-use lantern_run::{DeadEdges, QUERY_READ_OPTIONS, RunError};
+use lantern_run::{DeadEdges, QUERY_READ_OPTIONS, RunError, strip_object_prefix};
 use roaring::RoaringBitmap;
 use tokio::sync::OnceCell;
 
@@ -46,7 +46,7 @@ impl StoredMarks {
             // Whoever needs the marks needs the headers next, and reports a failure to read them.
             let (payload, _) = futures::join!(read, snapshot.prefetch_run_headers());
             let mut parts = snapshot.0.parts.clone();
-            decode_object(&payload?, &mut parts)
+            decode_marks(decode_object(self.get_key(), &payload?)?, &mut parts)
                 .map_err(|cause| RunError::Corrupt { key: self.get_key().to_owned(), cause })?;
             Ok(parts)
         };
@@ -80,9 +80,9 @@ pub(crate) fn encode_object(marks: &[u8]) -> Vec<u8> {
     object
 }
 
-pub(crate) fn decode_object(payload: &[u8], parts: &mut [Part]) -> Result<(), DecodeError> {
-    let marks = payload.strip_prefix(OBJECT_PREFIX);
-    decode_marks(marks.ok_or(DecodeError("unknown magic number or format version"))?, parts)
+/// Returns the marks in the verified `payload` of the object `key`.
+pub(crate) fn decode_object<'a>(key: &str, payload: &'a [u8]) -> Result<&'a [u8], RunError> {
+    strip_object_prefix("dead marks", OBJECT_PREFIX, key, payload)
 }
 
 /// Sets the marks of `parts`, which must have their dead row counts already.
@@ -123,5 +123,20 @@ fn decode_bitmap(reader: &mut Reader, ordinal_count: u32) -> Result<RoaringBitma
     match bitmap.max().is_none_or(|ordinal| ordinal < ordinal_count) {
         true => Ok(bitmap),
         false => Err(DecodeError("dead mark exceeds the entry count of its run")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn newer_object_is_not_corrupt() {
+        assert_eq!(decode_object("key", b"LMRK\x01\0\0\0marks").unwrap(), b"marks");
+        assert!(matches!(
+            decode_object("key", b"LMRK\x02\0\0\0"),
+            Err(RunError::NewerFormat { .. })
+        ));
+        assert!(matches!(decode_object("key", b"LRUN\x02\0\0\0"), Err(RunError::Corrupt { .. })));
     }
 }

@@ -16,12 +16,13 @@
 //! blob    = length:u32 byte*
 //! ```
 //!
-//! The segment that holds a record has the magic number and the checksum.
+//! The segment that holds a record has the magic number and the checksum. The first byte serves as
+//! the version: any change to this grammar takes the next number.
 
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Epoch, ErrorCode, Position};
+use lantern_api::{ApiError, Epoch, ErrorCode, Position, check_format_version};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use lantern_run::{Edge, FieldId, RequestRecord, Row, RowVectors, TenantSchema, TenantSchemaV1};
 use lantern_snapshot::{Change, Effect};
@@ -32,6 +33,7 @@ use crate::fingerprint::Fingerprint;
 const REQUEST_RECORD: u8 = 1;
 const SCHEMA_V1_RECORD: u8 = 2;
 const SCHEMA_RECORD: u8 = 3;
+const MAX_RECORD_TYPE: u8 = SCHEMA_RECORD;
 const END_OF_LIST: u8 = 0;
 const PUT_ROW: u8 = 1;
 const DELETE_ROW: u8 = 2;
@@ -226,7 +228,7 @@ pub(crate) fn decode_record(position: Position, record: &Bytes) -> Result<Change
         let request = Some(RequestRecord { id, fingerprint, position, outcome });
         Ok(Change { position, effects, request })
     };
-    decode().map_err(|cause| report_corrupt_record(position, cause))
+    decode().map_err(|cause| report_undecodable_record(position, record, cause))
 }
 
 /// Checks that the log record at `position` can be replayed.
@@ -234,6 +236,18 @@ pub fn verify_record(position: Position, record: &Bytes) -> Result<(), ApiError>
     let request = decode_record(position, record)?.request;
     let outcome = request.map(|request| RequestOutcome::decode(&request.outcome)).transpose();
     outcome.map(drop).map_err(|cause| report_corrupt_record(position, cause))
+}
+
+pub(crate) fn report_undecodable_record(
+    position: Position,
+    record: &[u8],
+    cause: DecodeError,
+) -> ApiError {
+    match check_format_version("log record", record.first().copied().unwrap_or(0), MAX_RECORD_TYPE)
+    {
+        Ok(()) => report_corrupt_record(position, cause),
+        Err(newer) => ApiError::from(newer).with_location(format_args!("position {position}")),
+    }
 }
 
 pub(crate) fn report_corrupt_record(position: Position, cause: DecodeError) -> ApiError {
@@ -338,8 +352,10 @@ mod tests {
                 let mut bytes = record.to_vec();
                 bytes[index % record.len()] = byte;
                 bytes.truncate(length);
+                let is_newer = bytes.first().is_some_and(|byte| *byte > MAX_RECORD_TYPE);
+                let expected_code = if is_newer { ErrorCode::NewerFormat } else { ErrorCode::Corruption };
                 if let Err(error) = verify_record(Position(1), &bytes.into()) {
-                    prop_assert_eq!(error.code, ErrorCode::Corruption);
+                    prop_assert_eq!(error.code, expected_code);
                 }
             }
         }

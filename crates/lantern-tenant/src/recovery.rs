@@ -25,7 +25,7 @@ use crate::{
     objects::ObjectRegistry,
     pins::Pin,
     recent::RecentRecords,
-    record::report_corrupt_record,
+    record::report_undecodable_record,
 };
 
 /// The parts of an [`Engine`] that do not depend on its log.
@@ -172,7 +172,7 @@ impl RestoredState {
         };
         for (position, record) in records {
             (state.advance_head(record.clone(), None))
-                .map_err(|cause| report_corrupt_record(*position, cause))?;
+                .map_err(|cause| report_undecodable_record(*position, record, cause))?;
         }
         Ok(Self { context: context.clone(), objects, checkpoint, state })
     }

@@ -23,7 +23,7 @@ pub use reference::RunReference;
 pub use run::{QUERY_READ_OPTIONS, Run, RunStore};
 pub use stream::BlockStream;
 pub(crate) use stream::count_blocks_within;
-pub use verify::verify_run;
+pub use verify::{strip_object_prefix, verify_run};
 pub use writer::{Destination, RunWriter};
 
 /// The magic number and the format version.
