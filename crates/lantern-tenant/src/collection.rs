@@ -3,34 +3,40 @@
 //! A crash or a failed build leaves such orphans. Listings only propose candidates: whether one
 //! is deleted depends on its epoch and on a manifest that this process has read or written.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
 
 use crate::{
     TenantContext,
-    engine::{Engine, Job},
+    engine::{Engine, Job, State},
 };
 
 fn format_object_prefix(tenant: &TenantName) -> String {
     format!("runs/{tenant}/")
 }
 
+/// Returns the key from [`Engine::create_object_key`] that a build has derived `key` from.
+fn strip_key_suffix(key: &str) -> &str {
+    let name_offset = key.rfind('/').unwrap_or(0);
+    key[name_offset..].find('.').map_or(key, |offset| &key[..name_offset + offset])
+}
+
 impl TenantContext {
-    /// Lists the objects of `tenant` whose epoch is at most `max_epoch`, each with its epoch.
+    /// Lists the objects of `tenant` whose epoch is at most `max_epoch`.
     async fn list_objects(
         &self,
         tenant: &TenantName,
         max_epoch: Epoch,
-    ) -> Result<Vec<(Epoch, String)>, BucketError> {
+    ) -> Result<Vec<String>, BucketError> {
         let prefix = format_object_prefix(tenant);
         let objects = self.store.cache.get_bucket().list(&prefix, Priority::Background).await?;
         let objects = objects.into_iter().filter_map(|object| {
             let (epoch, _) = object.key.strip_prefix(&prefix)?.split_once('-')?;
             Some((Epoch(epoch.parse().ok()?), object.key))
         });
-        Ok(objects.filter(|(epoch, _)| *epoch <= max_epoch).collect())
+        Ok(objects.filter(|(epoch, _)| *epoch <= max_epoch).map(|(_, key)| key).collect())
     }
 
     /// Deletes the objects of `tenant` up to `epoch` from the bucket and from this node's cache, in
@@ -44,7 +50,7 @@ impl TenantContext {
             for delay in [Duration::ZERO, delay, 4 * delay] {
                 tokio::time::sleep(delay).await;
                 match context.list_objects(&tenant, epoch).await {
-                    Ok(objects) => objects.into_iter().for_each(|(_, key)| {
+                    Ok(objects) => objects.into_iter().for_each(|key| {
                         let _ = context.deletion_queue.send(key);
                     }),
                     Err(error) => {
@@ -63,9 +69,20 @@ impl Engine {
         format!("{prefix}{}-{:016x}", self.log.get_epoch(), self.get_runtime().random_u64())
     }
 
-    /// Deletes the tenant's orphans after a delay, unless that is scheduled already.
+    /// Deletes the tenant's present orphans after a delay.
     pub fn start_orphan_collection(self: &Arc<Self>) {
-        self.start_job(&mut self.state.lock(), Job::OrphanCollection, |engine| async move {
+        let mut state = self.state.lock();
+        state.needs_orphan_collection = true;
+        self.start_pending_orphan_collection(&mut state);
+    }
+
+    /// A pass that is running may list too early for a later request, so another one follows it.
+    pub fn start_pending_orphan_collection(self: &Arc<Self>, state: &mut State) {
+        if !state.needs_orphan_collection {
+            return;
+        }
+        self.start_job(state, Job::OrphanCollection, |engine| async move {
+            engine.state.lock().needs_orphan_collection = false;
             let (tenant, epoch) = (engine.log.get_tenant(), engine.log.get_epoch());
             // The jitter spreads the listings of tenants that were taken over together.
             let factor = 1.0 + engine.get_runtime().random_fraction() / 2.0;
@@ -78,15 +95,14 @@ impl Engine {
                 }
             };
 
+            // No checkpoint is being built under this lock. Every other object that a manifest names
+            // or may come to name is held, and a running merge holds the key of its first object.
             let checkpoint = engine.checkpoint.lock().await;
-            // An object of this epoch may belong to a build that is running or not published yet.
-            // After a manifest write with an unknown outcome, `linked_objects` may be out of date.
-            let is_epoch_settled = engine.merge_gate.try_write().is_ok()
-                && checkpoint.new_objects.is_empty()
-                && !engine.log.is_deposed();
-            let candidates = (objects.into_iter())
-                .filter(|(object_epoch, _)| *object_epoch < epoch || is_epoch_settled);
-            let candidates = engine.objects.hold_objects(candidates.map(|(_, key)| key));
+            let held_keys = BTreeSet::from_iter(engine.objects.list_keys());
+            let candidates = (objects.into_iter()).filter(|key| {
+                !held_keys.contains(key) && !held_keys.contains(strip_key_suffix(key))
+            });
+            let candidates = engine.objects.hold_objects(candidates);
             candidates.unlink_except(&checkpoint.linked_objects);
             Ok(())
         });

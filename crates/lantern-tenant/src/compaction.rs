@@ -241,7 +241,10 @@ impl Engine {
 
     /// Merges the reserved runs `part_ids` of a checkpoint's `view`, and installs the result.
     async fn merge_runs(self: &Arc<Self>, view: View, part_ids: Vec<PartId>) -> Result<()> {
-        let destination = self.create_destination(Priority::Background);
+        let key = self.create_object_key();
+        // This keeps the orphan collection away from the output.
+        let _output = self.objects.hold_objects([&key]);
+        let destination = Destination::Bucket { key, priority: Priority::Background };
         let merges = [self.merge_parts(&view, part_ids, destination).await?];
         drop(view);
         let mut checkpoint = self.checkpoint.lock().await;

@@ -97,6 +97,7 @@ pub(crate) struct State {
     pub query_count: u64,
     pub memtable: MemoryCharge,
     pub indexes: MemoryCharge,
+    pub needs_orphan_collection: bool,
     pub is_job_running: [bool; 5],
 }
 
@@ -231,8 +232,11 @@ impl Engine {
             }
             let mut state = engine.state.lock();
             state.is_job_running[job as usize] = false;
-            if matches!(job, Job::Expiry) && !engine.cancellation.is_cancelled() {
-                engine.start_expiry(&mut state);
+            match job {
+                _ if engine.cancellation.is_cancelled() => {}
+                Job::Expiry => engine.start_expiry(&mut state),
+                Job::OrphanCollection => engine.start_pending_orphan_collection(&mut state),
+                _ => {}
             }
         });
     }

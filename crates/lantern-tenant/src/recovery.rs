@@ -167,6 +167,7 @@ impl RestoredState {
             query_count: 0,
             memtable: MemoryCharge::new(&context.counters.memtable_bytes),
             indexes: MemoryCharge::new(&context.counters.index_bytes),
+            needs_orphan_collection: false,
             is_job_running: Default::default(),
             view,
         };

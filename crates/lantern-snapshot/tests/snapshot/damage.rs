@@ -84,7 +84,10 @@ proptest! {
                 Ok(snapshot) => read_and_merge(&fixture, &snapshot).await,
                 Err(error) => Err(error),
             };
-            let is_rejected = matches!(result, Err(RunError::Corrupt { .. } | RunError::NotFound { .. }));
+            let is_rejected = match state[0] > sample.state[0] {
+                true => matches!(result, Err(RunError::NewerFormat { .. })),
+                false => matches!(result, Err(RunError::Corrupt { .. } | RunError::NotFound { .. })),
+            };
             assert!(result.is_ok() || is_rejected, "{result:?}");
         });
     }

@@ -172,3 +172,49 @@ async fn deletion_removes_every_run_but_none_of_a_recreated_tenant() {
     sleep_seconds(900).await;
     assert!(matches!(&owner.list_run_keys()[..], [key] if key.starts_with("runs/lab/2-")));
 }
+
+/// Returns the key of an object that a failed build of the present epoch could have left.
+fn create_orphan(owner: &Owner, name: &str) -> String {
+    let key = format!("runs/lab/1-{name}");
+    owner.client.overwrite_object(&key, Some("erased text".into()));
+    key
+}
+
+#[tokio::test(start_paused = true)]
+async fn orphans_are_deleted_during_a_merge_and_its_output_is_not() {
+    for delay_ms in (1..300).step_by(7) {
+        let orphan_collection_delay = Duration::from_millis(delay_ms);
+        let options = TenantOptions {
+            orphan_collection_delay,
+            max_inline_merge_bytes: 0,
+            initial_merge_delay: Duration::ZERO,
+            ..Default::default()
+        };
+        let owner = Owner::create_with(options).await;
+        owner.write_rows(20, 1).await;
+        let orphan_key = create_orphan(&owner, "orphan");
+        owner.tenant.compact().await.unwrap();
+        for revision in 2..6 {
+            owner.write_rows(19, revision).await;
+            owner.tenant.checkpoint().await.unwrap();
+        }
+        sleep_seconds(60).await;
+        assert!(owner.context.get_metrics().merge_count > 0);
+        assert!(!owner.list_run_keys().contains(&orphan_key), "delay_ms is {delay_ms}");
+        assert_eq!(owner.take_over().await.count_rows(json!({"revision": 1})).await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn orphan_collection_that_is_requested_during_a_pass_follows_it() {
+    let owner = Owner::create().await;
+    owner.write_rows(5, 1).await;
+    owner.tenant.compact().await.unwrap();
+    sleep_seconds(110).await;
+    owner.tenant.compact().await.unwrap();
+    // An upload from before the second request appears after the first pass has listed.
+    sleep_seconds(80).await;
+    let orphan_key = create_orphan(&owner, "late");
+    sleep_seconds(300).await;
+    assert!(!owner.list_run_keys().contains(&orphan_key));
+}
