@@ -8,14 +8,18 @@ use encoding_rs::Encoding;
 use lantern_api::{Schema, TextField, Validate, VectorField, parse_request};
 use serde::de::DeserializeOwned;
 
-use crate::source::ColumnType;
+use crate::{
+    file_type::Format,
+    source::{ColumnType, Quoting},
+};
 
 /// What to import, and how to read it.
 #[derive(Args, Clone, Debug)]
 pub struct ImportArguments {
-    /// The file, or - for standard input. A record with `id` is a row; one with `source`, `label`
-    /// and `target` is an edge. The other keys are its fields
-    pub(crate) file: PathBuf,
+    /// Files, directories of shards, or - for standard input. A record with `id` is a row; one with
+    /// `source`, `label` and `target` is an edge. The other keys are its fields
+    #[arg(required = true, value_name = "PATH")]
+    pub(crate) paths: Vec<PathBuf>,
     /// The format [default: from the file's extension, or jsonl]
     #[arg(long)]
     pub(crate) format: Option<Format>,
@@ -31,13 +35,19 @@ pub struct ImportArguments {
     /// The key that names a row
     #[arg(long, value_name = "KEY", default_value = "id")]
     pub(crate) id_key: String,
+    /// Give each row without an id one that is derived from its file name, line and fields
+    #[arg(long)]
+    pub(crate) generate_ids: bool,
     /// The label of edges that have none
     #[arg(long)]
     pub(crate) label: Option<String>,
-    /// The type of a CSV column, instead of the inferred one; can be repeated. TYPE is string,
-    /// number, decimal-comma, boolean, json, date-dmy or date-mdy
+    /// The type of a CSV or Parquet column; can be repeated. TYPE is string, number, decimal-comma,
+    /// boolean, date-dmy, date-mdy, json, python, string-array, number-array, boolean-array, hex or skip
     #[arg(long, value_name = "NAME=TYPE", value_parser = parse_column_type)]
     pub(crate) column_type: Vec<(String, ColumnType)>,
+    /// How CSV cells are quoted [default: double; detected in a tab-separated file]
+    #[arg(long)]
+    pub(crate) quoting: Option<Quoting>,
     /// The encoding of a file without a byte-order mark, such as windows-1252 [default: UTF-8]
     #[arg(long, value_parser = parse_encoding)]
     pub(crate) encoding: Option<&'static Encoding>,
@@ -52,23 +62,11 @@ pub struct ImportArguments {
     pub(crate) concurrency: NonZeroUsize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub(crate) enum Format {
-    /// One object on each line, a JSON array of objects, or the output of `lantern export`
-    Jsonl,
-    /// Separated by commas, semicolons, tabs or vertical bars
-    Csv,
-    Parquet,
-}
-
 impl ImportArguments {
-    pub(crate) fn get_format(&self) -> Format {
-        let extension = self.file.extension().unwrap_or_default().to_ascii_lowercase();
-        self.format.unwrap_or(match extension.to_str() {
-            Some("csv" | "tsv" | "txt") => Format::Csv,
-            Some("parquet" | "pq") => Format::Parquet,
-            _ => Format::Jsonl,
-        })
+    /// Returns whether `--text` or `--vector` declares the field `name`.
+    pub(crate) fn has_field_flag(&self, name: &str) -> bool {
+        self.text.iter().any(|(text_name, _)| text_name == name)
+            || self.vector.iter().any(|(vector_name, _)| vector_name == name)
     }
 
     /// Returns the fields that `--schema`, `--text` and `--vector` declare.

@@ -10,10 +10,11 @@ use lantern_api::{
     limits::{MAX_ID_BYTES, MAX_ROW_BYTES},
 };
 use serde_json::Value;
+use twox_hash::XxHash3_128;
 
 use crate::{
     ImportArguments,
-    source::{Chunk, Location, Record},
+    source::{Chunk, Dataset, InputFile, Location, Record, parse_vector},
 };
 
 pub(crate) const EDGE_KEYS: [&str; 3] = ["source", "label", "target"];
@@ -23,6 +24,7 @@ pub(crate) const EDGE_KEYS: [&str; 3] = ["source", "label", "target"];
 pub(crate) struct Batch {
     pub(crate) request_id: String,
     pub(crate) body: Bytes,
+    pub(crate) file_name: String,
     /// The location of each operation.
     pub(crate) locations: Vec<Location>,
     /// The hash of each row id and edge, by which two batches that write one of them are ordered.
@@ -38,22 +40,27 @@ pub(crate) struct Batch {
 pub(crate) fn build_batch(
     chunk: Chunk,
     request_id: String,
-    arguments: &ImportArguments,
-    schema: &Schema,
+    file: &InputFile,
+    dataset: &Dataset,
 ) -> Batch {
-    let mut batch = Batch { request_id, progress: chunk.progress, ..Batch::default() };
+    let mut batch = Batch {
+        request_id,
+        file_name: file.name.clone(),
+        progress: chunk.progress,
+        ..Batch::default()
+    };
     let mut operations = Vec::new();
     for (location, record) in (chunk.parse_records)() {
-        match record.and_then(|record| convert_record(record, arguments, schema)) {
+        match record.and_then(|record| convert_record(record, file, location, dataset)) {
             Ok((operation, key_hash)) => {
                 batch.locations.push(location);
                 batch.key_hashes.push(key_hash);
                 batch.edge_count += usize::from(matches!(operation, Operation::UpsertEdge(_)));
                 operations.push(operation);
             }
-            Err(error) => batch.errors.push(error.context(location)),
+            Err(error) => batch.errors.push(error.context(location).context(file.name.clone())),
         }
-        if !batch.errors.is_empty() && !arguments.skip_invalid {
+        if !batch.errors.is_empty() && !dataset.arguments.skip_invalid {
             break;
         }
     }
@@ -67,14 +74,21 @@ pub(crate) fn build_batch(
 }
 
 /// Makes the checks that a node would make, so that one record cannot abort a whole commit.
-fn convert_record(
+pub(crate) fn convert_record(
     record: Record,
-    arguments: &ImportArguments,
-    schema: &Schema,
+    file: &InputFile,
+    location: Location,
+    dataset: &Dataset,
 ) -> Result<(Operation, u64)> {
+    let Dataset { arguments, schema, .. } = dataset;
+    // A repeated import overwrites its own rows, and equal records on two lines stay two rows.
+    let generate_id = |fields: &Fields| {
+        let identity = serde_json::to_vec(&(&file.shard_name, location.to_string(), fields));
+        format!("{:032x}", XxHash3_128::oneshot(&identity.expect("fields have only string keys")))
+    };
     let mut operation = match record {
         Record::Operation(operation) => operation,
-        Record::Flat(fields) => convert_flat_record(fields, arguments, schema)?,
+        Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
     };
     let (key, row_bytes) = match &mut operation {
         Operation::Upsert(Upsert { id, fields }) => (vec![&*id], prepare_fields(fields, schema)?),
@@ -94,8 +108,15 @@ fn convert_flat_record(
     mut fields: Fields,
     arguments: &ImportArguments,
     schema: &Schema,
+    generate_id: impl FnOnce(&Fields) -> String,
 ) -> Result<Operation> {
-    if let Some(id) = take_id(&mut fields, &arguments.id_key)? {
+    let id = take_id(&mut fields, &arguments.id_key)?;
+    let has_edge_key = |key: &&str| {
+        (*key == "label" && arguments.label.is_some())
+            || fields.iter().any(|(name, value)| name.eq_ignore_ascii_case(key) && !value.is_null())
+    };
+    let needs_id = arguments.generate_ids && !EDGE_KEYS.iter().all(has_edge_key);
+    if let Some(id) = id.or_else(|| needs_id.then(|| generate_id(&fields))) {
         // Data frames write null for a missing vector or text.
         let is_declared =
             |name: &String| schema.vectors.contains_key(name) || schema.text.contains_key(name);
@@ -107,7 +128,7 @@ fn convert_flat_record(
     let (Some(source), Some(target)) = (source?, target?) else {
         bail!(
             "the record has no value for {:?}, nor for both \"source\" and \"target\"; its keys are \
-             {key_names}",
+             {key_names}; name the id with --id-key, or pass --generate-ids",
             arguments.id_key
         );
     };
@@ -139,6 +160,15 @@ fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
     let mut row_bytes = 0;
     for (name, value) in fields {
         if let Some(field) = schema.vectors.get(name) {
+            if let Some(text) = value.as_str().filter(|text| is_number_list(text)) {
+                *value = parse_vector(text).with_context(|| {
+                    let text = abbreviate_text(text);
+                    format!(
+                        "vector field {name:?}: {text:?} is not a list of finite numbers; if NumPy \
+                         abbreviated it with \"...\", write the file again after .tolist()"
+                    )
+                })?;
+            }
             let mut vector_bytes = Vec::new();
             field.append_vector(name, value, &mut vector_bytes)?;
             row_bytes += vector_bytes.len();
@@ -153,4 +183,9 @@ fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
         row_bytes += name.len() + value.as_str().map_or_else(|| value.to_string().len(), str::len);
     }
     Ok(row_bytes)
+}
+
+/// Tells a list of numbers from base64 by a bracket, sign, point or separator in its first number.
+fn is_number_list(text: &str) -> bool {
+    text.bytes().take(32).any(|byte| b"[{(-., ".contains(&byte))
 }

@@ -3,13 +3,9 @@
 //! The output is JSON Lines: a header with the schema, one `upsert` or `upsert_edge` operation on
 //! each line, and a trailer with their count, by which an import detects a truncated file.
 
-use std::{
-    io::{self, BufWriter, Write},
-    path::PathBuf,
-};
+use std::io::{self, BufWriter, Write};
 
-use anyhow::{Context, Result, ensure};
-use clap::Args;
+use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use lantern_api::{
     EdgesQuery, Operation, Position, Query, QueryRequest, QueryResult, ScanQuery, Schema,
@@ -23,13 +19,6 @@ pub(crate) const EXPORT_FORMAT_VERSION: u32 = 1;
 /// How long the snapshot of an export that crashed keeps its data in the bucket.
 const SNAPSHOT_TTL_SECONDS: u64 = 24 * 3600;
 const ROW_PAGE_SIZE: usize = 2000;
-
-/// Where to write an export.
-#[derive(Args, Clone, Debug)]
-pub struct ExportArguments {
-    /// The output file, which is replaced only by a complete export [default: standard output]
-    file: Option<PathBuf>,
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportHeader {
@@ -46,25 +35,8 @@ pub(crate) struct ExportTrailer {
     pub(crate) record_count: u64,
 }
 
-/// Writes the schema, rows, vectors and edges of `tenant`, read from a pinned snapshot.
-pub async fn export_tenant(tenant: TenantClient, arguments: ExportArguments) -> Result<()> {
-    let Some(path) = arguments.file.filter(|path| path != "-") else {
-        return export_snapshot(&tenant, io::stdout()).await;
-    };
-    let describe_failure = || format!("cannot write {}", path.display());
-    if path.exists() && !path.is_file() {
-        let device = std::fs::File::create(&path).with_context(describe_failure)?;
-        return export_snapshot(&tenant, device).await;
-    }
-    let absolute_path = std::path::absolute(&path)?;
-    let mut file = tempfile::NamedTempFile::new_in(absolute_path.parent().unwrap_or(&path))
-        .with_context(describe_failure)?;
-    export_snapshot(&tenant, &mut file).await?;
-    file.as_file().sync_all().with_context(describe_failure)?;
-    file.persist(&path).map(drop).with_context(describe_failure)
-}
-
-async fn export_snapshot(tenant: &TenantClient, output: impl Write) -> Result<()> {
+/// Writes `tenant` to `output` as JSON Lines, read from a pinned snapshot.
+pub(crate) async fn export_snapshot(tenant: &TenantClient, output: impl Write) -> Result<()> {
     let schema = tenant.describe().await?.schema;
     let earlier_snapshots = tenant.list_snapshots().await?;
     let position = tenant.pin_snapshot(SNAPSHOT_TTL_SECONDS).await?.position;

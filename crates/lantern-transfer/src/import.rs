@@ -1,11 +1,6 @@
 //! The import pipeline: one reader, parsers on all cores, and parallel commits.
 
-use std::{
-    collections::HashSet,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Instant,
-};
+use std::{collections::HashSet, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt};
@@ -16,38 +11,26 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::{
     ImportArguments,
-    arguments::Format,
     batch::{Batch, build_batch},
+    declarations::check_declared_fields,
     resumption::ImportIdentity,
-    source,
+    source::{Dataset, list_files, read_export_schema},
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
 
-/// Loads a file into `tenant`, which is created if it is missing. Of two records with one id, the
+/// Loads files into `tenant`, which is created if it is missing. Of two records with one id, the
 /// later wins. Each commit is atomic; the import as a whole is not.
 pub async fn import_file(tenant: TenantClient, arguments: ImportArguments) -> Result<()> {
-    let file_name = arguments.file.display().to_string();
-    let spool =
-        spool_stream(&arguments.file).with_context(|| format!("cannot read {file_name}"))?;
-    let path = spool.as_deref().unwrap_or(&arguments.file).to_owned();
-    let mut schema = arguments.read_schema()?;
-    if arguments.get_format() == Format::Jsonl
-        && let Some(header) =
-            source::read_export_header(&path, &arguments).context(file_name.clone())?
-    {
-        schema.vectors.extend(header.schema.vectors);
-        schema.text.extend(header.schema.text);
-    }
-    let description = prepare_tenant(&tenant, &schema).await?;
-    let identity = ImportIdentity::load_or_create(&arguments, &description);
+    let (dataset, description) = prepare_import(&tenant, arguments).await?;
+    let identity = ImportIdentity::load_or_create(&dataset, &description);
     if identity.is_resumed {
         eprintln!("resuming an interrupted import; --restart would start from the first record");
     }
 
     let start_time = Instant::now();
-    let mut committer = Committer::new(tenant, &arguments, identity.is_resumed);
-    let batches = read_batches(path, arguments, description.schema, identity.import_id.clone());
+    let mut committer = Committer::new(tenant, &dataset.arguments, identity.is_resumed);
+    let batches = read_batches(dataset, identity.import_id.clone());
     let input_result = committer.submit_batches(batches).await;
     let commit_result = committer.wait_for_all().await;
     committer.progress_bar.finish_and_clear();
@@ -62,55 +45,58 @@ pub async fn import_file(tenant: TenantClient, arguments: ImportArguments) -> Re
         return result.context("the import stopped; run the same command again to resume it");
     }
     identity.finish_import()?;
-    result.context(file_name)?;
+    result?;
     ensure!(invalid_count == 0, "skipped {invalid_count} invalid records");
     Ok(())
 }
 
-/// Copies standard input or a pipe to a temporary file, since the readers make several passes.
-fn spool_stream(path: &Path) -> Result<Option<tempfile::TempPath>> {
-    let path = if path == "-" { Path::new("/dev/stdin") } else { path };
-    let mut input = std::fs::File::open(path)?;
-    if input.metadata()?.is_file() && path != "/dev/stdin" {
-        return Ok(None);
+/// Checks the files, and then changes the schema only if it lacks a field, so that a token without
+/// the admin scope can import.
+async fn prepare_import(
+    tenant: &TenantClient,
+    arguments: ImportArguments,
+) -> Result<(Dataset, TenantDescription)> {
+    let files = list_files(&arguments)?;
+    let declared_schema = arguments.read_schema()?;
+    let mut required_schema = declared_schema.clone();
+    for file in &files {
+        if let Some(schema) = read_export_schema(file).context(file.name.clone())? {
+            required_schema = merge_schemas(required_schema, schema);
+        }
     }
-    let mut file = tempfile::NamedTempFile::new()?;
-    std::io::copy(&mut input, &mut file)?;
-    Ok(Some(file.into_temp_path()))
+    let description = match tenant.describe().await {
+        Err(error) if error.get_code() == Some(ErrorCode::TenantNotFound) => None,
+        result => Some(result?),
+    };
+    let existing_schema =
+        description.as_ref().map(|description| description.schema.clone()).unwrap_or_default();
+    let schema = merge_schemas(existing_schema.clone(), required_schema.clone());
+    let dataset = Dataset::scan_files(files, arguments, schema)?;
+    check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
+    match description {
+        Some(description) if dataset.schema == existing_schema => Ok((dataset, description)),
+        _ => Ok((dataset, tenant.put_schema(&required_schema).await?)),
+    }
 }
 
-/// Changes the schema only if it lacks a field, so that a token without the admin scope can import.
-async fn prepare_tenant(tenant: &TenantClient, schema: &Schema) -> Result<TenantDescription> {
-    let has_fields = |existing: &Schema| {
-        schema.text.iter().all(|(name, field)| existing.text.get(name) == Some(field))
-            && schema.vectors.iter().all(|(name, field)| existing.vectors.get(name) == Some(field))
-    };
-    match tenant.describe().await {
-        Ok(description) if has_fields(&description.schema) => Ok(description),
-        Err(error) if error.get_code() != Some(ErrorCode::TenantNotFound) => Err(error.into()),
-        _ => Ok(tenant.put_schema(schema).await?),
-    }
+fn merge_schemas(mut schema: Schema, additions: Schema) -> Schema {
+    schema.vectors.extend(additions.vectors);
+    schema.text.extend(additions.text);
+    schema
 }
 
 /// Returns the batches in file order. An error of the reader is the last item.
-fn read_batches(
-    path: PathBuf,
-    arguments: ImportArguments,
-    schema: Schema,
-    import_id: String,
-) -> impl Stream<Item = Result<Batch>> {
+fn read_batches(dataset: Dataset, import_id: String) -> impl Stream<Item = Result<Batch>> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let (sender, mut receiver) = tokio::sync::mpsc::channel(core_count);
-    let settings = Arc::new((arguments, schema));
+    let dataset = Arc::new(dataset);
     spawn_blocking(move || {
         let mut batch_index = 0;
-        let result = source::read_chunks(&path, &settings.0, &settings.1, &mut |chunk| {
-            let (request_id, settings) =
-                (format!("import-{import_id}-{batch_index}"), settings.clone());
+        let result = dataset.read_chunks(|file, chunk| {
+            let request_id = format!("import-{import_id}-{batch_index}");
+            let (file, dataset) = (file.clone(), dataset.clone());
             batch_index += 1;
-            let task = spawn_blocking(move || {
-                Ok(build_batch(chunk, request_id, &settings.0, &settings.1))
-            });
+            let task = spawn_blocking(move || Ok(build_batch(chunk, request_id, &file, &dataset)));
             sender.blocking_send(task).map_err(|_| anyhow!("the import has stopped"))
         });
         // An empty batch marks the end, so that a reader that panics is not taken for one.
@@ -243,5 +229,8 @@ fn locate_operation(batch: &Batch, message: &str) -> Option<String> {
     let (index, cause) = message.strip_prefix("operations[")?.split_once(']')?;
     let location = batch.locations.get(index.parse::<usize>().ok()?)?;
     let (first, last) = (batch.locations.first()?, batch.locations.last()?);
-    Some(format!("{location}{cause}; no record from {first} to {last} was imported"))
+    Some(format!(
+        "{}: {location}{cause}; no record from {first} to {last} was imported",
+        batch.file_name
+    ))
 }

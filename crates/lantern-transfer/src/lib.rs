@@ -4,11 +4,16 @@
 
 mod arguments;
 mod batch;
+mod declarations;
 mod export;
+mod export_file;
+mod export_parquet;
+mod file_type;
 mod import;
+mod parquet_layout;
 mod resumption;
 mod source;
 
 pub use arguments::ImportArguments;
-pub use export::{ExportArguments, export_tenant};
+pub use export_file::{ExportArguments, export_tenant};
 pub use import::import_file;

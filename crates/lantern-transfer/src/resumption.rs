@@ -12,7 +12,10 @@ use lantern_api::TenantDescription;
 use lantern_client::generate_request_id;
 use twox_hash::XxHash3_128;
 
-use crate::ImportArguments;
+use crate::{
+    ImportArguments,
+    source::{Dataset, InputFile},
+};
 
 pub(crate) struct ImportIdentity {
     pub(crate) import_id: String,
@@ -21,29 +24,36 @@ pub(crate) struct ImportIdentity {
 }
 
 impl ImportIdentity {
-    /// Continues the import of the same file, flags, tenant and schema, or starts a new one.
-    pub(crate) fn load_or_create(arguments: &ImportArguments, tenant: &TenantDescription) -> Self {
+    /// Continues the import of the same files, flags, tenant and schema, or starts a new one.
+    pub(crate) fn load_or_create(dataset: &Dataset, tenant: &TenantDescription) -> Self {
         let mut identity =
             Self { import_id: generate_request_id(), is_resumed: false, state_path: None };
-        if arguments.file.is_file()
-            && let Err(error) = identity.attach_state_file(arguments, tenant)
+        if dataset.files.iter().all(|file| file.spool.is_none())
+            && let Err(error) = identity.attach_state_file(dataset, tenant)
         {
             eprintln!("warning: an interrupted import will start from the beginning: {error:#}");
         }
         identity
     }
 
-    fn attach_state_file(
-        &mut self,
-        arguments: &ImportArguments,
-        tenant: &TenantDescription,
-    ) -> Result<()> {
-        let metadata = arguments.file.metadata()?;
+    fn attach_state_file(&mut self, dataset: &Dataset, tenant: &TenantDescription) -> Result<()> {
+        let identify_file = |file: &InputFile| {
+            let metadata = file.path.metadata()?;
+            Ok((
+                file.path.canonicalize()?,
+                file.shard_name.clone(),
+                metadata.len(),
+                metadata.modified()?,
+            ))
+        };
+        let files: Vec<_> =
+            dataset.files.iter().map(|file| identify_file(file)).collect::<Result<_>>()?;
+        let arguments = &dataset.arguments;
         let ImportArguments { format, id_key, label, column_type, encoding, skip_invalid, .. } =
             arguments;
         let inputs = (
             (env!("CARGO_PKG_VERSION"), &tenant.name, &tenant.schema),
-            (arguments.file.canonicalize()?, metadata.len(), metadata.modified()?),
+            (files, arguments.quoting, arguments.generate_ids),
             (format, id_key, label, column_type, encoding, skip_invalid),
         );
         let directory = get_state_directory()?;

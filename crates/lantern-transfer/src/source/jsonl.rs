@@ -1,47 +1,33 @@
 //! JSON Lines, a JSON array of objects, and exports.
 
-use std::{
-    io::{BufRead, BufReader, Read},
-    path::Path,
-};
+use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lantern_api::limits::MAX_REQUEST_BYTES;
+use lantern_api::{Fields, abbreviate_text, limits::MAX_REQUEST_BYTES};
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
+use serde_json::{Number, Value, value::RawValue};
 
-use super::{ChunkBuilder, ChunkSink, Record, decode_utf8, open_text};
-use crate::{
-    ImportArguments,
-    export::{EXPORT_FORMAT_VERSION, ExportHeader, ExportTrailer},
+use super::{
+    ChunkBuilder, ChunkSink, InputFile, Record, decode_utf8,
+    number::{is_exact, is_infinity},
 };
+use crate::export::{ExportHeader, ExportTrailer};
 
 /// Returns the first line of the file, if it is the header of an export.
-pub(crate) fn read_export_header(
-    path: &Path,
-    arguments: &ImportArguments,
-) -> Result<Option<ExportHeader>> {
+pub(super) fn read_export_header(file: &InputFile) -> Result<Option<ExportHeader>> {
     let mut line = Vec::new();
-    read_line(&mut BufReader::new(open_text(path, arguments)?), &mut line)?;
-    if !line.starts_with(br#"{"lantern_export""#) {
-        return Ok(None);
-    }
-    let header: ExportHeader = parse_line(&line).context("line 1")?;
-    ensure!(
-        header.format_version == EXPORT_FORMAT_VERSION,
-        "the export has format version {}; this program reads version {EXPORT_FORMAT_VERSION}",
-        header.format_version
-    );
-    Ok(Some(header))
+    read_line(&mut file.open_text()?.0, &mut line)?;
+    let is_export = line.starts_with(br#"{"lantern_export""#);
+    is_export.then(|| parse_line(&line).context("line 1")).transpose()
 }
 
-pub(super) fn read_chunks(path: &Path, arguments: &ImportArguments, sink: ChunkSink) -> Result<()> {
-    let is_export = read_export_header(path, arguments)?.is_some();
-    let mut chunks = ChunkBuilder::new(path, sink, move |line: Vec<u8>| match is_export {
+pub(super) fn read_chunks(file: &InputFile, sink: ChunkSink) -> Result<()> {
+    let is_export = read_export_header(file)?.is_some();
+    let (mut reader, handle) = file.open_text()?;
+    let mut chunks = ChunkBuilder::new(handle, sink, move |line: Vec<u8>| match is_export {
         true => parse_line(&line).map(Record::Operation),
-        false => parse_line(&line).map(Record::Flat),
-    })?;
-    let mut reader = BufReader::with_capacity(1 << 20, open_text(path, arguments)?);
+        false => parse_fields(&line).map(Record::Flat),
+    });
     let (mut record_count, mut trailer) = (0, None);
     let mut line = Vec::new();
     for line_number in 1.. {
@@ -51,7 +37,8 @@ pub(super) fn read_chunks(path: &Path, arguments: &ImportArguments, sink: ChunkS
         let content = line.trim_ascii();
         if record_count == 0 && content.starts_with(b"[") {
             reader.read_to_end(&mut line)?;
-            for (line_offset, element) in split_array(decode_utf8(&line)?)? {
+            let text = replace_nan(decode_utf8(&std::mem::take(&mut line))?);
+            for (line_offset, element) in split_array(&text)? {
                 chunks.push_record(line_number + line_offset, element.into(), element.len())?;
             }
             break;
@@ -92,11 +79,71 @@ fn split_array(text: &str) -> Result<Vec<(u64, &str)>> {
     Ok(elements.into_iter().map(locate_element).collect())
 }
 
+/// Parses an object, in which Python's `NaN` is null. The text is searched only after the parser
+/// has failed or has returned a number that it may have rounded.
+fn parse_fields(line: &[u8]) -> Result<Fields> {
+    if let Ok(fields) = parse_line::<Fields>(line)
+        && !fields.values().any(has_large_float)
+    {
+        return Ok(fields);
+    }
+    let text = decode_utf8(line)?;
+    let is_rounded_integer = |token: &str| {
+        !token.contains(['.', 'e', 'E'])
+            && token.parse::<Number>().is_ok_and(|number| !is_exact(&number, token))
+    };
+    if let Some(token) =
+        split_tokens(text).find(|token| is_infinity(token) || is_rounded_integer(token))
+    {
+        bail!(
+            "{} cannot be stored as a number; write it as a string or as null",
+            abbreviate_text(token)
+        );
+    }
+    parse_line(replace_nan(text).as_bytes())
+}
+
+/// The parser returns an integer beyond 64 bits as a float.
+fn has_large_float(value: &Value) -> bool {
+    match value {
+        Value::Array(elements) => elements.iter().any(has_large_float),
+        Value::Object(fields) => fields.values().any(has_large_float),
+        _ => value.is_f64() && value.as_f64().is_some_and(|float| float.abs() >= i64::MAX as f64),
+    }
+}
+
+fn replace_nan(text: &str) -> String {
+    if !text.contains("NaN") {
+        return text.to_owned();
+    }
+    split_tokens(text).map(|token| if token == "NaN" { "null" } else { token }).collect()
+}
+
+/// Splits JSON text into strings, words and single other characters.
+fn split_tokens(mut text: &str) -> impl Iterator<Item = &str> {
+    let is_word = |character: char| character.is_ascii_alphanumeric() || "+-.".contains(character);
+    std::iter::from_fn(move || {
+        let mut is_escaped = true;
+        let is_closing_quote = |character| {
+            let is_closing = character == '"' && !is_escaped;
+            is_escaped = character == '\\' && !is_escaped;
+            is_closing
+        };
+        let length = match text.chars().next()? {
+            '"' => text.find(is_closing_quote).map(|index| index + 1),
+            character if is_word(character) => text.find(|character| !is_word(character)),
+            character => Some(character.len_utf8()),
+        };
+        let token;
+        (token, text) = text.split_at(length.unwrap_or(text.len()));
+        Some(token)
+    })
+}
+
 fn parse_line<T: DeserializeOwned>(line: &[u8]) -> Result<T> {
     serde_json::from_str(decode_utf8(line.trim_ascii_end())?).map_err(|error| {
         // The parser counts lines from the start of the record, which would contradict the file's.
-        let message =
-            lantern_api::abbreviate_text(&error.to_string()).replace(" at line 1 ", " at ");
+        let message = abbreviate_text(&error.to_string()).replace(" at line 1 ", " at ");
         anyhow!("expected one JSON object on the line: {message}")
     })
 }

@@ -4,20 +4,29 @@
 //! a closure in each [`Chunk`], so that it runs on all cores. The same file and flags always give
 //! the same chunks, which resumption relies on.
 
+mod arrow_value;
 mod column_type;
 mod csv;
+mod dataset;
+mod dialect;
+mod files;
+mod inference;
 mod jsonl;
+mod literal;
+mod number;
 mod parquet;
+mod tokenizer;
 
-use std::{fmt, fs::File, io::Read, path::Path};
+use std::{fmt, fs::File, io::Seek};
 
 use anyhow::Result;
 pub(crate) use column_type::ColumnType;
-use encoding_rs_io::DecodeReaderBytesBuilder;
-pub(crate) use jsonl::read_export_header;
-use lantern_api::{Fields, Operation, Schema};
-
-use crate::{ImportArguments, arguments::Format};
+use column_type::ColumnTypes;
+pub(crate) use dataset::{Dataset, read_export_schema};
+pub(crate) use files::{InputFile, list_files};
+use lantern_api::{Fields, Operation};
+pub(crate) use literal::parse_vector;
+pub(crate) use tokenizer::Quoting;
 
 /// About the size at which the log closes a segment, so that other tenants' commits do not wait.
 const MAX_CHUNK_BYTES: usize = 1 << 20;
@@ -58,26 +67,6 @@ pub(crate) struct Chunk {
 /// Receives the chunks in order; an error stops the reader.
 pub(crate) type ChunkSink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
 
-pub(crate) fn read_chunks(
-    path: &Path,
-    arguments: &ImportArguments,
-    schema: &Schema,
-    sink: ChunkSink,
-) -> Result<()> {
-    match arguments.get_format() {
-        Format::Jsonl => jsonl::read_chunks(path, arguments, sink),
-        Format::Csv => csv::read_chunks(path, arguments, schema, sink),
-        Format::Parquet => parquet::read_chunks(path, schema, sink),
-    }
-}
-
-/// Opens a text file as UTF-8 without a byte-order mark.
-fn open_text(path: &Path, arguments: &ImportArguments) -> Result<impl Read + use<>> {
-    let mut builder = DecodeReaderBytesBuilder::new();
-    builder.encoding(arguments.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
-    Ok(builder.build(File::open(path)?))
-}
-
 fn decode_utf8(bytes: &[u8]) -> Result<&str> {
     str::from_utf8(bytes).map_err(|_| {
         anyhow::anyhow!("the text is not UTF-8; pass its encoding, such as --encoding windows-1252")
@@ -90,8 +79,8 @@ struct ChunkBuilder<'a, T, P> {
     parse_record: P,
     records: Vec<(Location, T)>,
     chunk_bytes: usize,
-    read_bytes: u64,
-    file_bytes: u64,
+    /// Its offset gives the progress.
+    file: File,
 }
 
 impl<'a, T, P> ChunkBuilder<'a, T, P>
@@ -99,16 +88,8 @@ where
     T: Send + 'static,
     P: Fn(T) -> Result<Record> + Clone + Send + 'static,
 {
-    fn new(path: &Path, sink: ChunkSink<'a>, parse_record: P) -> Result<Self> {
-        let file_bytes = path.metadata()?.len();
-        Ok(Self {
-            sink,
-            parse_record,
-            records: Vec::new(),
-            chunk_bytes: 0,
-            read_bytes: 0,
-            file_bytes,
-        })
+    fn new(file: File, sink: ChunkSink<'a>, parse_record: P) -> Self {
+        Self { sink, parse_record, records: Vec::new(), chunk_bytes: 0, file }
     }
 
     fn push_record(&mut self, line: u64, record: T, byte_count: usize) -> Result<()> {
@@ -121,14 +102,14 @@ where
     }
 
     fn flush_chunk(&mut self) -> Result<()> {
-        self.read_bytes += std::mem::take(&mut self.chunk_bytes) as u64;
+        self.chunk_bytes = 0;
         let (records, parse_record) =
             (std::mem::take(&mut self.records), self.parse_record.clone());
         let parse_records = Box::new(move || {
             records.into_iter().map(|(location, record)| (location, parse_record(record))).collect()
         });
         (self.sink)(Chunk {
-            progress: self.read_bytes as f64 / self.file_bytes as f64,
+            progress: self.file.stream_position()? as f64 / self.file.metadata()?.len() as f64,
             parse_records,
         })
     }

@@ -1,78 +1,186 @@
 //! Parquet files. A null is a missing field.
 
-use std::{fs::File, path::Path, sync::Arc};
+use std::{collections::BTreeSet, fs::File, sync::Arc};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float32Type};
-use arrow_schema::{DataType, Field};
+use arrow_schema::{DataType, Field, TimeUnit};
 use lantern_api::{Fields, Schema, VectorEncoding, encode_vector};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::{
+    arrow::{
+        ProjectionMask,
+        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder},
+    },
+    basic::{LogicalType, Type as PhysicalType},
+    file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader},
+};
+use serde_json::Value;
 
 use super::{
-    Chunk, ChunkSink, Location, MAX_CHUNK_BYTES, MAX_CHUNK_RECORD_COUNT, ParsedRecords, Record,
+    Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Location, MAX_CHUNK_BYTES,
+    MAX_CHUNK_RECORD_COUNT, Record,
+    arrow_value::{ColumnConverter, get_list},
 };
+use crate::{ImportArguments, parquet_layout::ExportLayout};
 
 const READ_ROW_COUNT: usize = 1024;
 
-pub(super) fn read_chunks(path: &Path, schema: &Schema, sink: ChunkSink) -> Result<()> {
-    let builder = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?;
-    let total_row_count = builder.metadata().file_metadata().num_rows();
-    let is_vector_column = |field: &Arc<Field>| {
-        schema.vectors.contains_key(field.name()) && field.data_type().is_nested()
-    };
-    let vector_columns: Arc<[bool]> =
-        builder.schema().fields().iter().map(is_vector_column).collect();
+/// Reads the footer, whose row count is replaced with that of the row groups. Some writers leave it
+/// at 0, and the reader would take that as its batch size.
+pub(super) fn read_metadata(file: &InputFile) -> Result<ArrowReaderMetadata> {
+    let metadata = ParquetMetaDataReader::new().parse_and_finish(&File::open(&file.path)?)?;
+    let (footer, row_groups) = (metadata.file_metadata(), metadata.row_groups());
+    let footer = FileMetaData::new(
+        footer.version(),
+        row_groups.iter().map(|row_group| row_group.num_rows()).sum(),
+        footer.created_by().map(str::to_owned),
+        footer.key_value_metadata().cloned(),
+        footer.schema_descr_ptr(),
+        footer.column_orders().cloned(),
+    );
+    let metadata = Arc::new(ParquetMetaData::new(footer, row_groups.to_vec()));
+    widen_int96_columns(ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new())?)
+}
+
+/// Reads Spark's INT96 timestamps in microseconds, since nanoseconds overflow after the year 2262.
+fn widen_int96_columns(metadata: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
+    let mut fields = metadata.schema().fields().to_vec();
+    for (field, column) in
+        fields.iter_mut().zip(metadata.parquet_schema().root_schema().get_fields())
+    {
+        if column.is_primitive()
+            && column.get_physical_type() == PhysicalType::INT96
+            && let DataType::Timestamp(TimeUnit::Nanosecond, zone) = field.data_type()
+        {
+            let data_type = DataType::Timestamp(TimeUnit::Microsecond, zone.clone());
+            Arc::make_mut(field).set_data_type(data_type);
+        }
+    }
+    if fields[..] == metadata.schema().fields()[..] {
+        return Ok(metadata);
+    }
+    let options = ArrowReaderOptions::new().with_schema(arrow_schema::Schema::new(fields).into());
+    Ok(ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?)
+}
+
+/// Returns the column names, or an error for a column whose values would be misread.
+pub(super) fn check_columns(
+    file: &InputFile,
+    arguments: &ImportArguments,
+) -> Result<BTreeSet<String>> {
+    let (metadata, mut names) = (read_metadata(file)?, BTreeSet::new());
+    let columns = metadata.parquet_schema().root_schema().get_fields();
+    for (field, column) in metadata.schema().fields().iter().zip(columns) {
+        let name = field.name();
+        ensure!(names.insert(name.clone()), "the file has the column {name:?} twice");
+        ensure!(
+            !(has_interval(field) || has_variant(column))
+                || arguments.column_type.contains(&(name.clone(), ColumnType::Skip)),
+            "column {name:?}: intervals, periods and variants are not supported; cast the column to \
+             text or JSON, or pass --column-type \"{name}=skip\""
+        );
+    }
+    Ok(names)
+}
+
+/// The reader drops the months of an interval, and a period of pandas is stored as an ordinal.
+fn has_interval(field: &Field) -> bool {
+    match field.data_type() {
+        DataType::Interval(_) => true,
+        DataType::Struct(fields) => fields.iter().any(|field| has_interval(field)),
+        DataType::List(field)
+        | DataType::LargeList(field)
+        | DataType::FixedSizeList(field, _)
+        | DataType::Map(field, _) => has_interval(field),
+        _ => field.extension_type_name() == Some("pandas.period"),
+    }
+}
+
+fn has_variant(column: &parquet::schema::types::Type) -> bool {
+    matches!(column.get_basic_info().logical_type_ref(), Some(LogicalType::Variant(_)))
+        || (column.is_group() && column.get_fields().iter().any(|column| has_variant(column)))
+}
+
+pub(super) fn read_chunks(
+    file: &InputFile,
+    arguments: &ImportArguments,
+    schema: &Schema,
+    sink: ChunkSink,
+) -> Result<()> {
+    let metadata = read_metadata(file)?;
+    let total_row_count = metadata.metadata().file_metadata().num_rows() as u64;
+    let vector_types = schema.vectors.keys().map(|name| (name.clone(), ColumnType::Vector));
+    let converter = Arc::new(RowConverter {
+        column_types: vector_types.chain(arguments.column_type.iter().cloned()).collect(),
+        layout: ExportLayout::read_from_schema(metadata.schema())?,
+    });
+    let column_indexes = (metadata.schema().fields().iter().enumerate())
+        .filter(|(_, field)| converter.column_types.get(field.name()) != Some(&ColumnType::Skip))
+        .map(|(index, _)| index);
+    let projection = ProjectionMask::roots(metadata.parquet_schema(), column_indexes);
+    let builder =
+        ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&file.path)?, metadata);
     let mut read_row_count = 0;
-    for batch in builder.with_batch_size(READ_ROW_COUNT).build()? {
+    for batch in builder.with_projection(projection).with_batch_size(READ_ROW_COUNT).build()? {
         let batch = batch?;
         let row_bytes = batch.get_array_memory_size() / batch.num_rows().max(1);
         let chunk_row_count = (MAX_CHUNK_BYTES / row_bytes.max(1)).clamp(1, MAX_CHUNK_RECORD_COUNT);
         for offset in (0..batch.num_rows()).step_by(chunk_row_count) {
             let rows = batch.slice(offset, chunk_row_count.min(batch.num_rows() - offset));
-            let (first_row, vector_columns) = (read_row_count + 1, vector_columns.clone());
+            let (first_row, converter) = (read_row_count + 1, converter.clone());
             read_row_count += rows.num_rows() as u64;
+            let parse_records = Box::new(move || {
+                let records = (0..rows.num_rows()).map(|index| converter.convert_row(&rows, index));
+                (first_row..).map(Location::Row).zip(records).collect()
+            });
             sink(Chunk {
                 progress: read_row_count as f64 / total_row_count as f64,
-                parse_records: Box::new(move || parse_rows(&rows, &vector_columns, first_row)),
+                parse_records,
             })?;
         }
     }
+    ensure!(
+        read_row_count == total_row_count,
+        "the file is corrupt: its row groups count {total_row_count} rows, but hold {read_row_count}"
+    );
     Ok(())
 }
 
-fn parse_rows(batch: &RecordBatch, vector_columns: &[bool], first_row: u64) -> ParsedRecords {
-    let records: Vec<Result<Record>> = match convert_batch(batch, vector_columns) {
-        Ok(rows) => rows.into_iter().map(|row| row.map(Record::Flat)).collect(),
-        Err(error) => (0..batch.num_rows()).map(|_| Err(anyhow!("{error:#}"))).collect(),
-    };
-    (first_row..).map(Location::Row).zip(records).collect()
+struct RowConverter {
+    column_types: ColumnTypes,
+    /// Present if `lantern export` wrote the file.
+    layout: Option<ExportLayout>,
 }
 
-/// Vector columns go straight to base64; the others take Arrow's conversion to JSON.
-fn convert_batch(batch: &RecordBatch, vector_columns: &[bool]) -> Result<Vec<Result<Fields>>> {
-    let (vector_indexes, other_indexes): (Vec<usize>, Vec<usize>) =
-        (0..batch.num_columns()).partition(|&index| vector_columns[index]);
-    let mut writer = arrow_json::ArrayWriter::new(Vec::new());
-    writer.write(&batch.project(&other_indexes)?)?;
-    writer.finish()?;
-    let rows: Vec<Fields> = serde_json::from_slice(&writer.into_inner())?;
-    let mut rows: Vec<Result<Fields>> = rows.into_iter().map(Ok).collect();
-    ensure!(rows.len() == batch.num_rows(), "the file has no columns besides its vectors");
-
-    let list_type = DataType::new_list(DataType::Float32, true);
-    for index in vector_indexes {
-        let name = batch.schema_ref().field(index).name();
-        let column = arrow_cast::cast(batch.column(index), &list_type)
-            .with_context(|| format!("column {name:?} is not a list of numbers"))?;
-        for (row, vector) in rows.iter_mut().zip(column.as_list::<i32>().iter()) {
-            let (Ok(fields), Some(vector)) = (&mut *row, vector) else { continue };
-            if vector.null_count() > 0 {
-                *row = Err(anyhow!("the vector in column {name:?} has a null element"));
-                continue;
+impl RowConverter {
+    fn convert_row(&self, batch: &RecordBatch, index: usize) -> Result<Record> {
+        let mut fields = Fields::new();
+        for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            let value = (self.convert_cell(field, column, index))
+                .with_context(|| format!("column {:?}", field.name()))?;
+            if !value.is_null() {
+                fields.insert(field.name().clone(), value);
             }
-            let numbers = vector.as_primitive::<Float32Type>().values();
-            fields.insert(name.clone(), encode_vector(numbers, VectorEncoding::Base64));
+        }
+        match &self.layout {
+            Some(layout) => layout.restore_operation(fields).map(Record::Operation),
+            None => Ok(Record::Flat(fields)),
         }
     }
-    Ok(rows)
+
+    /// A declared vector goes straight to base64.
+    fn convert_cell(&self, field: &Field, column: &dyn Array, index: usize) -> Result<Value> {
+        let mut column_type = self.column_types.get(field.name()).copied();
+        if column_type.take_if(|column_type| *column_type == ColumnType::Vector).is_some()
+            && column.is_valid(index)
+            && let Some((_, elements)) = get_list(column, index)
+        {
+            let numbers = arrow_cast::cast(&elements, &DataType::Float32)
+                .context("the vector is not a list of numbers")?;
+            ensure!(numbers.null_count() == 0, "an element of the vector is null or not a number");
+            let numbers = numbers.as_primitive::<Float32Type>().values();
+            return Ok(encode_vector(numbers, VectorEncoding::Base64));
+        }
+        ColumnConverter { name: field.name(), column_type }.convert_value(field, column, index)
+    }
 }

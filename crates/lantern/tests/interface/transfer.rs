@@ -82,8 +82,10 @@ async fn a_bad_record_is_reported_with_its_line() {
         ("e.csv", b"id,a\n1,x\n2,caf\xe9\n3,x", "line 3: column \"a\": the text is not UTF-8"),
     ] {
         cluster.write_file(name, content);
+        let schema = json!({"vectors": {"v": {"dimensions": 2}}});
+        cluster.call_route(&format!("PUT /v1/tenants/{name}"), schema).await;
         for (flag, expected_count) in [("", 1), ("--skip-invalid", 2)] {
-            let arguments = format!("import --tenant {name} --vector v:2 {flag} {name}");
+            let arguments = format!("import --tenant {name} {flag} {name}");
             let error = cluster.run_lantern(&arguments).await.unwrap_err();
             assert!(error.contains(expected_message), "{error}");
             assert_eq!(export_records(&cluster, name).await.len(), expected_count, "{name}");

@@ -1,0 +1,66 @@
+//! The check that the declared fields of an import occur in its rows.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use lantern_api::{Operation, Schema, abbreviate_text};
+
+use crate::{batch::convert_record, source::Dataset};
+
+/// Bounds the keys that are collected for the error message.
+const MAX_LISTED_KEY_COUNT: usize = 30;
+
+/// Reads `dataset` until a valid row has been seen with each field of `declared_schema` that is new or
+/// that a flag declares, which usually takes one chunk. A misspelled name or a wrong dimension count
+/// would otherwise stay in the schema and give empty searches.
+pub(crate) fn check_declared_fields(
+    dataset: &Dataset,
+    declared_schema: &Schema,
+    existing_schema: &Schema,
+) -> Result<()> {
+    let arguments = &dataset.arguments;
+    let is_new = |name: &String| {
+        !existing_schema.text.contains_key(name) && !existing_schema.vectors.contains_key(name)
+    };
+    let mut missing_names: BTreeSet<&String> =
+        (declared_schema.text.keys().chain(declared_schema.vectors.keys()))
+            .filter(|name| is_new(name) || arguments.has_field_flag(name))
+            .collect();
+    if missing_names.is_empty() {
+        return Ok(());
+    }
+    let (mut keys, mut has_row, mut first_error) = (BTreeSet::new(), false, None);
+    let result = dataset.read_chunks(|file, chunk| {
+        for (location, record) in (chunk.parse_records)() {
+            match record.and_then(|record| convert_record(record, file, location, dataset)) {
+                Ok((Operation::Upsert(row), _)) => {
+                    has_row = true;
+                    missing_names.retain(|name| !row.fields.contains_key(*name));
+                    ensure!(!missing_names.is_empty(), "all declared fields were found");
+                    let free_count = MAX_LISTED_KEY_COUNT - keys.len();
+                    keys.extend(row.fields.into_iter().map(|(key, _)| key).take(free_count));
+                }
+                Ok(_) => {}
+                Err(error) if arguments.skip_invalid => {
+                    first_error.get_or_insert(error.context(location).context(file.name.clone()));
+                }
+                Err(error) => return Err(error.context(location)),
+            }
+        }
+        Ok(())
+    });
+    // A file of edges may repeat the flags of the file of rows.
+    if missing_names.iter().all(|name| !has_row && !is_new(name)) {
+        return Ok(());
+    }
+    result?;
+    let keys: Vec<String> = keys.iter().map(|key| abbreviate_text(key)).collect();
+    bail!(
+        "no valid row has a value for the declared fields {missing_names:?}, so nothing was \
+         imported; the rows have the keys {keys:?}; correct or remove the declaration in --text, \
+         --vector or --schema{}",
+        first_error
+            .map(|error| format!("; the first invalid record is {error:#}"))
+            .unwrap_or_default()
+    )
+}

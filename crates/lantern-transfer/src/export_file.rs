@@ -1,0 +1,90 @@
+//! The output file of an export, in the format that its extension names.
+
+use std::{
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use lantern_client::TenantClient;
+
+use crate::{
+    export::export_snapshot,
+    export_parquet::convert_to_parquet,
+    file_type::{Compression, split_extensions},
+};
+
+/// Where to write an export.
+#[derive(Args, Clone, Debug)]
+pub struct ExportArguments {
+    /// The output file (.jsonl, .jsonl.gz, .jsonl.zst or .parquet), which is replaced only by a
+    /// complete export [default: JSON Lines on standard output]
+    file: Option<PathBuf>,
+}
+
+enum ExportFormat {
+    Jsonl(Option<Compression>),
+    Parquet,
+}
+
+/// Writes the schema, rows, vectors and edges of `tenant`, read from a pinned snapshot.
+pub async fn export_tenant(tenant: TenantClient, arguments: ExportArguments) -> Result<()> {
+    let Some(path) = arguments.file.filter(|path| path != "-") else {
+        return export_snapshot(&tenant, io::stdout()).await;
+    };
+    let describe_failure = || format!("cannot write {}", path.display());
+    let format = select_format(&path).with_context(describe_failure)?;
+    if path.exists() && !path.is_file() {
+        let device = File::create(&path).with_context(describe_failure)?;
+        return write_file(&tenant, format, &device, &std::env::temp_dir()).await;
+    }
+    let absolute_path = std::path::absolute(&path)?;
+    let directory = absolute_path.parent().unwrap_or(&path);
+    let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;
+    write_file(&tenant, format, file.as_file(), directory).await?;
+    file.as_file().sync_all().with_context(describe_failure)?;
+    file.persist(&path).map(drop).with_context(describe_failure)
+}
+
+fn select_format(path: &Path) -> Result<ExportFormat> {
+    let (extension, compression) = split_extensions(path);
+    match (extension.as_str(), compression) {
+        ("jsonl" | "ndjson" | "", _) => Ok(ExportFormat::Jsonl(compression)),
+        ("parquet" | "pq", None) => Ok(ExportFormat::Parquet),
+        _ => bail!(
+            "the extension must be .jsonl, .jsonl.gz, .jsonl.zst or .parquet; for JSON Lines under \
+             another name, redirect standard output"
+        ),
+    }
+}
+
+async fn write_file(
+    tenant: &TenantClient,
+    format: ExportFormat,
+    file: &File,
+    spool_directory: &Path,
+) -> Result<()> {
+    match format {
+        ExportFormat::Jsonl(None) => export_snapshot(tenant, file).await?,
+        ExportFormat::Jsonl(Some(Compression::Gzip)) => {
+            let mut encoder = flate2::write::GzEncoder::new(file, flate2::Compression::default());
+            export_snapshot(tenant, &mut encoder).await?;
+            encoder.finish()?;
+        }
+        ExportFormat::Jsonl(Some(Compression::Zstd)) => {
+            let mut encoder = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
+            encoder.include_checksum(true)?;
+            export_snapshot(tenant, &mut encoder).await?;
+            encoder.finish()?;
+        }
+        ExportFormat::Parquet => {
+            // The column types depend on all records, and precede the first one in the file.
+            let spool = tempfile::tempfile_in(spool_directory)?;
+            export_snapshot(tenant, &spool).await?;
+            convert_to_parquet(&spool, file)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! The files that the paths of an import stand for.
+
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, Read},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use percent_encoding::percent_decode_str;
+use tempfile::TempPath;
+use walkdir::{DirEntry, WalkDir};
+
+use crate::{
+    ImportArguments,
+    file_type::{Compression, Format, split_extensions},
+};
+
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+
+pub(crate) struct InputFile {
+    /// The path as the user gave it.
+    pub(crate) name: String,
+    /// The path inside the imported directory, or else the file name.
+    pub(crate) shard_name: String,
+    pub(crate) path: PathBuf,
+    pub(super) format: Format,
+    /// The keys and values of the enclosing Hive partitions, such as `year=2024/`.
+    pub(super) partitions: Vec<(String, String)>,
+    /// The copy of a stream, which `path` refers to.
+    pub(crate) spool: Option<TempPath>,
+    compression: Option<Compression>,
+    encoding: Option<&'static Encoding>,
+}
+
+/// Returns the files in argument order, and those of a directory in the order of their names.
+pub(crate) fn list_files(arguments: &ImportArguments) -> Result<Vec<InputFile>> {
+    let mut files = Vec::new();
+    let create_file = |path: &Path, shard_path: &Path, default_format| {
+        InputFile::new(path, shard_path, default_format, arguments)
+            .with_context(|| format!("cannot read {}", path.display()))
+    };
+    for path in &arguments.paths {
+        if !path.is_dir() {
+            let file_name = Path::new(path.file_name().unwrap_or_default());
+            files.push(create_file(path, file_name, Some(Format::Jsonl))?);
+            continue;
+        }
+        let earlier_file_count = files.len();
+        let entries = WalkDir::new(path).min_depth(1).follow_links(true).sort_by_file_name();
+        for entry in entries.into_iter().filter_entry(|entry| !is_metadata(entry)) {
+            let entry = entry?;
+            if entry.file_type().is_file() {
+                files.push(create_file(entry.path(), entry.path().strip_prefix(path)?, None)?);
+            }
+        }
+        ensure!(files.len() > earlier_file_count, "{} has no data files", path.display());
+    }
+    Ok(files)
+}
+
+fn is_metadata(entry: &DirEntry) -> bool {
+    let name = entry.file_name().to_string_lossy();
+    [".", "_", "README", "LICENSE"].iter().any(|prefix| name.starts_with(prefix))
+}
+
+impl InputFile {
+    fn new(
+        path: &Path,
+        shard_path: &Path,
+        default_format: Option<Format>,
+        arguments: &ImportArguments,
+    ) -> Result<Self> {
+        let (extension, compression) = split_extensions(path);
+        let format = match arguments.format {
+            Some(format) => format,
+            None => Format::parse_extension(&extension)?.or(default_format).context(
+                "the extension names no format; pass --format, or the data files instead of their \
+                 directory",
+            )?,
+        };
+        let spool = spool_stream(path)?;
+        Ok(Self {
+            name: path.display().to_string(),
+            shard_name: shard_path.display().to_string(),
+            path: spool.as_deref().unwrap_or(path).to_owned(),
+            format,
+            partitions: parse_partitions(shard_path),
+            spool,
+            compression,
+            encoding: arguments.encoding,
+        })
+    }
+
+    /// Opens the file as UTF-8 without a byte-order mark. The second handle shares its offset.
+    pub(super) fn open_text(&self) -> Result<(impl BufRead + use<>, File)> {
+        let file = File::open(&self.path)?;
+        let handle = file.try_clone()?;
+        let bytes: Box<dyn Read> = match self.compression {
+            None => Box::new(file),
+            Some(Compression::Gzip) => Box::new(flate2::read::MultiGzDecoder::new(file)),
+            Some(Compression::Zstd) => Box::new(zstd::Decoder::new(file)?),
+        };
+        let mut builder = DecodeReaderBytesBuilder::new();
+        builder.encoding(self.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
+        Ok((BufReader::with_capacity(256 << 10, builder.build(bytes)), handle))
+    }
+}
+
+fn parse_partitions(shard_path: &Path) -> Vec<(String, String)> {
+    let decode_text = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    (shard_path.parent().into_iter().flatten())
+        .filter_map(|directory| directory.to_str()?.split_once('='))
+        .filter(|(_, value)| *value != NULL_PARTITION)
+        .map(|(key, value)| (decode_text(key), decode_text(value)))
+        .collect()
+}
+
+/// Copies standard input or a pipe to a temporary file, since the readers make several passes.
+fn spool_stream(path: &Path) -> Result<Option<TempPath>> {
+    let path = if path == "-" { Path::new("/dev/stdin") } else { path };
+    let mut input = File::open(path)?;
+    if input.metadata()?.is_file() && path != "/dev/stdin" {
+        return Ok(None);
+    }
+    let mut file = tempfile::NamedTempFile::new()?;
+    std::io::copy(&mut input, &mut file)?;
+    Ok(Some(file.into_temp_path()))
+}

@@ -1,0 +1,296 @@
+//! Inference of the types of text columns.
+//!
+//! A column has a type other than string only if every cell in every file has it, so one column
+//! never mixes 12345 with "01234". Two types that both fit, with different values, are an error.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use lantern_api::{Schema, abbreviate_text};
+
+use super::{
+    ColumnType::{
+        self, Boolean, BooleanArray, DateDmy, DateMdy, DecimalComma, Json, Number, NumberArray,
+        Python, StringArray,
+    },
+    ColumnTypes,
+    column_type::is_missing_value,
+    number::is_infinity,
+    tokenizer::Cell,
+};
+
+/// In order of preference.
+const INFERRED_TYPES: [ColumnType; 10] = [
+    Boolean,
+    Number,
+    DecimalComma,
+    DateDmy,
+    DateMdy,
+    Json,
+    Python,
+    NumberArray,
+    BooleanArray,
+    StringArray,
+];
+
+pub(super) struct TableInference {
+    /// The types that the schema and `--column-type` give.
+    known_types: Vec<(String, ColumnType)>,
+    column_indexes: BTreeMap<String, usize>,
+    columns: Vec<ColumnInference>,
+    /// Unless some cell is unquoted, quotes do not tell strings from numbers.
+    has_unquoted_cell: bool,
+}
+
+impl TableInference {
+    pub(super) fn new(schema: &Schema, overrides: &[(String, ColumnType)]) -> Self {
+        let known_types = (schema.text.keys().map(|name| (name.clone(), ColumnType::String)))
+            .chain(schema.vectors.keys().map(|name| (name.clone(), ColumnType::Vector)))
+            .chain(overrides.iter().cloned())
+            .collect();
+        Self {
+            known_types,
+            column_indexes: BTreeMap::new(),
+            columns: Vec::new(),
+            has_unquoted_cell: false,
+        }
+    }
+
+    /// Returns the field name and the index of the column `name`. `key_names` and the columns of
+    /// known type match in any letter case.
+    pub(super) fn add_column(
+        &mut self,
+        name: &str,
+        key_names: &[&str],
+        delimiter: u8,
+    ) -> (String, usize) {
+        let known_column = (key_names.iter().map(|name| (*name, ColumnType::String)))
+            .chain(self.known_types.iter().map(|(name, known_type)| (name.as_str(), *known_type)))
+            .filter(|(known_name, _)| known_name.eq_ignore_ascii_case(name))
+            .min_by_key(|(known_name, _)| *known_name != name);
+        let (known_name, known_type) = known_column.unzip();
+        let name = known_name.unwrap_or(name).to_owned();
+        let index = *self.column_indexes.entry(name.clone()).or_insert_with(|| {
+            self.columns
+                .push(ColumnInference { candidates: INFERRED_TYPES.into(), ..Default::default() });
+            self.columns.len() - 1
+        });
+        let column = &mut self.columns[index];
+        column.known_type = column.known_type.or(known_type);
+        column.is_comma_separated |= delimiter == b',';
+        (name, index)
+    }
+
+    pub(super) fn observe_cell(&mut self, index: usize, cell: Cell, file_name: &str, line: u64) {
+        self.has_unquoted_cell |= !cell.is_quoted && !cell.bytes.is_empty();
+        if self.columns[index].known_type.is_none() {
+            self.columns[index].observe_cell(cell, file_name, line);
+        }
+    }
+
+    /// A value with a dot counts as quoted, so that `version=1.10` does not become 1.1.
+    pub(super) fn observe_partition(&mut self, key: &str, value: &str, file_name: &str) {
+        let (_, index) = self.add_column(key, &[], b',');
+        let cell = Cell { bytes: value.as_bytes(), is_quoted: value.contains('.') };
+        self.columns[index].observe_cell(cell, file_name, 1);
+    }
+
+    pub(super) fn resolve_types(self) -> Result<ColumnTypes> {
+        let mut column_types = ColumnTypes::new();
+        for (name, index) in self.column_indexes {
+            let (column_type, warning) =
+                self.columns[index].resolve_type(&name, self.has_unquoted_cell)?;
+            warning.inspect(|warning| eprintln!("warning: {warning}"));
+            column_types.insert(name, column_type);
+        }
+        Ok(column_types)
+    }
+}
+
+/// Narrows the types that fit all cells of a column. A field named `*_cell` describes the first
+/// such cell by its file, line and text.
+#[derive(Default)]
+struct ColumnInference {
+    known_type: Option<ColumnType>,
+    candidates: Vec<ColumnType>,
+    is_comma_separated: bool,
+    has_ambiguous_comma: bool,
+    /// Whether a cell is quoted although a number with its text would not need quotes.
+    has_optional_quotes: bool,
+    value_count: u64,
+    /// The cells with digits and no letters.
+    numeric_count: u64,
+    /// The cells in square brackets or braces.
+    bracketed_count: u64,
+    /// A cell on which two candidates disagree.
+    ambiguous_cell: Option<String>,
+    /// The cell that left no candidate.
+    untyped_cell: Option<String>,
+}
+
+impl ColumnInference {
+    fn observe_cell(&mut self, cell: Cell, file_name: &str, line: u64) {
+        // The second pass reports a cell that is not UTF-8.
+        let text = str::from_utf8(cell.bytes).unwrap_or_default().trim();
+        if is_missing_value(text) {
+            return;
+        }
+        let has_optional_quotes = cell.is_quoted && !text.contains([',', ' ']);
+        self.has_optional_quotes |= has_optional_quotes;
+        self.value_count += 1;
+        self.numeric_count +=
+            u64::from(!text.contains(char::is_alphabetic) && text.contains(char::is_numeric));
+        self.bracketed_count +=
+            u64::from(matches!(text.as_bytes(), [b'[', .., b']'] | [b'{', .., b'}']));
+        // Python literals include JSON, so the later candidates need not parse a JSON cell.
+        match self.candidates.first() {
+            None => return,
+            Some(Json) if Json.infer_value(text).is_some() => return,
+            Some(_) => {}
+        }
+
+        let (mut first_value, mut is_ambiguous) = (None, false);
+        self.candidates.retain(|candidate| {
+            let Some(value) = candidate.infer_value(text) else {
+                // The second pass reports the cell, so that the other cells do not become strings.
+                return matches!(candidate, Number | DecimalComma) && is_infinity(text);
+            };
+            let is_code = has_optional_quotes && value.is_f64() && is_numeric_code(text);
+            is_ambiguous |= first_value.as_ref().is_some_and(|first_value| *first_value != value);
+            first_value.get_or_insert(value);
+            !is_code
+        });
+        let describe_cell = || format!("{file_name}: line {line}: {:?}", abbreviate_text(text));
+        if self.candidates.is_empty() {
+            self.untyped_cell = Some(describe_cell());
+        } else if is_ambiguous {
+            self.has_ambiguous_comma |= text.contains(',');
+            self.ambiguous_cell.get_or_insert_with(describe_cell);
+        }
+    }
+
+    /// Returns the type, and a warning if a column of mostly numbers or dates is stored as strings.
+    fn resolve_type(
+        &self,
+        name: &str,
+        quotes_mark_strings: bool,
+    ) -> Result<(ColumnType, Option<String>)> {
+        if self.known_type.is_some() || self.value_count == 0 {
+            return Ok((self.known_type.unwrap_or(ColumnType::String), None));
+        }
+        let has_quoted_string = quotes_mark_strings && self.has_optional_quotes;
+        let column_type = match (&self.candidates[..], &self.ambiguous_cell, &self.untyped_cell) {
+            ([Boolean | Number | DecimalComma, ..], ..) if has_quoted_string => ColumnType::String,
+            // Locales with a decimal comma do not separate cells by commas.
+            ([Number, _], Some(_), _) if self.is_comma_separated && !self.has_ambiguous_comma => {
+                Number
+            }
+            ([first @ (Number | DateDmy), second], Some(cell), _) => bail!(
+                "{cell} in column {name:?} is ambiguous; pass --column-type \"{name}={first}\" or \
+                 \"{name}={second}\""
+            ),
+            ([first, ..], ..) => *first,
+            ([], _, Some(cell)) if self.bracketed_count * 2 > self.value_count => bail!(
+                "{cell} is not a valid array or object in the notation of column {name:?}; correct \
+                 the value, or pass --column-type \"{name}=string\""
+            ),
+            ([], _, Some(cell))
+                if self.numeric_count * 2 > self.value_count && !has_quoted_string =>
+            {
+                let warning = format!(
+                    "{cell} is not a plain number or date, so the column {name:?} is stored as \
+                     strings; correct the file, or choose with --column-type \"{name}=string\" or \
+                     \"{name}=number\""
+                );
+                return Ok((ColumnType::String, Some(warning)));
+            }
+            ([], ..) => ColumnType::String,
+        };
+        Ok((column_type, None))
+    }
+}
+
+/// Returns whether `text` has a spelling that no program gives a float, as in "1.10" or "12E45".
+fn is_numeric_code(text: &str) -> bool {
+    match text.split_once(['e', 'E']) {
+        Some((mantissa, exponent)) => !mantissa.contains('.') && !exponent.starts_with(['+', '-']),
+        None => text.ends_with('0') && !text.ends_with(".0"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn infer_type(cells: &[&str], delimiter: u8) -> Result<(ColumnType, Option<String>)> {
+        let mut inference = TableInference::new(&Schema::default(), &[]);
+        let (_, index) = inference.add_column("c", &[], delimiter);
+        for (line, text) in (2..).zip(cells) {
+            let cell = Cell { bytes: text.as_bytes(), is_quoted: false };
+            inference.observe_cell(index, cell, "a.csv", line);
+        }
+        inference.columns[index].resolve_type("c", true)
+    }
+
+    fn parse_column(cells: &[&str], delimiter: u8) -> Result<Value> {
+        let (column_type, _) = infer_type(cells, delimiter)?;
+        cells.iter().map(|cell| column_type.parse_cell("c", cell)).collect()
+    }
+
+    #[test]
+    fn a_column_has_the_type_of_all_its_cells() {
+        for (cells, delimiter, expected) in [
+            (
+                &["1", "", "N/A", "9007199254740993"][..],
+                b',',
+                json!([1, null, null, 9007199254740993u64]),
+            ),
+            (&["12345", "01234"], b',', json!(["12345", "01234"])),
+            (&["1", "123456789012345678901"], b',', json!(["1", "123456789012345678901"])),
+            (&["1.234", "2"], b',', json!([1.234, 2])),
+            (&["1,234.5", "-2"], b',', json!([1234.5, -2])),
+            (&["1.234", "0,5"], b';', json!([1234, 0.5])),
+            (&["TRUE", "false"], b',', json!([true, false])),
+            (&["NA", "DE"], b',', json!(["NA", "DE"])),
+            (
+                &["01/02/2024", "31/12/2024 5:30 PM"],
+                b',',
+                json!(["2024-02-01", "2024-12-31T17:30:00"]),
+            ),
+            (
+                &["01/02/2024", "12/31/2024", "Mar 4, 2024"],
+                b',',
+                json!(["2024-01-02", "2024-12-31", "2024-03-04"]),
+            ),
+            (&["[\"a\"]", "{}"], b',', json!([["a"], {}])),
+        ] {
+            assert_eq!(parse_column(cells, delimiter).unwrap(), expected, "{cells:?}");
+        }
+    }
+
+    #[test]
+    fn numbers_that_become_strings_give_a_warning() {
+        for (cells, expects_warning) in
+            [(["1", "#DIV/0!", "3"], true), (["1", "$2", "$3"], true), (["1", "a", "b"], false)]
+        {
+            let (_, warning) = infer_type(&cells, b',').unwrap();
+            assert_eq!(
+                warning.is_some_and(|text| text.starts_with("a.csv: line 3")),
+                expects_warning
+            );
+        }
+    }
+
+    #[test]
+    fn an_ambiguous_column_names_the_line_the_value_and_the_flag() {
+        for (cell, delimiter) in [("01/02/2024", b','), ("1.234", b';'), ("1,234", b',')] {
+            let message = parse_column(&[cell], delimiter).unwrap_err().to_string();
+            assert!(
+                ["line 2", cell, "--column-type"].iter().all(|part| message.contains(part)),
+                "{message}"
+            );
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Quoting and column types of CSV and TSV files.
+
+use serde_json::{Value, json};
+
+use crate::{assert_error_contains, harness::TestCluster, import_rows, start_cluster};
+
+/// Imports `content` and returns the field `a` of each row, in the order of the ids.
+async fn import_column(cluster: &TestCluster, flags: &str, content: &str) -> Result<Value, String> {
+    cluster.write_file("table.txt", content);
+    let rows = import_rows(cluster, &format!("{flags} table.txt")).await?;
+    Ok(rows.as_object().unwrap().values().map(|fields| fields["a"].clone()).collect())
+}
+
+#[tokio::test]
+async fn quotes_and_backslashes_are_text_in_a_plain_tsv_file() {
+    let cluster = start_cluster().await;
+    for cells in [
+        ["\"Open", "a 5\"", "c"],
+        ["\"Open", "a 5\" disk", "c"],
+        ["\"Open", "b", "c"],
+        ["\"Title\" and more", "\"Whole\"", "c"],
+        ["\"Whole\"", "5\"", "c"],
+        ["C:\\new", "\\alpha", "c"],
+    ] {
+        let content = format!("id\ta\n1\t{}\n2\t{}\n3\t{}\n", cells[0], cells[1], cells[2]);
+        assert_eq!(import_column(&cluster, "", &content).await, Ok(json!(cells)));
+    }
+}
+
+#[tokio::test]
+async fn ambiguous_or_invalid_text_is_refused_until_the_named_flag_is_passed() {
+    let cluster = start_cluster().await;
+    for (content, flag, expected) in [
+        ("id\ta\n1\tC:\\new\n", "--quoting none", json!(["C:\\new"])),
+        ("id\ta\n1\tx\\ny\n", "--quoting backslash", json!(["x\ny"])),
+        ("id,a\n1,\"Open\n2,5\" disk\n", "--quoting none", json!(["\"Open", "5\" disk"])),
+        ("id,a\n1,inf\n2,1\n", "--column-type a=string", json!(["inf", "1"])),
+        ("id,a\n1,[1 ... 2]\n", "--column-type a=string", json!(["[1 ... 2]"])),
+    ] {
+        let expected_parts: Vec<&str> = flag.split(' ').chain(["line 2"]).collect();
+        assert_error_contains(import_column(&cluster, "", content).await, &expected_parts);
+        assert_eq!(import_column(&cluster, flag, content).await, Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn quoted_cells_and_long_decimals_keep_their_digits() {
+    let cluster = start_cluster().await;
+    for (rows, expected) in [
+        ("1,\"2301.10000\"\n2,\"1.10\"", json!(["2301.10000", "1.10"])),
+        ("\"1\",\"2301.10000\"\n\"2\",\"1.5\"", json!(["2301.10000", "1.5"])),
+        ("1,\"12345\"", json!(["12345"])),
+        ("1,\"true\"", json!(["true"])),
+        ("1, \" x, y \" \r2, z ", json!([" x, y ", "z"])),
+        ("1,1234567890123456.78", json!(["1234567890123456.78"])),
+        ("\"1\",\"2024\"", json!([2024])),
+        ("1,\"1,234.50\"\n2,1.10\n3,0.10000000000000001", json!([1234.5, 1.1, 0.1])),
+    ] {
+        assert_eq!(import_column(&cluster, "", &format!("id,a\n{rows}")).await, Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn arrays_booleans_and_timestamps_get_their_types() {
+    let cluster = start_cluster().await;
+    for (cells, expected) in [
+        (
+            [r#"{staff,"lab a"}"#, r#"{12,NULL,"NULL"}"#],
+            json!([["staff", "lab a"], ["12", null, "NULL"]]),
+        ),
+        ([r#"{"lab a"}"#, "{}"], json!([["lab a"], []])),
+        (["{{1,2},{3,4}}", "{}"], json!([[[1, 2], [3, 4]], []])),
+        (["{t,f}", "{t}"], json!([[true, false], [true]])),
+        (["['a', None]", r"['\xa0\n' 'b']"], json!([["a", null], ["\u{a0}\n", "b"]])),
+        (["('a',)", "{'b'}"], json!([["a"], ["b"]])),
+        (["[np.float32(0.5), nan]", "set()"], json!([[0.5, null], []])),
+        (["{'k': array(['a'], dtype='<U1')}", "{'k': True}"], json!([{"k": ["a"]}, {"k": true}])),
+        (["[staff, lab a]", "[007]"], json!([["staff", "lab a"], ["007"]])),
+        (["[deleted]", "text"], json!(["[deleted]", "text"])),
+        (["t", "f"], json!([true, false])),
+        (["m", "f"], json!(["m", "f"])),
+        (
+            ["2024-03-04 05:06:07+00", "2024-03-04T05:06:07.500000+0900"],
+            json!(["2024-03-04T05:06:07Z", "2024-03-04T05:06:07.500+09:00"]),
+        ),
+        (
+            ["2024-03-04 05:06:07 UTC", "Mon, 04 Mar 2024 05:06:07 -0500"],
+            json!(["2024-03-04T05:06:07Z", "2024-03-04T05:06:07-05:00"]),
+        ),
+    ] {
+        let [first, second] = cells.map(|cell| match cell.contains([',', '"']) {
+            true => format!("\"{}\"", cell.replace('"', "\"\"")),
+            false => cell.to_owned(),
+        });
+        let content = format!("id,a\n1,{first}\n2,{second}\n");
+        assert_eq!(import_column(&cluster, "", &content).await, Ok(expected));
+    }
+}

@@ -1,0 +1,66 @@
+//! The formats of `lantern export`.
+
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use serde_json::{Value, json};
+
+use crate::{assert_error_contains, read_tenant, start_cluster};
+
+#[tokio::test]
+async fn every_export_format_reproduces_the_tenant() {
+    let cluster = start_cluster().await;
+    let schema = json!({"text": {"body": {"language": "german"}, "unused": {}},
+        "vectors": {"v": {"dimensions": 2, "metric": "dot"}}});
+    let sparse_fields: Value = (0..2000).map(|index| (format!("z{index}"), index)).collect();
+    let operations = json!([
+        {"op": "upsert", "id": "1", "fields": {"body": "x", "v": [0.1, 2], "year": 2024, "score": 1,
+            "tags": ["a", null], "source": "a.pdf", "mixed": "1", "object": {"a": null}, "flag": true}},
+        {"op": "upsert", "id": "2", "fields": {"body": null, "year": null, "score": 0.1, "tags": [],
+            "mixed": 1, "large": u64::MAX, "_overflow": 1e300, "": [[1], [2.0]], "Target": 9007199254740993u64}},
+        {"op": "upsert", "id": "3", "fields": {}},
+        {"op": "upsert", "id": "4", "fields": sparse_fields},
+        {"op": "upsert_edge", "source": "1", "label": "cites", "target": "absent",
+            "fields": {"v": "AACAPwAAAD8=", "label": "other", "year": 1999}},
+    ]);
+    for tenant in ["full", "empty"] {
+        cluster.call_route(&format!("PUT /v1/tenants/{tenant}"), schema.clone()).await;
+    }
+    let request = json!({"request_id": "a", "operations": operations});
+    let (status, reply) = cluster.call_route("POST /v1/tenants/full/commit", request).await;
+    assert_eq!(status, 200, "{reply}");
+
+    for tenant in ["full", "empty"] {
+        for (extension, magic_bytes) in
+            [("parquet", &b"PAR1"[..]), ("jsonl.gz", b"\x1f\x8b"), ("jsonl.zst", b"\x28\xb5")]
+        {
+            let name = format!("{tenant}.{extension}");
+            cluster.run_lantern(&format!("export --tenant {tenant} {name}")).await.unwrap();
+            let content = std::fs::read(cluster.directory.path().join(&name)).unwrap();
+            assert!(content.starts_with(magic_bytes), "{name}");
+            cluster.run_lantern(&format!("import --tenant {name} {name}")).await.unwrap();
+            assert_eq!(read_tenant(&cluster, &name).await, read_tenant(&cluster, tenant).await);
+            cluster.write_file(&name, &content[..content.len() - 3]);
+            cluster.run_lantern(&format!("import --tenant truncated {name}")).await.unwrap_err();
+            cluster.write_file(&name, content);
+        }
+    }
+
+    let file = std::fs::File::open(cluster.directory.path().join("full.parquet")).unwrap();
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap();
+    let types = ["id", "body", "year", "score", "flag", "tags", "v"]
+        .map(|name| reader.schema().field_with_name(name).unwrap().data_type().to_string());
+    assert_eq!(
+        types,
+        ["Utf8", "Utf8", "Int64", "Float64", "Boolean", "List(Utf8)", "List(Float32)"]
+    );
+}
+
+#[tokio::test]
+async fn an_extension_without_an_export_format_is_refused() {
+    let cluster = start_cluster().await;
+    cluster.call_route("PUT /v1/tenants/t", json!({})).await;
+    for name in ["a.csv", "a.json", "a.xlsx", "a.csv.gz", "a.parquet.gz", "a.jsonl.bz2"] {
+        let result = cluster.run_lantern(&format!("export --tenant t {name}")).await;
+        assert_error_contains(result, &[name, ".jsonl", ".parquet"]);
+        assert!(!cluster.directory.path().join(name).exists());
+    }
+}
