@@ -28,7 +28,7 @@ def serve_replies(*replies, owner_url=""):
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.send_reply(200, {})
+            self.send_reply(200, {"incarnation": 1})
 
         def do_POST(self):
             request_bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
@@ -77,9 +77,17 @@ def test_connection_failure_is_refused(create_client):
 
 
 def test_timeout_is_unknown(create_client):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        client = create_client(f"http://127.0.0.1:{listener.getsockname()[1]}", timeout=3)
+    call_ended = threading.Event()
+    with serve_replies(lambda path, body: call_ended.wait(TIMEOUT_SECONDS) and DISCONNECT) as (url, _):
         with pytest.raises(UnknownOutcomeError, match="transport"):
+            create_client(url, timeout=3).get_tenant("notes").commit(Transaction().delete("a"))
+        call_ended.set()
+
+
+def test_timeout_of_the_lookup_is_refused(create_client):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = create_client(f"http://127.0.0.1:{listener.getsockname()[1]}", timeout=0.2)
+        with pytest.raises(RefusedError, match="transport"):
             client.get_tenant("notes").commit(Transaction().delete("a"))
 
 

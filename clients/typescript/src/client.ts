@@ -1,7 +1,8 @@
 /** The client of one cluster. */
 
 import { ConnectionPool } from "./connections.js";
-import { Router, type TenantSession } from "./routing.js";
+import { Router } from "./routing.js";
+import type { TenantSession } from "./sessions.js";
 import { Tenant } from "./tenant.js";
 import type { TenantList } from "./types.js";
 
@@ -45,7 +46,7 @@ export class Client {
 
   /** Returns the handle of a tenant, without a request. */
   getTenant(name: string): Tenant {
-    const session = this.#sessions.get(name) ?? { position: 0 };
+    const session = this.#sessions.get(name) ?? { position: 0, pendingRequests: new Map<string, number>() };
     this.#sessions.set(name, session);
     return new Tenant(name, this, this.#router, session);
   }

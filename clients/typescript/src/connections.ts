@@ -8,7 +8,7 @@ const CONNECT_TIMEOUT_MS = 2000;
 // A paused or partitioned node does not answer `/healthz`. Probing it while a reply is outstanding fails the request
 // over to another node without limiting how long a healthy node may take.
 const PROBE_INTERVAL_MS = 1000;
-const PROBE_TIMEOUT_MS = 4000;
+const PROBE_TIMEOUT_MS = 2000;
 /** Further requests to a node wait for a connection. */
 const MAX_CONNECTION_COUNT = 256;
 

@@ -36,6 +36,10 @@ export function encodeJson(value: unknown, isInFilter = false): string {
   if (Array.isArray(value) || ArrayBuffer.isView(value)) {
     return `[${Array.from(value as ArrayLike<unknown>, (element) => encodeJson(element, isInFilter)).join(",")}]`;
   }
+  // `toJSON` returns null for an invalid date, and a year outside RFC 3339 would not compare as an instant.
+  if (value instanceof Date && !(value.getUTCFullYear() >= 0 && value.getUTCFullYear() <= 9999)) {
+    throw new TypeError(`RFC 3339 cannot represent the date ${String(value)}`);
+  }
   if ("toJSON" in value && typeof value.toJSON === "function") return encodeJson(value.toJSON(), isInFilter);
   let members = "";
   for (const [key, member] of Object.entries(value)) {

@@ -5,17 +5,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type ConnectionPool, type Reply, TimeoutError, TransportError } from "./connections.js";
 import { decodeJson } from "./encoding.js";
 import { AbortedError, type ErrorContext, type ErrorDetails, RefusedError, UnknownOutcomeError } from "./errors.js";
+import { ClockSamples, type TenantSession } from "./sessions.js";
 
 const INITIAL_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
+/** Failover skips a URL for this long after it gave no reply, unless all the others gave none either. */
+const URL_EXCLUSION_MS = 10_000;
 const MAX_REQUEST_BYTES = 32 << 20;
 const ERROR_CLASSES = { refused: RefusedError, aborted: AbortedError, unknown: UnknownOutcomeError };
-
-/** What a client has learned about one tenant. */
-export interface TenantSession {
-  position: number;
-  ownerUrl?: string;
-}
 
 /** One API call, which may take several attempts. */
 export interface Call {
@@ -25,6 +22,16 @@ export interface Call {
   body?: string | Buffer;
   session?: TenantSession;
   requestId?: string;
+  /** Whether a `POST` writes nothing, so that its outcome is never unknown. */
+  isQuery?: boolean;
+  /** Whether the reply's `position` may be one that the tenant has not reached. */
+  ignoresPosition?: boolean;
+  /** Whether an earlier call with this request id may have taken effect. */
+  hasUnknownAttempt?: boolean;
+  /** Returns the conditional headers of the next attempt. */
+  getHeaders?: () => Record<string, string>;
+  /** Adjusts the `outcome` and `retryable` of an error reply. */
+  reviseError?: (details: ErrorDetails, durationMs: number, followsUnknownAttempt: boolean) => ErrorDetails;
 }
 
 interface AttemptFailure extends ErrorContext {
@@ -56,6 +63,8 @@ function decodeReply(reply: Reply): { error?: ErrorDetails; position?: number } 
 
 export class Router {
   readonly headers: Record<string, string> = { "content-type": "application/json" };
+  readonly clockSamples = new ClockSamples();
+  readonly #exclusionEnds = new Map<string, number>();
   readonly #urls: string[];
   #urlIndex: number;
 
@@ -73,22 +82,27 @@ export class Router {
     this.#urlIndex = Math.floor(Math.random() * urls.length);
   }
 
-  /** Sends the same bytes until a final reply arrives or `call.timeoutMs` has passed. */
-  async sendCall<T>(call: Call): Promise<T> {
+  /** Sends the same bytes until a final reply arrives or `deadline` has passed. */
+  async sendCall<T>(call: Call, deadline = performance.now() + call.timeoutMs): Promise<T> {
     const { session, requestId } = call;
     const body = Buffer.isBuffer(call.body) ? call.body : Buffer.from(call.body ?? "");
     if (body.length > MAX_REQUEST_BYTES) {
       const message = `the request body has ${body.length} bytes, and the limit is ${MAX_REQUEST_BYTES}`;
       throw new RefusedError({ code: "limit_exceeded", message, outcome: "refused", retryable: false }, { requestId });
     }
-    const deadline = performance.now() + call.timeoutMs;
-    let hasUnknownAttempt = false;
+    const isRead = call.method === "GET" || call.isQuery;
+    let hasUnknownAttempt = call.hasUnknownAttempt ?? false;
     let failure: AttemptFailure | undefined;
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const url = session?.ownerUrl ?? (this.#urls[this.#urlIndex] as string);
-      const attempt = await this.#sendAttempt(call, body, url, Math.max(1, deadline - performance.now()));
+      const sendTime = performance.now();
+      const attempt = await this.#sendAttempt(call, body, url, Math.max(1, deadline - sendTime));
       if ("result" in attempt) return attempt.result as T;
 
+      const durationMs = performance.now() - sendTime;
+      attempt.details = call.reviseError?.(attempt.details, durationMs, hasUnknownAttempt) ?? attempt.details;
+      // `request_expired` reports on the commit that was looked up.
+      if (isRead && attempt.details.code !== "request_expired") attempt.details.outcome = "refused";
       hasUnknownAttempt ||= attempt.details.outcome === "unknown";
       // A retry that the deadline interrupted says less about the cause than the attempt before it.
       const wasInterrupted = attempt.cause instanceof TimeoutError;
@@ -98,8 +112,7 @@ export class Router {
       if (hasUnknownAttempt && details.outcome === "refused") details.outcome = "unknown";
       if (details.retryable) {
         if (session) session.ownerUrl = undefined;
-        // Concurrent failures on one URL advance the index once.
-        if (url === this.#urls[this.#urlIndex]) this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+        this.#leaveUrl(url, attempt.details.code !== "transport");
       }
       const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
       if (!details.retryable || wasInterrupted || performance.now() + delayMs >= deadline) {
@@ -109,20 +122,34 @@ export class Router {
     }
   }
 
+  /** Moves on to the next URL that is not excluded, after an attempt on `url` has failed. */
+  #leaveUrl(url: string, hasReplied: boolean): void {
+    const [urls, now] = [this.#urls, performance.now()];
+    if (urls.includes(url)) this.#exclusionEnds.set(url, hasReplied ? 0 : now + URL_EXCLUSION_MS);
+    // Concurrent failures on one URL advance the index once.
+    if (url !== urls[this.#urlIndex]) return;
+    const getUsableTime = (index: number): number => Math.max(now, this.#exclusionEnds.get(urls[index] as string) ?? 0);
+    const indexes = urls.map((_, offset) => (this.#urlIndex + 1 + offset) % urls.length);
+    this.#urlIndex = indexes.reduce((best, index) => (getUsableTime(index) < getUsableTime(best) ? index : best));
+  }
+
   async #sendAttempt(
-    { method, path, session }: Call,
+    { method, path, session, ignoresPosition, getHeaders }: Call,
     body: Buffer,
     url: string,
     timeoutMs: number,
   ): Promise<{ result: unknown } | AttemptFailure> {
     try {
-      const reply = await this.pool.sendRequest(url, { method, path, body, headers: this.headers }, timeoutMs);
+      const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
+      const reply = await this.pool.sendRequest(url, { method, path, body, headers }, timeoutMs);
       const result = decodeReply(reply);
       if (result.error) {
         const retryAfterMs = 1000 * (Number(reply.headers["retry-after"]) || 0);
         return { details: result.error, traceId: reply.headers["lantern-trace-id"]?.toString(), retryAfterMs };
       }
-      if (session) session.position = Math.max(session.position, result.position ?? 0);
+      if (session && !ignoresPosition) session.position = Math.max(session.position, result.position ?? 0);
+      const clockHeader = reply.headers["lantern-clock"]?.toString();
+      if (session && clockHeader) session.ownerId = this.clockSamples.recordHeader(clockHeader, sendTime);
       const ownerHeader = reply.headers["lantern-owner"]?.toString() ?? "";
       if (session && this.followsOwner && ownerHeader !== session.ownerUrl) {
         // The token is never sent over a weaker scheme than the configured one.

@@ -1,10 +1,18 @@
 /** The calls under `/v1/tenants/{tenant}`. */
 
+import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
 import { encodeJson } from "./encoding.js";
-import type { Call, Router, TenantSession } from "./routing.js";
+import type { Call, Router } from "./routing.js";
+import type { PendingRequests, TenantSession } from "./sessions.js";
 import type { Transaction } from "./transaction.js";
 import type * as api from "./types.js";
+
+/** A query's own `timeout_ms` must expire before the call does, so that the error names it. */
+const QUERY_TIMEOUT_MARGIN_MS = 1000;
+
+/** By tenant name, where the first commit of a transaction is recorded, so that other clients find that too. */
+const transactionRecords = new WeakMap<Transaction, Map<string, PendingRequests>>();
 
 function encodePathSegment(parameterName: string, value: string): string {
   // URL normalization removes these segments, which would address another route.
@@ -19,6 +27,7 @@ export class Tenant {
   readonly #router: Router;
   readonly #session: TenantSession;
   readonly #path: string;
+  readonly #changes: ChangeSender;
 
   /** @internal */
   constructor(name: string, client: Client, router: Router, session: TenantSession) {
@@ -27,6 +36,7 @@ export class Tenant {
     this.#router = router;
     this.#session = session;
     this.#path = `/v1/tenants/${encodePathSegment("name", name)}`;
+    this.#changes = new ChangeSender(router, session, this.#path);
   }
 
   /** The highest position that the client has seen for this tenant. */
@@ -41,7 +51,7 @@ export class Tenant {
 
   /** Creates the tenant, or adds the fields of `schema` to it. */
   async putSchema(schema: api.Schema = {}): Promise<api.TenantDescription> {
-    return this.#sendCall("PUT", "", { body: encodeJson(schema) });
+    return this.#changes.sendWithGeneration(this.#createCall("PUT", "", { body: encodeJson(schema) }), true);
   }
 
   /** Returns the tenant's schema, position, epoch, owner and row count. */
@@ -51,27 +61,34 @@ export class Tenant {
 
   /** Deletes the tenant and all of its data. */
   async delete(): Promise<api.PositionResponse> {
-    return this.#sendCall("DELETE", "");
+    return this.#sendChange("DELETE", "");
   }
 
   /** Drops a field and its values. */
   async dropField(fieldName: string): Promise<api.PositionResponse> {
-    return this.#sendCall("DELETE", `/fields/${encodePathSegment("fieldName", fieldName)}`);
+    return this.#sendChange("DELETE", `/fields/${encodePathSegment("fieldName", fieldName)}`);
   }
 
   /** Commits `transaction`. After an `UnknownOutcomeError`, commit it again or call `resolve`. */
   async commit(transaction: Transaction): Promise<api.CommitResponse> {
-    return this.#sendCall("POST", "/commit", { body: transaction.encode(), requestId: transaction.requestId });
+    const records = transactionRecords.get(transaction) ?? new Map<string, PendingRequests>();
+    const pendingRequests = records.get(this.name) ?? this.#session.pendingRequests;
+    transactionRecords.set(transaction, records.set(this.name, pendingRequests));
+    const call = this.#createCall("POST", "/commit", { body: transaction.encode(), requestId: transaction.requestId });
+    return this.#changes.sendWithIncarnation(call, transaction.requestId, pendingRequests);
   }
 
   /** Decides `requestId`: unless it has committed, it is aborted and can never commit. */
   async resolve(requestId: string): Promise<api.RequestStatus> {
-    return this.#sendCall("POST", "/resolve", { body: encodeJson({ request_id: requestId }) });
+    const call = this.#createCall("POST", "/resolve", { body: encodeJson({ request_id: requestId }), requestId });
+    return this.#changes.sendWithIncarnation(call, requestId, this.#session.pendingRequests);
   }
 
   /** Looks up `requestId` without deciding it. */
   async getRequestStatus(requestId: string): Promise<api.RequestStatus> {
-    return this.#sendCall("GET", `/requests/${encodePathSegment("requestId", requestId)}`);
+    const incarnation = this.#session.pendingRequests.get(requestId);
+    const getHeaders = (): Record<string, string> => (incarnation ? { "lantern-incarnation": `${incarnation}` } : {});
+    return this.#sendCall("GET", `/requests/${encodePathSegment("requestId", requestId)}`, { getHeaders });
   }
 
   /** Runs `queries` at one position: the tracked one or a later one, unless `options` say otherwise. */
@@ -82,8 +99,13 @@ export class Tenant {
     if (options.at_position === undefined && !linearizable) {
       options.min_position = Math.max(options.min_position ?? 0, this.position);
     }
-    const timeoutMs = Math.max(this.#client.timeoutMs, options.timeout_ms ?? 0);
-    return this.#sendCall("POST", "/query", { body: encodeJson({ ...options, queries }), timeoutMs });
+    const minTimeoutMs = options.timeout_ms ? options.timeout_ms + QUERY_TIMEOUT_MARGIN_MS : 0;
+    return this.#sendCall("POST", "/query", {
+      body: encodeJson({ ...options, queries }),
+      timeoutMs: Math.max(this.#client.timeoutMs, minTimeoutMs),
+      isQuery: true,
+      getHeaders: () => ({ "lantern-clock": this.#router.clockSamples.formatHeader(this.#session.ownerId) }),
+    });
   }
 
   /** Yields the pages of `query`, all at the position of the first. */
@@ -116,7 +138,8 @@ export class Tenant {
 
   /** Pins the current position for `at_position` reads. */
   async pinSnapshot(ttlSeconds = 3600): Promise<api.PinnedSnapshot> {
-    return this.#runMaintenance("/snapshots", encodeJson({ ttl_seconds: ttlSeconds }));
+    const body = encodeJson({ ttl_seconds: ttlSeconds });
+    return this.#sendChange("POST", "/snapshots", { body, timeoutMs: this.#client.maintenanceTimeoutMs });
   }
 
   /** Lists the pinned snapshots. */
@@ -127,7 +150,7 @@ export class Tenant {
   /** Unpins the snapshot at `position`. */
   async unpinSnapshot(position: number): Promise<api.PositionResponse> {
     // The reply repeats `position`, which the tenant may never have reached.
-    return this.#sendCall("DELETE", `/snapshots/${position}`, { session: undefined });
+    return this.#sendChange("DELETE", `/snapshots/${position}`, { ignoresPosition: true });
   }
 
   #runMaintenance<T>(path: string, body?: string): Promise<T> {
@@ -135,7 +158,14 @@ export class Tenant {
   }
 
   #sendCall<T>(method: Call["method"], path: string, overrides: Partial<Call> = {}): Promise<T> {
-    const call = { method, path: this.#path + path, timeoutMs: this.#client.timeoutMs, session: this.#session };
-    return this.#router.sendCall({ ...call, ...overrides });
+    return this.#router.sendCall(this.#createCall(method, path, overrides));
+  }
+
+  #sendChange<T>(method: Call["method"], path: string, overrides: Partial<Call> = {}): Promise<T> {
+    return this.#changes.sendWithGeneration(this.#createCall(method, path, overrides));
+  }
+
+  #createCall(method: Call["method"], path: string, overrides: Partial<Call>): Call {
+    return { method, path: this.#path + path, timeoutMs: this.#client.timeoutMs, session: this.#session, ...overrides };
   }
 }

@@ -10,6 +10,7 @@ import { AbortedError, Client, RefusedError, Transaction, UnknownOutcomeError } 
 import { startCluster, timeoutMs } from "./cluster.js";
 
 const COMMITTED = [200, { position: 5, epoch: 1, replayed: false }];
+const LOOKUP_REPLY = [200, { incarnation: 1 }];
 const DISCONNECT = null;
 
 function createError(status, outcome, retryable = false) {
@@ -20,7 +21,7 @@ function createError(status, outcome, retryable = false) {
 async function serveReplies(context, replies, ownerUrl = "") {
   const requestBodies = [];
   const server = createServer(async (request, response) => {
-    const reply = request.method === "GET" ? [200, {}] : await replies[requestBodies.push(await text(request)) - 1];
+    const reply = request.method === "GET" ? LOOKUP_REPLY : await replies[requestBodies.push(await text(request)) - 1];
     if (reply) response.writeHead(reply[0], { "lantern-owner": ownerUrl }).end(JSON.stringify(reply[1]));
     else request.socket.destroy();
   });

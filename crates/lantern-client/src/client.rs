@@ -10,13 +10,19 @@ use std::{
 };
 
 use bytes::Bytes;
-use lantern_api::{ErrorResponse, Outcome, Position, TenantList, TenantName};
+use lantern_api::{
+    CLOCK_HEADER, ClockSample, ErrorResponse, Outcome, RequestConditions, TenantList, TenantName,
+};
 use parking_lot::Mutex;
 use reqwest::{Certificate, Method, Url, header};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use crate::{Error, TenantClient};
+use crate::{
+    Error, TenantClient,
+    changes::CallKind,
+    session::{ClockSamples, TenantSession},
+};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -24,7 +30,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A paused or partitioned node answers no HTTP/2 ping, which fails its requests over to another
 /// node without limiting how long a healthy node may take.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(4);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
+const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -68,14 +76,10 @@ struct ClientState {
     options: ClientOptions,
     urls: Vec<Url>,
     url_index: AtomicUsize,
+    /// For each URL, when failover may choose it again.
+    exclusion_ends: Mutex<Vec<Instant>>,
+    clock_samples: Mutex<ClockSamples>,
     sessions: Mutex<HashMap<TenantName, Arc<Mutex<TenantSession>>>>,
-}
-
-/// What the client has learned about one tenant.
-#[derive(Default)]
-pub(crate) struct TenantSession {
-    pub(crate) position: Position,
-    owner_url: Option<Url>,
 }
 
 /// One API call, which may take several attempts.
@@ -86,6 +90,10 @@ pub(crate) struct Call<'a> {
     pub(crate) body: Bytes,
     pub(crate) timeout: Duration,
     pub(crate) session: Option<&'a Mutex<TenantSession>>,
+    pub(crate) kind: CallKind<'a>,
+    pub(crate) conditions: RequestConditions,
+    /// Whether an attempt of this call, or an earlier call with its request id, may have taken effect.
+    pub(crate) has_unknown_attempt: bool,
 }
 
 struct AttemptFailure {
@@ -125,6 +133,8 @@ impl Client {
         Ok(Self(Arc::new(ClientState {
             http_client,
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
+            exclusion_ends: Mutex::new(vec![Instant::now(); urls.len()]),
+            clock_samples: Mutex::default(),
             urls,
             options,
             sessions: Mutex::default(),
@@ -153,24 +163,48 @@ impl Client {
 
     pub(crate) fn create_call<'a>(&self, method: Method, path_segments: Vec<&'a str>) -> Call<'a> {
         let timeout = self.0.options.timeout;
-        Call { method, path_segments, cursor: None, body: Bytes::new(), timeout, session: None }
+        let kind = if method == Method::GET { CallKind::Read } else { CallKind::Change };
+        Call {
+            method,
+            path_segments,
+            cursor: None,
+            body: Bytes::new(),
+            timeout,
+            session: None,
+            kind,
+            conditions: RequestConditions::default(),
+            has_unknown_attempt: false,
+        }
     }
 
-    /// Sends the same bytes until a final reply arrives or `call.timeout` has passed.
-    pub(crate) async fn send<T: DeserializeOwned>(&self, call: Call<'_>) -> Result<T, Error> {
-        let deadline = Instant::now() + call.timeout;
+    /// Sends the same bytes until a final reply arrives or `deadline` has passed.
+    pub(crate) async fn send_attempts<T: DeserializeOwned>(
+        &self,
+        call: &mut Call<'_>,
+        deadline: Instant,
+    ) -> Result<T, Error> {
         let mut backoff = INITIAL_BACKOFF;
-        let mut has_unknown_attempt = false;
         let mut previous_error = None;
         loop {
             let url_index = self.0.url_index.load(Relaxed);
             let owner_url = call.session.and_then(|session| session.lock().owner_url.clone());
             let base_url = owner_url.as_ref().unwrap_or(&self.0.urls[url_index]);
-            let mut failure = match self.send_attempt(&call, base_url, deadline).await {
+            call.record_pending_request();
+            if let (CallKind::Query, Some(session)) = (call.kind, call.session) {
+                let owner_id = session.lock().owner_id;
+                call.conditions.clock_echoes =
+                    Some(self.0.clock_samples.lock().create_echoes(owner_id));
+            }
+            let send_time = Instant::now();
+            let mut failure = match self.send_attempt(call, base_url, deadline).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
-            has_unknown_attempt |= failure.error.get_outcome() == Outcome::Unknown;
+            call.revise_error(&mut failure.error, send_time);
+            if matches!(call.kind, CallKind::Read | CallKind::Query) {
+                failure.error.mark_as_read();
+            }
+            call.has_unknown_attempt |= failure.error.get_outcome() == Outcome::Unknown;
             // A retry that the deadline interrupted says less about the cause than the attempt before it.
             if Instant::now() >= deadline
                 && matches!(failure.error, Error::Transport { .. })
@@ -178,7 +212,7 @@ impl Client {
             {
                 failure.error = error;
             }
-            if has_unknown_attempt {
+            if call.has_unknown_attempt {
                 failure.error.merge_unknown_attempt();
             }
             if !failure.error.is_retryable() {
@@ -187,11 +221,7 @@ impl Client {
             if let Some(session) = call.session {
                 session.lock().owner_url = None;
             }
-            if *base_url == self.0.urls[url_index] {
-                // Concurrent failures on one URL advance the index once.
-                let next_index = (url_index + 1) % self.0.urls.len();
-                let _ = self.0.url_index.compare_exchange(url_index, next_index, Relaxed, Relaxed);
-            }
+            self.leave_url(base_url, failure.error.get_code().is_some());
             let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
             if Instant::now() + delay >= deadline {
                 return Err(failure.error);
@@ -199,6 +229,20 @@ impl Client {
             previous_error = Some(failure.error);
             tokio::time::sleep(delay).await;
             backoff = MAX_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    /// Moves on to the next URL that is not excluded, after an attempt on `url` has failed.
+    fn leave_url(&self, url: &Url, has_replied: bool) {
+        let Some(url_index) = self.0.urls.iter().position(|other| other == url) else { return };
+        let (mut ends, now) = (self.0.exclusion_ends.lock(), Instant::now());
+        ends[url_index] = if has_replied { now } else { now + URL_EXCLUSION_TIME };
+        let current_index = self.0.url_index.load(Relaxed);
+        // Concurrent failures on one URL advance the index once.
+        if self.0.urls[current_index] == *url {
+            let indexes = (1..=ends.len()).map(|offset| (current_index + offset) % ends.len());
+            let next_index = indexes.min_by_key(|&index| ends[index].max(now));
+            self.0.url_index.store(next_index.expect("urls is not empty"), Relaxed);
         }
     }
 
@@ -223,7 +267,10 @@ impl Client {
         if let Some(cursor) = call.cursor {
             url.query_pairs_mut().append_pair("cursor", cursor);
         }
-        let response = (self.0.http_client.request(call.method.clone(), url))
+        let (request, send_time) =
+            (self.0.http_client.request(call.method.clone(), url), Instant::now());
+        let response = (call.conditions.format_headers())
+            .fold(request, |request, (name, value)| request.header(name, value))
             .header(header::CONTENT_TYPE, "application/json")
             .body(call.body.clone())
             .timeout(deadline.saturating_duration_since(Instant::now()))
@@ -236,6 +283,11 @@ impl Client {
             session.lock().owner_url = (get_header("lantern-owner"))
                 .and_then(|url| parse_url(url).ok())
                 .filter(|url| url.scheme() == base_url.scheme());
+        }
+        let clock = get_header(CLOCK_HEADER).and_then(|text| text.parse::<ClockSample>().ok());
+        if let (Some(clock), Some(session)) = (clock, call.session) {
+            self.0.clock_samples.lock().record_sample(clock, send_time);
+            session.lock().owner_id = Some(clock.node_id);
         }
         let retry_after = get_header("retry-after").and_then(|seconds| seconds.parse::<u16>().ok());
         let status = response.status();

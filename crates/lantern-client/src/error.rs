@@ -47,6 +47,15 @@ impl Error {
         }
     }
 
+    /// A read writes nothing. Its `request_expired` reports on the commit that was looked up.
+    pub(crate) fn mark_as_read(&mut self) {
+        if self.get_code() != Some(ErrorCode::RequestExpired)
+            && let Self::Api(ApiError { outcome, .. }) | Self::Transport { outcome, .. } = self
+        {
+            *outcome = Outcome::Refused;
+        }
+    }
+
     /// Accounts for an earlier attempt whose outcome is unknown: a refusal says nothing about it.
     pub(crate) fn merge_unknown_attempt(&mut self) {
         if let Self::Api(ApiError { outcome, .. }) | Self::Transport { outcome, .. } = self

@@ -20,9 +20,11 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod changes;
 mod client;
 mod error;
 mod pages;
+mod session;
 mod tenant;
 mod transaction;
 

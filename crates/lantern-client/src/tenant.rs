@@ -1,6 +1,6 @@
 //! The calls under `/v1/tenants/{tenant}`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{
@@ -10,12 +10,12 @@ use lantern_api::{
 };
 use parking_lot::Mutex;
 use reqwest::Method;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    Client, Error, QueryPages,
-    client::{Call, TenantSession},
-};
+use crate::{Client, Error, QueryPages, changes::CallKind, client::Call, session::TenantSession};
+
+/// A query's own `timeout_ms` must expire before the call does, so that the error names it.
+const QUERY_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 /// The handle of one tenant. All handles of a [`Client`] for one name share a position.
 #[derive(Clone)]
@@ -78,12 +78,22 @@ impl TenantClient {
 
     /// Commits `request`. After an `unknown` error, send it again or call [`Self::resolve`].
     pub async fn commit(&self, request: &CommitRequest) -> Result<CommitResponse, Error> {
-        self.commit_json(encode_body(request)).await
+        self.send_commit(&request.request_id, encode_body(request)).await
     }
 
     /// Commits a request that is already encoded as JSON.
     pub async fn commit_json(&self, body: Bytes) -> Result<CommitResponse, Error> {
-        let response: CommitResponse = self.post("commit", body).await?;
+        #[derive(Default, Deserialize)]
+        struct CommitHeader {
+            request_id: String,
+        }
+        // The server reports what is wrong with an invalid body.
+        let header: CommitHeader = serde_json::from_slice(&body).unwrap_or_default();
+        self.send_commit(&header.request_id, body).await
+    }
+
+    async fn send_commit(&self, request_id: &str, body: Bytes) -> Result<CommitResponse, Error> {
+        let response: CommitResponse = self.send_request("commit", request_id, body).await?;
         self.observe_position(response.position);
         Ok(response)
     }
@@ -91,13 +101,16 @@ impl TenantClient {
     /// Settles `request_id`: unless it has committed, it is aborted and can never commit.
     pub async fn resolve(&self, request_id: &str) -> Result<RequestStatus, Error> {
         let request = ResolveRequest { request_id: request_id.to_owned() };
-        Ok(self.observe_status(self.post("resolve", encode_body(&request)).await?))
+        Ok(self
+            .observe_status(self.send_request("resolve", request_id, encode_body(&request)).await?))
     }
 
     /// Looks up `request_id` without settling it.
     pub async fn get_request_status(&self, request_id: &str) -> Result<RequestStatus, Error> {
         check_path_segment("request_id", request_id)?;
-        Ok(self.observe_status(self.send(Method::GET, &["requests", request_id]).await?))
+        let mut call = self.create_call(Method::GET, &["requests", request_id]);
+        call.conditions.incarnation = self.session.lock().pending_requests.get(request_id).copied();
+        Ok(self.observe_status(self.client.send(call).await?))
     }
 
     /// Runs `request` at this client's position or later, unless it has `at_position`.
@@ -113,7 +126,8 @@ impl TenantClient {
     pub async fn query_unchanged(&self, request: &QueryRequest) -> Result<QueryResponse, Error> {
         let mut call = self.create_call(Method::POST, &["query"]);
         call.body = encode_body(request);
-        call.timeout = call.timeout.max(request.get_timeout());
+        call.timeout = call.timeout.max(request.get_timeout() + QUERY_TIMEOUT_MARGIN);
+        call.kind = CallKind::Query;
         let response: QueryResponse = self.client.send(call).await?;
         self.observe_position(response.position);
         Ok(response)
@@ -160,7 +174,12 @@ impl TenantClient {
 
     async fn run_maintenance(&self, route: &str) -> Result<Position, Error> {
         let timeout = self.client.get_options().maintenance_timeout;
-        self.send_for_position(Call { timeout, ..self.create_call(Method::POST, &[route]) }).await
+        self.send_for_position(Call {
+            timeout,
+            kind: CallKind::Maintenance,
+            ..self.create_call(Method::POST, &[route])
+        })
+        .await
     }
 
     fn observe_status(&self, status: RequestStatus) -> RequestStatus {
@@ -183,8 +202,14 @@ impl TenantClient {
         self.client.send(self.create_call(method, path_segments)).await
     }
 
-    async fn post<T: DeserializeOwned>(&self, route: &str, body: Bytes) -> Result<T, Error> {
-        self.client.send(Call { body, ..self.create_call(Method::POST, &[route]) }).await
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        request_id: &str,
+        body: Bytes,
+    ) -> Result<T, Error> {
+        let kind = CallKind::Request(request_id);
+        self.client.send(Call { body, kind, ..self.create_call(Method::POST, &[route]) }).await
     }
 
     async fn send_for_position(&self, call: Call<'_>) -> Result<Position, Error> {

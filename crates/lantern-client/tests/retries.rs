@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, request::Parts};
 use lantern_api::{ApiError, ErrorCode, Outcome, QueryRequest};
 use lantern_client::{Client, ClientOptions, TenantClient, Transaction};
 use parking_lot::Mutex;
@@ -27,13 +27,19 @@ fn create_commit_reply() -> Reply {
     (200, json!({"position": 7, "epoch": 1, "replayed": true}).to_string().into())
 }
 
+/// Returns a router that answers the lookup before a tenant's first commit.
+fn create_router() -> axum::Router {
+    let get_incarnation = axum::routing::get(async || json!({"incarnation": 1}).to_string());
+    axum::Router::new().route("/v1/tenants/a/incarnation", get_incarnation)
+}
+
 /// Serves `replies` in order, and returns the server's URL and the bodies that it receives.
 async fn start_server(replies: Vec<Reply>) -> (String, Arc<Mutex<Vec<Value>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let bodies = Arc::new(Mutex::new(Vec::new()));
     let received_bodies = bodies.clone();
-    let router = axum::Router::new().fallback(async move |body: String| {
+    let router = create_router().fallback(async move |body: String| {
         let mut bodies = bodies.lock();
         let (status, reply) = replies[bodies.len()].clone();
         bodies.push(serde_json::from_str(&body).unwrap());
@@ -111,7 +117,7 @@ async fn retry_that_the_deadline_interrupts_keeps_the_earlier_cause() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let has_replied = Arc::new(AtomicBool::new(false));
-        let router = axum::Router::new().fallback(async move |_body: String| {
+        let router = create_router().fallback(async move |_body: String| {
             if has_replied.swap(true, Relaxed) {
                 std::future::pending::<()>().await;
             }
@@ -124,4 +130,88 @@ async fn retry_that_the_deadline_interrupts_keeps_the_earlier_cause() {
         assert!(format!("{error:?}").contains(expected_cause), "{error:?}");
         assert_eq!(error.get_outcome(), Outcome::Unknown);
     }
+}
+
+/// Serves `replies` in order, with a clock sample, and records each request's route and conditions.
+async fn start_recording_server(replies: Vec<Reply>) -> (TenantClient, Arc<Mutex<Vec<String>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let received_requests = requests.clone();
+    let router = axum::Router::new().fallback(async move |request: Parts, _body: String| {
+        let mut requests = requests.lock();
+        let (status, reply) = replies[requests.len()].clone();
+        let names = ["lantern-incarnation", "lantern-drop-generation", "lantern-clock"];
+        let values = names.iter().filter_map(|name| request.headers.get(*name)?.to_str().ok());
+        let words: Vec<_> = request.uri.path().rsplit('/').take(1).chain(values).collect();
+        requests.push(words.join(" "));
+        (StatusCode::from_u16(status).unwrap(), [("lantern-clock", "ab.500")], reply)
+    });
+    tokio::spawn(axum::serve(listener, router).into_future());
+    (create_tenant(ClientOptions::new([url])), received_requests)
+}
+
+fn create_json_reply(body: Value) -> Reply {
+    (200, body.to_string().into())
+}
+
+fn create_recreation_reply() -> Reply {
+    let error = ApiError::new(ErrorCode::TenantNotFound, "scripted");
+    (404, error.with_detail("incarnation", 5).with_detail("age_ms", 600_000).encode_response())
+}
+
+#[tokio::test]
+async fn unknown_commit_stays_with_its_incarnation_and_a_new_one_moves_on() {
+    let replies = [
+        vec![create_json_reply(json!({"incarnation": 1}))],
+        [ErrorCode::Timeout, ErrorCode::Forbidden, ErrorCode::Forbidden]
+            .map(create_error_reply)
+            .to_vec(),
+        vec![create_recreation_reply(), create_commit_reply()],
+        vec![create_recreation_reply(); 2],
+    ];
+    let (tenant, requests) = start_recording_server(replies.concat()).await;
+    let commit = Transaction::new().with_request_id("first").into();
+    for _ in 0..2 {
+        assert_eq!(tenant.commit(&commit).await.unwrap_err().get_outcome(), Outcome::Unknown);
+    }
+    tenant.commit(&Transaction::new().into()).await.unwrap();
+    let body = serde_json::to_vec(&commit).unwrap().into();
+    assert_eq!(tenant.commit_json(body).await.unwrap_err().get_outcome(), Outcome::Unknown);
+    assert_eq!(tenant.resolve("first").await.unwrap_err().get_outcome(), Outcome::Unknown);
+    let expected = [&["incarnation"][..], &["commit 1"; 4], &["commit 5", "commit 1", "resolve 1"]];
+    assert_eq!(*requests.lock(), expected.concat());
+}
+
+#[tokio::test]
+async fn every_attempt_of_a_change_names_the_generation_of_its_call() {
+    let absence = ApiError::new(ErrorCode::TenantNotFound, "").with_detail("next_incarnation", 6);
+    let (tenant, requests) = start_recording_server(vec![
+        create_json_reply(json!({"incarnation": 1, "drop_generation": 3})),
+        create_error_reply(ErrorCode::Timeout),
+        create_recreation_reply(),
+        (404, absence.encode_response()),
+        create_error_reply(ErrorCode::InvalidRequest),
+    ])
+    .await;
+    assert_eq!(tenant.delete().await.unwrap_err().get_outcome(), Outcome::Unknown);
+    let error = tenant.put_schema(&Default::default()).await.unwrap_err();
+    assert_eq!(error.get_outcome(), Outcome::Refused);
+    assert_eq!(*requests.lock(), ["generation", "a 1 3", "a 1 3", "generation", "a 6 0"]);
+}
+
+#[tokio::test]
+async fn query_echoes_the_clock_and_is_never_unknown() {
+    let (tenant, requests) = start_recording_server(vec![
+        (502, b"Bad Gateway".to_vec()),
+        create_error_reply(ErrorCode::Forbidden),
+    ])
+    .await;
+    let error = tenant.query(QueryRequest::default()).await.unwrap_err();
+    assert_eq!(error.get_outcome(), Outcome::Refused);
+    let requests = requests.lock();
+    assert!(
+        requests[0] == "query none" && requests[1].starts_with("query ab.500."),
+        "{requests:?}"
+    );
 }

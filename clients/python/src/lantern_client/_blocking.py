@@ -7,6 +7,7 @@ from typing import Self, TypeVar, Unpack
 from ._calls import BaseClient, BaseTenant, BlockingInterface
 from ._connections import ConnectionPool
 from ._routing import AttemptError, Call, RetryState, TransportError
+from .errors import LanternError
 from .types import EdgesQuery, QueryOptions, QueryResult, ScanQuery
 
 T = TypeVar("T")
@@ -49,9 +50,15 @@ class Client(BaseClient, BlockingInterface):
 
     def _send(self, call: Call[T]) -> T:
         state = RetryState(self._router, call)
-        while True:
+        if lookup := state.create_lookup():
             try:
-                reply = self._pool.send_request(state.select_url(), call, self._headers, state.deadline)
+                state.set_generation(self._send(lookup))
+            except LanternError as error:
+                state.handle_lookup_error(error)
+        while True:
+            url, headers = state.prepare_attempt(self._headers)
+            try:
+                reply = self._pool.send_request(url, call, headers, state.deadline)
                 return state.decode_reply(reply)
             except (AttemptError, TransportError) as failure:
                 time.sleep(state.get_retry_delay(failure))

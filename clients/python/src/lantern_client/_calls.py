@@ -9,7 +9,8 @@ from typing import Any, Concatenate, Literal, ParamSpec, Protocol, TypeVar, Unpa
 from urllib.parse import quote, urlencode
 
 from ._encoding import encode_json
-from ._routing import Call, Router, TenantSession
+from ._routing import Call, CallKind, Router
+from ._sessions import TenantSession
 from ._transaction import Transaction
 from .types import (
     CommitResponse,
@@ -28,6 +29,9 @@ from .types import (
 P = ParamSpec("P")
 T = TypeVar("T")
 T_co = TypeVar("T_co", covariant=True)
+
+# A query's own `timeout_ms` must expire before the call does, so that the error names it.
+QUERY_TIMEOUT_MARGIN_SECONDS = 1.0
 
 
 class BlockingInterface:
@@ -131,7 +135,7 @@ class BaseTenant:
         self._path = f"/v1/tenants/{encode_path_segment('name', name)}"
         self._client = client
         self._send = client._send
-        self._session = client._sessions.setdefault(name, TenantSession())
+        self._session = client._sessions.setdefault(name, TenantSession(self._path))
 
     @property
     def position(self) -> int:
@@ -166,18 +170,23 @@ class BaseTenant:
     def commit(self, transaction: Transaction) -> Call[CommitResponse]:
         """Commits `transaction`. After an `UnknownOutcomeError`, commit it again or call `resolve`."""
         call = self._create_call("POST", "/commit", transaction.encode())
-        call.request_id = transaction.request_id
+        call.kind, call.request_id = "request", transaction.request_id
+        call.pending_requests = transaction._pending_requests.setdefault(self.name, self._session.pending_requests)
         return call
 
     @define_method
     def resolve(self, request_id: str) -> Call[RequestStatus]:
         """Decides `request_id`: unless it has committed, it is aborted and can never commit."""
-        return self._create_call("POST", "/resolve", encode_json({"request_id": request_id}))
+        call = self._create_call("POST", "/resolve", encode_json({"request_id": request_id}))
+        call.kind, call.request_id, call.pending_requests = "request", request_id, self._session.pending_requests
+        return call
 
     @define_method
     def get_request_status(self, request_id: str) -> Call[RequestStatus]:
         """Looks up `request_id` without deciding it."""
-        return self._create_call("GET", f"/requests/{encode_path_segment('request_id', request_id)}")
+        call = self._create_call("GET", f"/requests/{encode_path_segment('request_id', request_id)}")
+        call.request_id, call.pending_requests = request_id, self._session.pending_requests
+        return call
 
     @define_method
     def query(self, *queries: Query, **options: Unpack[QueryOptions]) -> Call[QueryResponse]:
@@ -185,7 +194,9 @@ class BaseTenant:
         request: dict[str, Any] = {**self._add_min_position(options), "queries": queries}
         request.pop("linearizable", None)
         call = self._create_call("POST", "/query", encode_json(request))
-        call.timeout = max(call.timeout, (options.get("timeout_ms") or 0) / 1000)
+        call.kind = "query"
+        if timeout_ms := options.get("timeout_ms"):
+            call.timeout = max(call.timeout, timeout_ms / 1000 + QUERY_TIMEOUT_MARGIN_SECONDS)
         return call
 
     @define_method
@@ -206,7 +217,7 @@ class BaseTenant:
     @define_method
     def pin_snapshot(self, ttl_seconds: int = 3600) -> Call[PinnedSnapshot]:
         """Pins the current position for `at_position` reads."""
-        return self._create_maintenance_call("/snapshots", encode_json({"ttl_seconds": ttl_seconds}))
+        return self._create_maintenance_call("/snapshots", encode_json({"ttl_seconds": ttl_seconds}), "change")
 
     @define_method
     def list_snapshots(self) -> Call[SnapshotList]:
@@ -218,7 +229,7 @@ class BaseTenant:
         """Unpins the snapshot at `position`."""
         call = self._create_call("DELETE", f"/snapshots/{position:d}")
         # The reply repeats `position`, which the tenant may never have reached.
-        call.session = None
+        call.observes_position = False
         return call
 
     def _add_min_position(self, options: QueryOptions) -> QueryOptions:
@@ -227,7 +238,8 @@ class BaseTenant:
         return {**options, "min_position": max(options.get("min_position") or 0, self.position)}
 
     def _create_call(self, method: Literal["GET", "PUT", "POST", "DELETE"], path: str, body: bytes = b"") -> Call[Any]:
-        return Call(method, self._path + path, self._client.timeout, body, self._session)
+        kind: CallKind = "read" if method == "GET" else "change"
+        return Call(method, self._path + path, self._client.timeout, body, self._session, kind=kind)
 
-    def _create_maintenance_call(self, path: str, body: bytes = b"") -> Call[Any]:
-        return Call("POST", self._path + path, self._client.maintenance_timeout, body, self._session)
+    def _create_maintenance_call(self, path: str, body: bytes = b"", kind: CallKind = "maintenance") -> Call[Any]:
+        return Call("POST", self._path + path, self._client.maintenance_timeout, body, self._session, kind=kind)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime
 from typing import Any
 
 import numpy as np
@@ -26,8 +27,9 @@ def decode_vector(value: str | Sequence[float]) -> NDArray[np.float32]:
 
 
 def encode_json(value: object) -> bytes:
-    """Encodes `value`. A one-dimensional NumPy array of floats becomes a base64 vector."""
-    encoded = orjson.dumps(value, default=_convert_value, option=orjson.OPT_PASSTHROUGH_DATACLASS)
+    """Encodes `value`. A one-dimensional array of floats becomes a base64 vector, and a datetime RFC 3339 text."""
+    options = orjson.OPT_PASSTHROUGH_DATACLASS | orjson.OPT_NAIVE_UTC
+    encoded = orjson.dumps(value, default=_convert_value, option=options)
     _reject_non_finite(value)
     return encoded
 
@@ -36,10 +38,24 @@ def _is_vector(array: NDArray[Any]) -> bool:
     return array.ndim == 1 and array.dtype.kind == "f"
 
 
+def _format_instant(value: datetime | np.datetime64) -> str:
+    """Formats the timestamps that orjson does not, such as those of pandas. One without a time zone is in UTC."""
+    if value != value:
+        raise ValueError("NaT is not an instant")
+    if isinstance(value, datetime):
+        return (value.replace(tzinfo=UTC) if value.utcoffset() is None else value).isoformat()
+    return f"{value + np.timedelta64(0, 's')}+00:00"
+
+
 def _convert_value(value: object) -> Any:
     if isinstance(value, np.ndarray) and _is_vector(value):
         # Base64 needs no escaping, and a fragment skips the search for characters that do.
         return orjson.Fragment(f'"{encode_vector(value)}"')
+    if isinstance(value, datetime | np.datetime64):
+        return _format_instant(value)
+    if isinstance(value, np.ndarray) and value.dtype.kind == "M":
+        # `tolist` would turn nanosecond timestamps into integers.
+        return list(value) if value.ndim else value[()]
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
     if isinstance(value, Mapping):

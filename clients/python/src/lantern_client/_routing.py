@@ -1,15 +1,15 @@
 """Routing, retries and error classification, without I/O. The blocking and the asyncio client both run this code."""
 
 import random
-import threading
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar, cast
+from typing import Any, Generic, Literal, TypeVar, cast
 from urllib.parse import urlsplit
 
 import orjson
 
+from ._sessions import ClockSamples, PendingRequests, TenantSession
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
 T = TypeVar("T")
@@ -20,23 +20,18 @@ CONNECT_TIMEOUT_SECONDS = 2.0
 # A paused or partitioned node does not answer `/healthz`. Probing it while a reply is outstanding fails the request
 # over to another node without limiting how long a healthy node may take.
 PROBE_INTERVAL_SECONDS = 1.0
-PROBE_TIMEOUT_SECONDS = 4.0
+PROBE_TIMEOUT_SECONDS = 2.0
+# Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
+URL_EXCLUSION_SECONDS = 10.0
+# No proxy abandons and resends a request sooner than this.
+MIN_PROXY_TIMEOUT_SECONDS = 1.0
 MAX_REQUEST_BYTES = 32 << 20
 
 _ERROR_CLASSES = {error.outcome: error for error in (RefusedError, AbortedError, UnknownOutcomeError)}
 
-
-class TenantSession:
-    """What a client has learned about one tenant."""
-
-    def __init__(self) -> None:
-        self.position = 0
-        self.owner_url: str | None = None
-        self._lock = threading.Lock()
-
-    def observe_position(self, position: int) -> None:
-        with self._lock:
-            self.position = max(self.position, position)
+# What keeps a second copy of a call from taking effect. A `read` or a `query` writes nothing, and `maintenance` changes
+# no data. A `request` has a request id and names an incarnation. Any other `change` names a generation.
+CallKind = Literal["read", "query", "maintenance", "request", "change"]
 
 
 @dataclass(slots=True)
@@ -49,6 +44,9 @@ class Call(Generic[T]):
     body: bytes = b""
     session: TenantSession | None = None
     request_id: str | None = None
+    kind: CallKind = "read"
+    pending_requests: PendingRequests | None = None
+    observes_position: bool = True
 
 
 @dataclass(slots=True)
@@ -90,10 +88,25 @@ class Router:
                 raise ValueError(f"urls contains {url!r}, expected http://HOST[:PORT] or https://HOST[:PORT]")
         self.url_index = random.randrange(len(self.urls))
         self.follow_owner = follow_owner
+        self.clock_samples = ClockSamples()
+        self._exclusion_ends = dict.fromkeys(self.urls, 0.0)
+
+    def leave_url(self, url: str, *, has_replied: bool) -> None:
+        """Moves on to the next URL that is not excluded, after an attempt on `url` has failed."""
+        now, url_index = time.monotonic(), self.url_index
+        if url in self._exclusion_ends:
+            self._exclusion_ends[url] = 0.0 if has_replied else now + URL_EXCLUSION_SECONDS
+        # Concurrent failures on one URL advance the index once.
+        if self.urls[url_index] == url:
+            indexes = [(url_index + 1 + offset) % len(self.urls) for offset in range(len(self.urls))]
+            self.url_index = min(indexes, key=lambda index: max(now, self._exclusion_ends[self.urls[index]]))
 
 
 class RetryState(Generic[T]):
-    """The attempts of one call. Send to `select_url()`, then call `decode_reply`, or `get_retry_delay` on failure."""
+    """The attempts of one call. Send `prepare_attempt()`, then call `decode_reply`, or `get_retry_delay` on failure.
+
+    A change first needs the reply to `create_lookup()`, which ties all its attempts to one incarnation of the tenant.
+    """
 
     def __init__(self, router: Router, call: Call[T]) -> None:
         if len(call.body) > MAX_REQUEST_BYTES:
@@ -104,13 +117,49 @@ class RetryState(Generic[T]):
         self._call = call
         self._url = ""
         self._backoff = INITIAL_BACKOFF_SECONDS
-        self._has_unknown_attempt = False
+        self._send_time = 0.0
+        self._drop_generation: int | None = None
+        self._incarnation = call.pending_requests.get(call.request_id or "") if call.pending_requests else None
+        self._has_unknown_attempt = self._incarnation is not None and call.kind == "request"
+        if self._incarnation is None and call.kind == "request" and call.session:
+            self._incarnation = call.session.incarnation
         self._previous_error: LanternError | None = None
 
-    def select_url(self) -> str:
-        owner_url = self._call.session.owner_url if self._call.session else None
-        self._url = owner_url or self._router.urls[self._router.url_index]
-        return self._url
+    def create_lookup(self) -> Call[dict[str, int]] | None:
+        """Returns the call whose reply `set_generation` needs before the first attempt, if there is one."""
+        call = self._call
+        if not call.session or call.kind not in ("request", "change") or self._incarnation is not None:
+            return None
+        route = "/incarnation" if call.kind == "request" else "/generation"
+        return Call("GET", call.session.path + route, call.timeout, b"", call.session, call.request_id)
+
+    def set_generation(self, generation: Mapping[str, int]) -> None:
+        self._incarnation, self._drop_generation = generation.get("incarnation"), generation.get("drop_generation")
+        if self._call.session:
+            self._call.session.incarnation = self._incarnation
+
+    def handle_lookup_error(self, error: LanternError) -> None:
+        """Raises `error`, unless it says that the tenant is absent and this call creates it."""
+        call = self._call
+        creates_tenant = call.method == "PUT" and call.session and call.path == call.session.path
+        if not (creates_tenant and "next_incarnation" in error.details):
+            raise error
+        self.set_generation({"incarnation": error.details["next_incarnation"], "drop_generation": 0})
+
+    def prepare_attempt(self, client_headers: Mapping[str, str]) -> tuple[str, dict[str, str]]:
+        """Returns the base URL and the headers of the next attempt."""
+        session, headers = self._call.session, dict(client_headers)
+        self._url = (session.owner_url if session else None) or self._router.urls[self._router.url_index]
+        self._send_time = time.monotonic()
+        if self._incarnation is not None:
+            headers["Lantern-Incarnation"] = str(self._incarnation)
+        if self._drop_generation is not None:
+            headers["Lantern-Drop-Generation"] = str(self._drop_generation)
+        if self._call.kind == "query" and session:
+            headers["Lantern-Clock"] = self._router.clock_samples.format_header(session.owner_id)
+        # The call may be cancelled during the attempt.
+        self._set_pending(True)
+        return self._url, headers
 
     def decode_reply(self, reply: Reply) -> T:
         """Returns the body of a successful reply. Raises `AttemptError` for any other."""
@@ -120,10 +169,11 @@ class RetryState(Generic[T]):
             body = None
         match body:
             case {"error": {"code": str(), "message": str(), "outcome": "refused" | "aborted" | "unknown"} as details}:
-                raise AttemptError(details, reply.headers)
+                raise AttemptError(self._revise_error(details), reply.headers)
             case dict() if 200 <= reply.status < 300:
                 if self._call.session:
-                    self._update_session(self._call.session, body, reply.headers.get("lantern-owner"))
+                    self._update_session(self._call.session, body, reply.headers)
+                self._set_pending(False)
                 return cast(T, body)
         raise TransportError(ValueError(f"status {reply.status} with a body that is not Lantern's"), was_sent=True)
 
@@ -131,17 +181,46 @@ class RetryState(Generic[T]):
         """Returns the seconds until the next attempt. Raises the call's error if there is to be none."""
         error = self._convert_failure(failure)
         if error.details.get("retryable"):
-            self._advance_url()
+            if self._call.session:
+                self._call.session.owner_url = None
+            self._router.leave_url(self._url, has_replied=isinstance(failure, AttemptError))
             retry_after = failure.retry_after if isinstance(failure, AttemptError) else 0
             delay = retry_after + self._backoff * random.random()
             self._backoff = min(MAX_BACKOFF_SECONDS, 2 * self._backoff)
             if time.monotonic() + delay < self.deadline:
                 self._previous_error = error
                 return delay
+        self._set_pending(error.outcome == "unknown")
         raise error from error.__cause__
 
-    def _update_session(self, session: TenantSession, body: dict[str, Any], owner_url: str | None) -> None:
-        session.observe_position(body.get("position", 0))
+    def _set_pending(self, is_pending: bool) -> None:
+        requests, request_id = self._call.pending_requests, self._call.request_id or ""
+        if self._call.kind == "request" and requests is not None and self._incarnation is not None:
+            if is_pending:
+                requests.add_request(request_id, self._incarnation)
+            else:
+                requests.pop(request_id, None)
+
+    def _revise_error(self, details: dict[str, Any]) -> dict[str, Any]:
+        """Moves the call on to a recreated tenant only if no copy, not even a proxy's, can have reached the old one."""
+        call = self._call
+        if call.kind == "change" and details["code"] == "tenant_not_found":
+            return {**details, "outcome": "unknown"}
+        if call.kind == "request" and call.session and "incarnation" in details:
+            call.session.incarnation = details["incarnation"]
+            max_duration = max(details["age_ms"] / 1000, MIN_PROXY_TIMEOUT_SECONDS)
+            if self._has_unknown_attempt or time.monotonic() - self._send_time > max_duration:
+                return {**details, "outcome": "unknown"}
+            self._incarnation = details["incarnation"]
+            return {**details, "retryable": True}
+        return details
+
+    def _update_session(self, session: TenantSession, body: dict[str, Any], headers: Mapping[str, str]) -> None:
+        if self._call.observes_position:
+            session.observe_position(body.get("position", 0))
+        if clock := headers.get("lantern-clock"):
+            session.owner_id = self._router.clock_samples.record_header(clock, self._send_time)
+        owner_url = headers.get("lantern-owner")
         if self._router.follow_owner and owner_url != session.owner_url:
             # The token is never sent over a weaker scheme than the configured one.
             is_usable = owner_url and is_valid_url(owner_url) and urlsplit(owner_url)[0] == urlsplit(self._url)[0]
@@ -157,6 +236,9 @@ class RetryState(Generic[T]):
             # A retry that the deadline interrupted says less about the cause than the attempt before it.
             if (previous := self._previous_error) and time.monotonic() >= self.deadline:
                 details, trace_id, cause = previous.details, previous.trace_id, previous.__cause__
+        # `request_expired` reports on the commit that was looked up.
+        if self._call.kind in ("read", "query") and details["code"] != "request_expired":
+            outcome = "refused"
         self._has_unknown_attempt |= outcome == "unknown"
         # A refusal says nothing about an earlier attempt.
         if outcome == "refused" and self._has_unknown_attempt:
@@ -164,15 +246,6 @@ class RetryState(Generic[T]):
         error = _ERROR_CLASSES[outcome](details, self._call.request_id, trace_id)
         error.__cause__ = cause
         return error
-
-    def _advance_url(self) -> None:
-        if self._call.session:
-            self._call.session.owner_url = None
-        router = self._router
-        url_index = router.url_index
-        # Concurrent failures on one URL advance the index once.
-        if router.urls[url_index] == self._url:
-            router.url_index = (url_index + 1) % len(router.urls)
 
 
 class AttemptError(Exception):

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import Self
 
 from ._encoding import encode_json
+from ._sessions import PendingRequests
 from .types import EdgeDeletion, Fields, Filter
 
 
@@ -29,6 +30,8 @@ class Transaction:
         self.request_id = generate_request_id() if request_id is None else request_id
         self._preconditions: list[bytes] = []
         self._operations = bytearray()
+        # By tenant name, where its first commit is recorded, so that other clients find that too.
+        self._pending_requests: dict[str, PendingRequests] = {}
 
     def require_version(self, id: str, version: int | None) -> Self:
         """Requires that the row `id` has `version`, or is absent for `None`."""

@@ -1,0 +1,57 @@
+"""What a client has learned about tenants and about the nodes' clocks."""
+
+import math
+import threading
+import time
+from collections import OrderedDict
+
+MAX_PENDING_REQUEST_COUNT = 100_000
+MAX_CLOCK_SAMPLE_COUNT = 32
+
+
+class PendingRequests(OrderedDict[str, int]):
+    """The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to."""
+
+    def add_request(self, request_id: str, incarnation: int) -> None:
+        self[request_id] = incarnation
+        if len(self) > MAX_PENDING_REQUEST_COUNT:
+            self.popitem(last=False)
+
+
+class TenantSession:
+    """What a client has learned about one tenant."""
+
+    def __init__(self, path: str) -> None:
+        self.path = path
+        self.position = 0
+        self.owner_url: str | None = None
+        self.owner_id: str | None = None
+        self.incarnation: int | None = None
+        self.pending_requests = PendingRequests()
+        self._lock = threading.Lock()
+
+    def observe_position(self, position: int) -> None:
+        with self._lock:
+            self.position = max(self.position, position)
+
+
+class ClockSamples:
+    """Readings of the nodes' clocks. A query echoes them, so that an owner notices if its own clock has stopped."""
+
+    def __init__(self) -> None:
+        # By node id: the `Lantern-Clock` of a reply, and when its request was sent. Writers replace the whole dict.
+        self._samples: dict[str, tuple[str, float]] = {}
+
+    def record_header(self, header: str, send_time: float) -> str:
+        """Stores the sample in a reply's `header`, if it has one. Returns the node id."""
+        node_id, has_sample, _ = header.partition(".")
+        if has_sample:
+            others = [entry for entry in self._samples.items() if entry[0] != node_id]
+            self._samples = dict([*others, (node_id, (header, send_time))][-MAX_CLOCK_SAMPLE_COUNT:])
+        return node_id
+
+    def format_header(self, owner_id: str | None) -> str:
+        """Returns the echo of the owner's sample, or of all samples if the owner is not known."""
+        samples, now = self._samples, time.monotonic()
+        selection = [samples[owner_id]] if owner_id is not None and owner_id in samples else samples.values()
+        return ",".join(f"{sample}.{math.ceil(1000 * (now - send_time))}" for sample, send_time in selection) or "none"

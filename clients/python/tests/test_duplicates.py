@@ -1,0 +1,203 @@
+"""Calls whose request arrives twice, through a proxy in front of a real cluster."""
+
+import contextlib
+import http.client
+import socket
+import threading
+import time
+from datetime import UTC, datetime, timedelta, timezone
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import numpy as np
+import pytest
+
+from lantern_client import Client, RefusedError, Transaction, UnknownOutcomeError
+from local_cluster import TIMEOUT_SECONDS
+
+
+class Proxy(ThreadingHTTPServer):
+    """Forwards requests. After the next one that is no GET, it calls `interrupt` and drops the reply, or resends."""
+
+    def __init__(self, target_url):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.target_address = target_url.removeprefix("http://")
+        self.requests = []
+        self.interrupt = None
+        self.resends = False
+        self.refuses = False
+
+
+class ProxyHandler(BaseHTTPRequestHandler):
+    def forward_request(self, body):
+        with contextlib.closing(http.client.HTTPConnection(self.server.target_address)) as connection:
+            connection.request(self.command, "/refused" if self.server.refuses else self.path, body, self.headers)
+            response = connection.getresponse()
+            return response, response.read()
+
+    def handle_request(self):
+        body = self.rfile.read(int(self.headers["Content-Length"] or 0))
+        if self.path != "/healthz":
+            self.server.requests.append((self.path.rpartition("/")[2], self.headers))
+        response, content = self.forward_request(body)
+        if self.command != "GET" and (interrupt := self.server.interrupt):
+            self.server.interrupt = None
+            interrupt()
+            if not self.server.resends:
+                return
+            response, content = self.forward_request(body)
+        self.send_response_only(response.status)
+        for header in response.getheaders():
+            self.send_header(*header)
+        self.end_headers()
+        self.wfile.write(content)
+
+    def __getattr__(self, name):
+        if name.startswith("do_"):
+            return self.handle_request
+        raise AttributeError(name)
+
+
+@pytest.fixture
+def proxy(cluster):
+    with Proxy(cluster.urls[0]) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def tenant(create_client, proxy, notes):
+    """A handle behind the proxy that has made no call yet."""
+    return create_client(proxy.url).get_tenant(notes.name)
+
+
+@pytest.fixture
+def other(cluster, notes):
+    """Another client's handle of the same tenant."""
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        yield client.get_tenant(notes.name)
+
+
+def recreate_tenant(tenant):
+    with contextlib.suppress(RefusedError):
+        tenant.delete()
+    tenant.put_schema()
+    tenant.commit(Transaction().upsert("new", {"body": "kept"}))
+
+
+def read_rows(tenant, **keys):
+    return {row["id"]: row["fields"] for row in tenant.query({"type": "scan", **keys})["results"][0]["rows"]}
+
+
+CHANGES = {
+    "delete": lambda tenant: tenant.delete(),
+    "drop_field": lambda tenant: tenant.drop_field("body"),
+    "put_schema": lambda tenant: tenant.put_schema({"text": {"title": {}}}),
+    "commit": lambda tenant: tenant.commit(Transaction().upsert("erased", {})),
+    "resolve": lambda tenant: tenant.resolve(Transaction().request_id),
+    "pin_snapshot": lambda tenant: tenant.pin_snapshot(),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_retry_does_not_reach_a_recreated_tenant(proxy, tenant, other, name):
+    proxy.interrupt = lambda: recreate_tenant(other)
+    with pytest.raises(UnknownOutcomeError, match="has been deleted"):
+        CHANGES[name](tenant)
+    assert other.position == other.describe()["position"]
+    assert other.list_snapshots()["snapshots"] == []
+    CHANGES[name](tenant)
+
+
+@pytest.mark.parametrize("name", ["delete", "commit"])
+def test_copy_from_a_load_balancer_does_not_reach_a_recreated_tenant(proxy, tenant, other, name):
+    # The load balancer's timeout passes first.
+    proxy.interrupt, proxy.resends = lambda: time.sleep(1.1) or recreate_tenant(other), True
+    with pytest.raises(UnknownOutcomeError, match="has been deleted"):
+        CHANGES[name](tenant)
+    assert read_rows(other) == {"new": {"body": "kept"}}
+
+
+def test_retried_delete_succeeds(proxy, tenant, other):
+    position = other.commit(Transaction().upsert("a", {}))["position"]
+    proxy.interrupt = lambda: None
+    assert tenant.delete()["position"] == position
+
+
+def test_retried_drop_keeps_later_values(proxy, tenant, other):
+    proxy.interrupt = lambda: other.commit(Transaction().upsert("new", {"body": "kept"}))
+    tenant.drop_field("body")
+    assert read_rows(other) == {"new": {"body": "kept"}}
+
+
+def test_retried_creation_does_not_undo_a_deletion(proxy, tenant, other):
+    other.delete()
+    proxy.interrupt = other.delete
+    with pytest.raises(UnknownOutcomeError, match="has been deleted"):
+        tenant.put_schema()
+    with pytest.raises(RefusedError, match="tenant_not_found"):
+        other.describe()
+
+
+def test_only_the_first_commit_and_the_one_after_a_recreation_cost_a_further_request(proxy, tenant, other):
+    for row_id in "ab":
+        tenant.commit(Transaction().upsert(row_id, {}))
+    assert [route for route, _ in proxy.requests] == ["incarnation", "commit", "commit"]
+    recreate_tenant(other)
+    for row_id in "cd":
+        tenant.commit(Transaction().upsert(row_id, {}))
+    assert [route for route, _ in proxy.requests[3:]] == ["commit"] * 3
+    assert list(read_rows(other)) == ["c", "d", "new"]
+
+
+def test_unknown_outcome_lasts_across_calls(create_client, proxy, tenant, other):
+    transaction = Transaction().upsert("erased", {})
+    proxy.interrupt = lambda: setattr(proxy, "refuses", True)
+    for handle in (tenant, tenant, create_client(proxy.url).get_tenant(tenant.name)):
+        with pytest.raises(UnknownOutcomeError, match="not_found"):
+            handle.commit(transaction)
+    proxy.refuses = False
+    recreate_tenant(other)
+    with pytest.raises(UnknownOutcomeError, match="has been deleted"):
+        tenant.commit(Transaction(transaction.request_id).upsert("erased", {}))
+    with pytest.raises(UnknownOutcomeError, match="has been deleted"):
+        tenant.resolve(transaction.request_id)
+    assert list(read_rows(other)) == ["new"]
+
+
+def test_unanswered_read_is_not_unknown(create_client):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        tenant = create_client(f"http://127.0.0.1:{listener.getsockname()[1]}", timeout=0.2).get_tenant("notes")
+        for read_tenant in (tenant.describe, lambda: read_rows(tenant)):
+            with pytest.raises(RefusedError, match="transport"):
+                read_tenant()
+
+
+def test_query_echoes_the_clock_of_the_owner(proxy, tenant):
+    read_rows(tenant)
+    time.sleep(0.05)
+    read_rows(tenant)
+    first_echo, second_echo = (headers["Lantern-Clock"] for _, headers in proxy.requests)
+    assert first_echo == "none"
+    assert int(second_echo.split(".")[2]) >= 50
+
+
+class Timestamp(datetime):
+    """A subclass, like that of pandas."""
+
+
+def test_datetimes_are_sent_as_instants(notes):
+    values = [
+        datetime(2024, 3, 4, 12, tzinfo=timezone(timedelta(hours=9))),
+        datetime(2024, 3, 4, 3),
+        Timestamp(2024, 3, 4, 3, tzinfo=UTC),
+        np.datetime64("2024-03-04T03"),
+        np.array(["2024-03-04T03"], dtype="datetime64[ns]"),
+    ]
+    notes.commit(Transaction().upsert("a", {"times": values}))
+    expected = ["2024-03-04T12:00:00+09:00", *["2024-03-04T03:00:00+00:00"] * 3]
+    expected.append(["2024-03-04T03:00:00.000000000+00:00"])
+    assert read_rows(notes, filter={"times": values[1]}) == {"a": {"times": expected}}
+    with pytest.raises(TypeError):
+        Transaction().upsert("a", {"time": np.datetime64("NaT", "s")})

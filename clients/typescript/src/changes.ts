@@ -1,0 +1,72 @@
+/** Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most once. */
+
+import { type ErrorDetails, LanternError } from "./errors.js";
+import type { Call, Router } from "./routing.js";
+import { addPendingRequest, type PendingRequests, type TenantSession } from "./sessions.js";
+
+/** No proxy abandons and resends a request sooner than this. */
+const MIN_PROXY_TIMEOUT_MS = 1000;
+
+export class ChangeSender {
+  constructor(
+    readonly router: Router,
+    readonly session: TenantSession,
+    readonly tenantPath: string,
+  ) {}
+
+  /** Sends a change that has no request id, with the generation that the tenant has now. */
+  async sendWithGeneration<T>(call: Call, createsTenant = false): Promise<T> {
+    const deadline = performance.now() + call.timeoutMs;
+    const generation = await this.#lookUp("/generation", call, deadline).catch((error: unknown) => {
+      const incarnation = createsTenant && error instanceof LanternError && error.details.next_incarnation;
+      if (typeof incarnation !== "number") throw error;
+      return { incarnation, drop_generation: 0 };
+    });
+    this.session.incarnation = generation.incarnation;
+    const getHeaders = (): Record<string, string> => ({
+      "lantern-incarnation": `${generation.incarnation}`,
+      "lantern-drop-generation": `${generation.drop_generation}`,
+    });
+    // The tenant existed at the lookup, so a proxy's copy of the attempt may have reached it.
+    const reviseError = (details: ErrorDetails): ErrorDetails =>
+      details.code === "tenant_not_found" ? { ...details, outcome: "unknown" } : details;
+    return this.router.sendCall({ ...call, getHeaders, reviseError }, deadline);
+  }
+
+  /** Sends a commit or a resolve to the incarnation that got the earlier attempts of `requestId`, if there are any. */
+  async sendWithIncarnation<T>(call: Call, requestId: string, pendingRequests: PendingRequests): Promise<T> {
+    const deadline = performance.now() + call.timeoutMs;
+    const knownIncarnation =
+      pendingRequests.get(requestId) ??
+      (this.session.incarnation ??= (await this.#lookUp("/incarnation", call, deadline)).incarnation);
+    const hasUnknownAttempt = pendingRequests.has(requestId);
+    let incarnation = pendingRequests.get(requestId) ?? knownIncarnation;
+    const getHeaders = (): Record<string, string> => {
+      addPendingRequest(pendingRequests, requestId, incarnation);
+      return { "lantern-incarnation": `${incarnation}` };
+    };
+    const reviseError: Call["reviseError"] = (details, durationMs, followsUnknownAttempt) => {
+      if (typeof details.incarnation !== "number") return details;
+      this.session.incarnation = details.incarnation;
+      // If the tenant was recreated during the attempt, a proxy's copy may have reached the old one.
+      if (followsUnknownAttempt || durationMs > Math.max(Number(details.age_ms), MIN_PROXY_TIMEOUT_MS)) {
+        return { ...details, outcome: "unknown" };
+      }
+      incarnation = details.incarnation;
+      return { ...details, retryable: true };
+    };
+    try {
+      const result = await this.router.sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline);
+      pendingRequests.delete(requestId);
+      return result;
+    } catch (error) {
+      if (error instanceof LanternError && error.outcome !== "unknown") pendingRequests.delete(requestId);
+      else addPendingRequest(pendingRequests, requestId, incarnation);
+      throw error;
+    }
+  }
+
+  #lookUp(path: string, call: Call, deadline: number): Promise<{ incarnation: number; drop_generation?: number }> {
+    return this.router.sendCall({ ...call, method: "GET", path: this.tenantPath + path, body: undefined }, deadline);
+  }
+}

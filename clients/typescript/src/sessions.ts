@@ -1,0 +1,47 @@
+/** What a client has learned about tenants and about the nodes' clocks. */
+
+const MAX_PENDING_REQUEST_COUNT = 100_000;
+const MAX_CLOCK_SAMPLE_COUNT = 32;
+
+/** The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to. */
+export type PendingRequests = Map<string, number>;
+
+/** What a client has learned about one tenant. */
+export interface TenantSession {
+  position: number;
+  ownerUrl?: string;
+  ownerId?: string;
+  incarnation?: number;
+  pendingRequests: PendingRequests;
+}
+
+/** Sets `key`, and removes the oldest entry if `map` then has more than `maxSize`. */
+function insertBounded<Value>(map: Map<string, Value>, key: string, value: Value, maxSize: number): void {
+  map.delete(key);
+  if (map.set(key, value).size > maxSize) map.delete(map.keys().next().value as string);
+}
+
+export function addPendingRequest(requests: PendingRequests, requestId: string, incarnation: number): void {
+  insertBounded(requests, requestId, incarnation, MAX_PENDING_REQUEST_COUNT);
+}
+
+/** Readings of the nodes' clocks. A query echoes them, so that an owner notices if its own clock has stopped. */
+export class ClockSamples {
+  /** By node id: the `Lantern-Clock` of a reply, and when its request was sent. */
+  readonly #samples = new Map<string, { header: string; sendTime: number }>();
+
+  /** Stores the sample in a reply's `header`, if it has one. Returns the node id. */
+  recordHeader(header: string, sendTime: number): string {
+    const [nodeId = "", sample] = header.split(".");
+    if (sample) insertBounded(this.#samples, nodeId, { header, sendTime }, MAX_CLOCK_SAMPLE_COUNT);
+    return nodeId;
+  }
+
+  /** Returns the echo of the owner's sample, or of all samples if the owner is not known. */
+  formatHeader(ownerId = ""): string {
+    const ownerSample = this.#samples.get(ownerId);
+    const samples = ownerSample ? [ownerSample] : [...this.#samples.values()];
+    const echoes = samples.map(({ header, sendTime }) => `${header}.${Math.ceil(performance.now() - sendTime)}`);
+    return echoes.join(",") || "none";
+  }
+}

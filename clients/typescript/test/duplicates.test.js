@@ -1,0 +1,161 @@
+// Calls whose request arrives twice, through a proxy in front of a real cluster.
+
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import http from "node:http";
+import { buffer } from "node:stream/consumers";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client, RefusedError, Transaction, UnknownOutcomeError } from "lantern-client";
+
+import { startCluster, timeoutMs } from "./cluster.js";
+
+const cluster = await startCluster(2);
+after(() => cluster.stop());
+
+const DELETED = { name: "UnknownOutcomeError", message: /has been deleted/ };
+
+/**
+ * Returns a new tenant's unused handle behind a proxy, and another client's direct one. After the next request that is
+ * no GET, the proxy calls `interrupt` and drops the reply, or resends the request.
+ */
+async function createHandles(context) {
+  const proxy = { requests: [] };
+  const server = http.createServer(async (request, response) => {
+    const [{ method, headers, url }, body] = [request, await buffer(request)];
+    if (url !== "/healthz") proxy.requests.push({ route: url.split("/").at(-1), headers });
+    const forwardRequest = async () => {
+      const target = cluster.urls[0] + (proxy.refuses ? "/refused" : url);
+      const [reply] = await once(http.request(target, { method, headers }).end(body), "response");
+      return { status: reply.statusCode, headers: reply.headers, body: await buffer(reply) };
+    };
+    let reply = await forwardRequest();
+    const { interrupt } = proxy;
+    if (method !== "GET" && interrupt) {
+      proxy.interrupt = undefined;
+      await interrupt();
+      if (!proxy.resends) return request.socket.destroy();
+      reply = await forwardRequest();
+    }
+    response.writeHead(reply.status, reply.headers).end(reply.body);
+  });
+  proxy.url = await startServer(context, server);
+  const other = new Client(cluster.urls, { timeoutMs }).getTenant(randomUUID());
+  await other.putSchema();
+  return { proxy, other, tenant: new Client(proxy.url, { timeoutMs }).getTenant(other.name) };
+}
+
+async function startServer(context, server) {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+async function recreateTenant(tenant) {
+  await tenant.delete().catch((error) => assert.equal(error.code, "tenant_not_found"));
+  await tenant.putSchema();
+  await tenant.commit(new Transaction().upsert("new", { body: "kept" }));
+}
+
+async function readRows(tenant, keys = {}) {
+  const { rows } = (await tenant.query([{ type: "scan", ...keys }])).results[0];
+  return Object.fromEntries(rows.map((row) => [row.id, row.fields]));
+}
+
+const CHANGES = {
+  delete: (tenant) => tenant.delete(),
+  dropField: (tenant) => tenant.dropField("body"),
+  putSchema: (tenant) => tenant.putSchema({ text: { title: {} } }),
+  commit: (tenant) => tenant.commit(new Transaction().upsert("erased", {})),
+  resolve: (tenant) => tenant.resolve(randomUUID()),
+  pinSnapshot: (tenant) => tenant.pinSnapshot(),
+};
+
+for (const [name, changeTenant] of Object.entries(CHANGES)) {
+  test(`a retry of ${name} does not reach a recreated tenant`, async (context) => {
+    const { proxy, tenant, other } = await createHandles(context);
+    proxy.interrupt = () => recreateTenant(other);
+    await assert.rejects(changeTenant(tenant), DELETED);
+    assert.equal(other.position, (await other.describe()).position);
+    assert.deepEqual((await other.listSnapshots()).snapshots, []);
+    await changeTenant(tenant);
+  });
+}
+
+for (const name of ["delete", "commit"]) {
+  test(`a load balancer's copy of ${name} does not reach a recreated tenant`, async (context) => {
+    const { proxy, tenant, other } = await createHandles(context);
+    // The load balancer's timeout passes first.
+    Object.assign(proxy, { interrupt: () => sleep(1100).then(() => recreateTenant(other)), resends: true });
+    await assert.rejects(CHANGES[name](tenant), DELETED);
+    assert.deepEqual(await readRows(other), { new: { body: "kept" } });
+  });
+}
+
+test("a retried drop keeps later values, and a retried delete succeeds", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  proxy.interrupt = () => other.commit(new Transaction().upsert("new", { body: "kept" }));
+  await tenant.dropField("body");
+  assert.deepEqual(await readRows(other), { new: { body: "kept" } });
+  proxy.interrupt = () => {};
+  assert.equal((await tenant.delete()).position, other.position);
+});
+
+test("a retried creation does not undo a deletion", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  await other.delete();
+  proxy.interrupt = () => other.delete();
+  await assert.rejects(tenant.putSchema(), DELETED);
+  await assert.rejects(other.describe(), { code: "tenant_not_found" });
+});
+
+test("only the first commit and the one after a recreation cost a further request", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  for (const id of "ab") await tenant.commit(new Transaction().upsert(id, {}));
+  await recreateTenant(other);
+  for (const id of "cd") await tenant.commit(new Transaction().upsert(id, {}));
+  assert.deepEqual(proxy.requests.map(({ route }) => route), ["incarnation", ...Array(5).fill("commit")]);
+  assert.deepEqual(Object.keys(await readRows(other)), ["c", "d", "new"]);
+});
+
+test("an unknown outcome lasts across calls", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  const transaction = new Transaction().upsert("erased", {});
+  proxy.interrupt = () => (proxy.refuses = true);
+  for (const handle of [tenant, tenant, new Client(proxy.url, { timeoutMs }).getTenant(tenant.name)]) {
+    await assert.rejects(handle.commit(transaction), UnknownOutcomeError);
+  }
+  proxy.refuses = false;
+  await recreateTenant(other);
+  await assert.rejects(tenant.commit(new Transaction(transaction.requestId).upsert("erased", {})), DELETED);
+  await assert.rejects(tenant.resolve(transaction.requestId), DELETED);
+  assert.deepEqual(Object.keys(await readRows(other)), ["new"]);
+});
+
+test("an unanswered read is not unknown", async (context) => {
+  const tenant = new Client(await startServer(context, http.createServer()), { timeoutMs: 200 }).getTenant("notes");
+  await assert.rejects(tenant.describe(), RefusedError);
+  await assert.rejects(readRows(tenant), RefusedError);
+});
+
+test("a query echoes the clock of the owner", async (context) => {
+  const { proxy, tenant } = await createHandles(context);
+  await readRows(tenant);
+  await sleep(60);
+  await readRows(tenant);
+  const [firstEcho, secondEcho] = proxy.requests.map(({ headers }) => headers["lantern-clock"]);
+  assert.equal(firstEcho, "none");
+  assert.ok(Number(secondEcho.split(".")[2]) >= 50, secondEcho);
+});
+
+test("dates are sent as instants", async (context) => {
+  const { other } = await createHandles(context);
+  const time = new Date("2024-03-04T12:00:00+09:00");
+  await other.commit(new Transaction().upsert("a", { time }));
+  assert.deepEqual(await readRows(other, { filter: { time } }), { a: { time: "2024-03-04T03:00:00.000Z" } });
+  for (const invalidTime of [new Date(NaN), new Date(8e15)]) {
+    assert.throws(() => new Transaction().upsert("a", { time: invalidTime }), /RFC 3339/);
+  }
+});

@@ -1,0 +1,59 @@
+//! What a client has learned about tenants and about the nodes' clocks.
+
+use std::collections::BTreeMap;
+
+use lantern_api::{ClockEcho, ClockSample, Epoch, Position};
+use reqwest::Url;
+use tokio::time::Instant;
+
+const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
+const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
+
+/// What the client has learned about one tenant.
+#[derive(Default)]
+pub(crate) struct TenantSession {
+    pub(crate) position: Position,
+    pub(crate) owner_url: Option<Url>,
+    pub(crate) owner_id: Option<u64>,
+    pub(crate) incarnation: Option<Epoch>,
+    /// The request ids that are in flight or have an unknown outcome, each with the incarnation
+    /// that it was sent to.
+    pub(crate) pending_requests: BTreeMap<String, Epoch>,
+}
+
+impl TenantSession {
+    pub(crate) fn add_pending_request(&mut self, request_id: &str, incarnation: Epoch) {
+        if self.pending_requests.len() >= MAX_PENDING_REQUEST_COUNT {
+            // Among UUIDv7 ids, the first is the oldest.
+            self.pending_requests.pop_first();
+        }
+        self.pending_requests.insert(request_id.to_owned(), incarnation);
+    }
+}
+
+/// Readings of the nodes' clocks. A query echoes them, so that an owner notices if its own clock
+/// has stopped. Each is a node id, its milliseconds and the time at which the request was sent.
+#[derive(Default)]
+pub(crate) struct ClockSamples(Vec<(u64, u64, Instant)>);
+
+impl ClockSamples {
+    pub(crate) fn record_sample(&mut self, sample: ClockSample, send_time: Instant) {
+        if let Some(sample_ms) = sample.sample_ms {
+            self.0.retain(|(node_id, ..)| *node_id != sample.node_id);
+            self.0.insert(0, (sample.node_id, sample_ms, send_time));
+            self.0.truncate(MAX_CLOCK_SAMPLE_COUNT);
+        }
+    }
+
+    /// Returns the echo of the owner's sample, or of all samples if the owner is not known.
+    pub(crate) fn create_echoes(&self, owner_id: Option<u64>) -> Vec<ClockEcho> {
+        let samples =
+            self.0.iter().filter(|(node_id, ..)| owner_id.is_none_or(|id| id == *node_id));
+        let create_echo = |&(node_id, sample_ms, send_time): &(u64, u64, Instant)| ClockEcho {
+            node_id,
+            sample_ms,
+            elapsed_ms: send_time.elapsed().as_millis() as u64 + 1,
+        };
+        samples.map(create_echo).collect()
+    }
+}
