@@ -17,6 +17,8 @@ use prometheus_client::{
     registry::Registry,
 };
 
+use crate::tenant_routes::TENANT_ROUTES;
+
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The bounds include the latency targets of queries (3 and 13 ms) and commits (75, 140, 300 ms).
@@ -24,6 +26,9 @@ const DURATION_BOUNDS_SECONDS: [f64; 18] = [
     0.001, 0.003, 0.006, 0.013, 0.025, 0.05, 0.06, 0.075, 0.1, 0.12, 0.14, 0.2, 0.3, 0.5, 1.0, 3.0,
     10.0, 30.0,
 ];
+
+/// The statuses that the alerting rules read. Their series exist from the start.
+const ALERTED_STATUSES: [u16; 5] = [200, 429, 500, 503, 504];
 
 /// Failed requests that are logged in one second; the metrics count all of them.
 const MAX_LOG_LINES_PER_SECOND: u64 = 100;
@@ -48,11 +53,19 @@ pub(crate) struct HttpMetrics {
 
 impl Default for HttpMetrics {
     fn default() -> Self {
-        Self {
+        let metrics = Self {
             request_counts: Family::default(),
             durations: Family::new_with_constructor(|| Histogram::new(DURATION_BOUNDS_SECONDS)),
             log_line_counter: AtomicU64::new(0),
+        };
+        // Prometheus sees no increase in a series whose first sample already counts the errors.
+        for route in TENANT_ROUTES.iter().map(|route| route.name) {
+            drop(metrics.durations.get_or_create(&RouteLabels { route }));
+            for status in ALERTED_STATUSES {
+                drop(metrics.request_counts.get_or_create(&StatusLabels { route, status }));
+            }
         }
+        metrics
     }
 }
 
