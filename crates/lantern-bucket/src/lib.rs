@@ -12,6 +12,7 @@ mod backend;
 mod bucket;
 mod conditional;
 mod error;
+mod listing_probe;
 mod monitor;
 mod pacer;
 mod retry;

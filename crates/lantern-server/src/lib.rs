@@ -119,6 +119,7 @@ impl Server {
                 ))
             })?;
 
+        bucket.probe_listing().await?;
         let peer_secret = PeerSecret::load_or_create(&bucket).await?;
         let transport = peer::HttpTransport::new(&peer_secret, &credentials)?;
         let node_options = NodeOptions { advertise_url, ..options.node_options };
@@ -141,10 +142,13 @@ impl Server {
         &self.listen_url
     }
 
-    /// Fails `/readyz`, hands the tenants over, and answers the requests in progress.
-    pub async fn stop(self) {
+    /// Fails `/readyz`, hands the tenants over, and answers the requests in progress. New requests
+    /// are forwarded until `grace_period` completes, since a load balancer takes time to notice.
+    pub async fn stop(self, grace_period: impl Future) {
         self.state.is_stopping.store(true, Ordering::Relaxed);
         self.state.node.drain().await;
+        tracing::info!("drained; forwarding requests until --shutdown-grace ends");
+        grace_period.await;
         self.listener.stop().await;
     }
 }

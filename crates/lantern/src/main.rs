@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod allocator;
+mod check_store;
 mod connection;
 #[cfg(feature = "tools")]
 mod dev;
@@ -63,6 +64,8 @@ enum Command {
         #[command(flatten)]
         options: lantern_verify::Arguments,
     },
+    /// Test whether a store can hold a database, measure it, and print the flags to use
+    CheckStore(check_store::CheckStoreArguments),
     /// Create signing keys and access tokens
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -101,6 +104,7 @@ fn run_command(command: Command) -> Result<()> {
             let bucket = location.create_bucket(&lantern_runtime::Runtime::from_current())?;
             anyhow::Ok(lantern_verify::run_command(&bucket, options).await?)
         }),
+        Command::CheckStore(arguments) => run_async(check_store::run_command(arguments)),
         Command::Token(command) => token::run_command(command),
     }
 }

@@ -13,13 +13,21 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, limit);
 }
 
+/// Installs the handler at once, and returns a future that completes on SIGINT.
+pub fn listen_for_interrupt() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        interrupt.recv().await;
+    })
+}
+
 /// Installs the handlers at once, and returns a future that completes on SIGINT or SIGTERM.
 pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
+    let interrupt = listen_for_interrupt()?;
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
         tokio::select! {
-            _ = interrupt.recv() => {}
+            () = interrupt => {}
             _ = terminate.recv() => {}
         }
     })

@@ -6,13 +6,13 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum, builder::BoolishValueParser};
 use lantern_api::TenantName;
-use lantern_bucket::{Bucket, S3Backend, S3Credentials, S3Options};
+use lantern_bucket::{Backend, Bucket, S3Backend, S3Credentials, S3Options};
 use lantern_node::{Layout, NodeOptions};
 use lantern_runtime::{Runtime, ThreadPools};
 use lantern_server::{Server, ServerOptions, TlsFiles};
 use tracing_subscriber::EnvFilter;
 
-use crate::process::listen_for_termination;
+use crate::process::{listen_for_interrupt, listen_for_termination};
 
 /// Below this, one request of the largest size does not fit beside the memtables and the cache.
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(128);
@@ -60,6 +60,9 @@ pub struct ServeArguments {
     /// The number of cores to size the thread pools for [default: all available]
     #[arg(long, env = "LANTERN_CORES", value_name = "COUNT")]
     cores: Option<NonZeroUsize>,
+    /// How long after SIGTERM the node fails /readyz but still accepts requests; SIGINT ends the wait
+    #[arg(long, env = "LANTERN_SHUTDOWN_GRACE", value_name = "DURATION", default_value = "10s")]
+    shutdown_grace: humantime::Duration,
     /// The log level, or comma-separated directives such as `info,lantern_log=debug`
     #[arg(long, env = "LANTERN_LOG", value_name = "FILTER", default_value = "info")]
     log: String,
@@ -81,10 +84,21 @@ pub struct BucketArguments {
 
 impl BucketArguments {
     pub fn create_bucket(self, runtime: &Runtime) -> Result<Bucket> {
+        Ok(Bucket::new(self.create_backend(runtime)?, runtime.clone()))
+    }
+
+    pub fn format_flags(&self) -> Vec<String> {
+        let mut flags = vec!["--bucket", &self.bucket];
+        flags.extend(self.endpoint.iter().flat_map(|endpoint| ["--endpoint", endpoint]));
+        flags.extend(self.instance_credentials.then_some("--instance-credentials"));
+        flags.into_iter().map(str::to_owned).collect()
+    }
+
+    pub fn create_backend(self, runtime: &Runtime) -> Result<Arc<dyn Backend>> {
         let credentials =
             S3Credentials::Environment { allows_instance_metadata: self.instance_credentials };
         let options = S3Options { uri: self.bucket, endpoint: self.endpoint, credentials };
-        Ok(Bucket::new(Arc::new(S3Backend::new(options, runtime.clone())?), runtime.clone()))
+        Ok(Arc::new(S3Backend::new(options, runtime.clone())?))
     }
 }
 
@@ -140,6 +154,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
     let runtime = pools.get_runtime();
     pools.run_to_completion(async {
         let mut termination = std::pin::pin!(listen_for_termination()?);
+        let interrupt = listen_for_interrupt()?;
         let bucket = arguments.bucket.create_bucket(&runtime)?;
         let server = tokio::select! {
             server = Server::start(options, runtime, bucket) => server?,
@@ -148,7 +163,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         println!("listening on {}", server.get_listen_url());
         termination.await;
         tracing::info!("received a termination signal; handing the tenants over");
-        server.stop().await;
+        server.stop(tokio::time::timeout(*arguments.shutdown_grace, interrupt)).await;
         Ok(())
     })
 }

@@ -7,6 +7,7 @@ mod commands;
 mod documentation;
 mod harness;
 mod limits;
+mod shutdown;
 #[path = "../support/mod.rs"]
 mod support;
 mod transfer;

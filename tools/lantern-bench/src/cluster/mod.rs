@@ -353,11 +353,11 @@ impl LocalCluster {
         }
     }
 
-    /// Sends SIGTERM to the nodes and then to the simulator, and kills any that does not exit.
+    /// Stops the nodes, without their grace period, and then the simulator. Kills any that does not exit.
     pub async fn stop(mut self) -> Result<()> {
         let _ = std::fs::remove_file(self.options.data_directory.join("cluster.json"));
         for node in &mut self.nodes {
-            node.server.send_signal(Signal::TERM)?;
+            node.server.send_signal(Signal::INT)?;
             node.server.send_signal(Signal::CONT)?;
         }
         for node in &mut self.nodes {

@@ -1,0 +1,38 @@
+//! Pages through a few new keys in both of the ways that nodes do.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use lantern_bucket::{ListRequest, Priority};
+
+use super::TestedStore;
+
+const KEY_COUNT: usize = 7;
+const MAX_LISTING_LAG: Duration = Duration::from_secs(60);
+
+pub(super) async fn check_paging(store: &TestedStore) -> Result<()> {
+    store.bucket.probe_listing().await?;
+    let keys: Vec<_> = (0..KEY_COUNT).map(|_| store.create_key("listing")).collect();
+    try_join_all(keys.iter().map(|key| store.bucket.create_unique(key, "listed", Priority::Log)))
+        .await?;
+    let prefix = format!("{}list", store.prefix);
+    let deadline = store.runtime.now() + MAX_LISTING_LAG;
+    while store.bucket.list(&prefix, Priority::Log).await?.len() < KEY_COUNT {
+        ensure!(store.runtime.now() < deadline, "new keys were not listed in {MAX_LISTING_LAG:?}");
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let mut request =
+        ListRequest { start_after: Some(keys[1].clone()), max_keys: 2, ..ListRequest::new(prefix) };
+    let mut listed_keys = Vec::new();
+    loop {
+        let page = store.bucket.list_page(&request, Priority::Log).await?;
+        listed_keys.extend(page.objects.into_iter().map(|object| object.key));
+        request.page_token = page.next_page_token;
+        if request.page_token.is_none() || listed_keys.len() > KEY_COUNT {
+            break;
+        }
+    }
+    ensure!(listed_keys == keys[2..], "expected the keys {:?}, got {listed_keys:?}", &keys[2..]);
+    Ok(())
+}
