@@ -260,6 +260,12 @@ fn check_operation(operation: &Operation) -> Result<(), ApiError> {
 }
 
 fn check_patch(set: &Fields, unset: &[String]) -> Result<(), ApiError> {
+    if let Some(name) = set.keys().find(|name| name.starts_with('$')) {
+        return Err(ApiError::invalid_request(format!(
+            "set: {:?} starts with `$`, but `set` takes only field names",
+            crate::abbreviate_text(name)
+        )));
+    }
     match unset.iter().find(|name| set.contains_key(*name)) {
         Some(name) => {
             Err(ApiError::invalid_request(format!("field {name:?} is in both `set` and `unset`")))

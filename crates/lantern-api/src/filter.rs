@@ -8,6 +8,31 @@ use crate::{Fields, NodeSet, TraversalStep};
 
 /// The field name that stands for the row id.
 pub const ID_FIELD: &str = "$id";
+/// The field name that stands for the position of the row's last write.
+pub const VERSION_FIELD: &str = "$version";
+
+/// Every operator, without its `$`.
+const OPERATOR_NAMES: [&str; 14] = [
+    "eq",
+    "ne",
+    "gt",
+    "gte",
+    "lt",
+    "lte",
+    "in",
+    "nin",
+    "exists",
+    "prefix",
+    "not",
+    "and",
+    "or",
+    "reachable",
+];
+
+/// Whether a query may read `path`. Names that start with `$` are reserved.
+pub(crate) fn is_valid_path(path: &str) -> bool {
+    !path.starts_with('$') || path == ID_FIELD || path == VERSION_FIELD
+}
 
 /// A predicate on rows. `$ne`, `$nin` and `$exists: false` are parsed as [`Filter::Not`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,7 +43,7 @@ pub enum Filter {
     /// Holds if a member holds. The list is not empty.
     Or(Vec<Filter>),
     Not(Box<Filter>),
-    /// A condition on the values at the dotted `path`, or on the row id if it is [`ID_FIELD`].
+    /// A condition on the values at the dotted `path`, which may be [`ID_FIELD`] or [`VERSION_FIELD`].
     Field {
         path: String,
         condition: Condition,
@@ -114,20 +139,59 @@ fn parse_entry(key: String, value: Value) -> Result<Filter, String> {
         "$reachable" => serde_path_to_error::deserialize(value)
             .map(Filter::Reachable)
             .map_err(|error| format!("$reachable: {error}")),
-        operator if operator.starts_with('$') && operator != ID_FIELD => Err(format!(
-            "unknown filter operator `{operator}`, expected a field name, $id, $and, $or, $not or \
-             $reachable"
+        operator if !is_valid_path(operator) => Err(format!(
+            "unknown filter operator `{operator}`, expected a field name, $id, $version, $and, \
+             $or, $not or $reachable"
         )),
-        _ => parse_field(&key, value),
+        path if resembles_logical_operator(path, &value) => Err(format!(
+            "`{path}` is not an operator; write `${}`, or use $eq to compare a field {path:?}",
+            path.to_ascii_lowercase()
+        )),
+        path => parse_field(path, value),
+    }
+}
+
+/// Whether the entry `key: value` is a logical operator with its operand, but without its `$`.
+fn resembles_logical_operator(key: &str, value: &Value) -> bool {
+    let has_filter_shape = || match value {
+        Value::Array(members) => members.iter().any(Value::is_object),
+        Value::Object(entries) => !has_operator_key(entries),
+        _ => false,
+    };
+    ["and", "or", "not", "reachable"].iter().any(|name| key.eq_ignore_ascii_case(name))
+        && has_filter_shape()
+}
+
+fn has_operator_key(entries: &Fields) -> bool {
+    entries.keys().any(|key| key.starts_with('$'))
+}
+
+/// Finds a key, at any depth of `value`, that was probably meant as an operator. As data it would
+/// match no row, and so every row under `$not`.
+fn find_misplaced_operator(value: &Value) -> Option<&str> {
+    match value {
+        Value::Array(elements) => elements.iter().find_map(find_misplaced_operator),
+        Value::Object(entries) => entries.iter().find_map(|(key, member)| {
+            let is_operator = key.starts_with('$')
+                || OPERATOR_NAMES.iter().any(|name| key.eq_ignore_ascii_case(name));
+            if is_operator { Some(key.as_str()) } else { find_misplaced_operator(member) }
+        }),
+        _ => None,
     }
 }
 
 fn parse_field(path: &str, value: Value) -> Result<Filter, String> {
     match value {
-        Value::Object(entries) if entries.keys().any(|key| key.starts_with('$')) => {
+        Value::Object(entries) if has_operator_key(&entries) => {
             parse_conjunction(entries, |operator, operand| parse_operator(path, &operator, operand))
         }
-        value => Ok(Filter::Field { path: path.to_owned(), condition: Condition::Equal(value) }),
+        value => match find_misplaced_operator(&value) {
+            Some(key) => Err(format!(
+                "the value for field {path:?} has the key `{key}`; an operator starts with `$` and \
+                 directly follows a field path, and $eq compares such a value as data"
+            )),
+            None => Ok(Filter::Field { path: path.to_owned(), condition: Condition::Equal(value) }),
+        },
     }
 }
 
@@ -156,7 +220,7 @@ fn parse_operator(path: &str, operator: &str, operand: Value) -> Result<Filter, 
         ("$exists", other) => reject("true or false", other),
         ("$prefix", Value::String(prefix)) => Ok(create(Condition::Prefix(prefix))),
         ("$prefix", other) => reject("a string", other),
-        ("$not", Value::Object(entries)) if entries.keys().any(|key| key.starts_with('$')) => {
+        ("$not", Value::Object(entries)) if has_operator_key(&entries) => {
             parse_field(path, Value::Object(entries)).map(Filter::negate)
         }
         ("$not", other) => reject("an object of operators", other),

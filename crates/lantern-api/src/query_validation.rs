@@ -2,7 +2,7 @@
 
 use crate::{
     ApiError, Filter, NodeSet, Query, QueryRequest, SearchQuery, TraversalStep, Validate,
-    check_each, check_id, check_limit,
+    abbreviate_text, check_each, check_id, check_limit, is_valid_path,
     limits::{MAX_HOP_COUNT, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
 };
 
@@ -27,6 +27,7 @@ fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError>
         check_ids("ids", &get.ids)?;
     }
     check_count("limit", query.get_limit(), MAX_RESULT_COUNT)?;
+    check_paths(query)?;
     match query {
         Query::Get(_) => Ok(()),
         Query::Search(search) => {
@@ -44,6 +45,30 @@ fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError>
         Query::Traverse(traverse) => {
             check_traversal(&traverse.start, &traverse.steps, earlier_queries)
         }
+    }
+}
+
+/// Checks the field names of `query` outside its filters.
+fn check_paths(query: &Query) -> Result<(), ApiError> {
+    let (select, path) = match query {
+        Query::Get(get) => (&get.select, None),
+        Query::Search(search) => {
+            (&search.select, search.limit_per.as_ref().map(|cap| ("limit_per.field", &cap.field)))
+        }
+        Query::Scan(scan) => {
+            (&scan.select, scan.order_by.as_ref().map(|order| ("order_by.field", &order.field)))
+        }
+        Query::Count(count) => (&None, count.group_by.as_ref().map(|path| ("group_by", path))),
+        Query::Edges(_) => (&None, None),
+        Query::Traverse(traverse) => (&traverse.select, None),
+    };
+    let mut paths = select.iter().flatten().map(|path| ("select", path)).chain(path);
+    match paths.find(|(_, path)| !is_valid_path(path)) {
+        Some((key, path)) => Err(ApiError::invalid_request(format!(
+            "{key}: unknown name {:?}; only $id and $version start with `$`",
+            abbreviate_text(path)
+        ))),
+        None => Ok(()),
     }
 }
 

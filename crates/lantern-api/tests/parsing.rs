@@ -44,6 +44,74 @@ fn requests_survive_a_round_trip() {
 }
 
 #[test]
+fn operator_without_its_dollar_sign_is_rejected_in_every_filter() {
+    for filter in [
+        json!({"$not": {"groups": {"in": ["staff"]}}}),
+        json!({"$or": [{"n": 1}, {"year": {"GTE": 2020, "unit": "AD"}}]}),
+        json!({"n": {"not": {"$gt": 1}}}),
+        json!({"n": {"$gt": 1, "lt": 5}}),
+        json!({"author": {"name": {"$in": ["a"]}}}),
+        json!({"authors": [{"name": {"prefix": "a"}}]}),
+        json!({"or": [{"a": 1}, {"b": 2}]}),
+        json!({"and": [{"a": 1}]}),
+        json!({"not": {"a": 1}}),
+        json!({"reachable": {"start": "a", "steps": [{}]}}),
+    ] {
+        let (code, steps) = (ErrorCode::InvalidRequest, json!([{"filter": filter}]));
+        let request = json!({"filter": filter, "queries": []}).to_string();
+        assert_error(parse_request::<QueryRequest>(request.as_bytes()), code, "$eq");
+        assert_error(parse_query(json!({"type": "count", "filter": filter})), code, "$eq");
+        assert_error(parse_commit(json!({"op": "delete_where", "filter": filter})), code, "$eq");
+        let reachable = json!({"$reachable": {"start": "a", "steps": steps}});
+        assert_error(parse_query(json!({"type": "scan", "filter": reachable})), code, "$eq");
+    }
+}
+
+/// Stored request fingerprints hash this form, so a change would break the replay of request ids.
+#[test]
+fn filters_keep_their_normal_form() {
+    for (filter, expected) in [
+        (json!({"g": {"$eq": {"in": ["a"]}}}), json!({"g": {"$eq": {"in": ["a"]}}})),
+        (json!({"g": {"$in": [{"gt": 1}]}}), json!({"g": {"$in": [{"gt": 1}]}})),
+        (json!({"author": {"name": "a"}}), json!({"author": {"$eq": {"name": "a"}}})),
+        (json!({"not": {"$ne": 1}}), json!({"$not": {"not": {"$eq": 1}}})),
+        (json!({"in": 1, "or": [2]}), json!({"$and": [{"in": {"$eq": 1}}, {"or": {"$eq": [2]}}]})),
+    ] {
+        assert_eq!(Value::from(Filter::try_from(filter).unwrap()), expected);
+    }
+}
+
+#[test]
+fn only_id_and_version_are_field_names_with_a_dollar_sign() {
+    let create_queries = |name: &str| {
+        let (text, limit_per) =
+            (json!({"field": "t", "query": "q"}), json!({"field": name, "limit": 1}));
+        [
+            json!({"type": "scan", "filter": {name: 1}}),
+            json!({"type": "scan", "order_by": {"field": name}}),
+            json!({"type": "count", "group_by": name}),
+            json!({"type": "search", "text": text, "limit_per": limit_per}),
+            json!({"type": "search", "text": text, "select": [name]}),
+            json!({"type": "scan", "select": [name]}),
+            json!({"type": "get", "ids": [], "select": [name]}),
+            json!({"type": "traverse", "start": "a", "steps": [{}], "select": [name]}),
+        ]
+    };
+    for query in ["$id", "$version", "source.$oid"].into_iter().flat_map(create_queries) {
+        parse_query(query).unwrap();
+    }
+    for name in ["$score", "$id.x", "$Version", "$"] {
+        for query in create_queries(name) {
+            assert_error(parse_query(query), ErrorCode::InvalidRequest, name);
+        }
+    }
+    for name in ["$version", "$inc"] {
+        let patch = json!({"op": "patch", "id": "a", "set": {name: 1}});
+        assert_error(parse_commit(patch), ErrorCode::InvalidRequest, name);
+    }
+}
+
+#[test]
 fn invalid_requests_name_the_fault() {
     let code = ErrorCode::InvalidRequest;
     assert_error(parse_query(json!({"type": "scan", "filtr": {}})), code, "filtr");
