@@ -1,6 +1,6 @@
 //! Writes a small bucket as files, for `tests/formats`.
 //!
-//! Usage: `write_format_fixture library|archive OUTPUT_DIRECTORY`
+//! Usage: `write_format_fixture library|archive|times OUTPUT_DIRECTORY`
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -144,6 +144,29 @@ async fn write_archive(store: &MemoryBucket) {
     process.kill();
 }
 
+/// The tenant `times` has one run with timestamps in several spellings, written last row first.
+async fn write_times(store: &MemoryBucket) {
+    let (node, process) = start_node(store, 1, Layout::Shared).await;
+    let send = async |operation, body| send_request(&node, "times", operation, body).await;
+    send(TenantOperation::PutSchema, json!({})).await;
+    let times = [
+        json!("2024-03-04T12:00:00+09:00"),
+        json!("2024-03-04T04:00:00-05:00"),
+        json!("2024-03-04T05:06:07.500Z"),
+        json!("2024-03-04 05:06:07+00"),
+        json!(["2024-03-04T05:06:07Z", "2024-03-04T14:06:07+0900"]),
+        json!("never"),
+    ];
+    for (index, time) in times.iter().enumerate().rev() {
+        let (id, fields) = (format!("chunk:{index}"), json!({"time": time}));
+        let operations = json!([{"op": "upsert", "id": id, "fields": fields}]);
+        send(TenantOperation::Commit, json!({"request_id": id, "operations": operations})).await;
+    }
+    send(TenantOperation::Compact, json!({})).await;
+    sleep(2 * NodeOptions::default().idle_timeout).await;
+    process.kill();
+}
+
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> std::io::Result<()> {
     let arguments: Vec<String> = std::env::args().collect();
@@ -151,7 +174,8 @@ async fn main() -> std::io::Result<()> {
     match &arguments[..] {
         [_, name, _] if name == "library" => write_library(&store).await,
         [_, name, _] if name == "archive" => write_archive(&store).await,
-        _ => panic!("expected library|archive OUTPUT_DIRECTORY"),
+        [_, name, _] if name == "times" => write_times(&store).await,
+        _ => panic!("expected library|archive|times OUTPUT_DIRECTORY"),
     }
     let output_directory = PathBuf::from(&arguments[2]);
     for key in store.inspect_keys("") {

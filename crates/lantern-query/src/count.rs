@@ -4,10 +4,10 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use futures::future::try_join_all;
-use lantern_api::{ApiError, CountQuery, ErrorCode, Fields, ID_FIELD, QueryResult, ResultGroup};
+use lantern_api::{ApiError, CountQuery, ErrorCode, ID_FIELD, QueryResult, ResultGroup};
 use lantern_index::attribute::{
-    collect_path_values, decode_value, encode_exact_value, encode_indexed_value, get_order_prefix,
-    is_hashed_value,
+    KeyRange, collect_path_values, decode_value, encode_exact_value, encode_indexed_value,
+    get_order_prefix, is_hashed_value, is_timestamp_value,
 };
 use lantern_run::attribute::PathIndex;
 use lantern_snapshot::RowLocation;
@@ -15,18 +15,21 @@ use serde_json::Value;
 
 use crate::execution::Execution;
 use crate::page::{ItemSize, Page};
-use crate::projection::parse_stored_json;
-use crate::ranking::keep_first_with_ties;
+use crate::projection::parse_attributes;
+use crate::ranking::{keep_first_with_ties, order_ties_by_id};
 use crate::row_set::RowSet;
 use crate::scan::find_first_rows_by_id;
 use lantern_run::QUERY_READ_OPTIONS;
 
+#[derive(Clone, Default)]
 struct Group {
-    /// The encoded value. It is hashed until [`resolve_long_strings`] has read `sample_row`.
+    /// The encoded value. A long string is hashed until [`resolve_strings`] has read it.
     value: Vec<u8>,
     count: u64,
-    /// A row with the value, if the value is hashed.
-    sample_row: Option<RowLocation>,
+    /// If only a row has the text of the value: the first row of the group in each part.
+    sample_rows: Vec<RowLocation>,
+    /// The text of a timestamp in the row of the group that has the smallest id.
+    written_timestamp: Option<Value>,
 }
 
 impl Group {
@@ -54,7 +57,7 @@ pub(crate) async fn run_count(
         ids.into_iter().map(|id| ResultGroup { value: id.as_str().into(), count: 1 }).collect()
     } else {
         let groups = find_largest_groups(execution, path, &allowed, limit).await?;
-        resolve_long_strings(execution, path, groups, limit).await?
+        resolve_strings(execution, path, groups, limit).await?
     };
     let result_groups = result.groups.insert(Vec::new());
     for group in groups {
@@ -80,7 +83,8 @@ async fn find_largest_groups(
         PathIndex::open(part.get_data(), snapshot.get_schema(), path, rows, QUERY_READ_OPTIONS)
     }))
     .await?;
-    let mut walks: Vec<_> = indexes.iter().map(PathIndex::walk_all_scalars).collect();
+    let scalars = KeyRange::cover_scalars();
+    let mut walks: Vec<_> = indexes.iter().map(|index| index.walk_whole_range(&scalars)).collect();
     let has_values = try_join_all(walks.iter_mut().map(|walk| walk.advance())).await?;
     let mut next_values: BinaryHeap<_> = (0..walks.len())
         .filter(|&part_index| has_values[part_index])
@@ -88,7 +92,7 @@ async fn find_largest_groups(
         .collect();
 
     let mut groups: Vec<Group> = Vec::new();
-    let mut group = Group { value: Vec::new(), count: 0, sample_row: None };
+    let mut group = Group::default();
     // The last group that survived a pruning. Whatever sorts after it cannot be in the result.
     let mut threshold_index = None;
     let mut pruning_length = 2 * limit;
@@ -99,12 +103,14 @@ async fn find_largest_groups(
         let rows = &allowed.parts[part_index];
         group.value.clone_from(value);
         group.count += walk.count_ordinals(rows)?;
-        if is_hashed_value(value) && group.sample_row.is_none() {
+        if is_timestamp_value(value) || (is_hashed_value(value) && group.sample_rows.is_empty()) {
+            let mut first_row = None;
             walk.visit_ordinals(|ordinal| {
-                if rows.contains(ordinal as usize) {
-                    group.sample_row = Some(RowLocation { part_index, ordinal });
+                if first_row.is_none() && rows.contains(ordinal as usize) {
+                    first_row = Some(RowLocation { part_index, ordinal });
                 }
             })?;
+            group.sample_rows.extend(first_row);
         }
         if walk.advance().await? {
             walk.get_value().clone_into(value);
@@ -117,9 +123,10 @@ async fn find_largest_groups(
         }
         let is_candidate = |index: usize| group.compare_by_order_prefix(&groups[index]).is_le();
         if group.count > 0 && threshold_index.is_none_or(is_candidate) {
-            groups.push(Group { value: group.value.clone(), ..group });
+            groups.push(group.clone());
         }
-        (group.count, group.sample_row) = (0, None);
+        group.count = 0;
+        group.sample_rows.clear();
         if groups.len() >= pruning_length {
             keep_first_with_ties(&mut groups, limit, Group::compare_by_order_prefix);
             threshold_index = Some(groups.len() - 1);
@@ -131,8 +138,20 @@ async fn find_largest_groups(
     Ok(groups)
 }
 
-/// Replaces each hashed value by the string from a row, and returns the first `limit` groups.
-async fn resolve_long_strings(
+/// Returns the sample row with the smallest id of each of `groups`.
+async fn select_sample_rows(
+    execution: &Execution<'_>,
+    groups: &[Group],
+) -> Result<Vec<RowLocation>, ApiError> {
+    let list_samples = |group: &Group| group.sample_rows.iter().map(|&row| ((), row)).collect();
+    let mut samples: Vec<Vec<_>> = groups.iter().map(list_samples).collect();
+    let ties = samples.iter_mut().map(Vec::as_mut_slice).filter(|rows| rows.len() > 1).collect();
+    order_ties_by_id(execution, ties).await?;
+    Ok(samples.iter().map(|rows| rows[0].1).collect())
+}
+
+/// Reads long strings and the text of timestamps from rows, and returns the first `limit` groups.
+async fn resolve_strings(
     execution: &Execution<'_>,
     path: &str,
     groups: Vec<Group>,
@@ -142,30 +161,37 @@ async fn resolve_long_strings(
         let message = format!("the index of field {path:?} has a value that its rows do not have");
         ApiError::new(ErrorCode::Corruption, message)
     };
-    let (hashed_groups, mut groups): (Vec<_>, Vec<_>) =
-        groups.into_iter().partition(|group| group.sample_row.is_some());
+    let (sampled_groups, mut groups): (Vec<_>, Vec<_>) =
+        groups.into_iter().partition(|group| !group.sample_rows.is_empty());
     let select_first = |groups: &mut Vec<Group>| {
         groups.sort_by(|a, b| b.count.cmp(&a.count).then_with(|| a.value.cmp(&b.value)));
         groups.truncate(limit);
         execution.budget.reserve(groups.iter().map(|group| group.value.len()).sum()).map(drop)
     };
-    for batch in hashed_groups.chunks(execution.get_row_batch_size()) {
-        let locations: Vec<_> = batch.iter().filter_map(|group| group.sample_row).collect();
+    for batch in sampled_groups.chunks(execution.get_row_batch_size()) {
+        let locations = select_sample_rows(execution, batch).await?;
         for (group, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
             tokio::task::consume_budget().await;
-            let fields: Fields = parse_stored_json(&row.fields)?;
+            let fields = parse_attributes(&row)?;
             let is_group_value = |value: &&Value| {
                 encode_indexed_value(value).is_some_and(|encoded| encoded == group.value)
             };
             let value = collect_path_values(&fields, path).into_iter().find(is_group_value);
+            let written_timestamp = value.filter(|_| !is_hashed_value(&group.value)).cloned();
             let value = value.and_then(encode_exact_value).ok_or_else(report_corruption)?;
-            groups.push(Group { value, count: group.count, sample_row: None });
+            groups.push(Group {
+                value,
+                count: group.count,
+                sample_rows: Vec::new(),
+                written_timestamp,
+            });
         }
         select_first(&mut groups)?;
     }
     select_first(&mut groups)?;
-    let decode_group = |Group { value, count, .. }| {
-        Ok(ResultGroup { value: decode_value(&value).ok_or_else(report_corruption)?, count })
+    let decode_group = |Group { value, count, written_timestamp, .. }| {
+        let value = written_timestamp.or_else(|| decode_value(&value));
+        Ok(ResultGroup { value: value.ok_or_else(report_corruption)?, count })
     };
     groups.into_iter().map(decode_group).collect()
 }

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use fixedbitset::FixedBitSet;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lantern_api::{ApiError, Comparison, Filter, ID_FIELD};
+use lantern_api::{ApiError, Comparison, Filter, ID_FIELD, VERSION_FIELD};
 use lantern_index::attribute::{Condition, KeyRange};
 use lantern_run::attribute::{find_rows, find_rows_with_vector};
 use lantern_run::{PartData, RunError};
@@ -139,6 +139,15 @@ async fn evaluate_conditions<'a>(
     path: &str,
     conditions: Vec<&lantern_api::Condition>,
 ) -> Result<RowSet<'a>, ApiError> {
+    if conditions == [&lantern_api::Condition::Exists] && matches!(path, ID_FIELD | VERSION_FIELD) {
+        return Ok(RowSet::create_empty(execution.parts, &execution.budget)?.negate());
+    }
+    if path == ID_FIELD {
+        let ranges: Vec<_> = conditions.into_iter().map(get_id_range).collect();
+        let parts = execution.parts.iter();
+        let evaluations = parts.map(|part| find_rows_by_id(part.get_data(), &ranges));
+        return RowSet::new(try_join_all(evaluations).await?, &execution.budget);
+    }
     let is_vector_field = execution.snapshot.get_schema().vectors.contains_key(path);
     if is_vector_field && conditions != [&lantern_api::Condition::Exists] {
         return RowSet::create_empty(execution.parts, &execution.budget);
@@ -159,7 +168,6 @@ async fn find_rows_in_parts<'a>(
             Some(field) => {
                 find_rows_with_vector(part.get_data(), field.id, QUERY_READ_OPTIONS).await
             }
-            None if path == ID_FIELD => find_rows_by_id(part.get_data(), conditions).await,
             None => find_rows(part.get_data(), schema, path, conditions, QUERY_READ_OPTIONS).await,
         }
     });
@@ -197,23 +205,36 @@ fn compile_condition(condition: &lantern_api::Condition) -> Condition {
     }
 }
 
-/// Ordinals follow id order, so a range of ids is a range of ordinals.
-async fn find_rows_by_id(
-    part: &PartData,
-    conditions: &[Condition],
-) -> Result<FixedBitSet, RunError> {
-    let row_count = part.get_summary().row_count as usize;
-    let mut rows = FixedBitSet::with_capacity(row_count);
-    rows.insert_range(..);
-    for condition in conditions {
-        let mut matches = FixedBitSet::with_capacity(row_count);
-        for KeyRange { start, end } in condition.get_string_ranges() {
-            let find_bound = |id| part.find_lower_bound(id, QUERY_READ_OPTIONS);
-            let (start, end) = try_join(find_bound(&start), find_bound(&end)).await?;
-            let end = row_count.min(end as usize);
-            matches.insert_range(end.min(start as usize)..end);
-        }
-        rows.intersect_with(&matches);
+/// Returns the ids that satisfy `$eq`, `$prefix` or an order comparison. Ids compare by their bytes,
+/// even if they spell a timestamp.
+fn get_id_range(condition: &lantern_api::Condition) -> KeyRange {
+    use lantern_api::Condition::{Compare, Equal, Prefix};
+    let all_ids = KeyRange::cover_prefix(&[]);
+    let cover_id = |id: &str| KeyRange::cover_value(id.into());
+    match condition {
+        Equal(Value::String(id)) => cover_id(id),
+        Prefix(prefix) => KeyRange::cover_prefix(prefix.as_bytes()),
+        Compare(comparison, Value::String(id)) => match comparison {
+            Comparison::Greater => KeyRange { start: cover_id(id).end, ..all_ids },
+            Comparison::GreaterOrEqual => KeyRange { start: cover_id(id).start, ..all_ids },
+            Comparison::Less => KeyRange { end: cover_id(id).start, ..all_ids },
+            Comparison::LessOrEqual => KeyRange { end: cover_id(id).end, ..all_ids },
+        },
+        _ => KeyRange { end: Vec::new(), ..all_ids },
     }
+}
+
+/// Returns the rows whose id is in all `ranges`. Ordinals follow id order, so a range of ids is a
+/// range of ordinals.
+async fn find_rows_by_id(part: &PartData, ranges: &[KeyRange]) -> Result<FixedBitSet, RunError> {
+    let row_count = part.get_summary().row_count;
+    let mut ordinals = 0..row_count;
+    for KeyRange { start, end } in ranges {
+        let find_bound = |id| part.find_lower_bound(id, QUERY_READ_OPTIONS);
+        let (start, end) = try_join(find_bound(start), find_bound(end)).await?;
+        ordinals = ordinals.start.max(start)..ordinals.end.min(end);
+    }
+    let mut rows = FixedBitSet::with_capacity(row_count as usize);
+    rows.insert_range(ordinals.start.min(ordinals.end) as usize..ordinals.end as usize);
     Ok(rows)
 }

@@ -1,5 +1,9 @@
 //! Reciprocal rank fusion.
 //!
+//! A row's score is the sum of its shares from the sides that have it as a candidate, or its largest
+//! share at any rank if that is more. So every matching row has a score that no `limit` changes, and
+//! the best `limit` rows are among the candidates or the best `limit` of a side.
+//!
 //! Rows that tie within a side rank by id, and ids of different parts have to be read to be
 //! compared. Most ties cannot change the best few fused rows, so those are left as they are.
 
@@ -15,12 +19,34 @@ use crate::ranking::{order_ties_by_id, spans_parts};
 use crate::search::{RankedRows, compare_scores};
 
 const RANK_OFFSET: f64 = 60.0;
+/// Replaces a weight of zero, so that the rows that only its side finds keep their order.
+const MIN_WEIGHT: f64 = 1e-200;
+
+/// What one or both sides give to a row.
+#[derive(Clone, Copy)]
+struct Share {
+    candidate_sum: f64,
+    largest: f64,
+}
+
+impl Share {
+    fn add_share(self, other: Self) -> Self {
+        Self {
+            candidate_sum: self.candidate_sum + other.candidate_sum,
+            largest: self.largest.max(other.largest),
+        }
+    }
+
+    fn get_score(self) -> f64 {
+        self.candidate_sum.max(self.largest)
+    }
+}
 
 /// The hits of one side of a search.
 pub(crate) struct Side {
     rows: RankedRows,
     weight: f64,
-    /// Only this many rows take part.
+    /// The shares of this many rows are added to those of the other side.
     candidate_count: usize,
 }
 
@@ -29,15 +55,14 @@ impl Side {
         rows.sort_unstable_by(|left, right| {
             compare_scores(&left.0, &right.0).then(left.1.cmp(&right.1))
         });
-        Self { rows, weight: weight.unwrap_or(1.0), candidate_count }
+        Self { rows, weight: weight.unwrap_or(1.0).max(MIN_WEIGHT), candidate_count }
     }
 
-    /// Returns what the row at `index` adds to its fused score.
-    fn get_share(&self, index: usize) -> f64 {
-        if index < self.candidate_count {
-            self.weight / (RANK_OFFSET + (index + 1) as f64)
-        } else {
-            0.0
+    fn get_share(&self, index: usize) -> Share {
+        let share = self.weight / (RANK_OFFSET + (index + 1) as f64);
+        Share {
+            candidate_sum: if index < self.candidate_count { share } else { 0.0 },
+            largest: share,
         }
     }
 
@@ -56,12 +81,12 @@ impl Side {
 
 /// Sorts `shares` by row and adds those of the same row.
 fn sum_shares<const N: usize>(
-    mut shares: Vec<([f64; N], RowLocation)>,
-) -> Vec<([f64; N], RowLocation)> {
+    mut shares: Vec<([Share; N], RowLocation)>,
+) -> Vec<([Share; N], RowLocation)> {
     shares.sort_unstable_by_key(|(_, location)| *location);
     shares.dedup_by(|(share, location), (sum, kept_location)| {
         if location == kept_location {
-            *sum = std::array::from_fn(|index| sum[index] + share[index]);
+            *sum = std::array::from_fn(|index| sum[index].add_share(share[index]));
         }
         location == kept_location
     });
@@ -69,7 +94,7 @@ fn sum_shares<const N: usize>(
 }
 
 /// Returns, in order of location, the rows that some order of ties puts among the best `limit`.
-fn find_contenders(sides: &[Side; 2], limit: usize) -> Vec<RowLocation> {
+pub(crate) fn find_contenders(sides: &[Side; 2], limit: usize) -> Vec<RowLocation> {
     let mut bounds = Vec::new();
     for side in sides {
         let get_bounds =
@@ -77,12 +102,17 @@ fn find_contenders(sides: &[Side; 2], limit: usize) -> Vec<RowLocation> {
         bounds.extend(side.iterate_index_ranges().map(|(row, indexes)| (get_bounds(indexes), row)));
     }
     let bounds = sum_shares(bounds);
-    let mut least_scores: Vec<f64> = bounds.iter().map(|([least, _], _)| *least).collect();
+    let mut least_scores: Vec<f64> =
+        bounds.iter().map(|([least, _], _)| least.get_score()).collect();
     let threshold = match limit <= least_scores.len() {
         true => *least_scores.select_nth_unstable_by(limit - 1, compare_scores).1,
         false => 0.0,
     };
-    bounds.iter().filter(|([_, most], _)| *most >= threshold).map(|(_, row)| *row).collect()
+    bounds
+        .iter()
+        .filter(|([_, most], _)| most.get_score() >= threshold)
+        .map(|(_, row)| *row)
+        .collect()
 }
 
 /// Returns at least the best `limit` fused rows and their ties, in any order. If ids have to be
@@ -105,10 +135,11 @@ pub(crate) async fn fuse_sides(
 
     let mut shares = Vec::new();
     for side in &sides {
-        let rows = side.rows.iter().take(side.candidate_count).enumerate();
+        let rows = side.rows.iter().enumerate();
         shares.extend(
             rows.filter(|(_, row)| is_contender(row)).map(|(i, row)| ([side.get_share(i)], row.1)),
         );
     }
-    Ok(sum_shares(shares).into_iter().map(|([score], location)| (score, location)).collect())
+    let shares = sum_shares(shares).into_iter();
+    Ok(shares.map(|([share], location)| (share.get_score(), location)).collect())
 }

@@ -80,6 +80,12 @@ pub(crate) fn parse_stored_json<'a, T: serde::Deserialize<'a>>(
     })
 }
 
+/// Returns the fields of `row` that filters, orders and groups can name.
+pub(crate) fn parse_attributes(row: &Row) -> Result<Fields, ApiError> {
+    row.parse_attributes()
+        .map_err(|cause| ApiError::new(ErrorCode::Corruption, format!("row {:?}: {cause}", row.id)))
+}
+
 /// Parses only the members of the object `json` that `paths` select.
 fn select_stored_fields(
     json: &[u8],

@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 
 use fixedbitset::FixedBitSet;
 use futures::future::{try_join, try_join_all};
-use lantern_api::{ApiError, Fields, ID_FIELD, QueryResult, ScanQuery, SortDirection};
+use lantern_api::{ApiError, ID_FIELD, QueryResult, ScanQuery, SortDirection};
 use lantern_index::attribute::{
     KeyRange, collect_path_values, encode_exact_value, get_order_prefix, is_hashed_value,
 };
@@ -18,7 +18,7 @@ use lantern_snapshot::RowLocation;
 use crate::cursor::{CursorScope, reject_cursor};
 use crate::execution::Execution;
 use crate::page::Page;
-use crate::projection::{Projection, parse_stored_json};
+use crate::projection::{Projection, parse_attributes};
 use crate::ranking::keep_first_by_id;
 use crate::row_set::RowSet;
 use lantern_run::QUERY_READ_OPTIONS;
@@ -156,7 +156,7 @@ impl Scan<'_> {
     }
 
     fn get_sort_value(&self, row: &Row) -> Result<SortValue, ApiError> {
-        let fields: Fields = parse_stored_json(&row.fields)?;
+        let fields = parse_attributes(row)?;
         let values = collect_path_values(&fields, self.path).into_iter();
         Ok(values.filter_map(encode_exact_value).min_by(|a, b| self.apply_direction(a.cmp(b))))
     }

@@ -1,7 +1,9 @@
 //! The text side of a search.
 //!
-//! A first pass over all parts finds the postings and sums the statistics of the live rows. A
-//! second one scores the allowed rows, and carries the score to beat from part to part.
+//! A first pass over all parts finds the postings and sums the statistics of the live, visible rows.
+//! A second one scores the allowed rows, and carries the score to beat from part to part.
+
+use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
@@ -17,6 +19,7 @@ use lantern_run::{
 use lantern_snapshot::{Part, Snapshot};
 use tokio::task::consume_budget;
 
+use crate::execution::Execution;
 use crate::search::{Hit, keep_best_hits};
 
 pub(crate) fn get_text_field<'a>(
@@ -29,27 +32,28 @@ pub(crate) fn get_text_field<'a>(
 
 /// Returns the best `limit` rows in `allowed` and their ties, at most `limit` from each part.
 pub(crate) async fn search_text(
-    snapshot: &Snapshot,
+    execution: &Execution<'_>,
     query: &TextQuery,
     allowed: &[FixedBitSet],
     limit: usize,
 ) -> Result<Vec<Hit>, ApiError> {
-    let search = TextSearch::new(snapshot.get_schema(), query)?;
+    let search = TextSearch::new(execution.snapshot.get_schema(), query)?;
     if search.query.get_clauses().is_empty() {
         return Ok(Vec::new());
     }
-    let parts = snapshot.load_parts().await?;
+    let (parts, visible_rows) = (execution.parts, execution.get_visible_rows().await?);
     let blocks = try_join_all(parts.iter().map(|part| search.read_blocks(part))).await?;
     let mut statistics = Statistics {
         fields: vec![FieldStatistics::default(); search.field_ids.len()],
         document_frequencies: vec![0; search.query.get_clauses().len()],
     };
     let mut part_matches = Vec::with_capacity(parts.len());
-    for (part, blocks) in parts.iter().zip(&blocks) {
+    for (part_index, (part, blocks)) in parts.iter().zip(&blocks).enumerate() {
+        let absent_rows = &find_absent_rows(part, visible_rows.map(|rows| &rows[part_index]));
         part_matches.push(match part.get_data() {
-            PartData::Memory(rows) => search.scan_rows(part, rows, &mut statistics).await?,
+            PartData::Memory(rows) => search.scan_rows(absent_rows, rows, &mut statistics).await?,
             PartData::Run(run) => {
-                let postings = search.find_postings(part, blocks, &mut statistics).await;
+                let postings = search.find_postings(absent_rows, blocks, &mut statistics).await;
                 PartMatches::Run(run, postings.map_err(|cause| run.report_corruption(cause))?)
             }
         });
@@ -71,6 +75,16 @@ pub(crate) async fn search_text(
         }
     }
     Ok(hits)
+}
+
+/// Returns the rows of `part` that no statistic counts: the dead ones, and those that the top-level
+/// filter hides, whose terms the scores would otherwise reveal.
+fn find_absent_rows(part: &Part, visible_rows: Option<&FixedBitSet>) -> Arc<FixedBitSet> {
+    let Some(visible_rows) = visible_rows else { return part.get_dead_rows().clone() };
+    let mut absent_rows = visible_rows.clone();
+    absent_rows.toggle_range(..);
+    absent_rows.union_with(part.get_dead_rows());
+    Arc::new(absent_rows)
 }
 
 /// Starts the downloads that [`search_text`] will need, whatever the allowed rows.
@@ -97,7 +111,7 @@ struct TextSearch<'a> {
     query: ParsedQuery,
 }
 
-/// Sums over the live rows of a snapshot, whatever the filters.
+/// Sums over the live, visible rows of a snapshot, whatever the query's own filter.
 struct Statistics {
     fields: Vec<FieldStatistics>,
     /// For each clause.
@@ -154,14 +168,16 @@ impl<'a> TextSearch<'a> {
 
     async fn find_postings<'b>(
         &self,
-        part: &Part,
+        absent_rows: &Arc<FixedBitSet>,
         blocks: &'b [Option<TextBlocks>],
         statistics: &mut Statistics,
     ) -> Result<Vec<Option<ClausePostings<'b>>>, DecodeError> {
-        let dead = part.get_dead_rows();
+        let has_absent_rows = !absent_rows.is_clear();
         for (total, blocks) in statistics.fields.iter_mut().zip(blocks) {
-            *total +=
-                blocks.as_ref().map(|blocks| blocks.get_live_statistics(dead)).unwrap_or_default();
+            *total += blocks
+                .as_ref()
+                .map(|blocks| blocks.get_live_statistics(absent_rows))
+                .unwrap_or_default();
         }
         let mut found = Vec::with_capacity(self.query.get_clauses().len());
         for (clause, total) in
@@ -172,10 +188,8 @@ impl<'a> TextSearch<'a> {
                 blocks.map(|blocks| blocks.find_postings(clause.term)).transpose()?.flatten();
             *total += u64::from(match postings {
                 None => 0,
-                Some(postings) if part.get_live_row_count() == part.get_row_count() => {
-                    postings.list.get_posting_count()
-                }
-                Some(postings) => postings.list.count_live(dead)?,
+                Some(postings) if !has_absent_rows => postings.list.get_posting_count(),
+                Some(postings) => postings.list.count_live(absent_rows)?,
             });
             found.push(postings);
             consume_budget().await;
@@ -185,18 +199,18 @@ impl<'a> TextSearch<'a> {
 
     async fn scan_rows<'b>(
         &self,
-        part: &Part,
+        absent_rows: &Arc<FixedBitSet>,
         rows: &'b MemoryPart,
         statistics: &mut Statistics,
     ) -> Result<PartMatches<'b>, RunError> {
-        let (clauses, dead) = (self.query.get_clauses(), part.get_dead_rows());
+        let clauses = self.query.get_clauses();
         let mut fields = Vec::with_capacity(self.field_ids.len());
         for (&field_id, total) in self.field_ids.iter().zip(&mut statistics.fields) {
             let columns = rows.load_text_columns(self.schema, field_id).await?;
-            *total += columns.get_live_statistics(dead);
+            *total += columns.get_live_statistics(absent_rows);
             fields.push((field_id, columns));
         }
-        let postings = rows.find_postings(self.schema, &fields, clauses, dead).await?;
+        let postings = rows.find_postings(self.schema, &fields, clauses, absent_rows).await?;
         for posting in &postings {
             statistics.document_frequencies[posting.clause_index] += 1;
         }

@@ -289,9 +289,10 @@ impl Evaluation<'_, '_> {
         let range = self.applied_effect_bytes..self.writer.get_effect_bytes();
         self.applied_effect_bytes = range.end;
         if !range.is_empty() {
-            // The snapshot is private, and no filter reads a version, so any later position does.
+            // The snapshot is private, so any later position does. The commit's own position is not
+            // known yet, so filters see its rows with a `$version` above every position.
             let position = snapshot.get_position().next();
-            let effects = self.writer.read_effects(range, position);
+            let effects = self.writer.read_effects(range, Position(u64::MAX));
             *snapshot = snapshot.apply(&[Change { position, effects, request: None }]).await?;
         }
         let ids = find_matching_rows(snapshot, filter, max_rows).await?;

@@ -4,8 +4,10 @@ use std::ops::Bound;
 
 use serde_json::{Map, Value};
 
+use super::timestamp::Timestamp;
 use super::value::{
     END, STRING_PREFIX_BYTES, encode_exact_value, encode_indexed_value, get_order_prefix, tag,
+    write_timestamp_text,
 };
 
 /// A half-open range of byte strings.
@@ -28,6 +30,16 @@ impl KeyRange {
         Self::cover_tags(tag::PRESENT_REPEATED, tag::PRESENT_REPEATED)
     }
 
+    /// The written texts of all timestamps.
+    pub fn cover_written_timestamps() -> Self {
+        Self::cover_tags(tag::WRITTEN_TIMESTAMP, tag::WRITTEN_TIMESTAMP)
+    }
+
+    /// The encoded strings that start with a digit, as every timestamp does.
+    pub fn cover_digit_strings() -> Self {
+        Self { start: vec![tag::STRING, b'0'], end: vec![tag::STRING, b'9' + 1] }
+    }
+
     /// The encoded strings that start with the encoded string `prefix`.
     pub fn cover_prefix(prefix: &[u8]) -> Self {
         Self { start: prefix.to_vec(), end: [prefix, &[END]].concat() }
@@ -46,7 +58,8 @@ impl KeyRange {
         Self::cover_tags(tag::PRESENT, tag::PRESENT_REPEATED)
     }
 
-    fn cover_value(encoded: Vec<u8>) -> Self {
+    /// Only the value `encoded`.
+    pub fn cover_value(encoded: Vec<u8>) -> Self {
         Self { end: get_successor(&encoded), start: encoded }
     }
 }
@@ -88,6 +101,12 @@ pub struct Condition {
     pub certain: KeyRanges,
     /// Indexed values whose rows have to be tested with [`Condition::matches_value`].
     pub uncertain: KeyRanges,
+    /// Indexed values that prove a match unless they are the instants of timestamps.
+    pub plain_strings: Option<KeyRange>,
+    /// Whether the result depends on the instants that timestamps stand for.
+    pub compares_instants: bool,
+    /// The operand of `$prefix`, which tests the written text and not the exact encoding.
+    prefix: Option<String>,
     /// Matching values in the exact encoding.
     exact: KeyRanges,
     /// Matching arrays and objects in the encoding of [`write_composite`], sorted.
@@ -121,6 +140,9 @@ impl Condition {
             uncertain: KeyRanges::new((!composites.is_empty()).then(KeyRange::cover_presence)),
             exact: cover_scalars(encode_exact_value),
             composites,
+            compares_instants: (values.iter().filter_map(Value::as_str))
+                .any(|text| Timestamp::parse(text.as_bytes()).is_some()),
+            ..Self::default()
         }
     }
 
@@ -143,7 +165,18 @@ impl Condition {
     /// `$prefix`.
     pub fn for_prefix(prefix: &str) -> Self {
         let operand = [&[tag::STRING], prefix.as_bytes()].concat();
-        Self::for_range(KeyRange::cover_prefix(&operand), &operand)
+        let range = KeyRange::cover_prefix(&operand);
+        let may_match_timestamps = prefix.len() <= STRING_PREFIX_BYTES
+            && prefix.starts_with(|character: char| character.is_ascii_digit());
+        let condition = if may_match_timestamps {
+            let mut written_prefix = Vec::new();
+            write_timestamp_text(prefix.as_bytes(), &mut written_prefix);
+            let certain = KeyRanges::new([KeyRange::cover_prefix(&written_prefix)]);
+            Self { certain, plain_strings: Some(range), ..Self::default() }
+        } else {
+            Self::for_range(range, &operand)
+        };
+        Self { prefix: Some(prefix.to_owned()), ..condition }
     }
 
     fn for_bound(bound: Bound<&Value>, cut: impl Fn(KeyRange, &[u8], bool) -> KeyRange) -> Self {
@@ -156,7 +189,8 @@ impl Condition {
             tag::FALSE | tag::TRUE => KeyRange::cover_tags(tag::FALSE, tag::TRUE),
             type_tag => KeyRange::cover_tags(type_tag, type_tag),
         };
-        Self::for_range(cut(type_range, &operand, matches!(bound, Bound::Included(_))), &operand)
+        let range = cut(type_range, &operand, matches!(bound, Bound::Included(_)));
+        Self { compares_instants: value.is_string(), ..Self::for_range(range, &operand) }
     }
 
     /// The hashed strings that share a long `operand`'s prefix may lie on either side of it.
@@ -172,7 +206,7 @@ impl Condition {
             certain: KeyRanges::new([below, above]),
             uncertain: KeyRanges::new([shared_prefix]),
             exact,
-            composites: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -195,6 +229,9 @@ impl Condition {
 
     /// The exact test, for one result of [`collect_path_values`].
     pub fn matches_value(&self, value: &Value) -> bool {
+        if let Some(prefix) = &self.prefix {
+            return value.as_str().is_some_and(|text| text.starts_with(prefix));
+        }
         self.exact.contains(&[tag::PRESENT])
             || match encode_exact_value(value) {
                 Some(encoded) => self.exact.contains(&encoded),
@@ -203,19 +240,6 @@ impl Condition {
                         && self.composites.binary_search(&encode_composite(value)).is_ok()
                 }
             }
-    }
-
-    /// The matching strings, as ranges of their UTF-8 bytes. Row ids are filtered with these.
-    pub fn get_string_ranges(&self) -> Vec<KeyRange> {
-        if self.exact.contains(&[tag::PRESENT]) {
-            return vec![KeyRange::cover_prefix(&[])];
-        }
-        let string_ranges = self.exact.0.iter().filter(|range| range.start[0] == tag::STRING);
-        let strip_tags = |range: &KeyRange| KeyRange {
-            start: range.start[1..].to_vec(),
-            end: if range.end[0] == tag::STRING { range.end[1..].to_vec() } else { vec![END] },
-        };
-        string_ranges.map(strip_tags).collect()
     }
 }
 

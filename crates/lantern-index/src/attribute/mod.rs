@@ -5,6 +5,9 @@
 //! is answered the same way by the [`RowKeys`] of a memtable row and by the dictionary of a run.
 //! Ordered scans and groups walk the keys of one path.
 //!
+//! A timestamp has two keys. Its spelling in UTC sorts among the other strings, so it compares as an
+//! instant. Its written text lies after all scalars, and serves only `$prefix`.
+//!
 //! The few conditions that keys cannot decide (an order comparison with a string longer than
 //! [`STRING_PREFIX_BYTES`], equality with an array or object, a path longer than
 //! [`MAX_PATH_BYTES`]) name *uncertain* ranges, whose rows the caller verifies.
@@ -16,6 +19,7 @@ mod postings;
 mod row_keys;
 #[cfg(test)]
 mod tests;
+mod timestamp;
 mod value;
 
 pub use builder::DictionaryBuilder;
@@ -24,6 +28,6 @@ pub use dictionary::{Block, BlockCursor, BlockEntries, BlockWriter, find_blocks}
 pub use postings::Postings;
 pub use row_keys::{MAX_PATH_BYTES, RowKeys, encode_path, encode_vector_path, is_under_field};
 pub use value::{
-    STRING_PREFIX_BYTES, decode_value, encode_exact_value, encode_indexed_value, get_order_prefix,
-    is_hashed_value,
+    STRING_PREFIX_BYTES, convert_version_1_timestamp, decode_value, encode_exact_value,
+    encode_indexed_value, get_order_prefix, is_hashed_value, is_timestamp_value,
 };

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use lantern_api::VERSION_FIELD;
 use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value};
 
@@ -13,9 +14,15 @@ use crate::codec::DecodeError;
 /// name above many short ones would make the keys of a row quadratic in its size.
 pub const MAX_PATH_BYTES: usize = 160;
 
-/// The prefix of all keys of the dotted path `path`.
+/// The key prefix of the rows' versions. It is not UTF-8, so no JSON path equals it.
+const VERSION_PATH: [u8; 3] = [HASH_MARKER, b'v', END];
+
+/// The prefix of all keys of the dotted path `path`, or of [`VERSION_FIELD`].
 pub fn encode_path(path: &str) -> Vec<u8> {
-    [path.as_bytes(), &[END]].concat()
+    match path {
+        VERSION_FIELD => VERSION_PATH.to_vec(),
+        _ => [path.as_bytes(), &[END]].concat(),
+    }
 }
 
 /// The key prefix that records which rows have the vector field `field_id`. It is not UTF-8, so
@@ -47,9 +54,11 @@ pub struct RowKeys {
 }
 
 impl RowKeys {
-    /// Extracts the keys of the JSON object `fields`, and a presence key for each vector field.
+    /// Extracts the keys of the JSON object `fields` and of `version`, and a presence key for each
+    /// vector field.
     pub fn extract(
         fields: &[u8],
+        version: u64,
         vector_field_ids: impl IntoIterator<Item = u32>,
     ) -> Result<Self, DecodeError> {
         let keys = RowKeys {
@@ -63,6 +72,8 @@ impl RowKeys {
             .deserialize_map(root)
             .map_err(|_| DecodeError("row fields are not a JSON object"))?;
         let mut keys = extractor.keys;
+        let version_path = keys.store_path(&[&VERSION_PATH]);
+        keys.push(version_path, |output| value::write_integer(version.into(), output));
         for field_id in vector_field_ids {
             let stored_path = keys.store_path(&[&encode_vector_path(field_id)]);
             keys.push(stored_path, |output| output.push(tag::PRESENT));
@@ -78,8 +89,12 @@ impl RowKeys {
         if values.len() > 1 {
             keys.push(empty_path, |output| output.push(tag::PRESENT_REPEATED));
         }
-        for encoded in values.into_iter().filter_map(value::encode_indexed_value) {
-            keys.push(empty_path, |output| output.extend(encoded));
+        for value in values {
+            if let Value::String(text) = value {
+                keys.push_string(empty_path, text);
+            } else if let Some(encoded) = value::encode_indexed_value(value) {
+                keys.push(empty_path, |output| output.extend(encoded));
+            }
         }
         keys
     }
@@ -106,6 +121,14 @@ impl RowKeys {
         let start = self.bytes.len();
         pieces.iter().for_each(|piece| self.bytes.extend_from_slice(piece));
         StoredPath { start: start as u32, length: (self.bytes.len() - start) as u8 }
+    }
+
+    fn push_string(&mut self, path: StoredPath, text: &str) {
+        let mut is_timestamp = false;
+        self.push(path, |output| is_timestamp = value::write_indexed_string(text, output));
+        if is_timestamp {
+            self.push(path, |output| value::write_timestamp_text(text.as_bytes(), output));
+        }
     }
 
     fn push(&mut self, path: StoredPath, write_value: impl FnOnce(&mut Vec<u8>)) {
@@ -209,7 +232,10 @@ impl<'de> Visitor<'de> for ValueSeed<'_> {
     }
 
     fn visit_str<E>(self, text: &str) -> Result<(), E> {
-        self.push(|output| value::write_indexed_string(text, output))
+        if let Some(path) = self.stored_path {
+            self.extractor.keys.push_string(path, text);
+        }
+        Ok(())
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {

@@ -74,7 +74,7 @@ fn compare_numbers(left: &Number, right: &Number) -> Ordering {
 }
 
 fn build_dictionary(rows: &[Map<String, Value>]) -> (Vec<RowKeys>, Vec<Block>) {
-    let extract = |row| RowKeys::extract(&serde_json::to_vec(row).unwrap(), []).unwrap();
+    let extract = |row| RowKeys::extract(&serde_json::to_vec(row).unwrap(), 1, []).unwrap();
     let row_keys: Vec<_> = rows.iter().map(extract).collect();
     let mut builder = DictionaryBuilder::default();
     for (ordinal, keys) in row_keys.iter().enumerate().rev() {
@@ -152,14 +152,42 @@ proptest! {
 #[test]
 fn long_strings_and_paths_give_bounded_keys() {
     let row = json!({"b".repeat(MAX_PATH_BYTES): "x".repeat(9_000), "n".repeat(9_000): {"a": 1}});
-    let keys = RowKeys::extract(&serde_json::to_vec(&row).unwrap(), [7]).unwrap();
+    let keys = RowKeys::extract(&serde_json::to_vec(&row).unwrap(), 1, [7]).unwrap();
     let key_lengths: Vec<_> = keys.iter().map(|(path, value)| path.len() + value.len()).collect();
-    assert_eq!(key_lengths, [162, 247, 4]);
+    assert_eq!(key_lengths, [162, 247, 6, 4]);
     assert_eq!(keys.get_values(&encode_vector_path(7)).count(), 1);
 }
 
 #[test]
+fn timestamps_are_encoded_in_utc_and_other_strings_as_written() {
+    let normalize = |text: &str| decode_value(&encode_exact_value(&json!(text)).unwrap()).unwrap();
+    for (text, expected) in [
+        ("2024-03-04 05:06:07+00", "2024-03-04T05:06:07"),
+        ("2024-03-04t05:06:07,1234567890z", "2024-03-04T05:06:07.123456789"),
+        ("2024-03-01T01:00+0900", "2024-02-29T16:00:00"),
+        ("1900-03-01 01:00:00 +09:18:59", "1900-02-28T15:41:01"),
+        ("2023-12-31T19:00:00.000-05:00", "2024-01-01"),
+        ("2024-01-01T00:00:00.5+05:45", "2023-12-31T18:15:00.5"),
+        ("2016-12-31 23:59:60 UTC", "2017-01-01"),
+        ("2024-03-04 05", "2024-03-04T05:00:00"),
+    ] {
+        assert_eq!(normalize(text), expected);
+    }
+    for text in [
+        "2024-03",
+        "2023-02-29T05:00Z",
+        "2024-03-04T24:00Z",
+        "2024-03-04 12-05",
+        "2024-03-04T05:06:07.Z",
+        "2024-03-04T05:06:07Z notes",
+        "9999-12-31T23:59:59-05:00",
+    ] {
+        assert_eq!(normalize(text), text);
+    }
+}
+
+#[test]
 fn fields_that_are_no_object_are_an_error() {
-    assert!(RowKeys::extract(b"[1]", []).is_err());
-    assert!(RowKeys::extract(b"{\"a\":", []).is_err());
+    assert!(RowKeys::extract(b"[1]", 1, []).is_err());
+    assert!(RowKeys::extract(b"{\"a\":", 1, []).is_err());
 }

@@ -3,6 +3,8 @@
 use serde_json::{Number, Value};
 use sha2::{Digest, Sha256};
 
+use super::timestamp::Timestamp;
+
 /// A longer string is indexed as this many bytes plus a digest, so a text body costs a fixed
 /// 86 bytes of dictionary. The digest is collision resistant because equality on it is trusted
 /// without reading the row, also in permission filters.
@@ -24,6 +26,8 @@ pub(super) mod tag {
     pub const TRUE: u8 = 4;
     pub const NUMBER: u8 = 5;
     pub const STRING: u8 = 6;
+    /// The written text of a timestamp. It is not a scalar of its own.
+    pub const WRITTEN_TIMESTAMP: u8 = 7;
 }
 
 const SIGN_BIT: u64 = 1 << 63;
@@ -57,15 +61,47 @@ pub(super) fn write_integer(value: i128, output: &mut Vec<u8>) {
     write_number(floor, (value - floor as i128) as u16, output);
 }
 
-pub(super) fn write_indexed_string(value: &str, output: &mut Vec<u8>) {
+/// Returns whether `value` is a timestamp.
+fn write_exact_string(value: &str, output: &mut Vec<u8>) -> bool {
     output.push(tag::STRING);
-    if value.len() <= STRING_PREFIX_BYTES {
-        output.extend_from_slice(value.as_bytes());
-    } else {
-        output.extend_from_slice(&value.as_bytes()[..STRING_PREFIX_BYTES]);
-        output.push(HASH_MARKER);
-        output.extend_from_slice(&Sha256::digest(value)[..DIGEST_BYTES]);
+    let timestamp = Timestamp::parse(value.as_bytes());
+    match &timestamp {
+        Some(timestamp) => timestamp.write_normal_form(output),
+        None => output.extend_from_slice(value.as_bytes()),
     }
+    timestamp.is_some()
+}
+
+/// Returns whether `value` is a timestamp, which also needs [`write_timestamp_text`].
+pub(super) fn write_indexed_string(value: &str, output: &mut Vec<u8>) -> bool {
+    if value.len() <= STRING_PREFIX_BYTES {
+        return write_exact_string(value, output);
+    }
+    output.push(tag::STRING);
+    output.extend_from_slice(&value.as_bytes()[..STRING_PREFIX_BYTES]);
+    output.push(HASH_MARKER);
+    output.extend_from_slice(&Sha256::digest(value)[..DIGEST_BYTES]);
+    false
+}
+
+pub(super) fn write_timestamp_text(text: &[u8], output: &mut Vec<u8>) {
+    output.push(tag::WRITTEN_TIMESTAMP);
+    output.extend_from_slice(text);
+}
+
+/// Returns the two values that replace `encoded`, a value of format version 1, if it is a timestamp.
+pub fn convert_version_1_timestamp(encoded: &[u8]) -> Option<[Vec<u8>; 2]> {
+    let text = encoded.strip_prefix(&[tag::STRING])?;
+    let timestamp = Timestamp::parse(text)?;
+    let mut values = [vec![tag::STRING], Vec::new()];
+    timestamp.write_normal_form(&mut values[0]);
+    write_timestamp_text(text, &mut values[1]);
+    Some(values)
+}
+
+/// Whether `encoded` is an instant, from which the written text cannot be read.
+pub fn is_timestamp_value(encoded: &[u8]) -> bool {
+    encoded.strip_prefix(&[tag::STRING]).and_then(Timestamp::parse).is_some()
 }
 
 /// Encodes a scalar without shortening strings. Returns `None` for an array or object.
@@ -79,8 +115,7 @@ pub fn encode_exact_value(value: &Value) -> Option<Vec<u8>> {
             None => write_float(number.as_f64()?, &mut output),
         },
         Value::String(text) => {
-            output.push(tag::STRING);
-            output.extend_from_slice(text.as_bytes());
+            write_exact_string(text, &mut output);
         }
         Value::Array(_) | Value::Object(_) => return None,
     }

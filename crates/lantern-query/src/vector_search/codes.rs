@@ -63,18 +63,19 @@ pub(super) async fn scan_codes(
             nearest.share_threshold(&observed);
             let shortlist = if scan.has_several_lists() { &mut observed } else { &mut nearest };
             scan.scan_lists(&downloads, shortlist).await?;
-        }
-        if scans.iter().all(|scan| scan.pending_ranks.is_empty()) {
-            let best = observed.sort_candidates().iter().take(row_count);
-            let count_late_rows = |scan: &RunScan| {
-                scan.plan
-                    .count_late_rows(best.clone().filter(|row| row.part_index == scan.part_index))
-            };
-            let late_count = scans.iter().map(count_late_rows).sum();
-            for scan in &mut scans {
-                scan.pending_ranks =
-                    scan.plan.plan_next_round(late_count, row_count, get_share(scan));
+            // Thresholds depend on the order of the scan, so what is cached must not change it.
+            while !scan.pending_ranks.is_empty() {
+                let downloads = Box::pin(scan.download_lists()).await?;
+                scan.scan_lists(&downloads, shortlist).await?;
             }
+        }
+        let best = observed.sort_candidates().iter().take(row_count);
+        let count_late_rows = |scan: &RunScan| {
+            scan.plan.count_late_rows(best.clone().filter(|row| row.part_index == scan.part_index))
+        };
+        let late_count = scans.iter().map(count_late_rows).sum();
+        for scan in &mut scans {
+            scan.pending_ranks = scan.plan.plan_next_round(late_count, row_count, get_share(scan));
         }
     }
     for &candidate in observed.get_candidates() {

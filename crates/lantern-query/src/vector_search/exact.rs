@@ -76,16 +76,6 @@ impl<'a> VectorSearch<'a> {
         }
     }
 
-    /// Estimates, from a sample, how many vectors of `locations` are not cached.
-    pub fn estimate_download_count(&self, locations: &[RowLocation]) -> usize {
-        let is_missing = |location: &&RowLocation| {
-            let run = self.get_index(location.part_index);
-            run.is_some_and(|(run, index)| !index.is_vector_cached(run, location.ordinal))
-        };
-        let step = (locations.len() / 8).max(1);
-        step * locations.iter().step_by(step).filter(is_missing).count()
-    }
-
     /// Offers the `allowed` rows of the memory parts `part_indexes` to `shortlist`.
     pub async fn scan_row_codes(
         &self,

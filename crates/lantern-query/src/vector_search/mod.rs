@@ -14,6 +14,7 @@ use lantern_index::vector::{Candidate, MIN_OBSERVED_ROW_COUNT, ProbePlan, sort_c
 use lantern_run::RunError;
 use lantern_run::vector::VectorIndex;
 use lantern_snapshot::{RowLocation, Snapshot};
+use tokio::sync::SetOnce;
 
 use self::codes::scan_codes;
 use self::exact::VectorSearch;
@@ -24,19 +25,21 @@ use crate::search::{Hit, keep_best_hits};
 /// A search whose allowed vectors are within both of these limits is exact, at next to no cost.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
 const MAX_EXACT_SEARCH_ROW_COUNT: usize = 4096;
-/// With more allowed rows than this, a fused search reranks only twice as many rows as it returns.
+/// With more allowed rows than this, a fused search reranks only [`FUSED_RERANK_COUNT`] rows.
 /// An estimate moves a lower row by a few ranks, which hardly changes its share of a fused score.
 const MAX_FULLY_RERANKED_ROW_COUNT: usize = 4096;
-/// The vectors that a fused search downloads, one GET each, before it settles for estimates.
-const MAX_RANKING_DOWNLOAD_COUNT: usize = 16;
+const FUSED_RERANK_COUNT: usize = 20;
 
 /// What the caller does with the hits.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum HitUse {
+#[derive(Clone, Copy)]
+pub(crate) enum HitUse<'a> {
     /// It returns them, so every distance must be exact.
     Results,
-    /// It fuses their ranks and returns this many rows. Distances may be estimates.
-    Ranks { result_count: usize },
+    /// It fuses their ranks, so distances may be estimates.
+    Ranks {
+        /// Receives the hits before they are reranked, if that has to wait for downloads.
+        estimated_hits: &'a SetOnce<Vec<Hit>>,
+    },
 }
 
 /// Returns the nearest `limit` rows in `allowed` and their ties, at most `limit` from each part.
@@ -46,7 +49,7 @@ pub(crate) async fn search_vector(
     query: &VectorQuery,
     allowed: &[FixedBitSet],
     limit: usize,
-    hit_use: HitUse,
+    hit_use: HitUse<'_>,
 ) -> Result<Vec<Hit>, ApiError> {
     let search = VectorSearch::open(snapshot, query).await?;
     let row_counts: Vec<usize> =
@@ -57,19 +60,23 @@ pub(crate) async fn search_vector(
     let is_exact = query.exact || row_count <= max_exact_count.max(2 * limit);
     let mut candidates = find_candidates(&search, allowed, &row_counts, limit, is_exact).await?;
     let exact_count = match hit_use {
-        HitUse::Ranks { result_count } if row_count > MAX_FULLY_RERANKED_ROW_COUNT => {
-            limit.min(2 * result_count)
+        HitUse::Ranks { .. } if row_count > MAX_FULLY_RERANKED_ROW_COUNT => {
+            limit.min(FUSED_RERANK_COUNT)
         }
         _ => limit,
     };
     rerank_candidates(&search, &mut candidates, exact_count, hit_use).await?;
+    let mut hits = create_hits(&search, &candidates);
+    keep_best_hits(&mut hits, limit);
+    Ok(hits)
+}
+
+fn create_hits(search: &VectorSearch<'_>, candidates: &[Candidate]) -> Vec<Hit> {
     let create_hit = |candidate: &Candidate| {
         let score = -search.query.convert_to_distance(candidate.key);
         Hit::new(candidate.part_index as usize, candidate.ordinal, score)
     };
-    let mut hits = candidates.iter().map(create_hit).collect();
-    keep_best_hits(&mut hits, limit);
-    Ok(hits)
+    candidates.iter().map(create_hit).collect()
 }
 
 /// Starts the downloads that [`search_vector`] would make first without a filter.
@@ -138,31 +145,35 @@ async fn rerank_candidates(
     search: &VectorSearch<'_>,
     candidates: &mut [Candidate],
     limit: usize,
-    hit_use: HitUse,
+    hit_use: HitUse<'_>,
 ) -> Result<(), RunError> {
     loop {
         let last_key = candidates.get(limit - 1).map_or(f64::INFINITY, |candidate| candidate.key);
-        let mut pending: Vec<&mut Candidate> = (candidates.iter_mut())
-            .filter(|candidate| !candidate.is_exact && candidate.may_reach(last_key))
-            .collect();
-        let get_location = |candidate: &&mut Candidate| RowLocation {
+        let is_pending =
+            |candidate: &Candidate| !candidate.is_exact && candidate.may_reach(last_key);
+        let get_location = |candidate: &Candidate| RowLocation {
             part_index: candidate.part_index as usize,
             ordinal: candidate.ordinal,
         };
-        let locations: Vec<RowLocation> = pending.iter().map(get_location).collect();
-        let is_estimated = |candidate: &&mut Candidate| candidate.key.is_finite();
-        if pending.is_empty()
-            || (hit_use != HitUse::Results
-                && search.estimate_download_count(&locations) > MAX_RANKING_DOWNLOAD_COUNT
-                && pending.iter().all(is_estimated))
-        {
+        let pending = candidates.iter().filter(|candidate| is_pending(candidate));
+        let locations: Vec<RowLocation> = pending.map(get_location).collect();
+        if locations.is_empty() {
             return Ok(());
         }
-        let likely_count =
-            if hit_use == HitUse::Results { locations.len().min(2 * limit) } else { 0 };
-        let prefetch = || prefetch_rows(search.snapshot, &locations[..likely_count], &[]);
+        let prefetch = || async {
+            match hit_use {
+                HitUse::Results => {
+                    let likely_rows = &locations[..locations.len().min(2 * limit)];
+                    prefetch_rows(search.snapshot, likely_rows, &[]).await;
+                }
+                HitUse::Ranks { estimated_hits } => {
+                    let _ = estimated_hits.set(create_hits(search, candidates));
+                }
+            }
+        };
         let keys = overlap_prefetch(search.compute_keys(&locations), prefetch).await?;
-        for (candidate, key) in pending.iter_mut().zip(keys) {
+        let pending = candidates.iter_mut().filter(|candidate| is_pending(candidate));
+        for (candidate, key) in pending.zip(keys) {
             (candidate.key, candidate.deviation, candidate.is_exact) = (key, 0.0, true);
         }
         sort_candidates(candidates);

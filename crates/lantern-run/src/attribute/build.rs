@@ -75,7 +75,9 @@ async fn open_run<'a>(
     let row_map = context.row_maps[input_index].as_slice();
     let directory = run.get_section::<Directory>(SectionId::Attribute, options).await?;
     let masked_fields = data.get_masked_fields(context.schema);
-    if let Some(masked_prefixes) = directory.get_masked_prefixes(masked_fields) {
+    if directory.converted_paths.is_none()
+        && let Some(masked_prefixes) = directory.get_masked_prefixes(masked_fields)
+    {
         output_directory.has_dotted_names |= directory.has_dotted_names;
         let stream = BlockStream::new(run, directory.blocks.to_vec(), options);
         let blocks = SourceBlocks::Stored { run, stream, row_map, masked_prefixes };

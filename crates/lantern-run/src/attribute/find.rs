@@ -3,7 +3,9 @@
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::Fields;
-use lantern_index::attribute::{Condition, collect_path_values, encode_vector_path};
+use lantern_index::attribute::{
+    Condition, KeyRange, collect_path_values, encode_vector_path, is_timestamp_value,
+};
 
 use super::PathIndex;
 use super::path_index::visit_fields;
@@ -17,7 +19,8 @@ pub async fn find_rows(
     conditions: &[Condition],
     options: ReadOptions,
 ) -> Result<FixedBitSet, RunError> {
-    let index = PathIndex::open_complete(part, schema, path, options).await?;
+    let compares_instants = conditions.iter().any(|condition| condition.compares_instants);
+    let index = PathIndex::open_complete(part, schema, path, compares_instants, options).await?;
     let Candidates { mut certain, mut possible } = match index {
         Some(index) => search_index(&index, conditions).await?,
         None => {
@@ -49,6 +52,24 @@ pub async fn find_rows_with_vector(
     index.find_rows(Condition::for_presence().certain.as_slice()).await
 }
 
+/// Returns the rows that have a string in `range` that is indexed as it was written.
+async fn find_plain_strings(
+    index: &PathIndex<'_>,
+    range: &KeyRange,
+) -> Result<FixedBitSet, RunError> {
+    if !index.walk_values(&KeyRange::cover_written_timestamps(), false).advance().await? {
+        return index.find_rows(std::slice::from_ref(range)).await;
+    }
+    let mut rows = FixedBitSet::with_capacity(index.row_count);
+    let mut walk = index.walk_whole_range(range);
+    while walk.advance().await? {
+        if !is_timestamp_value(walk.get_value()) {
+            walk.visit_ordinals(|ordinal| rows.insert(ordinal as usize))?;
+        }
+    }
+    Ok(rows)
+}
+
 /// What the keys say about each row.
 struct Candidates {
     certain: FixedBitSet,
@@ -71,10 +92,13 @@ async fn search_index(
     let mut result: Option<Candidates> = None;
     for condition in conditions {
         let certain = index.find_rows(condition.certain.as_slice());
-        let (certain, possible) = match condition.uncertain.as_slice() {
+        let (mut certain, possible) = match condition.uncertain.as_slice() {
             [] => (certain.await?, FixedBitSet::new()),
             ranges => Box::pin(try_join(certain, index.find_rows(ranges))).await?,
         };
+        if let Some(range) = &condition.plain_strings {
+            certain.union_with(&Box::pin(find_plain_strings(index, range)).await?);
+        }
         match &mut result {
             None => result = Some(Candidates { certain, possible }),
             Some(result) => {

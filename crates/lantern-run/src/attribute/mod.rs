@@ -1,18 +1,21 @@
 //! The attribute section of a run: the dictionary of [`lantern_index::attribute`].
 //!
 //! ```text
-//! header = has_dotted_names:u8 block_list separator*
+//! header = flags:u8 block_list separator*
+//! flags  = has_dotted_names | (format version - 1) << 1
 //! ```
 
 mod build;
 mod find;
 mod memory;
 mod path_index;
+mod version_1;
 
 use std::sync::OnceLock;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
+use lantern_api::{Fields, VERSION_FIELD};
 use lantern_index::attribute::RowKeys;
 use lantern_index::codec::{DecodeError, Reader, write_bytes};
 
@@ -30,9 +33,18 @@ pub struct RowCache(OnceLock<Result<RowKeys, DecodeError>>);
 impl Row {
     /// Returns the row's index keys. Filters on the memtable and the first build share them.
     pub fn get_attribute_keys(&self) -> Result<&RowKeys, RunError> {
-        let extract = || RowKeys::extract(&self.fields, self.vectors.iter().map(|(id, _)| id.0));
+        let vector_field_ids = self.vectors.iter().map(|(id, _)| id.0);
+        let extract = || RowKeys::extract(&self.fields, self.version.0, vector_field_ids);
         let keys = self.attribute_cache.0.get_or_init(extract).as_ref();
         keys.map_err(|cause| RunError::from_memory_corruption(*cause))
+    }
+
+    /// Returns what the index keys are made from: the stored fields and [`VERSION_FIELD`].
+    pub fn parse_attributes(&self) -> Result<Fields, DecodeError> {
+        let mut fields: Fields = serde_json::from_slice(&self.fields)
+            .map_err(|_| DecodeError("row fields are not a JSON object"))?;
+        fields.insert(VERSION_FIELD.to_owned(), self.version.0.into());
+        Ok(fields)
     }
 }
 
@@ -41,6 +53,8 @@ impl Row {
 struct Directory {
     /// Whether a top-level name of some row contains a dot.
     has_dotted_names: bool,
+    /// Present in a run of format version 1, which indexes neither instants nor row versions.
+    converted_paths: Option<version_1::ConvertedPaths>,
     blocks: BlockList,
     separators: Vec<Vec<u8>>,
     /// The rows of each group of consecutive blocks, kept once a range has covered the group. A
@@ -50,7 +64,7 @@ struct Directory {
 
 impl Directory {
     fn encode(&self) -> Vec<u8> {
-        let mut header = vec![self.has_dotted_names.into()];
+        let mut header = vec![u8::from(self.has_dotted_names) | 1 << 1];
         self.blocks.encode(&mut header);
         self.separators.iter().for_each(|separator| write_bytes(&mut header, separator));
         header
@@ -70,11 +84,23 @@ impl Directory {
 impl Section for Directory {
     fn decode(header: Bytes) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(&header);
-        let has_dotted_names = reader.read_u8()? != 0;
+        let flags = reader.read_u8()?;
+        let has_dotted_names = flags & 1 != 0;
+        let converted_paths = match (flags >> 1) + 1 {
+            1 => Some(version_1::ConvertedPaths::default()),
+            2 => None,
+            _ => return Err(DecodeError("unknown format version of the attribute section")),
+        };
         let blocks = BlockList::decode(&mut reader)?;
         let separators = blocks.iter().map(|_| reader.read_bytes().map(<[u8]>::to_vec));
         let separators = separators.collect::<Result<_, _>>()?;
-        Ok(Self { has_dotted_names, blocks, separators, summaries: OnceLock::new() })
+        Ok(Self {
+            has_dotted_names,
+            converted_paths,
+            blocks,
+            separators,
+            summaries: OnceLock::new(),
+        })
     }
 
     fn get_memory_bytes(&self) -> usize {
@@ -82,6 +108,7 @@ impl Section for Directory {
         let summaries = self.summaries.get().into_iter().flatten().filter_map(OnceLock::get);
         let summary_bytes: usize = summaries.map(|rows| rows.len() / 8).sum();
         summary_bytes
+            + self.converted_paths.as_ref().map_or(0, |paths| paths.get_memory_bytes())
             + size_of_val(&*self.blocks)
             + size_of_val(&*self.separators)
             + separator_bytes

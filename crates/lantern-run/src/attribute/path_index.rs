@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use lantern_api::Fields;
+use lantern_api::{Fields, VERSION_FIELD};
 use lantern_index::attribute::{
     BlockCursor, BlockEntries, DictionaryBuilder, KeyRange, MAX_PATH_BYTES, RowKeys, encode_path,
     find_blocks, is_under_field,
@@ -28,7 +28,7 @@ const ENTRIES_PER_ROW_READ: usize = 2000;
 pub struct PathIndex<'a> {
     /// The prefix of the path's keys.
     path: Vec<u8>,
-    row_count: usize,
+    pub(super) row_count: usize,
     directory: Arc<Directory>,
     blocks: Blocks<'a>,
 }
@@ -51,7 +51,7 @@ impl<'a> PathIndex<'a> {
         let has_few_rows =
             selected_count <= ROW_BATCH_SIZE && selected_count * ENTRIES_PER_ROW_READ < rows.len();
         if !has_few_rows
-            && let Some(index) = Self::open_complete(part, schema, path, options).await?
+            && let Some(index) = Self::open_complete(part, schema, path, true, options).await?
         {
             return Ok(index);
         }
@@ -66,10 +66,12 @@ impl<'a> PathIndex<'a> {
     }
 
     /// Opens an index of all rows of `part`, or returns `None` if its keys cannot answer for `path`.
+    /// Unless `compares_instants` is set, it may index timestamps as plain strings.
     pub(super) async fn open_complete(
         part: &'a PartData,
         schema: &TenantSchema,
         path: &str,
+        compares_instants: bool,
         options: ReadOptions,
     ) -> Result<Option<Self>, RunError> {
         if path.len() > MAX_PATH_BYTES {
@@ -83,6 +85,16 @@ impl<'a> PathIndex<'a> {
         };
         if !masked_prefixes.is_empty() {
             index.directory = Arc::default();
+        }
+        match &index.directory.converted_paths {
+            Some(_) if path == VERSION_FIELD => return Ok(None),
+            Some(converted_paths) if compares_instants => {
+                let conversion = Box::pin(converted_paths.load_dictionary(&index.path, &index));
+                if let Some(dictionary) = conversion.await? {
+                    return Ok(Some(Self::from_dictionary(dictionary, index.row_count)));
+                }
+            }
+            _ => {}
         }
         Ok(Some(index))
     }
@@ -205,9 +217,9 @@ impl<'a> PathIndex<'a> {
         }
     }
 
-    /// Starts an ascending walk over all scalars, with large reads from the beginning.
-    pub fn walk_all_scalars(&self) -> ValueWalk<'_> {
-        let walk = self.walk_values(&KeyRange::cover_scalars(), false);
+    /// Starts an ascending walk over `value_range`, with large reads from the beginning.
+    pub fn walk_whole_range(&self, value_range: &KeyRange) -> ValueWalk<'_> {
+        let walk = self.walk_values(value_range, false);
         ValueWalk { window_length: MAX_WINDOW_BLOCKS, ..walk }
     }
 
@@ -312,8 +324,7 @@ pub(super) async fn visit_fields(
 }
 
 fn parse_fields(part: &PartData, row: &Row) -> Result<Fields, RunError> {
-    serde_json::from_slice(&row.fields).map_err(|_| {
-        let cause = DecodeError("row fields are not a JSON object");
+    row.parse_attributes().map_err(|cause| {
         part.get_run()
             .map_or(RunError::from_memory_corruption(cause), |run| run.report_corruption(cause))
     })

@@ -27,4 +27,4 @@ pub use verify::{strip_object_prefix, verify_run};
 pub use writer::{Destination, RunWriter};
 
 /// The magic number and the format version.
-const OBJECT_PREFIX: &[u8; 8] = b"LRUN\x01\0\0\0";
+const OBJECT_PREFIX: &[u8; 8] = b"LRUN\x02\0\0\0";

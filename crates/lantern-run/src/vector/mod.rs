@@ -79,11 +79,6 @@ impl VectorIndex {
         &self.lists[list_index as usize]
     }
 
-    /// Returns whether the vector of the row `ordinal` can be read without the bucket.
-    pub fn is_vector_cached(&self, run: &Run, ordinal: u32) -> bool {
-        self.values.locate_vector(ordinal).is_none_or(|(address, _)| run.is_block_cached(address))
-    }
-
     /// Returns the vector of each row in `ordinals`, in any order, after at most one round trip.
     pub async fn read_vectors(
         &self,

@@ -118,7 +118,7 @@ async fn index_attributes(workload: &mut Workload) -> (Duration, usize) {
     let rows: Vec<_> = (0..1000).map(encode_fields).collect();
     measure_action(async {
         let extract =
-            |row: &String| RowKeys::extract(row.as_bytes(), [0]).expect("the row is JSON");
+            |row: &String| RowKeys::extract(row.as_bytes(), 1, [0]).expect("the row is JSON");
         let row_keys: Vec<_> = rows.iter().map(extract).collect();
         let mut builder = DictionaryBuilder::default();
         (0..).zip(&row_keys).for_each(|(ordinal, keys)| builder.add_row(ordinal, keys));

@@ -93,7 +93,15 @@ async fn selective_filter_far_from_the_query_gives_a_full_result() {
                 let permitted_rows = owner.query(request).await.unwrap().results.remove(0).rows;
                 query["filter"] = json!({"tag": "x"});
                 assert_eq!(query_ids(owner, query.clone()).await, expected, "{query}");
-                assert_eq!(permitted_rows, Some(query_rows(owner, query).await));
+                let permitted_rows = permitted_rows.unwrap();
+                let mut expected_rows = query_rows(owner, query.clone()).await;
+                if query.get("vector").is_none() {
+                    // BM25 counts only the 12 visible rows, whose texts are equal.
+                    let score = permitted_rows[0].score.unwrap();
+                    assert!((score - f64::ln_1p(0.5 / 12.5)).abs() < 1e-12, "{score}");
+                    expected_rows.iter_mut().for_each(|row| row.score = Some(score));
+                }
+                assert_eq!(permitted_rows, expected_rows);
             }
         }
     })

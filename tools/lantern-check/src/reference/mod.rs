@@ -6,6 +6,7 @@ mod compare;
 mod query;
 mod search;
 mod state;
+mod timestamp;
 mod values;
 
 use std::collections::BTreeMap;

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::state::State;
 use super::values::{
-    are_equal, collect_values, compare_scalars, satisfies_condition, sort_scalars,
+    collect_values, compare_scalars, satisfies_condition, satisfies_id_condition, sort_scalars,
 };
 
 /// A cursor is `position:offset`.
@@ -102,7 +102,9 @@ impl<'a> View<'a> {
             Some(Filter::Field { path, condition }) => ids.retain(|id| {
                 let row = &self.state.rows[*id];
                 if path == ID_FIELD {
-                    satisfies_condition(&Value::from(*id), condition)
+                    satisfies_id_condition(id, condition)
+                } else if path == VERSION_FIELD {
+                    satisfies_condition(&row.version.0.into(), condition)
                 } else if row.vectors.contains_key(path) {
                     *condition == Condition::Exists
                 } else {
@@ -118,6 +120,7 @@ impl<'a> View<'a> {
     pub fn get_scalars(&self, id: &str, path: &str) -> Vec<Value> {
         match path {
             ID_FIELD => vec![id.into()],
+            VERSION_FIELD => vec![self.state.rows[id].version.0.into()],
             _ => sort_scalars(collect_values(&self.state.rows[id].fields, path)),
         }
     }
@@ -151,10 +154,10 @@ impl<'a> View<'a> {
                 let (left, right) = (self.get_scalars(left, field), self.get_scalars(right, field));
                 match (&left[..], &right[..], direction) {
                     ([left, ..], [right, ..], SortDirection::Ascending) => {
-                        compare_scalars(left, right)
+                        compare_at_path(field, left, right)
                     }
                     ([.., left], [.., right], SortDirection::Descending) => {
-                        compare_scalars(right, left)
+                        compare_at_path(field, right, left)
                     }
                     _ => left.is_empty().cmp(&right.is_empty()),
                 }
@@ -167,7 +170,9 @@ impl<'a> View<'a> {
         let ids = self.select_ids(query.filter.as_ref());
         let groups = query.group_by.as_ref().map(|path| {
             let mut values: Vec<_> = ids.iter().flat_map(|id| self.get_scalars(id, path)).collect();
-            values.sort_by(compare_scalars);
+            values.sort_by(|left, right| compare_at_path(path, left, right));
+            let are_equal =
+                |left: &Value, right: &Value| compare_at_path(path, left, right).is_eq();
             let mut groups: Vec<_> = (values.chunk_by(are_equal))
                 .map(|equal| ResultGroup { value: equal[0].clone(), count: equal.len() as u64 })
                 .collect();
@@ -254,6 +259,13 @@ impl<'a> View<'a> {
             }
         }
         extended
+    }
+}
+
+fn compare_at_path(path: &str, left: &Value, right: &Value) -> Ordering {
+    match path {
+        ID_FIELD => left.as_str().cmp(&right.as_str()),
+        _ => compare_scalars(left, right),
     }
 }
 

@@ -15,6 +15,7 @@ use super::values::are_equal;
 const BM25_K1: f64 = 1.2;
 const BM25_B: f64 = 0.75;
 const FUSION_RANK_OFFSET: f64 = 60.0;
+const MIN_FUSION_WEIGHT: f64 = 1e-200;
 
 type Scores<'a> = BTreeMap<&'a str, f64>;
 
@@ -72,7 +73,7 @@ fn contains_phrase(document: &[Token], phrase: &[QueryWord]) -> bool {
     !ends.is_empty()
 }
 
-/// One queried text field: the query's tokens and those of every live row that has the field.
+/// One queried text field: the query's tokens and those of every visible row that has the field.
 struct TextCorpus<'a> {
     weight: f64,
     query: Vec<QueryWord>,
@@ -144,11 +145,17 @@ impl<'a> View<'a> {
         let mut scores = sides[0].0.clone();
         if sides.len() == 2 {
             scores.clear();
+            let mut candidate_sums = Scores::new();
             for (side_scores, weight, candidates) in &sides {
-                let candidate_count = candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT).max(limit);
-                for (id, rank) in rank_ids(side_scores).into_iter().take(candidate_count).zip(1..) {
-                    *scores.entry(id).or_default() +=
-                        weight.unwrap_or(1.0) / (FUSION_RANK_OFFSET + f64::from(rank));
+                let weight = weight.unwrap_or(1.0).max(MIN_FUSION_WEIGHT);
+                for (id, rank) in rank_ids(side_scores).into_iter().zip(1..) {
+                    let share = weight / (FUSION_RANK_OFFSET + rank as f64);
+                    let candidate_sum = candidate_sums.entry(id).or_default();
+                    if rank <= candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT) {
+                        *candidate_sum += share;
+                    }
+                    let score = scores.entry(id).or_default();
+                    *score = score.max(share).max(*candidate_sum);
                 }
             }
         }
@@ -158,7 +165,7 @@ impl<'a> View<'a> {
             let mut earlier_keys = Vec::new();
             ids.retain(|id| {
                 let scalars = self.get_scalars(id, field);
-                let is_capped = !scalars.is_empty();
+                let is_capped = !scalars.is_empty() && field != ID_FIELD;
                 let key = Value::Array(scalars);
                 let earlier_count =
                     earlier_keys.iter().filter(|other| are_equal(other, &key)).count();
@@ -211,8 +218,9 @@ impl<'a> View<'a> {
         let mut corpora = Vec::new();
         for (field, weight) in query.get_weighted_fields() {
             let analyzer = self.get_analyzer(field)?;
-            let documents = self.state.rows.iter().filter_map(|(id, row)| {
-                Some((id.as_str(), tokenize_text(analyzer, row.fields.get(field)?.as_str()?)))
+            let documents = self.select_ids(None).into_iter().filter_map(|id| {
+                let row = &self.state.rows[id];
+                Some((id, tokenize_text(analyzer, row.fields.get(field)?.as_str()?)))
             });
             let query = analyzer.analyze_query(&query.query, query.match_mode);
             corpora.push(TextCorpus { weight, query, documents: documents.collect() });

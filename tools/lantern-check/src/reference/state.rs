@@ -36,6 +36,9 @@ pub(super) struct State {
     pub edges: BTreeMap<EdgeKey, Fields>,
 }
 
+/// The `$version` that a filter sees in a row that its own transaction has written.
+const UNCOMMITTED_VERSION: Position = Position(u64::MAX);
+
 fn create_precondition_error(id: &str, current_version: Option<Position>) -> ApiError {
     ApiError::new(ErrorCode::PreconditionFailed, format!("row {id:?} has another version"))
         .with_detail("id", id)
@@ -71,8 +74,10 @@ impl State {
         }
         let mut affected = Vec::new();
         for operation in &request.operations {
-            affected.extend(self.apply_operation(operation, position)?);
+            affected.extend(self.apply_operation(operation, UNCOMMITTED_VERSION)?);
         }
+        let written_rows = self.rows.values_mut().filter(|row| row.version == UNCOMMITTED_VERSION);
+        written_rows.for_each(|row| row.version = position);
         Ok(affected)
     }
 

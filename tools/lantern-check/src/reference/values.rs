@@ -5,6 +5,8 @@ use std::cmp::Ordering;
 use lantern_api::{Comparison, Condition, Fields};
 use serde_json::{Number, Value};
 
+use super::timestamp::convert_to_utc;
+
 /// Every value whose object keys, joined by dots, spell `path`. An array contributes itself and
 /// its elements at any depth.
 pub(super) fn collect_values<'a>(fields: &'a Fields, path: &str) -> Vec<&'a Value> {
@@ -40,7 +42,7 @@ pub(super) fn sort_scalars(values: Vec<&Value>) -> Vec<Value> {
     scalars
 }
 
-/// The order `null < false < true < numbers < strings`.
+/// The order `null < false < true < numbers < strings`. A timestamp sorts as its spelling in UTC.
 pub(super) fn compare_scalars(left: &Value, right: &Value) -> Ordering {
     let get_rank = |value: &Value| match value {
         Value::Null => 0,
@@ -54,7 +56,10 @@ pub(super) fn compare_scalars(left: &Value, right: &Value) -> Ordering {
 fn compare_same_type(left: &Value, right: &Value) -> Option<Ordering> {
     match (left, right) {
         (Value::Bool(left), Value::Bool(right)) => Some(left.cmp(right)),
-        (Value::String(left), Value::String(right)) => Some(left.cmp(right)),
+        (Value::String(left), Value::String(right)) => {
+            let (left_utc, right_utc) = (convert_to_utc(left), convert_to_utc(right));
+            Some(left_utc.as_ref().unwrap_or(left).cmp(right_utc.as_ref().unwrap_or(right)))
+        }
         (Value::Number(left), Value::Number(right)) => {
             // Numbers that round to one f64 can differ only if an integer is among them, and
             // then both are integers in the range of i128.
@@ -89,13 +94,28 @@ pub(super) fn satisfies_condition(value: &Value, condition: &Condition) -> bool 
         Condition::Equal(operand) => are_equal(value, operand),
         Condition::In(operands) => operands.iter().any(|operand| are_equal(value, operand)),
         Condition::Prefix(prefix) => value.as_str().is_some_and(|text| text.starts_with(prefix)),
-        Condition::Compare(comparison, operand) => {
-            compare_same_type(value, operand).is_some_and(|order| match comparison {
-                Comparison::Greater => order.is_gt(),
-                Comparison::GreaterOrEqual => order.is_ge(),
-                Comparison::Less => order.is_lt(),
-                Comparison::LessOrEqual => order.is_le(),
-            })
+        Condition::Compare(comparison, operand) => compare_same_type(value, operand)
+            .is_some_and(|order| satisfies_comparison(order, *comparison)),
+    }
+}
+
+/// Ids compare by their bytes, even if they spell a timestamp.
+pub(super) fn satisfies_id_condition(id: &str, condition: &Condition) -> bool {
+    match condition {
+        Condition::Equal(operand) => operand == id,
+        Condition::In(operands) => operands.iter().any(|operand| operand == id),
+        Condition::Compare(comparison, Value::String(operand)) => {
+            satisfies_comparison(id.cmp(operand), *comparison)
         }
+        _ => satisfies_condition(&id.into(), condition),
+    }
+}
+
+fn satisfies_comparison(order: Ordering, comparison: Comparison) -> bool {
+    match comparison {
+        Comparison::Greater => order.is_gt(),
+        Comparison::GreaterOrEqual => order.is_ge(),
+        Comparison::Less => order.is_lt(),
+        Comparison::LessOrEqual => order.is_le(),
     }
 }

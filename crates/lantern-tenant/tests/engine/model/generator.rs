@@ -85,8 +85,27 @@ impl Generator {
         }
     }
 
+    /// Few instants in many spellings. Some are cut short, or name a day that does not exist.
+    fn generate_timestamp(&mut self) -> Value {
+        let pieces: [&[&str]; 5] = [
+            &["2024-02-29", "2024-02-29", "2024-03-01", "2024-03-01", "2024-02-30", "0000-01-01"],
+            &["T", "T", " "],
+            &["00:00", "09:00", "15:00"],
+            &["", ":00", ":00", ":00.000", ":00.5", ":00,50"],
+            &["", "Z", "Z", "+00", "+09:00", "+0900", " -09", " UTC"],
+        ];
+        let mut text = pieces.map(|choices| self.choose(choices)).concat();
+        if self.draw_chance(30) {
+            text.truncate(self.choose(&[1, 7, 10, 10, 11, 13, 20, 23]));
+        }
+        text.into()
+    }
+
     /// The longer strings are around the length at which the index starts to hash.
     fn generate_string(&mut self) -> Value {
+        if self.draw_chance(40) {
+            return self.generate_timestamp();
+        }
         let prefix = "p".repeat(self.choose(&[0, 0, 0, 63, 64, 90]));
         (prefix + self.choose(&["", "a", "ab", "b", "é", "\0"])).into()
     }
@@ -143,7 +162,8 @@ impl Generator {
 
     fn generate_path(&mut self) -> String {
         let long_name = self.long_name.clone();
-        let paths = ["n", "n", "s", "s", "tags", "tags", "o", "o.k", "o.k.k", "body", "$id"];
+        let paths =
+            ["n", "n", "s", "s", "tags", "tags", "o", "o.k", "o.k.k", "body", "$id", "$version"];
         let rare_paths = ["point", "extra", "absent", &long_name];
         if self.draw_chance(85) { self.choose(&paths) } else { self.choose(&rare_paths) }.to_owned()
     }
@@ -151,6 +171,7 @@ impl Generator {
     fn generate_operand(&mut self, path: &str) -> Value {
         match path {
             "$id" if self.draw_chance(90) => self.generate_id(),
+            "$version" if self.draw_chance(90) => self.draw_below(40).into(),
             "n" if self.draw_chance(80) => self.generate_number(),
             "s" if self.draw_chance(80) => self.generate_string(),
             "body" => self.generate_text(2),
@@ -297,7 +318,7 @@ impl Generator {
             self.set_sometimes(&mut search, "highlight", 30, |_| json!(["body"]));
         }
         for side in sides {
-            self.set_sometimes(&mut search[side], "weight", 30, |g| json!(1 + g.draw_below(3)));
+            self.set_sometimes(&mut search[side], "weight", 30, |g| json!(g.draw_below(4)));
             self.set_sometimes(&mut search[side], "candidates", 30, |g| json!(1 + g.draw_below(9)));
         }
         self.set_sometimes(

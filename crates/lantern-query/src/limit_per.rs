@@ -1,0 +1,89 @@
+//! Applies `limit_per`: walks down a search's ranking and skips the rows above their value's cap.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+use lantern_api::limits::MAX_RESULT_COUNT;
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, LimitPer};
+use lantern_index::attribute::{collect_path_values, encode_exact_value};
+use lantern_run::Row;
+use serde_json::Value;
+
+use crate::execution::Execution;
+use crate::filter::find_rows_with_only;
+use crate::projection::parse_attributes;
+use crate::ranking::keep_first_by_id;
+use crate::row_set::RowSet;
+use crate::search::{RankedRows, compare_scores};
+use crate::search_ranking::SearchRanking;
+use crate::side_ranking::get_next_depth;
+
+/// Returns the best `limit` rows within the cap of `limit_per`.
+///
+/// The ranking is extended until it has enough rows, by steps that do not depend on `limit`. Each
+/// step excludes, through the index, all rows of the values that have reached the cap, so a value
+/// with a million good rows does not have to be ranked whole.
+pub(crate) async fn rank_with_limit_per(
+    execution: &Execution<'_>,
+    mut ranking: SearchRanking<'_>,
+    limit_per: &LimitPer,
+    allowed: RowSet<'_>,
+    limit: usize,
+) -> Result<RankedRows, ApiError> {
+    let mut row_counts: BTreeMap<Vec<Vec<u8>>, usize> = BTreeMap::new();
+    let mut reservation = execution.budget.reserve(0)?;
+    let mut accepted_rows = RankedRows::new();
+    // The rows that have been neither read nor excluded.
+    let mut eligible = RowSet::new(allowed.parts.clone(), &execution.budget)?;
+    let mut depth = DEFAULT_SEARCH_LIMIT;
+    loop {
+        // Fused scores come from ranks, so excluded rows keep theirs as far as any `limit` reaches.
+        let keeps_ranks = ranking.is_fused() && depth < MAX_RESULT_COUNT;
+        let searched_rows = if keeps_ranks { &allowed } else { &eligible };
+        depth = get_next_depth(depth);
+        let mut candidates = ranking.find_best_rows(execution, searched_rows, depth).await?;
+        keep_first_by_id(execution, &mut candidates, depth, compare_scores).await?;
+        let is_exhausted = candidates.len() < depth;
+        candidates.retain(|(_, location)| eligible.contains(*location));
+        let mut capped_values = Vec::new();
+        for batch in candidates.chunks((2 * limit).clamp(32, execution.get_row_batch_size())) {
+            let locations: Vec<_> = batch.iter().map(|(_, location)| *location).collect();
+            for (candidate, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
+                tokio::task::consume_budget().await;
+                eligible.set(candidate.1, false);
+                let scalars = collect_scalars(&row, &limit_per.field)?;
+                if !scalars.is_empty() {
+                    let key_bytes = scalars.keys().map(|key| key.len() + size_of_val(key)).sum();
+                    let row_count =
+                        row_counts.entry(scalars.keys().cloned().collect()).or_default();
+                    *row_count += 1;
+                    if *row_count > limit_per.limit {
+                        continue;
+                    } else if *row_count == limit_per.limit && scalars.len() == 1 {
+                        capped_values.extend(scalars.into_values());
+                    }
+                    reservation.grow(key_bytes)?;
+                }
+                accepted_rows.push(*candidate);
+                if accepted_rows.len() == limit {
+                    return Ok(accepted_rows);
+                }
+            }
+        }
+        if is_exhausted {
+            return Ok(accepted_rows);
+        }
+        let capped_rows = find_rows_with_only(execution, &limit_per.field, &capped_values).await?;
+        eligible.combine(&capped_rows, FixedBitSet::difference_with);
+        if eligible.count_rows() == 0 {
+            return Ok(accepted_rows);
+        }
+    }
+}
+
+/// Returns the distinct scalars at `path` by their exact encoding.
+fn collect_scalars(row: &Row, path: &str) -> Result<BTreeMap<Vec<u8>, Value>, ApiError> {
+    let fields = parse_attributes(row)?;
+    let values = collect_path_values(&fields, path).into_iter();
+    Ok(values.filter_map(|value| Some((encode_exact_value(value)?, value.clone()))).collect())
+}

@@ -1,0 +1,142 @@
+//! Ranks the rows of one side of a search, to any depth, in an order that the depth does not change.
+//!
+//! An approximate vector search finds other rows when it is asked for more. So it is always asked for
+//! the same sequence of batch sizes, each time among the rows that are not ranked yet.
+
+use lantern_api::limits::MAX_RESULT_COUNT;
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, TextQuery, VectorQuery};
+
+use crate::execution::Execution;
+use crate::ranking::keep_first_by_id;
+use crate::row_set::RowSet;
+use crate::search::{RankedRows, compare_scores, convert_hits};
+use crate::text_search::search_text;
+use crate::vector_search::{HitUse, search_vector};
+
+/// Returns the depth that follows `depth` when a ranking turns out too short. The geometric growth
+/// bounds the number of searches, and the cap bounds the size of each.
+pub(crate) fn get_next_depth(depth: usize) -> usize {
+    depth + (3 * depth).min(MAX_RESULT_COUNT)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum SideQuery<'a> {
+    Vector(&'a VectorQuery),
+    Text(&'a TextQuery),
+}
+
+pub(crate) struct SideRanking<'a> {
+    query: SideQuery<'a>,
+    /// The `candidates` of a side that is fused, and otherwise zero.
+    pub candidate_count: usize,
+    rows: RankedRows,
+    /// Whether `rows` is in rank order. A single batch stays unordered and keeps the ties of its last
+    /// row, because ordering ties may have to read ids.
+    is_ordered: bool,
+    /// Rows that score above an earlier batch, which missed them. Inserting them would change that
+    /// batch, so a vector search returns them only if it would otherwise not be full.
+    missed_rows: RankedRows,
+    /// The sum of the batch sizes.
+    requested_count: usize,
+    is_exhausted: bool,
+}
+
+impl<'a> SideRanking<'a> {
+    pub fn new(query: SideQuery<'a>, candidate_count: usize) -> Self {
+        Self {
+            query,
+            candidate_count,
+            rows: Vec::new(),
+            is_ordered: false,
+            missed_rows: Vec::new(),
+            requested_count: 0,
+            is_exhausted: false,
+        }
+    }
+
+    /// Returns the size of the next batch on the way to `depth` rows.
+    pub fn get_batch_size(&self, depth: usize) -> usize {
+        let is_approximate = matches!(self.query, SideQuery::Vector(vector) if !vector.exact);
+        match (is_approximate, self.requested_count) {
+            (false, count) => depth.max(self.candidate_count) - count,
+            (true, 0) => self.candidate_count.max(DEFAULT_SEARCH_LIMIT),
+            (true, count) => get_next_depth(count) - count,
+        }
+    }
+
+    /// Ranks at least `depth` rows and all candidates, if `allowed` has that many matches.
+    pub async fn extend_to_depth(
+        &mut self,
+        execution: &Execution<'_>,
+        allowed: &RowSet<'_>,
+        depth: usize,
+        hit_use: HitUse<'_>,
+    ) -> Result<(), ApiError> {
+        if self.requested_count == 0 {
+            self.rows = self.search_batch(execution, allowed, depth, hit_use).await?;
+        }
+        while !self.is_exhausted && self.requested_count - self.missed_rows.len() < depth {
+            Box::pin(self.append_batch(execution, allowed, depth, hit_use)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the ranked rows with their scores, of which the best `depth` are the result.
+    pub fn get_scored_rows(&self, depth: usize) -> RankedRows {
+        let missed_rows = if self.rows.len() < depth { &self.missed_rows[..] } else { &[] };
+        [&self.rows[..], missed_rows].concat()
+    }
+
+    /// Returns the ranked rows with scores that descend with their rank.
+    pub fn get_rows_to_fuse(&self) -> RankedRows {
+        let mut rows = self.rows.clone();
+        if self.is_ordered {
+            rows.iter_mut().enumerate().for_each(|(index, row)| row.0 = -(index as f64));
+        }
+        rows
+    }
+
+    async fn append_batch(
+        &mut self,
+        execution: &Execution<'_>,
+        allowed: &RowSet<'_>,
+        depth: usize,
+        hit_use: HitUse<'_>,
+    ) -> Result<(), ApiError> {
+        if !std::mem::replace(&mut self.is_ordered, true) {
+            keep_first_by_id(execution, &mut self.rows, self.requested_count, compare_scores)
+                .await?;
+        }
+        let mut unranked = RowSet::new(allowed.parts.clone(), &execution.budget)?;
+        self.rows.iter().chain(&self.missed_rows).for_each(|row| unranked.set(row.1, false));
+        let batch_size = self.get_batch_size(depth);
+        let mut batch = self.search_batch(execution, &unranked, depth, hit_use).await?;
+        keep_first_by_id(execution, &mut batch, batch_size, compare_scores).await?;
+        execution.budget.consume(size_of_val(batch.as_slice()))?;
+        if let (HitUse::Results, Some((last_score, _))) = (hit_use, self.rows.last()) {
+            let missed_count = batch.partition_point(|(score, _)| score > last_score);
+            self.missed_rows.extend(batch.drain(..missed_count));
+        }
+        self.rows.append(&mut batch);
+        Ok(())
+    }
+
+    async fn search_batch(
+        &mut self,
+        execution: &Execution<'_>,
+        allowed: &RowSet<'_>,
+        depth: usize,
+        hit_use: HitUse<'_>,
+    ) -> Result<RankedRows, ApiError> {
+        let (allowed, batch_size) = (&allowed.parts, self.get_batch_size(depth));
+        let hits = match self.query {
+            SideQuery::Vector(vector) => {
+                search_vector(execution.snapshot, vector, allowed, batch_size, hit_use).await?
+            }
+            SideQuery::Text(text) => search_text(execution, text, allowed, batch_size).await?,
+        };
+        self.requested_count += batch_size;
+        self.is_exhausted = hits.len() < batch_size;
+        Ok(convert_hits(&hits))
+    }
+}

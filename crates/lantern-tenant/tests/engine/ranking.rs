@@ -1,0 +1,172 @@
+//! The order of search results does not depend on `limit`, on the cache or on hidden rows.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::support::{Owner, parse, upsert};
+
+const DIMENSION_COUNT: usize = 384;
+
+/// Values fall off by dimension, so that the index prunes lists and sometimes misses a row.
+fn generate_vector(random: &mut StdRng) -> Vec<f32> {
+    let generate_value = |index| random.random_range(-1.0..1.0) / (1.0 + index as f32 / 2.0);
+    (0..DIMENSION_COUNT).map(generate_value).collect()
+}
+
+fn generate_text(random: &mut StdRng, word_count: usize) -> String {
+    (0..word_count).map(|_| format!("w{} ", random.random_range(0..60))).collect()
+}
+
+/// Returns a vector search and a hybrid search.
+fn generate_searches(random: &mut StdRng) -> [Value; 2] {
+    let vector = json!({"field": "v", "value": generate_vector(random)});
+    let text = json!({"field": "body", "query": generate_text(random, 2)});
+    [Value::Null, text]
+        .map(|text| json!({"type": "search", "vector": vector, "text": text, "select": []}))
+}
+
+async fn create_collection(random: &mut StdRng, row_count: usize) -> Owner {
+    let owner = Owner::create().await;
+    let schema = json!({"vectors": {"v": {"dimensions": DIMENSION_COUNT}}});
+    owner.tenant.update_schema(parse(schema)).await.unwrap();
+    let create_row = |index: usize| {
+        let (vector, body) = (generate_vector(random), generate_text(random, 3 + index % 9));
+        upsert(&format!("{index:05}"), json!({"v": vector, "body": body, "paper": index % 150}))
+    };
+    for batch in (0..row_count).map(create_row).collect::<Vec<_>>().chunks(3000) {
+        owner.commit(batch.into()).await;
+    }
+    owner.tenant.compact().await.unwrap();
+    owner
+}
+
+async fn find_scores(owner: &Owner, search: &Value, limit: usize) -> Vec<(String, f64)> {
+    let mut search = search.clone();
+    search["limit"] = limit.into();
+    let rows = owner.query_one(search).await.rows.unwrap();
+    rows.into_iter().map(|row| (row.id, row.score.unwrap())).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn smaller_limit_returns_a_prefix_of_a_larger_one() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let owner = create_collection(random, 9000).await;
+    for index in 0..30 {
+        for mut search in generate_searches(random) {
+            if index % 3 == 0 {
+                search["limit_per"] = json!({"field": "paper", "limit": 4});
+            }
+            let expected = find_scores(&owner, &search, 500).await;
+            assert_eq!(expected.len(), 500);
+            assert!(expected.is_sorted_by(|left, right| left.1 >= right.1));
+            for limit in [1, 10, 11, 20, 100, 101, 250] {
+                assert_eq!(find_scores(&owner, &search, limit).await, expected[..limit]);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_limits_keep_their_recall_and_return_every_row() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let owner = create_collection(random, 9000).await;
+    for (limit, query_count) in [(10, 60), (20, 60), (100, 30), (1000, 5), (9000, 5)] {
+        let mut found_count = 0;
+        for _ in 0..query_count {
+            let [mut search, hybrid_search] = generate_searches(random);
+            assert_eq!(find_scores(&owner, &hybrid_search, limit).await.len(), limit);
+            let rows = find_scores(&owner, &search, limit).await;
+            assert_eq!(rows.len(), limit);
+            search["vector"]["exact"] = true.into();
+            let min_score = find_scores(&owner, &search, limit).await[limit - 1].1;
+            found_count += rows.iter().filter(|row| row.1 >= min_score).count();
+        }
+        let recall = found_count as f64 / (limit * query_count) as f64;
+        println!("recall@{limit} is {recall:.4}");
+        assert!(recall >= 0.97, "recall@{limit} is {recall}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_and_warm_caches_give_the_same_scores() {
+    let random = &mut StdRng::seed_from_u64(3);
+    for row_count in [4000, 9000] {
+        let mut owner = create_collection(random, row_count).await;
+        for search in (0..5).flat_map(|_| generate_searches(random)) {
+            let successor = owner.take_over().await;
+            std::mem::replace(&mut owner, successor).tenant.stop();
+            let cold_rows = find_scores(&owner, &search, 10).await;
+            let mut exact_search = search.clone();
+            exact_search["vector"]["exact"] = true.into();
+            exact_search["select"] = json!(["*"]);
+            find_scores(&owner, &exact_search, 400).await;
+            assert_eq!(find_scores(&owner, &search, 10).await, cold_rows);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hybrid_search_with_limit_per_is_full() {
+    // With the larger size, the last papers rank below every row that a result could have.
+    for chunk_count in [120, 6000] {
+        let owner = Owner::create().await;
+        for paper in 0..5 {
+            let body = format!("fence {}", "filler ".repeat(paper));
+            let fields = json!({"paper": paper, "body": body, "embedding": [1, paper]});
+            let create_row = |chunk| upsert(&format!("{paper}:{chunk:04}"), fields.clone());
+            owner.commit((0..chunk_count).map(create_row).collect()).await;
+        }
+        let search = json!({
+            "type": "search",
+            "vector": {"field": "embedding", "value": [1, 0]},
+            "text": {"field": "body", "query": "fence"},
+            "limit_per": {"field": "paper", "limit": 1},
+        });
+        for limit in [5, 10] {
+            let rows = find_scores(&owner, &search, limit).await;
+            let papers: Vec<_> = rows.iter().map(|(id, _)| &id[..1]).collect();
+            assert_eq!(papers, ["0", "1", "2", "3", "4"]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_under_a_permission_filter_equal_those_of_the_visible_rows_alone() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let (full_owner, visible_owner) = (Owner::create().await, Owner::create().await);
+    for owner in [&full_owner, &visible_owner] {
+        owner.tenant.update_schema(parse(json!({"text": {"title": {}}}))).await.unwrap();
+    }
+    for batch in 0..3 {
+        let create_row = |index: usize| {
+            let fields = json!({
+                "is_visible": index.is_multiple_of(3),
+                "title": generate_text(random, 2),
+                "body": generate_text(random, index % 30) + ["w1 w2", "w2"][index % 2],
+                "embedding": [1.0, random.random_range(0.0..1.0)],
+            });
+            upsert(&format!("{index:04}"), fields)
+        };
+        // The batches overlap, so runs have dead rows. The last batch stays in memory.
+        let mut rows: Vec<Value> = (batch * 200..batch * 200 + 300).map(create_row).collect();
+        full_owner.tenant.checkpoint().await.unwrap();
+        full_owner.commit(rows.clone().into()).await;
+        rows.retain(|row| row["fields"]["is_visible"] == true);
+        visible_owner.commit(rows.into()).await;
+    }
+    for match_mode in ["any", "all", "phrase"] {
+        let text =
+            json!({"fields": {"title": 2, "body": 1}, "query": "w1 w2", "match": match_mode});
+        let queries = json!([
+            {"type": "search", "text": text, "select": []},
+            {"type": "search", "text": text, "filter": {"$id": {"$gte": "0300"}}, "select": []},
+            {"type": "search", "text": text, "vector": {"field": "embedding", "value": [1, 0]}},
+            {"type": "count", "group_by": "title", "limit": 3},
+        ]);
+        let request = json!({"filter": {"is_visible": true}, "queries": queries});
+        let actual = full_owner.query(request).await.unwrap();
+        let expected = visible_owner.query(json!({"queries": queries})).await.unwrap();
+        assert_eq!(actual.results, expected.results);
+    }
+}
