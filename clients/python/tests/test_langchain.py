@@ -1,16 +1,27 @@
+import asyncio
+
 import pytest
+from langchain_core.documents import Document
 from langchain_core.embeddings import Embeddings
 from langchain_tests.integration_tests import VectorStoreIntegrationTests
 
+from lantern_client import Transaction
 from lantern_client.langchain import LanternVectorStore
 
 VECTORS = {"log": [1, 0, 0], "sealed log": [1, 0.1, 0], "lease": [0.7, 0.7, 0], "grey seal": [0.1, 0, 1]}
+CUSTOM_FIELDS = {"text_field": "body", "vector_field": "meaning", "metadata_field": None}
 
 
 class TestStandardSuite(VectorStoreIntegrationTests):
     @pytest.fixture
     def vectorstore(self, tenant):
         return LanternVectorStore(tenant, self.get_embeddings())
+
+
+class TestStandardSuiteWithCustomFields(VectorStoreIntegrationTests):
+    @pytest.fixture
+    def vectorstore(self, tenant):
+        return LanternVectorStore(tenant, self.get_embeddings(), **CUSTOM_FIELDS)
 
 
 class TableEmbeddings(Embeddings):
@@ -33,3 +44,88 @@ def test_filters_scores_and_search_variants(tenant):
     assert get_texts(store.max_marginal_relevance_search("log", 2, lambda_mult=0.1)) == ["log", "grey seal"]
     scores = [score for _, score in store.similarity_search_with_relevance_scores("lease", 2)]
     assert scores == pytest.approx([1, 0.774], abs=1e-3)
+
+
+def create_store(tenant, **options):
+    metadatas = [{"year": 2020 + index} for index in range(4)]
+    texts = list(VECTORS)
+    return LanternVectorStore.from_texts(texts, TableEmbeddings(), metadatas, ids=texts, tenant=tenant, **options)
+
+
+def get_ids(documents):
+    return [document.id for document in documents]
+
+
+@pytest.mark.parametrize("search_type", ["similarity", "similarity_score_threshold", "mmr"])
+def test_every_search_type_applies_every_option(tenant, search_type):
+    options = {"k": 1, "score_threshold": 0.0} | ({"fetch_k": 1} if search_type == "mmr" else {})
+    retriever = create_store(tenant).as_retriever(search_type=search_type, search_kwargs=options)
+    for arguments, expected in [
+        ({}, ["log"]),
+        ({"hybrid": True}, ["grey seal"]),
+        ({"filter": {"metadata.year": 2022}}, ["lease"]),
+        ({"filter": {"metadata.year": 2022}, "score_threshold": 0.9}, []),
+        ({"k": 0}, []),
+    ]:
+        assert get_ids(retriever.invoke("grey", **arguments)) == expected
+        assert get_ids(asyncio.run(retriever.ainvoke("grey", **arguments))) == expected
+    with pytest.raises(TypeError, match="where"):
+        retriever.invoke("grey", where={"metadata.year": 2022})
+
+
+def test_hybrid_search_returns_fused_scores(tenant):
+    store = create_store(tenant)
+    [(document, score)] = store.similarity_search_with_score("grey", 1, hybrid=True)
+    assert (document.id, score) == ("grey seal", pytest.approx(1 / 61 + 1 / 64))
+    assert store.similarity_search_with_relevance_scores("lease", 1, hybrid=True)[0][1] == pytest.approx(1)
+
+
+def test_unsupported_arguments_are_rejected(tenant):
+    store = create_store(tenant, batch_size=3)
+    with pytest.raises(ValueError, match="hybrid"):
+        store.similarity_search_by_vector([1, 0, 0], hybrid=True)
+    with pytest.raises(TypeError, match="namespace"):
+        store.add_texts(["log"], namespace="a")
+    with pytest.raises(TypeError, match="where"):
+        store.delete(where={"metadata.year": 2020})
+    with pytest.raises(ValueError, match="metric"):
+        LanternVectorStore(tenant, TableEmbeddings(), metric="dot", create_schema=False).similarity_search("log")
+    assert len(store.similarity_search("log", 10)) == 4
+
+
+@pytest.mark.parametrize(("metric", "second_score"), [("cosine", 0.995), ("dot", 1), ("euclidean", 0.929)])
+def test_relevance_scores_follow_the_declared_metric_and_stay_in_range(tenant, metric, second_score):
+    create_store(tenant, metric=metric)
+    tenant.commit(Transaction().upsert("opposite", {"text": "", "embedding": [-3, 0, 0]}))
+    store = LanternVectorStore(tenant, TableEmbeddings(), create_schema=False)
+    scores = [score for _, score in store.similarity_search_with_relevance_scores("log", 5)]
+    assert scores == sorted(scores, reverse=True)
+    assert [*scores[:2], scores[4]] == pytest.approx([1, second_score, 0], abs=1e-3)
+
+
+def test_field_names_are_options(tenant):
+    tenant.put_schema({"vectors": {"meaning": {"dimensions": 3}}, "text": {"body": {}}})
+    tenant.commit(Transaction().upsert("a", {"body": "grey seal", "meaning": [0, 0, 1], "year": 2020}))
+    store = LanternVectorStore(tenant, TableEmbeddings(), **CUSTOM_FIELDS)
+    expected = [Document(id="a", page_content="grey seal", metadata={"year": 2020})]
+    assert store.similarity_search("grey", hybrid=True) == expected
+    assert store.max_marginal_relevance_search("grey") == expected
+    with pytest.raises(ValueError, match="body"):
+        store.add_texts(["log"], [{"body": "other"}])
+
+
+def test_wrong_text_field_is_an_error(tenant):
+    create_store(tenant, text_field="body")
+    with pytest.raises(ValueError, match=r"text_field.*body"):
+        LanternVectorStore(tenant, TableEmbeddings()).similarity_search("log")
+
+
+def test_delete_selects_documents_by_ids_and_filter(tenant):
+    store = create_store(tenant)
+    tenant.commit(Transaction().upsert("author", {"name": "not a document"}))
+    store.delete([])
+    store.delete(["log", "lease"], filter={"metadata.year": {"$gt": 2020}})
+    store.delete(filter={"metadata.year": 2023})
+    assert get_ids(store.get_by_ids(list(VECTORS))) == ["log", "sealed log"]
+    store.delete()
+    assert [row["id"] for row in tenant.query({"type": "scan"})["results"][0]["rows"]] == ["author"]

@@ -1,28 +1,37 @@
 """A LangChain vector store. It needs the extra `lantern-client[langchain]`."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import islice
 from typing import Any, Self
 
 import numpy as np
 from langchain_core.documents import Document
 from langchain_core.embeddings import Embeddings
+from langchain_core.runnables.config import run_in_executor
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from ._blocking import Tenant
 from ._encoding import decode_vector, encode_vector
 from ._transaction import Transaction, generate_request_id
-from .types import Filter, Metric, Row, SearchQuery
+from .types import Filter, Metric, Row, ScanQuery, Schema, SearchQuery
 
 MAX_ID_COUNT = 10_000
+DEFAULT_BATCH_SIZE = 500
+# The reciprocal rank fusion of a row that is first on both sides.
+MAX_FUSED_SCORE = 2 / 61
 
 
 class LanternVectorStore(VectorStore):
-    """Stores each document as a row with the fields `text`, `embedding` and `metadata`.
+    """Stores each document as a row with a text field, a vector field and metadata.
 
-    A `filter` is a Lantern filter on that row, such as `{"metadata.year": {"$gte": 2020}}`. With `hybrid=True`,
-    `similarity_search` fuses the vector ranking with BM25. The asynchronous methods run in LangChain's thread pool.
+    Every search takes these keyword arguments, and raises `TypeError` for an unknown one:
+
+    - `filter`: a Lantern filter on the row, such as `{"metadata.year": {"$gte": 2020}}`.
+    - `hybrid`: fuses the vector ranking with BM25. It needs a query text.
+    - `score_threshold`: the minimum relevance score.
+
+    The asynchronous methods run in LangChain's thread pool.
     """
 
     def __init__(
@@ -30,26 +39,35 @@ class LanternVectorStore(VectorStore):
         tenant: Tenant,
         embedding: Embeddings,
         *,
+        text_field: str = "text",
+        vector_field: str = "embedding",
+        metadata_field: str | None = "metadata",
         dimensions: int | None = None,
-        metric: Metric = "cosine",
-        language: str = "english",
+        metric: Metric | None = None,
+        language: str | None = None,
         create_schema: bool = True,
     ) -> None:
-        """Declares the fields, which needs the `admin` scope, unless `create_schema` is false.
+        """With `metadata_field=None`, the metadata are the row's other top-level fields.
 
-        Without `dimensions`, one text is embedded to determine them.
+        `create_schema` declares the fields, which needs the `admin` scope. The defaults are `cosine`, `english` and
+        the dimensions of one embedded text. Without it, the first search checks these arguments against the schema.
         """
+        if len({text_field, vector_field, metadata_field}) < 3:
+            raise ValueError(f"{text_field=}, {vector_field=} and {metadata_field=} must differ")
         self._tenant = tenant
         self._embedding = embedding
-        self._metric = metric
+        self._text_field = text_field
+        self._vector_field = vector_field
+        self._metadata_field = metadata_field
+        self._expected_settings = {"dimensions": dimensions, "metric": metric, "language": language}
+        self._schema: Schema | None = None
         if create_schema:
             dimensions = dimensions or len(embedding.embed_query("dimensions"))
-            tenant.put_schema(
-                {
-                    "vectors": {"embedding": {"dimensions": dimensions, "metric": metric}},
-                    "text": {"text": {"language": language}},
-                }
-            )
+            schema: Schema = {
+                "vectors": {vector_field: {"dimensions": dimensions, "metric": metric or "cosine"}},
+                "text": {text_field: {"language": language or "english"}},
+            }
+            self._schema = tenant.put_schema(schema)["schema"]
 
     @property
     def embeddings(self) -> Embeddings:
@@ -63,11 +81,12 @@ class LanternVectorStore(VectorStore):
         metadatas: list[dict[str, Any]] | None = None,
         *,
         ids: list[str] | None = None,
+        batch_size: int = DEFAULT_BATCH_SIZE,
         **kwargs: Any,
     ) -> Self:
         """Creates a store with the constructor arguments `kwargs`, which include `tenant`, and adds `texts`."""
         store = cls(embedding=embedding, **kwargs)
-        store.add_texts(texts, metadatas, ids=ids)
+        store.add_texts(texts, metadatas, ids=ids, batch_size=batch_size)
         return store
 
     def add_texts(
@@ -76,10 +95,11 @@ class LanternVectorStore(VectorStore):
         metadatas: list[dict[str, Any]] | None = None,
         *,
         ids: Sequence[str | None] | None = None,
-        batch_size: int = 500,
+        batch_size: int = DEFAULT_BATCH_SIZE,
         **kwargs: Any,
     ) -> list[str]:
         """Adds or replaces documents, in one transaction for each `batch_size` of them."""
+        _reject_arguments(kwargs)
         texts = list(texts)
         for name, values in (("metadatas", metadatas), ("ids", ids)):
             if values and len(values) != len(texts):
@@ -87,23 +107,28 @@ class LanternVectorStore(VectorStore):
         if batch_size < 1:
             raise ValueError(f"batch_size is {batch_size}, expected at least 1")
         row_ids = [row_id or generate_request_id() for row_id in ids or [None] * len(texts)]
-        documents = zip(row_ids, texts, metadatas or [{}] * len(texts), strict=True)
+        metadata_fields = [self._encode_metadata(metadata) for metadata in metadatas or [{}] * len(texts)]
+        documents = zip(row_ids, texts, metadata_fields, strict=True)
         while batch := list(islice(documents, batch_size)):
             vectors = self._embedding.embed_documents([text for _, text, _ in batch])
             transaction = Transaction()
-            for (row_id, text, metadata), vector in zip(batch, vectors, strict=True):
-                transaction.upsert(row_id, {"text": text, "embedding": encode_vector(vector), "metadata": metadata})
+            for (row_id, text, fields), vector in zip(batch, vectors, strict=True):
+                transaction.upsert(
+                    row_id, {self._text_field: text, self._vector_field: encode_vector(vector), **fields}
+                )
             self._tenant.commit(transaction)
         return row_ids
 
-    def delete(self, ids: list[str] | None = None, **kwargs: Any) -> bool:
-        """Deletes the documents `ids`. To delete all of them, delete the tenant."""
-        if ids is None:
-            raise ValueError("ids is required")
-        for start in range(0, len(ids), MAX_ID_COUNT):
+    def delete(self, ids: list[str] | None = None, *, filter: Filter | None = None, **kwargs: Any) -> bool:
+        """Deletes the documents that are among `ids` and match `filter`: all documents if both are `None`."""
+        _reject_arguments(kwargs)
+        for batch in self._iterate_id_batches(ids, filter):
             transaction = Transaction()
-            for row_id in ids[start : start + MAX_ID_COUNT]:
-                transaction.delete(row_id)
+            if filter is None:
+                for row_id in batch:
+                    transaction.delete(row_id)
+            else:
+                transaction.delete_where({"$and": [{"$id": {"$in": batch}}, filter]}, max_rows=len(batch))
             self._tenant.commit(transaction)
         return True
 
@@ -112,61 +137,133 @@ class LanternVectorStore(VectorStore):
         remaining_ids = list(dict.fromkeys(ids))
         while batch := remaining_ids[:MAX_ID_COUNT]:
             result = self._tenant.query({"type": "get", "ids": batch})["results"][0]
-            documents += map(_create_document, result["rows"])
+            documents += map(self._create_document, result["rows"])
             read_count = batch.index(result["rows"][-1]["id"]) + 1 if result.get("truncated") else len(batch)
             del remaining_ids[:read_count]
         return documents
 
-    def similarity_search(
-        self, query: str, k: int = 4, *, filter: Filter | None = None, hybrid: bool = False, **kwargs: Any
-    ) -> list[Document]:
-        search = _create_search(self._embedding.embed_query(query), k, filter)
-        if hybrid:
-            search["text"] = {"field": "text", "query": query}
-        return [_create_document(row) for row in self._search_rows(search)]
+    def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
+        return [document for document, _ in self.similarity_search_with_score(query, k, **kwargs)]
 
-    def similarity_search_by_vector(
-        self, embedding: list[float], k: int = 4, *, filter: Filter | None = None, **kwargs: Any
-    ) -> list[Document]:
-        return [_create_document(row) for row in self._search_rows(_create_search(embedding, k, filter))]
+    def similarity_search_by_vector(self, embedding: list[float], k: int = 4, **kwargs: Any) -> list[Document]:
+        return [self._create_document(row) for row in self._search_rows(embedding, None, k, kwargs)]
 
-    def similarity_search_with_score(
-        self, query: str, k: int = 4, *, filter: Filter | None = None, **kwargs: Any
-    ) -> list[tuple[Document, float]]:
-        """Returns documents with their distances, nearest first."""
-        rows = self._search_rows(_create_search(self._embedding.embed_query(query), k, filter))
-        return [(_create_document(row), row["distance"]) for row in rows]
+    def similarity_search_with_score(self, query: str, k: int = 4, **kwargs: Any) -> list[tuple[Document, float]]:
+        """Returns documents, best first, with their distances or, if `hybrid`, their descending fused scores."""
+        rows = self._search_rows(self._embedding.embed_query(query), query, k, kwargs)
+        return [(self._create_document(row), row["score"] if kwargs.get("hybrid") else row["distance"]) for row in rows]
 
     def max_marginal_relevance_search(
         self, query: str, k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
     ) -> list[Document]:
-        vector = self._embedding.embed_query(query)
-        return self.max_marginal_relevance_search_by_vector(vector, k, fetch_k, lambda_mult, **kwargs)
+        return self._search_with_mmr(self._embedding.embed_query(query), query, k, fetch_k, lambda_mult, kwargs)
 
     def max_marginal_relevance_search_by_vector(
         self, embedding: list[float], k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
     ) -> list[Document]:
-        search = _create_search(embedding, fetch_k, kwargs.get("filter"))
-        search["select"] = ["*"]
-        rows = self._search_rows(search)
-        vectors: list[Any] = [decode_vector(row["fields"]["embedding"]) for row in rows]
-        indexes = maximal_marginal_relevance(np.asarray(embedding), vectors, lambda_mult, k)
-        return [_create_document(rows[index]) for index in indexes]
+        return self._search_with_mmr(embedding, None, k, fetch_k, lambda_mult, kwargs)
+
+    def _similarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        rows = self._search_rows(self._embedding.embed_query(query), query, k, kwargs)
+        return [(self._create_document(row), self._compute_relevance(row, kwargs)) for row in rows]
+
+    async def _asimilarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        return await run_in_executor(None, self._similarity_search_with_relevance_scores, query, k, **kwargs)
 
     def _select_relevance_score_fn(self) -> Callable[[float], float]:
-        if self._metric == "euclidean":
+        metric = self._load_schema()["vectors"][self._vector_field]["metric"]
+        if metric == "euclidean":
             return self._euclidean_relevance_score_fn
-        return self._cosine_relevance_score_fn if self._metric == "cosine" else lambda distance: -distance
+        return self._cosine_relevance_score_fn if metric == "cosine" else lambda distance: -distance
 
-    def _search_rows(self, search: SearchQuery) -> list[Row]:
-        return self._tenant.query(search, vector_encoding="base64")["results"][0]["rows"]
+    def _compute_relevance(self, row: Row, options: Mapping[str, Any]) -> float:
+        """Returns a score from 0 to 1. LangChain's formulas assume vectors of unit length, and can be negative."""
+        if options.get("hybrid"):
+            return min(row["score"] / MAX_FUSED_SCORE, 1.0)
+        return min(max(self._select_relevance_score_fn()(row["distance"]), 0.0), 1.0)
+
+    def _search_rows(
+        self, vector: list[float], query: str | None, limit: int, options: Mapping[str, Any], with_vectors: bool = False
+    ) -> list[Row]:
+        _reject_arguments(options.keys() - {"filter", "hybrid", "score_threshold"})
+        search: SearchQuery = {
+            "type": "search",
+            "vector": {"field": self._vector_field, "value": encode_vector(vector)},
+            "limit": limit,
+            "filter": options.get("filter"),
+        }
+        if options.get("hybrid"):
+            if query is None:
+                raise ValueError("hybrid=True needs a query text, which a search by vector does not have")
+            search["text"] = {"field": self._text_field, "query": query}
+        if with_vectors:
+            search["select"] = ["*"]
+        if limit == 0:
+            return []
+        self._load_schema()
+        result = self._tenant.query(search, vector_encoding="base64")["results"][0]
+        if result.get("truncated"):
+            raise ValueError(f"only {len(result['rows'])} of {limit} documents fit in a reply; lower k or fetch_k")
+        threshold = options.get("score_threshold") or 0
+        return [row for row in result["rows"] if self._compute_relevance(row, options) >= threshold]
+
+    def _search_with_mmr(
+        self, vector: list[float], query: str | None, k: int, fetch_k: int, lambda_mult: float, options: dict[str, Any]
+    ) -> list[Document]:
+        rows = self._search_rows(vector, query, max(k, fetch_k), options, with_vectors=True)
+        # The text side of a hybrid search also finds rows without a vector.
+        rows = [row for row in rows if row["fields"].get(self._vector_field)]
+        vectors: list[Any] = [decode_vector(row["fields"][self._vector_field]) for row in rows]
+        indexes = maximal_marginal_relevance(np.asarray(vector), vectors, lambda_mult, k)
+        return [self._create_document(rows[index]) for index in indexes]
+
+    def _load_schema(self) -> Schema:
+        """Returns the tenant's schema. The first call checks the constructor's arguments against it."""
+        if self._schema is None:
+            schema = self._tenant.describe()["schema"]
+            if self._vector_field not in schema["vectors"]:
+                raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(schema['vectors'])}")
+            settings = {**schema["vectors"][self._vector_field], **schema["text"].get(self._text_field, {})}
+            for name, expected in self._expected_settings.items():
+                if expected not in (None, settings.get(name)):
+                    raise ValueError(f"{name} is {expected!r}, but the schema declares {settings.get(name)!r}")
+            self._schema = schema
+        return self._schema
+
+    def _iterate_id_batches(self, ids: list[str] | None, filter: Filter | None) -> Iterable[list[str]]:
+        """Returns `ids` in batches or, if it is `None`, the ids of the documents that match `filter`."""
+        if isinstance(ids, str):
+            raise TypeError(f"ids is the string {ids!r}, expected a list")
+        if ids is not None:
+            return (ids[start : start + MAX_ID_COUNT] for start in range(0, len(ids), MAX_ID_COUNT))
+        filters = [{self._text_field: {"$exists": True}}, {self._vector_field: {"$exists": True}}, filter or {}]
+        scan: ScanQuery = {"type": "scan", "filter": {"$and": filters}, "select": [], "limit": MAX_ID_COUNT}
+        # All pages are read first, so that the deletions cannot outlast the cursor.
+        return [[row["id"] for row in page["rows"]] for page in self._tenant.query_pages(scan) if page["rows"]]
+
+    def _encode_metadata(self, metadata: dict[str, Any]) -> dict[str, Any]:
+        if self._metadata_field is not None:
+            return {self._metadata_field: metadata}
+        if names := metadata.keys() & {self._text_field, self._vector_field}:
+            raise ValueError(f"the metadata keys {sorted(names)} are also the text_field or the vector_field")
+        return metadata
+
+    def _create_document(self, row: Row) -> Document:
+        fields = row["fields"]
+        if self._text_field not in fields:
+            raise ValueError(f"text_field is {self._text_field!r}, but row {row['id']!r} has only {sorted(fields)}")
+        if self._metadata_field is None:
+            excluded_names = {self._text_field, *self._load_schema()["vectors"]}
+            metadata = {name: value for name, value in fields.items() if name not in excluded_names}
+        else:
+            metadata = fields.get(self._metadata_field) or {}
+        return Document(id=row["id"], page_content=fields[self._text_field] or "", metadata=metadata)
 
 
-def _create_search(vector: list[float], limit: int, filter: Filter | None) -> SearchQuery:
-    value = encode_vector(vector)
-    return {"type": "search", "vector": {"field": "embedding", "value": value}, "limit": limit, "filter": filter}
-
-
-def _create_document(row: Row) -> Document:
-    fields = row["fields"]
-    return Document(id=row["id"], page_content=fields.get("text", ""), metadata=fields.get("metadata", {}))
+def _reject_arguments(names: Iterable[str]) -> None:
+    if unknown_names := sorted(names):
+        raise TypeError(f"unexpected keyword arguments: {', '.join(unknown_names)}")
