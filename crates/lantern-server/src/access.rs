@@ -30,7 +30,7 @@ pub(crate) fn authenticate(state: &ServerState, request: &Parts) -> Result<Arc<C
     } else if let Some(token) = decode_basic_password(scheme, credential) {
         verifier.verify_token(&token, unix_time)
     } else {
-        Err("the request needs the header `Authorization: Bearer TOKEN`")
+        Err("the request needs the header `Authorization: Bearer TOKEN`".into())
     };
     result.map_err(|message| ApiError::new(ErrorCode::Unauthenticated, message))
 }

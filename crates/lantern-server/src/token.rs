@@ -1,5 +1,7 @@
 //! Access tokens: JSON Web Tokens signed with HS256 by a key from a JSON Web Key Set.
 
+mod payload;
+
 use std::{collections::BTreeSet, fmt, path::Path, sync::Arc};
 
 use base64_simd::URL_SAFE_NO_PAD;
@@ -8,10 +10,12 @@ use lantern_api::{ApiError, ErrorCode, TenantName};
 use serde::{Deserialize, Serialize};
 
 use crate::{ServerError, credentials::load_file};
+use payload::Payload;
 
 /// RFC 7518 requires an HS256 key of at least the hash size.
 const MIN_SECRET_BYTES: usize = 32;
 const VERIFIED_TOKEN_CAPACITY: usize = 8192;
+const DEFAULT_AUDIENCE: &str = "lantern";
 
 /// A class of routes. No scope implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,7 +44,7 @@ impl std::str::FromStr for Scope {
 }
 
 /// The tenants that a token covers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub enum TenantSelection {
     #[serde(rename = "tenants")]
     Names(BTreeSet<TenantName>),
@@ -50,7 +54,7 @@ pub enum TenantSelection {
 }
 
 /// What a token permits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Claims {
     /// The Unix time, in seconds, from which the token is invalid.
     #[serde(rename = "exp")]
@@ -99,6 +103,9 @@ pub struct Key {
     pub id: String,
     #[serde(rename = "k")]
     encoded_secret: String,
+    /// Replaces [`DEFAULT_AUDIENCE`] as the value that a token's `aud`, if it has one, must include.
+    #[serde(rename = "aud", skip_serializing_if = "Option::is_none")]
+    audience: Option<String>,
 }
 
 impl Key {
@@ -109,11 +116,12 @@ impl Key {
             key_type: "oct".into(),
             id,
             encoded_secret: URL_SAFE_NO_PAD.encode_to_string(secret),
+            audience: None,
         }
     }
 
     /// Returns a token with `claims`.
-    pub fn sign_token(&self, claims: &Claims) -> String {
+    pub fn sign_token(&self, claims: &impl Serialize) -> String {
         let header = Header { kid: Some(self.id.clone()), ..Header::new(Algorithm::HS256) };
         EncodingKey::from_secret(&self.decode_secret())
             .and_then(|key| jsonwebtoken::encode(&header, claims, &key))
@@ -171,34 +179,31 @@ impl TokenVerifier {
     }
 
     /// Returns the claims of `token` at `unix_time`, in seconds, or why it is invalid.
-    pub(crate) fn verify_token(
-        &self,
-        token: &str,
-        unix_time: u64,
-    ) -> Result<Arc<Claims>, &'static str> {
+    pub(crate) fn verify_token(&self, token: &str, unix_time: u64) -> Result<Arc<Claims>, String> {
         let claims = match self.verified_tokens.get(token) {
             Some(claims) => claims,
             None => {
-                let claims = Arc::new(self.decode_token(token)?);
+                let claims = Arc::new(self.decode_token(token, unix_time)?);
                 self.verified_tokens.insert(token.to_owned(), claims.clone());
                 claims
             }
         };
-        if unix_time < claims.expires_at { Ok(claims) } else { Err("the token has expired") }
+        if unix_time < claims.expires_at { Ok(claims) } else { Err("the token has expired".into()) }
     }
 
-    fn decode_token(&self, token: &str) -> Result<Claims, &'static str> {
+    fn decode_token(&self, token: &str, unix_time: u64) -> Result<Claims, String> {
         let header = jsonwebtoken::decode_header(token).map_err(|_| "the token is not a JWT")?;
         let key = (self.keys.keys.iter().find(|key| Some(&key.id) == header.kid.as_ref()))
             .ok_or("the token's key id is not in the key file")?;
         let mut validation = Validation::new(Algorithm::HS256);
-        // `verify_token` checks the expiry on every use, also of a cached token.
+        // `Payload` checks the claims, and `verify_token` the expiry, also of a cached token.
+        validation.required_spec_claims.clear();
         validation.validate_exp = false;
-        validation.validate_nbf = true;
-        DecodingKey::from_secret(&key.decode_secret())
-            .and_then(|key| jsonwebtoken::decode(token, &key, &validation))
-            .map(|token| token.claims)
-            .map_err(|_| "the token's signature or claims are invalid")
+        validation.validate_aud = false;
+        let token = DecodingKey::from_secret(&key.decode_secret())
+            .and_then(|key| jsonwebtoken::decode::<Payload>(token, &key, &validation))
+            .map_err(|error| format!("the token's signature or claims are invalid: {error}"))?;
+        token.claims.into_claims(key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE), unix_time)
     }
 }
 
@@ -217,7 +222,7 @@ mod tests {
         let claims = create_claims(TenantSelection::Prefix("lab-".into()));
         let token = key.sign_token(&claims);
         assert_eq!(*verifier.verify_token(&token, 99).unwrap(), claims);
-        assert_eq!(verifier.verify_token(&token, 100), Err("the token has expired"));
+        assert_eq!(verifier.verify_token(&token, 100), Err("the token has expired".into()));
         for id in ["a", "b"] {
             let foreign_token = Key::generate(id.into()).sign_token(&claims);
             assert!(verifier.verify_token(&foreign_token, 0).is_err());
@@ -225,6 +230,80 @@ mod tests {
         let header = URL_SAFE_NO_PAD.encode_to_string(r#"{"alg":"none","kid":"a"}"#);
         let unsigned_token = format!("{header}.{}.", token.split('.').nth(1).unwrap());
         assert!(verifier.verify_token(&unsigned_token, 0).is_err());
+    }
+
+    /// Verifies a token with the scope `read` and the JSON object members `members`.
+    fn verify_members(members: &str, unix_time: u64) -> Result<Arc<Claims>, String> {
+        let key = Key::generate("a".into());
+        let payload = format!(r#"{{"scopes": ["read"], {members}}}"#);
+        let token = key.sign_token(&serde_json::value::RawValue::from_string(payload).unwrap());
+        TokenVerifier::new(KeySet { keys: vec![key] }).verify_token(&token, unix_time)
+    }
+
+    #[test]
+    fn ambiguous_or_overbroad_claims_are_rejected_with_their_cause() {
+        let cases = [
+            (r#""exp": 100, "tenant_prefix": "", "tenants": ["lab-a"]"#, "exactly one"),
+            (r#""exp": 100, "tenants": ["lab-a"], "tenant_prefix": """#, "exactly one"),
+            (r#""exp": 100, "tenant_prefix": "", "tenants": []"#, "exactly one"),
+            (r#""exp": 100, "tenant_prefix": "", "tenants": null"#, "null"),
+            (r#""exp": 100, "tenant_prefix": null"#, "exactly one"),
+            (r#""exp": 100"#, "exactly one"),
+            (r#""exp": 100, "tenant_prefix": "", "tenant_prefix": "lab-""#, "duplicate"),
+            (r#""exp": 100, "tenant_prefix": "", "scopes": ["admin"]"#, "duplicate"),
+            (r#""exp": 100, "tenant_prefix": "lab-*""#, "tenant_prefix"),
+            (r#""tenants": ["a"]"#, "exp"),
+            (r#""exp": 1830000000000, "tenants": ["a"]"#, "milliseconds"),
+            (r#""exp": -1, "tenants": ["a"]"#, "expired"),
+            (r#""exp": 100, "nbf": 61, "tenants": ["a"]"#, "nbf"),
+            (r#""exp": 100, "aud": "billing", "tenants": ["a"]"#, "aud"),
+            (r#""exp": 100, "aud": [], "tenants": ["a"]"#, "aud"),
+        ];
+        for (members, cause) in cases {
+            let result = verify_members(members, 0);
+            assert!(
+                result.as_ref().is_err_and(|error| error.contains(cause)),
+                "{members}: {result:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn standard_claims_are_accepted() {
+        let expected = create_claims(TenantSelection::Prefix("lab-".into()));
+        for members in [
+            r#""exp": 100.75, "iat": 0.5, "nbf": 59.5"#,
+            r#""exp": 1e2, "aud": "lantern""#,
+            r#""exp": 100, "aud": ["billing", "lantern"]"#,
+            r#""exp": 100, "iss": "https://example.org", "sub": "7", "jti": "x", "custom": {}"#,
+        ] {
+            let members = format!(r#""tenant_prefix": "lab-", {members}"#);
+            assert_eq!(verify_members(&members, 0).as_deref(), Ok(&expected), "{members}");
+            assert!(verify_members(&members, 101).is_err());
+        }
+    }
+
+    #[test]
+    fn claims_that_version_0_1_issued_are_accepted() {
+        for members in [
+            r#""exp":1830000000,"tenants":["a","b"]"#,
+            r#""exp":1830000000,"tenant_prefix":"a""#,
+            r#""exp":18446744073709551615,"tenant_prefix":"""#,
+        ] {
+            let claims = verify_members(members, 1_800_000_000).unwrap();
+            assert!(claims.authorize(Scope::Read, Some(&TenantName::new("a").unwrap())).is_ok());
+        }
+    }
+
+    #[test]
+    fn audience_of_a_key_replaces_the_default() {
+        let key = Key { audience: Some("search".into()), ..Key::generate("a".into()) };
+        let verifier = TokenVerifier::new(KeySet { keys: vec![key.clone()] });
+        for (audience, is_valid) in [("search", true), ("lantern", false)] {
+            let claims =
+                serde_json::json!({"exp": 9, "scopes": [], "tenants": [], "aud": audience});
+            assert_eq!(verifier.verify_token(&key.sign_token(&claims), 0).is_ok(), is_valid);
+        }
     }
 
     #[test]
