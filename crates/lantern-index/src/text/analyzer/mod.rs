@@ -4,6 +4,7 @@
 //! Text is split before it is normalized, so every span is a range of the original text.
 
 mod ascii;
+mod characters;
 mod normalization;
 mod terms;
 #[cfg(test)]
@@ -114,19 +115,15 @@ impl Analyzer {
     /// Analyzes the value of a text field.
     pub fn analyze(self, text: &str) -> AnalyzedText {
         let mut occurrences = Vec::with_capacity(text.len() / 5);
-        let mut fragments = Vec::new();
-        let mut length = 0;
+        let (mut length, mut position_bits) = (0, 0);
         self.visit_tokens(text, |token| {
             length += u32::from(token.kind.counts_toward_length());
-            if token.position < LEADING_FRAGMENT_OFFSET {
-                &mut occurrences
-            } else {
-                &mut fragments
-            }
-            .push((token.term, token.position));
+            position_bits |= token.position;
+            occurrences.push((token.term, token.position));
         });
-        fragments.sort_by_key(|&(_, position)| position);
-        occurrences.append(&mut fragments);
+        if position_bits >= LEADING_FRAGMENT_OFFSET {
+            occurrences.sort_by_key(|&(_, position)| position);
+        }
         AnalyzedText::from_occurrences(occurrences, length)
     }
 

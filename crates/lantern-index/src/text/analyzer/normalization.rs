@@ -5,9 +5,8 @@ use std::borrow::Cow;
 use frostem::Algorithm;
 use icu_casemap::CaseMapper;
 use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_combining_mark;
 
-use super::words::{is_word_content, normalize_suffix_symbol};
+use super::characters::{get_simple_letter, is_accent, is_word_content, normalize_suffix_symbol};
 use super::{Analyzer, AnalyzerVersion};
 
 impl Analyzer {
@@ -17,24 +16,30 @@ impl Analyzer {
         if self.version == AnalyzerVersion::V1 {
             return span.nfkc().collect::<String>().to_lowercase();
         }
-        let filter_character =
-            |c| if is_word_content(c) { Some(c) } else { normalize_suffix_symbol(c) };
-        let mut word: String = span.chars().filter_map(filter_character).nfkc().collect();
-        let folded = if self.has_dotless_i() {
-            CaseMapper::new().fold_turkic_string(&word)
-        } else if word.is_ascii() {
-            word.make_ascii_lowercase();
-            return word;
-        } else {
-            CaseMapper::new().fold_string(&word)
-        };
-        if let Cow::Owned(folded) = folded {
-            word = folded.nfkc().collect();
+        let fold_letter = |c| get_simple_letter(c).filter(|_| c != 'I' || !self.has_dotless_i());
+        let mut word = String::with_capacity(span.len());
+        if span
+            .chars()
+            .try_for_each(|c| fold_letter(c).map(|letter| word.push(letter.folded)))
+            .is_none()
+        {
+            word = self.fold_word(span);
         }
         match self.algorithm {
             // Legacy Romanian encodings have a cedilla in place of the comma below.
             Some(Algorithm::Romanian) => word.replace('ş', "ș").replace('ţ', "ț"),
             _ => word,
+        }
+    }
+
+    /// Applies NFKC and case folding to the content of `span`.
+    pub(super) fn fold_word(self, span: &str) -> String {
+        let filter_character =
+            |c| if is_word_content(c) { Some(c) } else { normalize_suffix_symbol(c) };
+        let word: String = span.chars().filter_map(filter_character).nfkc().collect();
+        match self.has_dotless_i() {
+            true => CaseMapper::new().fold_turkic_string(&word).nfkc().collect(),
+            false => CaseMapper::new().fold_string(&word).nfkc().collect(),
         }
     }
 
@@ -67,7 +72,9 @@ impl Analyzer {
                 'ı' => output.push('i'),
                 'ł' => output.push('l'),
                 'ø' => output.push('o'),
-                _ if character.nfd().any(is_accent) => {
+                _ if get_simple_letter(character).is_none_or(|letter| letter.has_accent)
+                    && character.nfd().any(is_accent) =>
+                {
                     output.extend(character.nfd().filter(|&c| !is_accent(c)))
                 }
                 _ => output.push(character),
@@ -93,11 +100,4 @@ fn get_distinct_letters(algorithm: Algorithm) -> &'static str {
         Algorithm::Turkish => "çğıöşü",
         _ => "",
     }
-}
-
-/// Whether `character` is a mark that writers may omit: a Latin, Greek or Cyrillic diacritic, or a
-/// Hebrew or Arabic vowel sign. The marks of Indic and Southeast Asian scripts are not optional.
-fn is_accent(character: char) -> bool {
-    matches!(u32::from(character), 0x300..=0x36f | 0x591..=0x6ed | 0x1dc0..=0x1dff | 0xfe20..=0xfe2f)
-        && is_combining_mark(character)
 }

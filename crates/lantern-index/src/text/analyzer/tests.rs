@@ -232,6 +232,15 @@ fn token_text_has_the_surface_form_and_the_stem() {
 
 proptest! {
     #[test]
+    fn letter_table_equals_full_normalization(
+        word in "[a-zA-ZÀ-ſ]{0,3}[\0-\u{2100}]{0,3}",
+        language in prop::sample::select(&[English, Turkish]),
+    ) {
+        let analyzer = Analyzer::new(language, V2);
+        prop_assert_eq!(analyzer.normalize_word(&word), analyzer.fold_word(&word));
+    }
+
+    #[test]
     fn words_equal_a_plain_split(
         text in "([a-zA-Z0-9яЖ]{0,20}[ -\"$-*,./:-@\\[-`{-~—]){0,8}([a-z]{1,3}[ -]){0,70}[a-z]{0,17}",
         version in prop::sample::select(&[V1, V2]),

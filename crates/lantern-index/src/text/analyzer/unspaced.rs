@@ -7,8 +7,8 @@ use icu_segmenter::{WordSegmenter, WordSegmenterBorrowed};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
+use super::characters::{ZERO_WIDTH_SPACE, is_ignorable, is_kangxi_radical, is_line_break};
 use super::tokenizer::{TextRole, Tokenizer};
-use super::words::{ZERO_WIDTH_SPACE, is_ignorable, is_kangxi_radical, is_line_break};
 use super::{Analyzer, AnalyzerVersion, Token, TokenKind};
 
 /// The segmenter gets this much at once, which bounds the memory for offsets and boundaries.

@@ -2,17 +2,14 @@
 
 use std::ops::Range;
 
-use icu_properties::CodePointSetData;
-use icu_properties::props::DefaultIgnorableCodePoint;
 use unicode_normalization::char::is_combining_mark;
 
+use super::characters::{
+    SOFT_HYPHEN, is_ambiguous_separator, is_ignorable, is_line_break, is_superscript,
+    is_word_content, normalize_suffix_symbol,
+};
 use super::tokenizer::{TextRole, Tokenizer};
 use super::{Analyzer, LEADING_FRAGMENT_OFFSET, TRAILING_FRAGMENT_OFFSET, Term, Token, TokenKind};
-
-pub(super) const ZERO_WIDTH_SPACE: char = '\u{200b}';
-const SOFT_HYPHEN: char = '\u{ad}';
-/// Stretches an Arabic word to justify a line.
-const TATWEEL: char = '\u{640}';
 
 impl Analyzer {
     pub(super) fn is_word_start(self, character: char) -> bool {
@@ -119,7 +116,8 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
 /// Whether an ASCII word may extend past the ASCII separator at `bytes[end]`.
 #[inline]
 pub(super) fn may_continue_word(bytes: &[u8], end: usize) -> bool {
-    matches!(bytes.get(end), Some(b'-' | b'+' | b'#' | 2))
+    const SEPARATOR_BITS: u64 = 1 << b'-' | 1 << b'+' | 1 << b'#' | 1 << 2;
+    bytes.get(end).is_some_and(|&byte| SEPARATOR_BITS.unbounded_shr(byte.into()) & 1 == 1)
         && !(bytes[end] == b'-' && bytes.get(end + 1).is_some_and(u8::is_ascii_alphanumeric))
 }
 
@@ -138,53 +136,4 @@ fn get_suffix_length(word: &str, rest: &str) -> usize {
         && word.ends_with(char::is_alphabetic)
         && !remainder.starts_with(|c: char| c.is_ascii_alphabetic());
     if is_name { rest.len() - remainder.len() } else { 0 }
-}
-
-pub(super) fn normalize_suffix_symbol(character: char) -> Option<char> {
-    match character {
-        '+' | '＋' => Some('+'),
-        '#' | '＃' | '♯' => Some('#'),
-        _ => None,
-    }
-}
-
-/// Whether `character` is a letter, digit, mark or Kangxi radical that normalization keeps.
-pub(super) fn is_word_content(character: char) -> bool {
-    if character.is_ascii() {
-        return character.is_ascii_alphanumeric();
-    }
-    (character.is_alphanumeric() || is_combining_mark(character) || is_kangxi_radical(character))
-        && !is_ignorable(character)
-        && !is_ambiguous_separator(character)
-        // This apostrophe is a letter in Unicode, but separates words like the other apostrophes.
-        && character != '\u{2bc}'
-}
-
-/// PDF fonts often map a Han character to the radical with the same glyph. NFKC maps it back.
-pub(super) fn is_kangxi_radical(character: char) -> bool {
-    matches!(character, '\u{2f00}'..='\u{2fd5}')
-}
-
-/// Whether `character` neither separates nor changes a word, such as a soft hyphen or a joiner.
-pub(super) fn is_ignorable(character: char) -> bool {
-    !character.is_ascii()
-        && character != ZERO_WIDTH_SPACE
-        && (character == TATWEEL
-            || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character))
-}
-
-/// Whether `character` occurs both inside and between words: a zero-width space, a placeholder for
-/// a removed hyphen, an okina, or a spacing accent, as in the `Schr¨odinger` of a PDF from TeX.
-fn is_ambiguous_separator(character: char) -> bool {
-    matches!(character, ZERO_WIDTH_SPACE | '\u{2}' | '\u{fffe}' | '\u{2bb}')
-        || matches!(character, '¨' | '¯' | '´' | '¸' | 'ˆ' | 'ˇ' | '˘'..='˝')
-}
-
-/// A superscript digit is a part of `m²`, but a footnote number in `result²`.
-fn is_superscript(character: char) -> bool {
-    matches!(character, '¹' | '²' | '³' | '⁰' | '⁴'..='⁹')
-}
-
-pub(super) fn is_line_break(character: char) -> bool {
-    matches!(character, '\n'..='\r' | '\u{85}' | '\u{2028}' | '\u{2029}')
 }
