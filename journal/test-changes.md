@@ -98,3 +98,10 @@ during one is seen before the copy resumes.
 | A socket that the node closes after the lookup stays in the set | Its connection stays blocked if the rules change again, where it used to be released. That is stricter |
 | `/proc/net/tcp` is not read atomically, and one read now serves many connections | A skipped row leaves its connection unblocked, as before, but a second partition of that process can reuse the same set |
 | Lookups no longer block the runtime's threads | Connections between the other nodes wait only for their own lookup. The old stall was not part of the specified fault, but times from before and after the change are not comparable, and the difference is no gain of the product |
+
+## The SDKs' lookup before a first commit
+
+A client now asks for the incarnation before its first commit, so the scripted servers of the three SDKs' retry tests answer that
+request. Their scripts and assertions are unchanged. Python's `test_timeout_is_unknown` used a socket that answers nothing, where the
+commit is now never sent. It now uses a server that answers the lookup and not the commit, with the same timeout and assertion. The
+silent socket is `test_timeout_of_the_lookup_is_refused`.
