@@ -1,6 +1,5 @@
 //! The ranking of a whole search: that of its only side, or the fusion of both.
 
-use futures::FutureExt;
 use futures::future::{OptionFuture, join, try_join};
 use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, SearchQuery};
 use lantern_snapshot::Snapshot;
@@ -81,11 +80,12 @@ impl<'a> SearchRanking<'a> {
         let rank_text = async {
             text_side.extend_to_depth(execution, allowed, depth, hit_use).await?;
             // The likely results are downloaded in the same round trip as the vectors to rerank.
+            // Without a disk tier, the cache keeps only the blocks that a reader waits for.
             let hits = estimated_hits.wait().await;
             if !hits.is_empty() {
                 let sides = create_sides(convert_hits(hits), text_side);
                 let rows = find_contenders(&sides, depth + EXTRA_PREFETCHED_ROW_COUNT);
-                prefetch_rows(execution.snapshot, &rows, vector_field.as_slice()).now_or_never();
+                prefetch_rows(execution.snapshot, &rows, vector_field.as_slice()).await;
             }
             Ok(())
         };

@@ -140,7 +140,8 @@ async fn find_candidates(
 }
 
 /// Replaces estimates with exact keys until no estimate can reach the nearest `limit`. The second
-/// round, against the exact last key, rarely has any work.
+/// round, against the exact last key, rarely has any work. It would hardly move a fused rank, so a
+/// fused search saves its round trip.
 async fn rerank_candidates(
     search: &VectorSearch<'_>,
     candidates: &mut [Candidate],
@@ -177,5 +178,8 @@ async fn rerank_candidates(
             (candidate.key, candidate.deviation, candidate.is_exact) = (key, 0.0, true);
         }
         sort_candidates(candidates);
+        if matches!(hit_use, HitUse::Ranks { .. }) {
+            return Ok(());
+        }
     }
 }
