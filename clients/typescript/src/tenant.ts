@@ -3,6 +3,7 @@
 import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
 import { encodeJson } from "./encoding.js";
+import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import type { Call, Router } from "./routing.js";
 import type { PendingRequests, TenantSession } from "./sessions.js";
 import type { Transaction } from "./transaction.js";
@@ -76,6 +77,11 @@ export class Tenant {
     transactionRecords.set(transaction, records.set(this.name, pendingRequests));
     const call = this.#createCall("POST", "/commit", { body: transaction.encode(), requestId: transaction.requestId });
     return this.#changes.sendWithIncarnation(call, transaction.requestId, pendingRequests);
+  }
+
+  /** Upserts any number of rows in parallel commits. Throws `LoadError`. */
+  async load(rows: Records, options: LoadOptions = {}): Promise<LoadProgress> {
+    return runLoad(this, rows, options);
   }
 
   /** Decides `requestId`: unless it has committed, it is aborted and can never commit. */

@@ -21,8 +21,14 @@ export function generateRequestId(): string {
 export class Transaction {
   readonly #preconditions: string[] = [];
   readonly #operations: Buffer[] = [];
+  #byteCount = 0;
 
   constructor(readonly requestId: string = generateRequestId()) {}
+
+  /** The encoded size of the operations. */
+  get byteCount(): number {
+    return this.#byteCount;
+  }
 
   /** Requires that the row `id` has `version`, or is absent for `null`. */
   requireVersion(id: string, version: number | null): this {
@@ -78,7 +84,9 @@ export class Transaction {
   }
 
   #addOperation(operation: object): this {
-    this.#operations.push(Buffer.from((this.#operations.length > 0 ? "," : "") + encodeJson(operation)));
+    const encoded = Buffer.from((this.#operations.length > 0 ? "," : "") + encodeJson(operation));
+    this.#operations.push(encoded);
+    this.#byteCount += encoded.length;
     return this;
   }
 }

@@ -7,6 +7,7 @@ position that it has seen for each tenant and sends it as `min_position`, so rea
 from ._asynchronous import AsyncClient, AsyncTenant
 from ._blocking import Client, Tenant
 from ._encoding import decode_vector, encode_vector
+from ._loading import LoadError, LoadProgress
 from ._transaction import Transaction, generate_request_id
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
@@ -16,6 +17,8 @@ __all__ = [
     "AsyncTenant",
     "Client",
     "LanternError",
+    "LoadError",
+    "LoadProgress",
     "RefusedError",
     "Tenant",
     "Transaction",

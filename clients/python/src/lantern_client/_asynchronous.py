@@ -5,7 +5,9 @@ from collections.abc import AsyncIterator
 from typing import Self, TypeVar, Unpack
 
 from ._calls import AsyncInterface, BaseClient, BaseTenant
+from ._loading import LoadOptions, LoadProgress, run_async_load
 from ._routing import AttemptError, Call, RetryState, TransportError
+from ._tables import Records
 from .errors import LanternError
 from .types import EdgesQuery, QueryOptions, QueryResult, ScanQuery
 
@@ -27,6 +29,10 @@ class AsyncTenant(BaseTenant, AsyncInterface):
             if not cursor:
                 return
             query["cursor"] = cursor
+
+    async def load(self, rows: Records, **options: Unpack[LoadOptions]) -> LoadProgress:
+        """Upserts any number of mappings, or a pandas or Arrow table, in parallel commits. Raises `LoadError`."""
+        return await run_async_load(self, rows, options)
 
 
 class AsyncClient(BaseClient, AsyncInterface):

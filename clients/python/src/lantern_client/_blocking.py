@@ -6,7 +6,9 @@ from typing import Self, TypeVar, Unpack
 
 from ._calls import BaseClient, BaseTenant, BlockingInterface
 from ._connections import ConnectionPool
+from ._loading import LoadOptions, LoadProgress, run_blocking_load
 from ._routing import AttemptError, Call, RetryState, TransportError
+from ._tables import Records
 from .errors import LanternError
 from .types import EdgesQuery, QueryOptions, QueryResult, ScanQuery
 
@@ -26,6 +28,10 @@ class Tenant(BaseTenant, BlockingInterface):
             if not cursor:
                 return
             query["cursor"] = cursor
+
+    def load(self, rows: Records, **options: Unpack[LoadOptions]) -> LoadProgress:
+        """Upserts any number of mappings, or a pandas or Arrow table, in parallel commits. Raises `LoadError`."""
+        return run_blocking_load(self, rows, options)
 
 
 class Client(BaseClient, BlockingInterface):

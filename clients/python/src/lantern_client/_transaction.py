@@ -33,6 +33,11 @@ class Transaction:
         # By tenant name, where its first commit is recorded, so that other clients find that too.
         self._pending_requests: dict[str, PendingRequests] = {}
 
+    @property
+    def byte_count(self) -> int:
+        """The encoded size of the operations."""
+        return len(self._operations)
+
     def require_version(self, id: str, version: int | None) -> Self:
         """Requires that the row `id` has `version`, or is absent for `None`."""
         self._preconditions.append(encode_json({"id": id, "version": version}))

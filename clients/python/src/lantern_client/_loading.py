@@ -1,0 +1,183 @@
+"""The bulk loader: groups records into transactions, and commits several at a time."""
+
+import array
+import asyncio
+import dataclasses
+import uuid
+from collections import deque
+from collections.abc import Callable, Collection, Generator, Hashable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
+
+import numpy as np
+
+from ._tables import Records, iterate_records
+from ._transaction import Transaction
+from .errors import LanternError
+
+if TYPE_CHECKING:
+    from ._asynchronous import AsyncTenant
+    from ._blocking import Tenant
+
+PendingCommit = TypeVar("PendingCommit")
+
+# A commit waits about 0.1 s for the bucket, so eight of this size in flight carry about 160 MB/s.
+BATCH_BYTES = 2 << 20
+DEFAULT_CONCURRENCY = 8
+MAX_OPERATION_COUNT = 10_000
+
+
+@dataclasses.dataclass(frozen=True)
+class LoadProgress:
+    """The number of leading rows, and of leading edges, that are all saved."""
+
+    row_count: int = 0
+    edge_count: int = 0
+
+
+class LoadError(Exception):
+    """A load has stopped at the error in `__cause__`. Some records after those in `progress` may be saved too."""
+
+    def __init__(self, message: str, progress: LoadProgress) -> None:
+        super().__init__(message, progress)
+        self.progress = progress
+
+    def __str__(self) -> str:
+        return (
+            f"{self.args[0]}; the first {self.progress.row_count} rows and {self.progress.edge_count} edges are saved"
+        )
+
+
+class LoadOptions(TypedDict, total=False):
+    edges: Records
+    id_field: str
+    concurrency: int
+    on_progress: Callable[[LoadProgress], object]
+
+
+@dataclasses.dataclass
+class Batch:
+    transaction: Transaction = dataclasses.field(default_factory=Transaction)
+    keys: set[Hashable] = dataclasses.field(default_factory=set)
+    row_count: int = 0
+    edge_count: int = 0
+
+
+def _pop_id(fields: dict[str, Any], name: str) -> str:
+    value = fields.pop(name, None)
+    if isinstance(value, bool) or not isinstance(value, str | int | np.integer | uuid.UUID):
+        raise ValueError(f"{name!r} must be a string, an integer or a UUID, but is {value!r}")
+    return str(value)
+
+
+class Load:
+    """The part of a load that does not depend on how it waits."""
+
+    def __init__(self, rows: Records, vector_fields: Collection[str], options: LoadOptions) -> None:
+        if unknown_names := options.keys() - LoadOptions.__optional_keys__:
+            raise TypeError(f"load() got unexpected keyword arguments: {sorted(unknown_names)}")
+        self.concurrency = options.get("concurrency", DEFAULT_CONCURRENCY)
+        if self.concurrency < 1:
+            raise ValueError(f"concurrency is {self.concurrency}; it must be at least 1")
+        self.progress = LoadProgress()
+        self._rows, self._vector_fields, self._options = rows, vector_fields, options
+
+    def schedule_commits(self, start_commit: Callable[[Transaction], PendingCommit]) -> Iterator[PendingCommit]:
+        """Yields each commit when the caller must wait for it. Batches that share a key never overlap in time."""
+        window: deque[tuple[Batch, PendingCommit]] = deque()
+
+        def finish_oldest() -> Generator[PendingCommit, None, None]:
+            batch, commit = window.popleft()
+            yield commit
+            row_count, edge_count = self.progress.row_count, self.progress.edge_count
+            self.progress = LoadProgress(row_count + batch.row_count, edge_count + batch.edge_count)
+            if on_progress := self._options.get("on_progress"):
+                on_progress(self.progress)
+
+        for batch in self._iterate_batches():
+            while len(window) >= self.concurrency or any(not batch.keys.isdisjoint(sent.keys) for sent, _ in window):
+                yield from finish_oldest()
+            window.append((batch, start_commit(batch.transaction)))
+        while window:
+            yield from finish_oldest()
+
+    def _iterate_batches(self) -> Iterator[Batch]:
+        batch = Batch()
+        for kind, records, add_record in [
+            ("row", iterate_records(self._rows, self._vector_fields), self._add_row),
+            ("edge", iterate_records(self._options.get("edges", ()), ()), self._add_edge),
+        ]:
+            for index, record in enumerate(records):
+                try:
+                    add_record(batch, record)
+                except (TypeError, ValueError) as error:
+                    raise ValueError(f"the {kind} at index {index} is invalid: {error}") from error
+                operation_count = batch.row_count + batch.edge_count
+                if batch.transaction.byte_count >= BATCH_BYTES or operation_count == MAX_OPERATION_COUNT:
+                    yield batch
+                    batch = Batch()
+        if batch.keys:
+            yield batch
+
+    def _add_row(self, batch: Batch, record: Mapping[str, Any]) -> None:
+        fields = {**record}
+        row_id = _pop_id(fields, self._options.get("id_field", "id"))
+        for name in self._vector_fields:
+            if isinstance(fields.get(name), list):
+                fields[name] = np.frombuffer(array.array("f", fields[name]), dtype=np.float32)
+        batch.transaction.upsert(row_id, fields)
+        batch.keys.add(row_id)
+        batch.row_count += 1
+
+    def _add_edge(self, batch: Batch, record: Mapping[str, Any]) -> None:
+        fields = {**record}
+        key = _pop_id(fields, "source"), _pop_id(fields, "label"), _pop_id(fields, "target")
+        batch.transaction.upsert_edge(*key, fields)
+        batch.keys.add(key)
+        batch.edge_count += 1
+
+
+def _ignore_forbidden(error: LanternError) -> dict[str, Any]:
+    """A token without the `read` scope cannot learn the vector fields, so its vectors are sent as lists."""
+    if error.code != "forbidden":
+        raise error
+    return {}
+
+
+def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> LoadProgress:
+    try:
+        vector_fields = tenant.describe()["schema"].get("vectors", {})
+    except LanternError as error:
+        vector_fields = _ignore_forbidden(error)
+    load = Load(rows, vector_fields, options)
+    with ThreadPoolExecutor(load.concurrency) as executor:
+        try:
+            for commit in load.schedule_commits(lambda transaction: executor.submit(tenant.commit, transaction)):
+                commit.result()
+        except Exception as error:
+            raise LoadError(str(error), load.progress) from error
+    return load.progress
+
+
+async def run_async_load(tenant: "AsyncTenant", rows: Records, options: LoadOptions) -> LoadProgress:
+    try:
+        vector_fields = (await tenant.describe())["schema"].get("vectors", {})
+    except LanternError as error:
+        vector_fields = _ignore_forbidden(error)
+    load = Load(rows, vector_fields, options)
+    tasks: deque[asyncio.Task[Any]] = deque(maxlen=load.concurrency)
+
+    def start_commit(transaction: Transaction) -> asyncio.Task[Any]:
+        tasks.append(asyncio.create_task(tenant.commit(transaction)))
+        return tasks[-1]
+
+    try:
+        for commit in load.schedule_commits(start_commit):
+            await commit
+    except Exception as error:
+        await asyncio.gather(*tasks, return_exceptions=True)
+        raise LoadError(str(error), load.progress) from error
+    finally:
+        for task in tasks:
+            task.cancel()
+    return load.progress

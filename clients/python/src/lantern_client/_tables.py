@@ -1,0 +1,76 @@
+"""Reads pandas and Arrow tables as rows. Neither library is imported unless the caller passes one of its tables."""
+
+import importlib
+import sys
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Any, Protocol
+
+import numpy as np
+
+# Bounds the Python objects that exist at once, however large the table's own batches are.
+SLICE_ROW_COUNT = 1024
+
+
+class ArrowStream(Protocol):
+    """A table or reader of pyarrow, pandas, Polars or DuckDB."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+Records = Iterable[Mapping[str, Any]] | ArrowStream
+
+
+def iterate_records(source: Any, vector_fields: Collection[str]) -> Iterator[Mapping[str, Any]]:
+    """Yields each record of `source`. A table's missing cells are left out."""
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(source, pandas.DataFrame):
+        return _iterate_data_frame(pandas, source, vector_fields)
+    if hasattr(source, "__arrow_c_stream__"):
+        return _iterate_arrow_stream(source, vector_fields)
+    return iter(source)
+
+
+def _check_column_names(names: list[str]) -> list[str]:
+    if len(set(names)) < len(names):
+        raise ValueError(f"the table has duplicate column names: {names}")
+    return names
+
+
+def _iterate_data_frame(pandas: Any, frame: Any, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
+    if index_names := [name for name in frame.index.names if name is not None and name not in frame.columns]:
+        frame = frame.reset_index(index_names)
+    names = _check_column_names([str(name) for name in frame.columns])
+    for cells in frame.itertuples(index=False, name=None):
+        yield {
+            name: cell if name in vector_fields else _convert_arrays(cell)
+            for name, cell in zip(names, cells, strict=True)
+            if not (pandas.api.types.is_scalar(cell) and pandas.isna(cell))
+        }
+
+
+def _convert_arrays(cell: object) -> object:
+    """pandas reads each list of a Parquet file as an array, which would be sent as a base64 vector."""
+    if isinstance(cell, np.ndarray) and cell.dtype.kind == "f":
+        return cell.tolist()
+    if isinstance(cell, np.ndarray | list | tuple):
+        return [_convert_arrays(element) for element in cell]
+    if isinstance(cell, dict):
+        return {key: _convert_arrays(value) for key, value in cell.items()}
+    return cell
+
+
+def _iterate_arrow_stream(stream: ArrowStream, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
+    reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
+    names = _check_column_names(reader.schema.names)
+    for batch in reader:
+        for offset in range(0, len(batch), SLICE_ROW_COUNT):
+            rows = batch.slice(offset, SLICE_ROW_COUNT)
+            columns = [_read_arrow_column(rows[name], name in vector_fields) for name in names]
+            for cells in zip(*columns, strict=True):
+                yield {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
+
+
+def _read_arrow_column(column: Any, is_vector_field: bool) -> Any:
+    if is_vector_field and hasattr(column, "value_lengths"):
+        return [cell.values.to_numpy(zero_copy_only=False) if cell.is_valid else None for cell in column]
+    return column.to_pylist(maps_as_pydicts="strict")

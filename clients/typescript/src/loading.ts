@@ -1,0 +1,145 @@
+/** The bulk loader: groups records into transactions, and commits several at a time. */
+
+import { setImmediate } from "node:timers/promises";
+
+import { LanternError } from "./errors.js";
+import type { Tenant } from "./tenant.js";
+import { Transaction } from "./transaction.js";
+import type { Fields } from "./types.js";
+
+/** A commit waits about 0.1 s for the bucket, so eight of this size in flight carry about 160 MB/s. */
+const BATCH_BYTES = 2 << 20;
+const DEFAULT_CONCURRENCY = 8;
+const MAX_OPERATION_COUNT = 10_000;
+
+export type Records = Iterable<Fields> | AsyncIterable<Fields>;
+
+/** The number of leading rows, and of leading edges, that are all saved. */
+export interface LoadProgress {
+  readonly rowCount: number;
+  readonly edgeCount: number;
+}
+
+export interface LoadOptions {
+  /** Records with `source`, `label`, `target` and any fields. */
+  edges?: Records;
+  /** The key of a row's id; `id` by default. */
+  idField?: string;
+  concurrency?: number;
+  onProgress?: (progress: LoadProgress) => void;
+}
+
+/** A load has stopped at the error in `cause`. Some records after those in `progress` may be saved too. */
+export class LoadError extends Error {
+  override readonly name = "LoadError";
+
+  constructor(
+    cause: unknown,
+    readonly progress: LoadProgress,
+  ) {
+    super(`${String(cause)}; the first ${progress.rowCount} rows and ${progress.edgeCount} edges are saved`, { cause });
+  }
+}
+
+function formatId(name: string, value: unknown): string {
+  if (typeof value === "string" || typeof value === "bigint" || Number.isSafeInteger(value)) return String(value);
+  throw new TypeError(`"${name}" must be a string or an integer, but is ${String(value)}`);
+}
+
+class Batch {
+  readonly transaction = new Transaction();
+  readonly keys = new Set<string>();
+  rowCount = 0;
+  edgeCount = 0;
+
+  addRow(record: Fields, idField: string, vectorFields: readonly string[]): void {
+    const { [idField]: value, ...fields } = record;
+    const id = formatId(idField, value);
+    for (const name of vectorFields) {
+      const vector = fields[name];
+      if (Array.isArray(vector) && vector.every(Number.isFinite)) fields[name] = new Float32Array(vector);
+    }
+    this.transaction.upsert(id, fields);
+    this.keys.add(id);
+    this.rowCount += 1;
+  }
+
+  addEdge({ source, label, target, ...fields }: Fields): void {
+    const key = [formatId("source", source), formatId("label", label), formatId("target", target)] as const;
+    this.transaction.upsertEdge(...key, fields);
+    this.keys.add(key.join("\0"));
+    this.edgeCount += 1;
+  }
+
+  sharesKey(other: Batch): boolean {
+    for (const key of this.keys) if (other.keys.has(key)) return true;
+    return false;
+  }
+}
+
+/** A token without the `read` scope cannot learn the vector fields, so its arrays are sent as they are. */
+async function listVectorFields(tenant: Tenant): Promise<string[]> {
+  try {
+    return Object.keys((await tenant.describe()).schema.vectors ?? {});
+  } catch (error) {
+    if (error instanceof LanternError && error.code === "forbidden") return [];
+    throw error;
+  }
+}
+
+async function* iterateBatches(
+  rows: Records,
+  vectorFields: readonly string[],
+  { edges = [], idField = "id" }: LoadOptions,
+): AsyncGenerator<Batch> {
+  let batch = new Batch();
+  for (const [kind, records] of Object.entries({ row: rows, edge: edges })) {
+    let index = 0;
+    for await (const record of records) {
+      try {
+        if (kind === "row") batch.addRow(record, idField, vectorFields);
+        else batch.addEdge(record);
+      } catch (cause) {
+        throw new TypeError(`the ${kind} at index ${index} is invalid: ${String(cause)}`, { cause });
+      }
+      index += 1;
+      if (batch.transaction.byteCount >= BATCH_BYTES || batch.rowCount + batch.edgeCount === MAX_OPERATION_COUNT) {
+        yield batch;
+        batch = new Batch();
+      }
+    }
+  }
+  if (batch.keys.size > 0) yield batch;
+}
+
+/** @internal Batches that share a key never overlap in time, so the last record of a key wins. */
+export async function runLoad(tenant: Tenant, rows: Records, options: LoadOptions): Promise<LoadProgress> {
+  const { concurrency = DEFAULT_CONCURRENCY, onProgress } = options;
+  if (!(concurrency >= 1)) throw new RangeError(`concurrency is ${concurrency}; it must be at least 1`);
+  const vectorFields = await listVectorFields(tenant);
+  const window: { batch: Batch; commit: Promise<unknown> }[] = [];
+  let progress: LoadProgress = { rowCount: 0, edgeCount: 0 };
+  const finishOldest = async (): Promise<void> => {
+    for (const { batch, commit } of window.splice(0, 1)) {
+      await commit;
+      progress = { rowCount: progress.rowCount + batch.rowCount, edgeCount: progress.edgeCount + batch.edgeCount };
+      onProgress?.(progress);
+    }
+  };
+  try {
+    for await (const batch of iterateBatches(rows, vectorFields, options)) {
+      while (window.length >= concurrency || window.some((sent) => batch.sharesKey(sent.batch))) await finishOldest();
+      const commit = tenant.commit(batch.transaction);
+      // `finishOldest` reports the failure; until then it must not count as unhandled.
+      commit.catch(() => undefined);
+      window.push({ batch, commit });
+      // Lets the sockets send while a synchronous source is being read.
+      await setImmediate();
+    }
+    while (window.length > 0) await finishOldest();
+    return progress;
+  } catch (error) {
+    await Promise.allSettled(window.map(({ commit }) => commit));
+    throw new LoadError(error, progress);
+  }
+}

@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client, LoadError } from "lantern-client";
+
+import { startCluster, timeoutMs } from "./cluster.js";
+
+const cluster = await startCluster();
+after(() => cluster.stop());
+
+async function createTenant() {
+  const tenant = new Client(cluster.urls, { timeoutMs }).getTenant(randomUUID());
+  await tenant.putSchema({ vectors: { embedding: { dimensions: 2, metric: "dot" } } });
+  return tenant;
+}
+
+const createRows = (length, createRow) => Array.from({ length }, (_, index) => createRow(index));
+
+test("the last record of an id wins although an earlier batch is slow", async () => {
+  const tenant = await createTenant();
+  const commit = tenant.commit.bind(tenant);
+  const delays = [1000];
+  tenant.commit = (transaction) => sleep(delays.pop()).then(() => commit(transaction));
+  await tenant.load(createRows(10_001, (index) => ({ key: index % 10_000, index })), { idField: "key" });
+  const [{ rows }] = (await tenant.query([{ type: "get", ids: ["0"] }])).results;
+  assert.deepEqual(rows[0].fields, { index: 10_000 });
+});
+
+test("an error names its cause and the saved prefix", async () => {
+  for (const [badRow, message] of [[{ id: 1.5 }, /row at index 25000/], [{ id: "x", embedding: [1] }, /embedding/]]) {
+    const tenant = await createTenant();
+    const rows = createRows(25_000, (id) => ({ id }));
+    const error = await tenant.load([...rows, badRow], { concurrency: 1 }).catch((error) => error);
+    assert.ok(error instanceof LoadError && error.progress.rowCount >= 10_000);
+    assert.match(error.message, message);
+    await tenant.load(rows.slice(error.progress.rowCount));
+    assert.equal((await tenant.describe()).row_count, 25_000);
+  }
+});
+
+test("a load survives the death of the owner", async () => {
+  const tenant = await createTenant();
+  const { owner } = await tenant.describe();
+  let reportCount = 0;
+  const progress = await tenant.load(createRows(1000, (id) => ({ id, embedding: [id, 1], text: "x".repeat(10_000) })), {
+    edges: [{ source: 1, label: "cites", target: 2, weight: 0.5 }],
+    concurrency: 2,
+    onProgress: () => reportCount++ || cluster.signalNode(owner, "SIGKILL"),
+  });
+  assert.deepEqual(progress, { rowCount: 1000, edgeCount: 1 });
+  const queries = [{ type: "count" }, { type: "edges" }, { type: "get", ids: ["7"], select: ["embedding"] }];
+  const [{ count }, { edges }, { rows }] = (await tenant.query(queries)).results;
+  assert.deepEqual([count, edges[0].fields, rows[0].fields], [1000, { weight: 0.5 }, { embedding: [7, 1] }]);
+});
