@@ -53,3 +53,15 @@ def test_npm_package_runs_the_typescript_samples(cluster, tmp_path):
     run_command(REPOSITORY / "node_modules/.bin/tsc", *flags, "samples.ts", cwd=tmp_path)
     output = run_command("node", "samples.js", cwd=tmp_path, LANTERN_URL=",".join(cluster.urls))
     assert output.splitlines() == expected_lines
+
+
+def test_both_packages_install_from_a_git_url(tmp_path):
+    url = f"git+{REPOSITORY.as_uri()}"
+    install = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--no-build-isolation", "--target=."]
+    run_command(*install, f"lantern-client @ {url}#subdirectory=clients/python", cwd=tmp_path)
+    assert (tmp_path / "lantern_client/py.typed").exists()
+    (tmp_path / "package.json").write_text(json.dumps({"type": "module"}))
+    run_command("npm", "install", "--no-audit", "--no-fund", url, cwd=tmp_path)
+    (tmp_path / "main.js").write_text('import { Client } from "lantern-client"; console.log(Client.name);')
+    assert run_command("node", "main.js", cwd=tmp_path) == "Client\n"
+    assert (tmp_path / "node_modules/lantern-client/clients/typescript/dist/index.d.ts").exists()
