@@ -3,9 +3,30 @@ groups:
   - name: lantern
     rules:
       - alert: LanternInternalErrors
-        expr: increase(lantern_http_requests_total{status="500"}[5m]) > 0
+        # The second term finds errors that precede a node's first scrape.
+        expr: >
+          increase(lantern_http_requests_total{status="500"}[5m]) > 0
+            or (lantern_http_requests_total{status="500"} > 0
+              unless last_over_time(lantern_http_requests_total{status="500"}[1h] offset 5m))
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} answered with corruption or internal" }
+      - alert: LanternRequestsFailing
+        expr: >
+          sum by (job) (rate(lantern_http_requests_total{route=~"commit|query", status=~"503|504"}[2m]))
+            > 0.05 * sum by (job) (rate(lantern_http_requests_total{route=~"commit|query"}[2m]))
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "More than 5% of commits and queries are unavailable or time out" }
+      - alert: LanternScrapeFailing
+        expr: up == 0 and on (job) last_over_time(lantern_members[7d])
+        for: 3m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is down or refuses the scrape token" }
+      - alert: LanternMetricsAbsent
+        expr: absent(lantern_members)
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "No node can be scraped, so no other alert can fire" }
       - alert: LanternTenantsUnavailable
         expr: lantern_unavailable_tenants > 0
         for: 1m

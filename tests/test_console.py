@@ -2,13 +2,13 @@
 
 import os
 import re
-import shutil
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from lantern_client import Client, Transaction
 from local_cluster import TIMEOUT_SECONDS, create_credentials, start_cluster
+from programs import find_program
 
 BROWSER_FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 MARKUP = "<img src=x onerror=\"document.title='injected'\"><b>bold</b>"
@@ -18,8 +18,7 @@ expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
 
 @pytest.fixture(scope="module")
 def browser():
-    executable = os.environ.get("LANTERN_CHROMIUM") or shutil.which("chromium")
-    assert executable, "install chromium, or set LANTERN_CHROMIUM"
+    executable = os.environ.get("LANTERN_CHROMIUM") or find_program("chromium")
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=executable, args=BROWSER_FLAGS)
 

@@ -1,0 +1,82 @@
+# The database, as s3://NAME/PREFIX. Required.
+bucket: ""
+region: us-east-1
+# The URL of another S3-compatible store. Empty selects AWS.
+endpoint: ""
+
+image:
+  # Build the repository's Dockerfile, and push it to your registry.
+  repository: lantern
+  # Empty selects the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+imagePullSecrets: []
+
+replicaCount: 3
+
+# Credentials for the bucket: a workload identity, or else a Secret with static keys.
+serviceAccount:
+  create: true
+  name: ""
+  # For example, eks.amazonaws.com/role-arn: arn:aws:iam::ACCOUNT:role/lantern
+  annotations: {}
+# A Secret with the keys AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+credentialsSecretName: ""
+
+auth:
+  # false gives everyone who reaches a node full access.
+  enabled: true
+  # A Secret with the key keys.json, which `lantern token add-key` writes.
+  secretName: lantern-auth
+
+tls:
+  # A Secret with the keys tls.crt and tls.key. Empty serves plain HTTP.
+  secretName: ""
+  # The key of that Secret with the issuing authority, if the system does not trust it.
+  caKey: ""
+
+cache:
+  # --cache-limit. Keep it about 10% below volumeSize.
+  limit: 90GiB
+  volumeSize: 100Gi
+  # true claims a volume for each node, which stays warm through a restart. false uses the host's disk.
+  persistent: true
+  storageClassName: ""
+
+# --memory-limit. Leave the rest of the container's memory to the page cache.
+memoryLimit: 10GiB
+# --cores. There is no CPU limit, because throttling would stall commits.
+cores: 4
+resources:
+  requests: { cpu: 4, memory: 16Gi }
+  limits: { memory: 16Gi }
+
+shutdownGraceSeconds: 10
+extraArgs: []
+extraEnv: []
+
+service:
+  type: ClusterIP
+  port: 7700
+  annotations: {}
+clusterDomain: cluster.local
+
+podDisruptionBudget:
+  maxUnavailable: 1
+
+metrics:
+  # The next two need the Prometheus Operator.
+  podMonitor: false
+  prometheusRule: false
+  # A ConfigMap for Grafana's dashboard sidecar.
+  dashboard: false
+  # Labels that select those objects.
+  labels: {}
+  # A Secret with the key token: any Lantern token.
+  tokenSecretName: lantern-metrics
+
+podAnnotations: {}
+podLabels: {}
+nodeSelector: {}
+tolerations: []
+affinity: {}

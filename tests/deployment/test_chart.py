@@ -1,0 +1,112 @@
+"""The Dockerfile and the Helm chart. No container engine takes part: pods run as local processes."""
+
+import contextlib
+import json
+import re
+import socket
+import ssl
+import subprocess
+import urllib.request
+
+import pytest
+import yaml
+
+from local_cluster import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, create_credentials
+from programs import run_program
+
+CHART = REPOSITORY / "deploy/helm/lantern"
+MINIMAL_VALUES = {"bucket": "s3://lantern/chart", "auth": {"enabled": False}, "cache": {"persistent": False}}
+FULL_VALUES = {
+    "bucket": "s3://lantern/chart",
+    "tls": {"secretName": "lantern-tls", "caKey": "tls.crt"},
+    "serviceAccount": {"annotations": {"eks.amazonaws.com/role-arn": "arn:aws:iam::1:role/lantern"}},
+    "metrics": {"podMonitor": True, "prometheusRule": True, "dashboard": True, "labels": {"release": "monitoring"}},
+}
+
+
+def render_chart(values):
+    """Returns the objects by kind."""
+    output = run_program("helm", "template", "db", CHART, "--values=-", input=yaml.dump(values))
+    return {document["kind"]: document for document in yaml.safe_load_all(output) if document}
+
+
+@contextlib.contextmanager
+def start_server(arguments, environment):
+    """Runs `lantern`, and yields the URL that it listens on."""
+    with subprocess.Popen([EXECUTABLE, *arguments], env=environment, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            line = process.stdout.readline()
+            assert line, f"lantern {arguments} exited before it listened"
+            yield line.split()[-1]
+        finally:
+            process.kill()
+
+
+def start_pod(pod, name, directory):
+    """Runs the container's arguments with its volumes under `directory` and its DNS name on loopback."""
+    (container,) = pod["containers"]
+    secrets = {volume["name"]: volume["secret"]["secretName"] for volume in pod["volumes"] if "secret" in volume}
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+    hosts = r"0\.0\.0\.0|\$\(POD_NAME\)\.db-lantern-nodes\.default\.svc\.cluster\.local"
+    arguments = re.sub(f"({hosts}):{container['ports'][0]['containerPort']}", address, "\n".join(container["args"]))
+    for mount in container["volumeMounts"]:
+        arguments = arguments.replace(mount["mountPath"], str(directory / secrets.get(mount["name"], name)))
+    environment = {variable["name"]: variable.get("value", name) for variable in container["env"]}
+    environment |= {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret"}
+    return start_server(arguments.splitlines(), environment)
+
+
+def create_certificate(directory):
+    arguments = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=lantern -keyout tls.key"
+    arguments += " -out tls.crt -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    directory.mkdir()
+    run_program("openssl", *arguments.split(), cwd=directory)
+    return ssl.create_default_context(cafile=directory / "tls.crt")
+
+
+def test_dockerfile_and_chart_pass_their_linters():
+    run_program("hadolint", REPOSITORY / "Dockerfile")
+    for values in [MINIMAL_VALUES, FULL_VALUES]:
+        run_program("helm", "lint", "--strict", CHART, "--values=-", input=yaml.dump(values))
+
+
+def test_rendered_objects_refer_to_each_other():
+    objects = render_chart(FULL_VALUES)
+    template = objects["StatefulSet"]["spec"]["template"]
+    for kind in ["StatefulSet", "PodDisruptionBudget", "PodMonitor", "Service"]:
+        selector = objects[kind]["spec"]["selector"]
+        assert selector.get("matchLabels", selector).items() <= template["metadata"]["labels"].items()
+    assert objects["Service"]["metadata"]["name"] == objects["StatefulSet"]["spec"]["serviceName"]
+    assert objects["ServiceAccount"]["metadata"]["name"] == template["spec"]["serviceAccountName"]
+    assert objects["ServiceAccount"]["metadata"]["annotations"] == FULL_VALUES["serviceAccount"]["annotations"]
+    assert objects["PrometheusRule"]["spec"] == yaml.safe_load((REPOSITORY / "deploy/alerts.yml").read_text())
+    assert objects["ConfigMap"]["data"]["lantern.json"] == (REPOSITORY / "deploy/dashboard.json").read_text()
+
+
+@pytest.mark.parametrize("values", [MINIMAL_VALUES, FULL_VALUES], ids=["minimal", "full"])
+def test_nodes_with_the_rendered_arguments_form_a_cluster(values, tmp_path):
+    (tmp_path / "lantern-auth").mkdir()
+    _, token = create_credentials(tmp_path / "lantern-auth")
+    context = create_certificate(tmp_path / "lantern-tls")
+
+    def call_route(method, url, body=None):
+        request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"}, method=method)
+        with urllib.request.urlopen(request, context=context, timeout=TIMEOUT_SECONDS) as reply:
+            return json.load(reply)
+
+    with contextlib.ExitStack() as processes:
+        simulator = start_server(["s3sim", "--listen=127.0.0.1:0", "--in-memory", "--profile=none"], {})
+        objects = render_chart(values | {"endpoint": processes.enter_context(simulator)})
+        pod = objects["StatefulSet"]["spec"]["template"]["spec"]
+        urls = [processes.enter_context(start_pod(pod, f"db-{index}", tmp_path)) for index in range(2)]
+        for probe in ["startupProbe", "livenessProbe", "readinessProbe"]:
+            request = pod["containers"][0][probe]["httpGet"]
+            assert urls[0].startswith(f"{request['scheme'].lower()}://")
+            assert call_route("GET", urls[0] + request["path"]) == {"status": "ok"}
+
+        call_route("PUT", f"{urls[0]}/v1/tenants/t")
+        for url in urls:
+            commit = {"request_id": url, "operations": [{"op": "upsert", "id": url, "fields": {}}]}
+            call_route("POST", f"{url}/v1/tenants/t/commit", json.dumps(commit).encode())
+        assert [call_route("GET", f"{url}/v1/tenants/t")["row_count"] for url in urls] == [2, 2]
