@@ -10,6 +10,8 @@ use crate::{Epoch, TenantName};
 pub struct ClusterStatus {
     /// The URL of the node that answered.
     pub reporter: String,
+    /// The protocol version that all nodes write. It rises 10 minutes after all support a higher one.
+    pub write_version: u8,
     /// The members, ordered by URL.
     pub nodes: Vec<NodeStatus>,
     /// The open tenants with the highest load, busiest first.
@@ -41,6 +43,9 @@ pub struct NodeStatus {
     /// Changes with every restart.
     pub id: String,
     pub state: NodeState,
+    /// The oldest and the newest protocol version that the node supports.
+    pub min_protocol_version: u8,
+    pub max_protocol_version: u8,
     /// Absent if the node did not answer in time.
     pub details: Option<NodeDetails>,
 }

@@ -68,9 +68,6 @@ pub struct BucketHealth {
     pub time_since_success: Duration,
     /// Attempts that were started since the last success, whether failed or still unanswered.
     pub attempts_since_success: u64,
-    /// The same two for PUTs alone, which can fail while reads work.
-    pub time_since_put_success: Duration,
-    pub puts_since_success: u64,
     /// The oldest pending transfer in each direction.
     pub pending_upload: Option<PendingTransfer>,
     pub pending_download: Option<PendingTransfer>,
@@ -104,8 +101,6 @@ pub(crate) struct Monitor {
     pub(crate) downloads: PendingTransfers,
     last_success_time: Duration,
     attempts_since_success: u64,
-    last_put_success_time: Duration,
-    puts_since_success: u64,
     /// Indexed by [`RequestKind::is_write`], because the store limits the two separately.
     throttle_ratios: [ThrottleRatio; 2],
 }
@@ -118,8 +113,6 @@ impl Monitor {
             downloads: PendingTransfers::default(),
             last_success_time: now,
             attempts_since_success: 0,
-            last_put_success_time: now,
-            puts_since_success: 0,
             throttle_ratios: Default::default(),
         }
     }
@@ -127,7 +120,6 @@ impl Monitor {
     pub(crate) fn record_start(&mut self, kind: RequestKind) {
         self.metrics.requests.increment(kind);
         self.attempts_since_success += 1;
-        self.puts_since_success += u64::from(kind == RequestKind::Put);
     }
 
     pub(crate) fn record_hedge(&mut self, kind: RequestKind, size: u64) {
@@ -159,9 +151,6 @@ impl Monitor {
                 if time >= self.last_success_time {
                     (self.last_success_time, self.attempts_since_success) = (time, 0);
                 }
-                if kind == RequestKind::Put && time >= self.last_put_success_time {
-                    (self.last_put_success_time, self.puts_since_success) = (time, 0);
-                }
             }
         }
     }
@@ -174,8 +163,6 @@ impl Monitor {
         BucketHealth {
             time_since_success: now.saturating_sub(self.last_success_time),
             attempts_since_success: self.attempts_since_success,
-            time_since_put_success: now.saturating_sub(self.last_put_success_time),
-            puts_since_success: self.puts_since_success,
             pending_upload: self.uploads.find_oldest(now),
             pending_download: self.downloads.find_oldest(now),
             write_throttle_ratio: self.get_throttle_ratio(RequestKind::Put, now),

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
 use lantern_bucket::{ErrorKind, Priority};
+use lantern_runtime::Pool;
 use tokio::sync::oneshot;
 
 use crate::{BlockRange, Cache, CacheError, ObjectHandle, disk::PAGE_SIZE};
@@ -125,7 +126,7 @@ impl Cache {
             // The task outlives a caller that is dropped, since others may be waiting for it.
             let task =
                 self.clone().run_download(object.clone(), download.clone(), priority, sender);
-            self.0.runtime.spawn(task);
+            self.0.runtime.spawn_critical(Pool::Io, task);
             download
         };
         ranges.iter().map(&mut start_download).collect()

@@ -2,23 +2,17 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_bucket::{Bucket, BucketError, RequestCounts};
+use lantern_api::NewerFormat;
+use lantern_bucket::{Bucket, BucketError};
 use lantern_runtime::{AbortOnDrop, Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    CacheUsage, ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport,
-    member_list::MemberList, view::Observation,
+    CacheUsage, ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, TransportError,
+    VersionRange, bucket_health::BucketState, member_list::MemberList, partition::Outage,
+    view::Observation,
 };
-
-/// A slower read of the member list, or a higher percentage of failed attempts within one probe
-/// interval, is a sign of a brown-out and restarts [`PeerReport::bucket_uptime`].
-const MAX_HEALTHY_POLL_TIME: Duration = Duration::from_millis(500);
-const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
-
-/// More unanswered attempts than a lone commit on an idle node makes.
-const MIN_SUSPICIOUS_ATTEMPT_COUNT: u64 = 8;
 
 /// A majority that has deposed this node evicts it within this time.
 const DEPOSITION_RETENTION: Duration = Duration::from_secs(8);
@@ -34,7 +28,7 @@ const CPU_AVERAGING_TIME: Duration = Duration::from_secs(20);
 /// A node that has shed load to end an overload is not given it back for this long.
 const OVERLOAD_RETENTION: Duration = Duration::from_secs(300);
 
-/// The timing of failure detection.
+/// The timing of failure detection, and the versions that the node supports.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     /// The time between two probes of one peer.
@@ -46,6 +40,8 @@ pub struct ClusterOptions {
     /// would congest their cold successors in turn, so then a late takeover is the lesser harm.
     /// With a challenge and a takeover after it, it must stay within the 10 s of refused writes.
     pub congested_probe_timeout: Duration,
+    /// Only tests claim other versions than [`VersionRange::CURRENT`].
+    pub versions: VersionRange,
 }
 
 impl Default for ClusterOptions {
@@ -54,6 +50,7 @@ impl Default for ClusterOptions {
             probe_interval: Duration::from_millis(250),
             probe_timeout: Duration::from_millis(1500),
             congested_probe_timeout: Duration::from_millis(3000),
+            versions: VersionRange::CURRENT,
         }
     }
 }
@@ -61,10 +58,16 @@ impl Default for ClusterOptions {
 /// A failure to read or change the member list.
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterError {
-    #[error("cannot access cluster/members: {0}")]
+    #[error("cannot access the bucket: {0}")]
     Bucket(#[from] BucketError),
-    #[error("cluster/members has format version {0}, which this release cannot read")]
-    UnsupportedVersion(u8),
+    #[error(transparent)]
+    NewerFormat(NewerFormat),
+    #[error(
+        "the cluster writes protocol version {write_version}, which needs a newer Lantern; this one supports {supported}"
+    )]
+    UnsupportedWriteVersion { write_version: u8, supported: VersionRange },
+    #[error("{0}: upgrade through the releases in between, or stop all nodes first")]
+    IncompatibleMember(TransportError),
     #[error("cluster/members was not changed after {attempt_count} conflicting attempts")]
     Contention { attempt_count: u32 },
     #[error("this node has been evicted from cluster/members")]
@@ -86,7 +89,7 @@ pub(crate) struct Shared {
     /// The start time of the latest finished refresh of the member list.
     pub refresh_start: tokio::sync::Mutex<Duration>,
     /// Always holds the latest view, but notifies only when routes change.
-    view: watch::Sender<Arc<ClusterView>>,
+    pub view: watch::Sender<Arc<ClusterView>>,
 }
 
 #[derive(Default)]
@@ -94,20 +97,13 @@ pub(crate) struct State {
     pub list: MemberList,
     pub peers: BTreeMap<NodeId, PeerState>,
     pub report_count: u64,
-    /// The start of the read of the member list that has not been answered yet.
-    pub pending_poll_start: Option<Duration>,
-    /// Whether that read comes with a write, which must be answered too.
-    pub is_polling_write: bool,
+    pub bucket: BucketState,
     pub has_left: bool,
     deposition_expiry: Duration,
     congestion_expiry: Duration,
     overload_expiry: Duration,
     /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
     suspicion_times: BTreeMap<NodeId, Duration>,
-    last_bucket_trouble: Duration,
-    /// The bucket stall as of the last tick. It grows by one interval a tick, so that it does not
-    /// include a pause of this process.
-    counted_bucket_stall: Duration,
     successors: Vec<NodeId>,
     is_draining: bool,
     is_stopped: bool,
@@ -121,6 +117,8 @@ pub(crate) struct PeerState {
     pub observation: Observation,
     /// Whether any probe has been answered. Until then the peer is only assumed to be reachable.
     pub has_replied: bool,
+    /// Present while it is unreachable.
+    pub outage: Option<Outage>,
     /// Whether it has answered another message since its prober last looked.
     has_other_reply: bool,
     probe_request: Arc<Notify>,
@@ -136,7 +134,8 @@ impl Cluster {
         bucket: Bucket,
         transport: Arc<dyn PeerTransport>,
     ) -> Result<Self, ClusterError> {
-        let state = State { last_bucket_trouble: runtime.now(), ..State::default() };
+        let mut state = State::default();
+        state.bucket.last_trouble_time = runtime.now();
         let cluster = Self(Arc::new(Shared {
             local,
             options,
@@ -148,13 +147,15 @@ impl Cluster {
             refresh_start: tokio::sync::Mutex::default(),
             view: watch::Sender::default(),
         }));
-        let joined = cluster.update_list(|list| list.add_member(&cluster.0.local)).await;
-        joined.inspect_err(|_| cluster.stop())?;
+        cluster.add_local_member().await.inspect_err(|_| cluster.stop())?;
         let runtime = &cluster.0.runtime;
         cluster.0.state.lock().tasks = vec![
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),
+            runtime
+                .spawn_critical(Pool::Io, cluster.clone().run_write_version_updates())
+                .abort_on_drop(),
         ];
         Ok(cluster)
     }
@@ -223,7 +224,7 @@ impl Cluster {
         state.congestion_expiry = self.0.runtime.now() + CONGESTION_RETENTION;
     }
 
-    fn is_congested(&self, state: &State) -> bool {
+    pub(crate) fn is_congested(&self, state: &State) -> bool {
         self.0.runtime.now() < state.congestion_expiry
     }
 
@@ -256,11 +257,6 @@ impl Cluster {
         self.0.state.lock().cache_usage = usage;
     }
 
-    /// Returns how long this node has been waiting for any reply from the bucket.
-    pub fn get_bucket_stall(&self) -> Duration {
-        self.measure_bucket_stall(&self.0.state.lock())
-    }
-
     /// Records that another node has sealed this node's stream or claimed one of its tenants.
     pub fn record_deposition(&self) {
         let mut state = self.0.state.lock();
@@ -282,8 +278,9 @@ impl Cluster {
             sequence_number: state.report_count,
             suspects: suspects.map(|(id, _)| *id).collect(),
             successors: state.successors.clone(),
-            bucket_stall: self.measure_bucket_stall(state).min(state.counted_bucket_stall),
-            bucket_uptime: now.saturating_sub(state.last_bucket_trouble),
+            bucket_stall: self.measure_bucket_stall(state).min(state.bucket.counted_stall),
+            transfer_test: self.find_transfer_test(),
+            bucket_uptime: now.saturating_sub(state.bucket.last_trouble_time),
             is_draining: state.is_draining,
             was_overloaded: now < state.overload_expiry,
             load: state.load,
@@ -292,21 +289,13 @@ impl Cluster {
         }
     }
 
-    fn measure_bucket_stall(&self, state: &State) -> Duration {
-        let Some(poll_start) = state.pending_poll_start else { return Duration::ZERO };
-        let health = self.0.bucket.get_health();
-        let time_since_success = if state.is_polling_write {
-            health.time_since_put_success
-        } else {
-            health.time_since_success
-        };
-        self.0.runtime.now().saturating_sub(poll_start).min(time_since_success)
-    }
-
-    pub(crate) fn has_unanswered_puts(&self) -> bool {
-        let health = self.0.bucket.get_health();
-        health.puts_since_success >= MIN_SUSPICIOUS_ATTEMPT_COUNT
-            && health.time_since_put_success > self.0.options.probe_interval
+    /// Makes this node fail for good, because the cluster has moved on to a newer release.
+    pub(crate) fn discard_list(&self) {
+        let mut state = self.0.state.lock();
+        state.has_left = true;
+        state.list.members.clear();
+        state.peers.clear();
+        self.publish_view(&state);
     }
 
     /// Adopts `list` if it is newer, and starts or stops a prober for each changed member.
@@ -317,17 +306,23 @@ impl Cluster {
         }
         state.peers.retain(|id, _| list.find_member(*id).is_some());
         for member in list.members.iter().filter(|member| member.peer.id != self.0.local.id) {
-            state.peers.entry(member.peer.id).or_insert_with(|| {
+            let challenge =
+                state.list.find_member(member.peer.id).and_then(|known| known.challenge);
+            let peer = state.peers.entry(member.peer.id).or_insert_with(|| {
                 let probe_request = Arc::new(Notify::new());
                 let prober = self.clone().run_prober(member.peer.clone(), probe_request.clone());
                 PeerState {
                     observation: Observation::default(),
                     has_replied: false,
+                    outage: None,
                     has_other_reply: false,
                     probe_request,
                     _prober: self.0.runtime.spawn_critical(Pool::Io, prober).abort_on_drop(),
                 }
             });
+            if let Some(outage) = &mut peer.outage {
+                outage.is_partition |= challenge.is_some() && member.challenge != challenge;
+            }
         }
         state.list = list;
         self.publish_view(&state);
@@ -353,7 +348,9 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn record_reachability(&self, id: NodeId, is_reachable: bool) {
+    /// Records the result of a probe: `outage` is `None` if it was answered.
+    pub(crate) fn record_reachability(&self, id: NodeId, outage: Option<Outage>) {
+        let is_reachable = outage.is_none();
         let (mut state, now) = (self.0.state.lock(), self.0.runtime.now());
         state.suspicion_times.retain(|_, time| now - *time < MAX_CONGESTED_ABSENCE);
         if is_reachable && state.suspicion_times.remove(&id).is_some() {
@@ -363,6 +360,7 @@ impl Cluster {
         peer.has_replied |= is_reachable;
         if peer.observation.is_unreachable == is_reachable {
             peer.observation.is_unreachable = !is_reachable;
+            peer.outage = outage;
             if !is_reachable && peer.has_replied {
                 state.suspicion_times.insert(id, now);
             }
@@ -394,36 +392,10 @@ impl Cluster {
     /// Brings loads and bucket health into the view; other changes are published as they happen.
     async fn run_view_updates(self) {
         const TICKS_PER_NOMINATION: u64 = 8;
-        let mut previous_counts = (0, 0);
         for tick in 0u64.. {
-            let metrics = self.0.bucket.get_metrics();
-            let RequestCounts { put, get, head, list, delete } = metrics.requests;
-            // A timeout reports on the bucket as it was seconds ago; the poll shows a present stall.
-            let error_count =
-                metrics.throttled_count + metrics.failure_count - metrics.timeout_count;
-            let counts = (put + get + head + list + delete, error_count);
-            let (attempt_count, failure_count) =
-                (counts.0 - previous_counts.0, counts.1 - previous_counts.1);
-            previous_counts = counts;
             {
-                let (mut state, now) = (self.0.state.lock(), self.0.runtime.now());
-                // The extra attempts keep one failure on an idle node from counting.
-                if failure_count * 100 > (attempt_count + 2) * MAX_HEALTHY_FAILURE_PERCENT
-                    || state
-                        .pending_poll_start
-                        .is_some_and(|start| now - start > MAX_HEALTHY_POLL_TIME)
-                {
-                    state.last_bucket_trouble = now;
-                }
-                // When writes go unanswered, an early poll starts the stall's clock sooner.
-                if state.pending_poll_start.is_none() && self.has_unanswered_puts() {
-                    self.0.poll_request.notify_one();
-                }
-                // Congestion delays bucket requests too, so a stall then counts at half its length.
-                let step =
-                    self.0.options.probe_interval / if self.is_congested(&state) { 2 } else { 1 };
-                state.counted_bucket_stall =
-                    (self.measure_bucket_stall(&state)).min(state.counted_bucket_stall + step);
+                let mut state = self.0.state.lock();
+                self.sample_bucket_health(&mut state);
                 self.publish_view(&state);
                 if tick % TICKS_PER_NOMINATION == 0 {
                     state.successors = self.get_view().nominate_successors(&self.0.local);

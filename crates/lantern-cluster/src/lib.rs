@@ -8,27 +8,35 @@
 //! - Every member **probes** every other one. A probe and its reply each carry a [`PeerReport`]
 //!   that names the members which its sender cannot reach.
 //! - A member has **failed** when a majority cannot reach it, when it reports that it has lost the
-//!   bucket while most others have not, or when it is no longer in the list. Only a failed member
+//!   bucket while others have not, or when it is no longer in the list. Only a failed member
 //!   loses its tenants.
 //! - Without a majority, a node **challenges** unreachable members in the list. A live member
 //!   clears the challenge, and one that does not is evicted. So the survivors of a mass failure
 //!   continue, while an isolated node takes nothing from the others.
+//! - If all sides of such a **partition** are alive, the one that has clients evicts the others.
+//! - Every message has a **protocol version**, and the list names the one that all members write.
 
+mod bucket_health;
 mod cache_placement;
 mod cluster;
 mod member_list;
 mod membership;
 mod memory_network;
+mod partition;
 mod probe;
+mod protocol;
 mod rebalance;
 mod transport;
+mod upgrade;
 mod view;
 
+pub use bucket_health::TransferTest;
 pub use cache_placement::{CachePlacement, CacheUsage, TenantSize};
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
-pub use member_list::{MEMBER_LIST_KEY, NodeId, Peer, is_valid_member_list};
+pub use member_list::{MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
-pub use probe::{PROBE_TAG, PeerReport};
+pub use probe::PeerReport;
+pub use protocol::{Channel, Envelope, VersionRange};
 pub use rebalance::{get_max_target_load, get_mean_load, plan_drain, plan_rebalance};
 pub use transport::{PeerTransport, TransportError};
 pub use view::{ClusterView, Health, MemberView};

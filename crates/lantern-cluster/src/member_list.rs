@@ -3,13 +3,16 @@
 use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
+use lantern_api::NewerFormat;
 use serde::{Deserialize, Serialize};
+
+use crate::VersionRange;
 
 /// The bucket key of the member list.
 pub const MEMBER_LIST_KEY: &str = "cluster/members";
 
 const MAGIC: &[u8; 4] = b"LNML";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Identifies one run of a node process. A restart at the same address gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,6 +38,7 @@ pub(crate) struct Member {
     pub stream: Option<String>,
     /// The nonce of a challenge that nobody has cleared yet.
     pub challenge: Option<u64>,
+    pub versions: VersionRange,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,12 +52,39 @@ pub(crate) struct MemberList {
     pub orphaned_streams: Vec<String>,
     /// Former members that left without releasing their tenants, until those have been swept.
     pub evicted_nodes: Vec<NodeId>,
+    /// The protocol version that all members support and write. It never falls.
+    pub write_version: u8,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum DecodeError {
+/// The fields of format version 1, which stands for write version 1 and records no versions.
+type FieldsV1 = (u64, u64, Vec<(Peer, Option<String>, Option<u64>)>, Vec<String>, Vec<NodeId>);
+
+impl From<FieldsV1> for MemberList {
+    fn from((version, nonce, members, orphaned_streams, evicted_nodes): FieldsV1) -> Self {
+        let versions = VersionRange { min: 1, max: 1 };
+        let members = (members.into_iter())
+            .map(|(peer, stream, challenge)| Member { peer, stream, challenge, versions })
+            .collect();
+        Self { version, nonce, members, orphaned_streams, evicted_nodes, write_version: 1 }
+    }
+}
+
+impl From<MemberList> for FieldsV1 {
+    fn from(list: MemberList) -> Self {
+        let members = (list.members.into_iter())
+            .map(|member| (member.peer, member.stream, member.challenge))
+            .collect();
+        (list.version, list.nonce, members, list.orphaned_streams, list.evicted_nodes)
+    }
+}
+
+/// Why a stored member list cannot be decoded.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MemberListError {
+    #[error("checksum mismatch or malformed fields")]
     Corrupt,
-    UnsupportedVersion(u8),
+    #[error(transparent)]
+    NewerFormat(#[from] NewerFormat),
 }
 
 impl MemberList {
@@ -74,34 +105,63 @@ impl MemberList {
     }
 
     /// Adds `peer` in place of any earlier process at its address.
-    pub fn add_member(&mut self, peer: &Peer) {
+    pub fn add_member(&mut self, peer: &Peer, versions: VersionRange) {
         if self.find_member(peer.id).is_none() {
             self.evict_members(|member| member.peer.address == peer.address);
             self.evicted_nodes.retain(|id| *id != peer.id);
-            self.members.push(Member { peer: peer.clone(), stream: None, challenge: None });
+            self.members.push(Member {
+                peer: peer.clone(),
+                stream: None,
+                challenge: None,
+                versions,
+            });
         }
+    }
+
+    /// Replaces every member with a placeholder at its address, whose id is its index.
+    pub fn replace_members(&mut self) {
+        for (index, member) in (0..).zip(self.members.clone()) {
+            self.add_member(&Peer { id: NodeId(index), ..member.peer }, member.versions);
+        }
+    }
+
+    /// Returns the highest version that all members support, if it is above the write version.
+    pub fn find_next_write_version(&self) -> Option<u8> {
+        let version = self.members.iter().map(|member| member.versions.max).min();
+        version.filter(|version| *version > self.write_version)
     }
 
     /// Returns the magic, the format version, the fields and a CRC-32C of all three.
     pub fn encode(&self) -> Bytes {
-        let header = [MAGIC.as_slice(), &[FORMAT_VERSION]].concat();
-        let mut bytes = postcard::to_extend(self, header).expect("a Vec accepts every write");
+        let create_header = |version| [MAGIC.as_slice(), &[version]].concat();
+        let content = match self.write_version {
+            1 => postcard::to_extend(&FieldsV1::from(self.clone()), create_header(1)),
+            _ => postcard::to_extend(self, create_header(FORMAT_VERSION)),
+        };
+        let mut bytes = content.expect("a Vec accepts every write");
         bytes.extend(compute_checksum(&bytes));
         bytes.into()
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Corrupt)?;
+    pub fn decode(bytes: &[u8]) -> Result<Self, MemberListError> {
+        let (content, checksum) = bytes.split_last_chunk().ok_or(MemberListError::Corrupt)?;
         if *checksum != compute_checksum(content) {
-            return Err(DecodeError::Corrupt);
+            return Err(MemberListError::Corrupt);
         }
-        match content.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-            Some((&FORMAT_VERSION, fields)) => {
-                postcard::from_bytes(fields).map_err(|_| DecodeError::Corrupt)
+        let (&version, fields) = content
+            .strip_prefix(MAGIC)
+            .and_then(<[u8]>::split_first)
+            .ok_or(MemberListError::Corrupt)?;
+        let list = match version {
+            0 => return Err(MemberListError::Corrupt),
+            1 => postcard::from_bytes::<FieldsV1>(fields).map(Self::from),
+            FORMAT_VERSION => postcard::from_bytes(fields),
+            _ => {
+                let (version, max_version) = (version.into(), FORMAT_VERSION.into());
+                return Err(NewerFormat { format: "member list", version, max_version }.into());
             }
-            Some((&version, _)) => Err(DecodeError::UnsupportedVersion(version)),
-            None => Err(DecodeError::Corrupt),
-        }
+        };
+        list.map_err(|_| MemberListError::Corrupt)
     }
 }
 
@@ -109,9 +169,9 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
     crc_fast::crc32_iscsi(bytes).to_le_bytes()
 }
 
-/// Returns whether a stored member list has a supported format and a valid checksum.
-pub fn is_valid_member_list(bytes: &[u8]) -> bool {
-    MemberList::decode(bytes).is_ok()
+/// Checks that a stored member list has a supported format and a valid checksum.
+pub fn check_member_list(bytes: &[u8]) -> Result<(), MemberListError> {
+    MemberList::decode(bytes).map(drop)
 }
 
 #[cfg(test)]
@@ -127,9 +187,9 @@ mod tests {
     #[test]
     fn restarted_process_replaces_its_predecessor_and_orphans_its_stream() {
         let mut list = MemberList::default();
-        list.add_member(&create_peer(1, "a"));
+        list.add_member(&create_peer(1, "a"), VersionRange::CURRENT);
         list.members[0].stream = Some("stream".into());
-        list.add_member(&create_peer(2, "a"));
+        list.add_member(&create_peer(2, "a"), VersionRange::CURRENT);
         assert_eq!(list.members.len(), 1);
         assert_eq!(list.members[0].peer.id, NodeId(2));
         assert_eq!(list.orphaned_streams, ["stream"]);
@@ -141,16 +201,20 @@ mod tests {
         fn encoding_round_trips_and_detects_any_changed_byte(
             peers in prop::collection::vec((any::<u64>(), ".{0,20}"), 0..5),
             version: u64,
+            write_version in 1..4u8,
             index: prop::sample::Index,
             mask in 1..=u8::MAX,
         ) {
-            let mut list = MemberList { version, ..MemberList::default() };
-            peers.iter().for_each(|(id, address)| list.add_member(&create_peer(*id, address)));
+            let versions = VersionRange { min: write_version, max: write_version };
+            let mut list = MemberList { version, write_version, ..MemberList::default() };
+            for (id, address) in &peers {
+                list.add_member(&create_peer(*id, address), versions);
+            }
             let mut bytes = list.encode().to_vec();
             prop_assert_eq!(MemberList::decode(&bytes), Ok(list));
             let index = index.index(bytes.len());
             bytes[index] ^= mask;
-            prop_assert_eq!(MemberList::decode(&bytes), Err(DecodeError::Corrupt));
+            prop_assert_eq!(MemberList::decode(&bytes), Err(MemberListError::Corrupt));
 
             // With a matching checksum, the changed byte reaches the field decoder.
             bytes.truncate(bytes.len() - 4);

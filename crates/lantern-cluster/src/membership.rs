@@ -2,17 +2,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::OptionFuture;
+use futures::future::join_all;
 use lantern_bucket::{CasOutcome, Etag, Priority};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Cluster, ClusterError, ClusterView, Health, NodeId,
-    member_list::{DecodeError, MEMBER_LIST_KEY, MemberList},
+    member_list::{MEMBER_LIST_KEY, MemberList, MemberListError},
+    partition::Outage,
 };
 
 /// One GET a second costs $0.0014 an hour for each node, and is also the bucket's health check.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The membership task counts its own ticks instead of reading a clock, so that a process which
 /// resumes from a pause evicts nobody before it has probed again.
@@ -38,7 +39,11 @@ type TickCounts = BTreeMap<(NodeId, Reason), u32>;
 enum Reason {
     Failed,
     Unreachable,
-    Challenged { nonce: u64 },
+    Challenged {
+        nonce: u64,
+    },
+    /// This node holds requests for the tenants on another side of a partition.
+    BlockingClients,
 }
 
 impl Cluster {
@@ -94,22 +99,34 @@ impl Cluster {
     }
 
     /// The last known list stands in for a missing or corrupt object.
-    async fn read_list(&self) -> Result<(MemberList, Option<Etag>), ClusterError> {
+    pub(crate) async fn read_list(&self) -> Result<(MemberList, Option<Etag>), ClusterError> {
         let Some(object) = self.0.bucket.get(MEMBER_LIST_KEY, Priority::Log).await? else {
             return Ok((self.0.state.lock().list.clone(), None));
         };
-        let list = match MemberList::decode(&object.bytes) {
-            Ok(list) => list,
-            Err(DecodeError::UnsupportedVersion(version)) => {
-                return Err(ClusterError::UnsupportedVersion(version));
+        Ok((self.load_list(&object.bytes)?, Some(object.etag)))
+    }
+
+    /// Decodes a stored list, and adopts it if this node supports its write version.
+    pub(crate) fn load_list(&self, bytes: &[u8]) -> Result<MemberList, ClusterError> {
+        let supported = self.0.options.versions;
+        let error = match MemberList::decode(bytes) {
+            Ok(list) if supported.contains(list.write_version) => {
+                self.install_list(list.clone());
+                return Ok(list);
             }
-            Err(DecodeError::Corrupt) => {
+            Ok(MemberList { write_version, .. }) if write_version > supported.max => {
+                ClusterError::UnsupportedWriteVersion { write_version, supported }
+            }
+            Err(MemberListError::NewerFormat(cause)) => ClusterError::NewerFormat(cause),
+            // This node is joining. Later, such a list means that an old node has replaced a lost one.
+            Ok(list) if self.0.state.lock().list.version == 0 => return Ok(list),
+            Ok(_) | Err(MemberListError::Corrupt) => {
                 tracing::warn!(key = MEMBER_LIST_KEY, "corrupt object; the next write replaces it");
-                self.0.state.lock().list.clone()
+                return Ok(self.0.state.lock().list.clone());
             }
         };
-        self.install_list(list.clone());
-        Ok((list, Some(object.etag)))
+        self.discard_list();
+        Err(error)
     }
 
     /// Applies the idempotent `edit` to the stored list until a write wins or nothing changes.
@@ -126,7 +143,7 @@ impl Cluster {
                 return Ok(list);
             }
             // The wall clock keeps versions rising after the object was lost or corrupt.
-            let known_version = self.0.state.lock().list.version;
+            let known_version = self.0.state.lock().list.version.max(stored.version);
             list.version = (known_version + 1).max(runtime.get_unix_time().as_secs());
             list.nonce = runtime.random_u64();
             let write = self.0.bucket.compare_and_swap(
@@ -145,52 +162,26 @@ impl Cluster {
         Err(ClusterError::Contention { attempt_count: MAX_UPDATE_ATTEMPT_COUNT })
     }
 
-    pub(crate) async fn run_poller(self) {
-        loop {
-            let _ = timeout(POLL_INTERVAL, self.0.poll_request.notified()).await;
-            // A new request finds the end of an outage sooner than the backoff of an old one.
-            match timeout(2 * POLL_INTERVAL, self.poll_bucket()).await {
-                Ok(Ok(())) => self.0.state.lock().pending_poll_start = None,
-                Ok(Err(error)) => tracing::warn!(%error, "cannot poll the member list"),
-                Err(_elapsed) => self.0.poll_request.notify_one(),
-            }
-        }
-    }
-
-    /// Reads the member list. While this node's writes go unanswered, or another node's do and this
-    /// one may be a witness, it also tests a small write: a create of the list, which exists.
-    async fn poll_bucket(&self) -> Result<(), ClusterError> {
-        let body = {
-            let mut state = self.0.state.lock();
-            state.pending_poll_start.get_or_insert(self.0.runtime.now());
-            state.is_polling_write = self.has_unanswered_puts()
-                || state.peers.values().any(|peer| {
-                    !peer.observation.is_unreachable && peer.observation.report.has_bucket_stall()
-                });
-            state.is_polling_write.then(|| state.list.encode())
-        };
-        let write = OptionFuture::from(
-            body.map(|body| self.0.bucket.create(MEMBER_LIST_KEY, body, Priority::Log)),
-        );
-        let (read, write) = tokio::join!(self.read_list(), write);
-        write.transpose()?;
-        read.map(drop)
-    }
-
     pub(crate) async fn run_membership(self) {
         let mut tick_counts = TickCounts::new();
         loop {
             sleep(TICK_INTERVAL).await;
-            let (view, list) = (self.get_view(), self.0.state.lock().list.clone());
+            let (view, list) = {
+                let state = self.0.state.lock();
+                (self.get_view(), state.list.clone())
+            };
             if view.members.iter().any(|member| member.health == Health::Unreachable) {
                 // Evictions and challenges then arrive only through the bucket.
                 self.0.poll_request.notify_one();
             }
             tick_counts = self.count_ticks(&view, &list, &tick_counts);
+            let rejoin_peers = self.find_rejoin_peers(&view).await;
+            let edit =
+                |list: &mut _| self.edit_membership(list, &tick_counts, rejoin_peers.as_deref());
             let mut edited = list.clone();
-            self.edit_membership(&mut edited, &tick_counts);
+            edit(&mut edited);
             if edited != list {
-                let update = self.update_list(|list| self.edit_membership(list, &tick_counts));
+                let update = self.update_list(edit);
                 if let Ok(Err(error)) = timeout(3 * POLL_INTERVAL, update).await {
                     tracing::warn!(%error, "cannot update the member list");
                 }
@@ -204,29 +195,52 @@ impl Cluster {
         list: &MemberList,
         counts: &TickCounts,
     ) -> TickCounts {
-        let has_bucket = self
-            .0
-            .state
-            .lock()
-            .pending_poll_start
+        let state = self.0.state.lock();
+        let has_bucket = (state.bucket.pending_poll_start)
             .is_none_or(|start| self.0.runtime.now().saturating_sub(start) < POLL_INTERVAL);
-        let reasons = view.members.iter().filter(|_| has_bucket).filter_map(|member| {
+        let mut reasons = Vec::new();
+        for member in list.members.iter().filter(|_| has_bucket) {
             let id = member.peer.id;
-            let is_reached_by_none = (view.members.iter().filter(|other| other.is_reachable))
-                .all(|other| other.report.suspects.contains(&id));
-            let reason = match (member.health, list.find_member(id)?.challenge) {
+            let is_reached_by_none = view.is_reached_by_none(id);
+            let reason = match (view.get_health(id), member.challenge) {
                 (Health::Failed, _) => Reason::Failed,
                 (Health::Unreachable, Some(nonce)) => Reason::Challenged { nonce },
                 (Health::Unreachable, None) if is_reached_by_none => Reason::Unreachable,
-                _ => return None,
+                _ => continue,
             };
-            Some((id, reason))
+            reasons.push((id, reason));
+            let outage = state.peers.get(&id).and_then(|peer| peer.outage.as_ref());
+            if is_reached_by_none && outage.is_some_and(Outage::is_blocking_clients) {
+                reasons.push((self.0.local.id, Reason::BlockingClients));
+            }
+        }
+        let count_tick = |key| (key, counts.get(&key).map_or(1, |count| count + 1));
+        reasons.into_iter().map(count_tick).collect()
+    }
+
+    /// If this node has been evicted and could serve tenants again, returns the members that it is
+    /// connected to in both directions.
+    async fn find_rejoin_peers(&self, view: &ClusterView) -> Option<Vec<NodeId>> {
+        if view.find_member(self.0.local.id).is_some()
+            || self.0.state.lock().has_left
+            || self.find_transfer_test().is_some()
+        {
+            return None;
+        }
+        let members = view.members.iter().filter(|member| member.is_reachable);
+        let checks = members.map(async |member| {
+            self.check_both_directions(&member.peer).await.then_some(member.peer.id)
         });
-        reasons.map(|key| (key, counts.get(&key).map_or(1, |count| count + 1))).collect()
+        Some(join_all(checks).await.into_iter().flatten().collect())
     }
 
     /// Makes every change that this node's observations call for.
-    fn edit_membership(&self, list: &mut MemberList, tick_counts: &TickCounts) {
+    fn edit_membership(
+        &self,
+        list: &mut MemberList,
+        tick_counts: &TickCounts,
+        rejoin_peers: Option<&[NodeId]>,
+    ) {
         let (local, view) = (&self.0.local, self.get_view());
         let has_held = |id: NodeId, reason: Reason, tick_count: u32| {
             id != local.id
@@ -240,6 +254,9 @@ impl Cluster {
                     has_held(id, Reason::Challenged { nonce }, CHALLENGE_TIMEOUT_TICK_COUNT)
                 })
         });
+        if let Some(tick_count) = tick_counts.get(&(local.id, Reason::BlockingClients)) {
+            self.evict_other_sides(list, &view, *tick_count);
+        }
 
         let state = self.0.state.lock();
         let is_reached = |id: NodeId| {
@@ -259,10 +276,11 @@ impl Cluster {
         }
 
         // An evicted node returns only with a majority, or it would be evicted again at once.
-        let reached_count = list.members.iter().filter(|member| is_reached(member.peer.id)).count();
+        let Some(peers) = rejoin_peers else { return };
+        let peer_count = peers.iter().filter(|id| list.find_member(**id).is_some()).count();
         let is_replaced = list.members.iter().any(|member| member.peer.address == local.address);
-        if !state.has_left && !is_replaced && 2 * (reached_count + 1) > list.members.len() + 1 {
-            list.add_member(local);
+        if !state.has_left && !is_replaced && 2 * (peer_count + 1) > list.members.len() + 1 {
+            list.add_member(local, self.0.options.versions);
         }
     }
 }

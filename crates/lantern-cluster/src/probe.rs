@@ -4,12 +4,15 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
-use crate::{CacheUsage, Cluster, NodeId, Peer, TransportError, member_list::MemberList};
-
-/// The first byte of a probe. Other users of the transport must start with a different one.
-pub const PROBE_TAG: u8 = 0;
+use crate::{
+    CacheUsage, Channel, Cluster, Envelope, NodeId, Peer, TransferTest, TransportError,
+    partition::Outage,
+};
 
 /// A connection that is reset this many times in a row counts as unreachable.
 const MAX_RESET_COUNT: u32 = 3;
@@ -21,8 +24,7 @@ const SLOW_WAKE_UP_COUNT: u32 = 4;
 /// The least time between two probes of one peer, however many are requested.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// What a node says about itself in every probe and every reply to one. Its encoding has no
-/// version, so a change of its fields rules out a rolling upgrade and belongs in the changelog.
+/// What a node says about itself in every probe and every reply to one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerReport {
     /// Rises with each report of one process, so that a delayed one replaces no newer one.
@@ -31,8 +33,10 @@ pub struct PeerReport {
     pub suspects: Vec<NodeId>,
     /// The members that should take over from it.
     pub successors: Vec<NodeId>,
-    /// How long it has been waiting for any reply from the bucket.
+    /// How long it has been unable to use the bucket.
     pub bucket_stall: Duration,
+    /// What a witness of that stall must be able to do.
+    pub transfer_test: Option<TransferTest>,
     /// How long its bucket access has been working normally.
     pub bucket_uptime: Duration,
     pub is_draining: bool,
@@ -52,36 +56,54 @@ impl PeerReport {
     }
 }
 
+/// The messages of [`Channel::Cluster`].
 #[derive(Serialize, Deserialize)]
-struct ProbeMessage {
+pub(crate) enum ClusterMessage {
+    /// The reply is a [`ProbeMessage`] too.
+    Probe(ProbeMessage),
+    /// Probe the sender, which is not a member. The reply says whether it answered.
+    ProbeSender(Peer),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbeMessage {
     sender: NodeId,
     report: PeerReport,
     list_version: u64,
-    /// In a reply, the member list if the prober's is older. A node without the bucket needs it.
-    list: Option<MemberList>,
-}
-
-impl ProbeMessage {
-    fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![PROBE_TAG]).expect("a Vec accepts every write").into()
-    }
-
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[PROBE_TAG])?).ok()
-    }
+    /// In a reply, the stored form of the member list if the prober's is older. A node without the
+    /// bucket needs it.
+    list: Option<Vec<u8>>,
 }
 
 impl Cluster {
-    /// Answers a message that starts with [`PROBE_TAG`]. A malformed one gets an empty reply.
-    pub fn handle_probe(&self, message: &[u8]) -> Bytes {
-        let Some(probe) = ProbeMessage::decode(message) else { return Bytes::new() };
-        // A received probe is no evidence that the sender is reachable: the link may be one-way.
-        self.record_report(probe.sender, probe.report);
-        let reply = self.create_probe_message(probe.list_version);
-        if probe.list_version > reply.list_version {
-            self.0.poll_request.notify_one();
+    pub(crate) async fn handle_message(
+        &self,
+        envelope: Envelope,
+        message: ClusterMessage,
+    ) -> Bytes {
+        match message {
+            ClusterMessage::Probe(probe) => {
+                // A received probe is no evidence that the sender is reachable: the link may be one-way.
+                self.record_report(probe.sender, probe.report);
+                let reply = self.create_probe_message(probe.list_version);
+                if probe.list_version > reply.list_version {
+                    self.0.poll_request.notify_one();
+                }
+                envelope.encode_message(&reply, &[])
+            }
+            ClusterMessage::ProbeSender(peer) => {
+                let reply = self.send_probe(&peer).await;
+                let is_reachable = matches!(reply, Some(Ok(reply)) if reply.sender == peer.id);
+                envelope.encode_message(&is_reachable, &[])
+            }
         }
-        reply.encode()
+    }
+
+    /// Returns whether `peer` and this node can each connect to the other.
+    pub(crate) async fn check_both_directions(&self, peer: &Peer) -> bool {
+        let message = ClusterMessage::ProbeSender(self.0.local.clone());
+        let reply = self.send_message(&peer.address, Channel::Cluster, &message, &[]);
+        matches!(timeout(self.get_probe_timeout(), reply).await, Ok(Ok((true, _))))
     }
 
     fn create_probe_message(&self, receiver_list_version: u64) -> ProbeMessage {
@@ -91,7 +113,7 @@ impl Cluster {
             sender: self.0.local.id,
             report: self.create_local_report(&state),
             list_version: state.list.version,
-            list: (receiver_list_version < state.list.version).then(|| state.list.clone()),
+            list: (receiver_list_version < state.list.version).then(|| state.list.encode().into()),
         }
     }
 
@@ -99,43 +121,47 @@ impl Cluster {
     pub(crate) async fn run_prober(self, peer: Peer, probe_request: Arc<Notify>) {
         let mut reset_count = 0;
         loop {
+            // If this probe fails, the link broke before its reply was due.
+            let due_time = self.0.runtime.now() + self.0.options.probe_timeout / WAKE_UP_COUNT;
             match self.send_probe(&peer).await {
                 Some(Ok(reply)) if reply.sender == peer.id => {
                     reset_count = 0;
                     self.record_report(peer.id, reply.report);
-                    self.record_reachability(peer.id, true);
-                    reply.list.into_iter().for_each(|list| self.install_list(list));
+                    self.record_reachability(peer.id, None);
+                    if let Some(list) = reply.list {
+                        // The next poll reports a list that this release cannot use.
+                        let _ = self.load_list(&list);
+                    }
                 }
                 Some(Err(TransportError::Unknown(_))) if reset_count + 1 < MAX_RESET_COUNT => {
                     reset_count += 1;
                     probe_request.notify_one();
                 }
                 // A timeout, a refused connection, or another process at the same address.
-                _ => self.record_reachability(peer.id, false),
+                _ => self.record_reachability(peer.id, Some(Outage::new(due_time))),
             }
             sleep(MIN_PROBE_INTERVAL).await;
-            let _ =
-                tokio::time::timeout(self.0.options.probe_interval, probe_request.notified()).await;
+            let _ = timeout(self.0.options.probe_interval, probe_request.notified()).await;
         }
     }
 
     /// Returns `None` on a timeout. The timeout is a count of this process's own timer wake-ups, so
     /// a process that was paused or starved of CPU does not blame its peers for the delay. A reply
     /// to any other message restarts it.
-    async fn send_probe(&self, peer: &Peer) -> Option<Result<ProbeMessage, TransportError>> {
-        let message = self.create_probe_message(u64::MAX).encode();
-        let mut reply = pin!(self.0.transport.send(&peer.address, message));
+    pub(crate) async fn send_probe(
+        &self,
+        peer: &Peer,
+    ) -> Option<Result<ProbeMessage, TransportError>> {
+        let message = ClusterMessage::Probe(self.create_probe_message(u64::MAX));
+        let mut reply = pin!(self.send_message(&peer.address, Channel::Cluster, &message, &[]));
         let step = self.0.options.probe_timeout / WAKE_UP_COUNT;
         let mut silent_count = 0;
         while step * silent_count < self.get_probe_timeout() {
-            if let Ok(reply) = tokio::time::timeout(step, &mut reply).await {
+            if let Ok(reply) = timeout(step, &mut reply).await {
                 if reply.is_ok() && silent_count >= SLOW_WAKE_UP_COUNT {
                     self.record_slow_reply(peer.id);
                 }
-                return Some(reply.and_then(|bytes| {
-                    ProbeMessage::decode(&bytes)
-                        .ok_or_else(|| TransportError::Unknown("malformed probe reply".into()))
-                }));
+                return Some(reply.map(|(reply, _)| reply));
             }
             silent_count = if self.take_reply_flag(peer.id) { 1 } else { silent_count + 1 };
         }

@@ -3,6 +3,8 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::VersionRange;
+
 /// Delivers an opaque message to the node at an address and returns its reply.
 ///
 /// An implementation sends each message at most once and needs no timeout of its own: the caller
@@ -19,6 +21,11 @@ pub enum TransportError {
     /// The peer has not processed the message and never will, as after a refused connection.
     #[error("the message was not sent: {0}")]
     NotSent(String),
+    /// The peer cannot decode the message, and has not processed it.
+    #[error(
+        "{address} cannot decode a message of protocol version {version}; it supports {supported}"
+    )]
+    Unsupported { address: String, version: u8, supported: VersionRange },
     /// The peer may have processed the message, or may process it later.
     #[error("the reply was lost: {0}")]
     Unknown(String),

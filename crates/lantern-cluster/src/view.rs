@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use twox_hash::XxHash3_64;
 
-use crate::{NodeId, Peer, PeerReport, member_list::MemberList};
+use crate::{NodeId, Peer, PeerReport, VersionRange, member_list::MemberList};
 
 /// Each successor reads the whole tail of the failed node, so there are few. But the first queries
 /// download about a tenth of its runs, so a node with more data than this for each has more.
@@ -15,12 +15,13 @@ const RUN_BYTES_PER_SUCCESSOR: u64 = 2 << 30;
 /// As a successor, a node counts as this much busier for each percent of time that it lacked CPU.
 const STARVATION_PENALTY_PERCENT: u64 = 10;
 
-/// A node whose bucket requests have all been unanswered for this long has lost the bucket.
-const BUCKET_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node has lost the bucket if its stall has lasted for the first time while the access of most
+/// others has worked for the second. Nodes leave a brown-out at different times, which must not
+/// count against the slower ones.
+const MAJORITY_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(3)];
 
-/// Another node is evidence for such a loss only if its own access has worked for this long.
-/// Nodes leave a brown-out at different times, which must not count against the slower ones.
-const MIN_WITNESS_BUCKET_UPTIME: Duration = Duration::from_secs(3);
+/// With these longer times one witness is enough: no node is lucky for that long in a brown-out.
+const SINGLE_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(5)];
 
 /// What this node concludes about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,7 @@ pub struct MemberView {
     /// Whether this node's own probes succeed.
     pub is_reachable: bool,
     pub stream: Option<String>,
+    pub versions: VersionRange,
     pub report: PeerReport,
 }
 
@@ -67,6 +69,8 @@ pub struct ClusterView {
     pub orphaned_streams: Vec<String>,
     /// Former members that may still be named as the owner of a tenant.
     pub evicted_nodes: Vec<NodeId>,
+    /// The protocol version that all members write.
+    pub write_version: u8,
     /// The successors that evicted members had chosen, so that their eviction changes no routes.
     former_successors: BTreeMap<NodeId, Vec<NodeId>>,
 }
@@ -87,10 +91,16 @@ impl ClusterView {
                 .filter(|(other, seen)| other.peer.id != id && !seen.is_unreachable)
                 .map(|(_, seen)| &seen.report);
             let vote_count = witnesses.clone().filter(|seen| seen.suspects.contains(&id)).count();
+            let count_witnesses = |[min_stall, min_uptime]: [Duration; 2]| {
+                let is_stalled = observation.report.bucket_stall >= min_stall;
+                witnesses
+                    .clone()
+                    .filter(|seen| is_stalled && seen.bucket_uptime >= min_uptime)
+                    .count()
+            };
             let has_lost_bucket = !observation.is_unreachable
-                && observation.report.bucket_stall >= BUCKET_LOSS_TIMEOUT
-                && witnesses.filter(|seen| seen.bucket_uptime >= MIN_WITNESS_BUCKET_UPTIME).count()
-                    > (member_count - 1) / 2;
+                && (count_witnesses(MAJORITY_BUCKET_EVIDENCE) > (member_count - 1) / 2
+                    || count_witnesses(SINGLE_BUCKET_EVIDENCE) > 0);
             // A node in a minority hears no votes, but losing a tenant shows their result.
             let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
             let health = match observation.is_unreachable {
@@ -105,6 +115,7 @@ impl ClusterView {
                 health,
                 is_reachable: !observation.is_unreachable,
                 stream: member.stream.clone(),
+                versions: member.versions,
                 report: observation.report.clone(),
             }
         });
@@ -114,6 +125,7 @@ impl ClusterView {
             members: members.collect(),
             orphaned_streams: list.orphaned_streams.clone(),
             evicted_nodes: list.evicted_nodes.clone(),
+            write_version: list.write_version,
             former_successors: former_successors.collect(),
         }
     }
@@ -132,6 +144,12 @@ impl ClusterView {
     /// this view was made: refresh the member list before a takeover from it.
     pub fn get_health(&self, id: NodeId) -> Health {
         self.find_member(id).map_or(Health::Failed, |member| member.health)
+    }
+
+    /// Returns whether neither this node nor any node that it reaches can reach `id`.
+    pub(crate) fn is_reached_by_none(&self, id: NodeId) -> bool {
+        let mut reachable_members = self.members.iter().filter(|member| member.is_reachable);
+        reachable_members.all(|member| member.report.suspects.contains(&id))
     }
 
     /// Iterates over the members that may be given tenants.
@@ -223,7 +241,7 @@ mod tests {
 
     fn compute_view(member_count: u64, edit: impl Fn(u64, &mut Observation)) -> ClusterView {
         let mut list = MemberList::default();
-        (0..member_count).for_each(|id| list.add_member(&create_peer(id)));
+        (0..member_count).for_each(|id| list.add_member(&create_peer(id), VersionRange::CURRENT));
         let observe = |id: NodeId| {
             let mut observation = Observation::default();
             observation.report.bucket_uptime = Duration::from_secs(60);
@@ -245,8 +263,10 @@ mod tests {
     }
 
     #[test]
-    fn bucket_loss_fails_one_node_but_not_all() {
-        for (stalled_count, expected) in [(1, Health::Failed), (3, Health::Healthy)] {
+    fn bucket_loss_fails_some_nodes_but_not_all() {
+        for (stalled_count, expected) in
+            [(1, Health::Failed), (2, Health::Failed), (3, Health::Healthy)]
+        {
             let view = compute_view(3, |id, observation| {
                 if id < stalled_count {
                     observation.report.bucket_stall = Duration::from_secs(10);

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use lantern_runtime::Pool;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 use tokio_util::sync::CancellationToken;
@@ -111,7 +112,10 @@ pub(crate) struct StreamWriter {
 
 impl StreamWriter {
     fn spawn_until_stopped(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.log.0.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(future));
+        self.log
+            .0
+            .runtime
+            .spawn_critical(Pool::Io, self.stopped.clone().run_until_cancelled_owned(future));
     }
 
     pub(crate) fn stop(&self) {
@@ -203,7 +207,7 @@ impl StreamWriter {
         let target = state.queue.first_needed_slot;
         if let Some(trimmer) = state.idle_trimmer.take_if(|idle| idle.first_undeleted_slot < target)
         {
-            self.log.0.runtime.spawn(self.clone().run_trimmer(trimmer));
+            self.log.0.runtime.spawn_critical(Pool::Io, self.clone().run_trimmer(trimmer));
         }
     }
 

@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Priority;
+use lantern_runtime::Pool;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -154,7 +155,11 @@ impl TenantLog {
             drop(state);
             let deposed = self.0.progress.deposed.clone();
             let upload = self.clone().upload_blob(position, record);
-            writer.log.0.runtime.spawn(deposed.run_until_cancelled_owned(upload));
+            writer
+                .log
+                .0
+                .runtime
+                .spawn_critical(Pool::Io, deposed.run_until_cancelled_owned(upload));
         } else if bytes_before == 0 || is_full {
             drop(state);
             writer.wakeup.notify_one();

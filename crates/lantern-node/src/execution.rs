@@ -1,11 +1,13 @@
 //! Executes a request on a tenant that is open here.
 
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
     PositionResponse, QueryRequest, ResolveRequest, Schema, TenantIncarnation, TenantOperation,
@@ -14,7 +16,6 @@ use lantern_api::{
 use lantern_runtime::Pool;
 use lantern_tenant::TenantError;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::timeout;
 
 use crate::{
     Node, NodeReply, NodeRequest, Reservation, message::Step, node::Shared, table::OpenTenant,
@@ -44,17 +45,17 @@ impl Node {
         let mut clock = None;
         let execution = self
             .run_conditionally(open, request, &mut clock, || self.dispatch_request(open, request));
-        let result = if has_commit_timeout(&request.operation) {
-            let max_wait = self.0.options.commit_timeout;
-            timeout(max_wait, execution).await.unwrap_or_else(|_elapsed| {
-                let message = format!("the request was not confirmed within {max_wait:?}");
-                Err(ApiError::new(ErrorCode::Timeout, message).into())
-            })
-        } else if request.operation == TenantOperation::Query {
-            let result = open.query_cancellation.run_until_cancelled(execution).await;
-            result.unwrap_or(Err(TenantError::NotOwner))
-        } else {
-            execution.await
+        let execution = match request.operation {
+            TenantOperation::Query => (open.query_cancellation.run_until_cancelled(execution))
+                .map(|result| result.unwrap_or(Err(TenantError::NotOwner)))
+                .left_future(),
+            _ => execution.right_future(),
+        };
+        let Some(result) =
+            self.run_until_departure(open, &request.operation, pin!(execution)).await
+        else {
+            self.remove_deposed_tenant(open);
+            return Some(Step::Interrupted { reason: "its owner changed".to_owned() });
         };
         let reply = match result {
             Ok(body) => NodeReply { status: 200, body, owner: None, clock },

@@ -1,16 +1,15 @@
-//! The messages between nodes, apart from probes: a tag, a header and an unparsed body.
+//! The messages between nodes, apart from probes: a header and an unparsed body.
+//!
+//! After a release, a change of their encoding needs a new [`lantern_cluster::VersionRange`].
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
-use lantern_cluster::{NodeId, Peer, TransportError};
+use lantern_cluster::{Channel, Envelope, NodeId, Peer, TransportError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Node, NodeReply, handover::MoveProposal};
-
-/// The first byte of these messages. An incompatible change takes a new value.
-const MESSAGE_TAG: u8 = 1;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -103,10 +102,10 @@ struct ReplyHeader {
 }
 
 impl Step {
-    pub fn encode(&self) -> Bytes {
+    pub fn encode(&self, envelope: Envelope) -> Bytes {
         match self {
-            Self::Reply(reply) => encode_message(self, &reply.body),
-            _ => encode_message(self, &[]),
+            Self::Reply(reply) => envelope.encode_message(self, &reply.body),
+            _ => envelope.encode_message(self, &[]),
         }
     }
 
@@ -118,19 +117,6 @@ impl Step {
     }
 }
 
-pub(crate) fn encode_message(header: &impl Serialize, body: &[u8]) -> Bytes {
-    let mut bytes = Vec::with_capacity(256 + body.len());
-    bytes.push(MESSAGE_TAG);
-    let mut bytes = postcard::to_extend(header, bytes).expect("a Vec accepts every write");
-    bytes.extend_from_slice(body);
-    bytes.into()
-}
-
-pub(crate) fn decode_message<T: DeserializeOwned>(message: &Bytes) -> Option<(T, Bytes)> {
-    let (header, body) = postcard::take_from_bytes(message.strip_prefix(&[MESSAGE_TAG])?).ok()?;
-    Some((header, message.slice_ref(body)))
-}
-
 impl Node {
     /// Sends a message and waits for the reply, until `peer` stops being healthy.
     pub(crate) async fn call_peer<T: DeserializeOwned>(
@@ -139,15 +125,19 @@ impl Node {
         header: &Message,
         body: &[u8],
     ) -> Result<(T, Bytes), TransportError> {
-        let create_error = |text: &str| TransportError::Unknown(format!("{} {text}", peer.address));
+        let cluster = &self.0.cluster;
         let reply = tokio::select! {
             biased;
-            reply = self.0.transport.send(&peer.address, encode_message(header, body)) => reply,
-            () = self.0.cluster.wait_unhealthy(peer.id) => Err(create_error("stopped responding")),
+            reply = cluster.send_message(&peer.address, Channel::Node, header, body) => reply,
+            () = cluster.wait_unhealthy(peer.id) => {
+                Err(TransportError::Unknown(format!("{} stopped responding", peer.address)))
+            }
         };
-        let reply = reply.inspect_err(|_| self.0.cluster.request_probe(peer.id))?;
-        self.0.cluster.record_reply(peer.id);
-        decode_message(&reply).ok_or_else(|| create_error("sent a malformed reply"))
+        match &reply {
+            Ok(_) => cluster.record_reply(peer.id),
+            Err(_) => cluster.request_probe(peer.id),
+        }
+        reply
     }
 }
 
@@ -173,16 +163,17 @@ mod tests {
                 trace_id,
                 directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None) },
             };
-            let message = encode_message(&header, &body);
-            prop_assert_eq!(decode_message(&message), Some((header, Bytes::from(body.clone()))));
+            let envelope = Envelope { version: 2, channel: Channel::Node };
+            let message = envelope.encode_message(&header, &body);
+            prop_assert_eq!(envelope.decode_message(&message), Some((header, Bytes::from(body.clone()))));
 
             let step = Step::Reply(NodeReply { status: 200, body: body.into(), owner: None, clock: None });
-            let (decoded, reply_body) = decode_message::<Step>(&step.encode()).unwrap();
+            let (decoded, reply_body) = envelope.decode_message::<Step>(&step.encode(envelope)).unwrap();
             prop_assert_eq!(decoded.attach_body(reply_body), step);
 
             let mut mutated = message.to_vec();
             mutated[index.index(message.len())] = byte;
-            if let Some((_, body)) = decode_message::<Message>(&mutated.into()) {
+            if let Some((_, body)) = envelope.decode_message::<Message>(&mutated.into()) {
                 prop_assert!(body.len() < message.len());
             }
         }

@@ -32,7 +32,7 @@ use crate::{
     throttle::Throttle,
 };
 
-/// A node that has had no reply from the bucket for this long is not ready.
+/// A node that has been unable to use the bucket for this long is not ready.
 const MAX_READY_BUCKET_STALL: Duration = Duration::from_secs(5);
 
 /// One node of a cluster. Its background tasks run for the life of the process.
@@ -42,7 +42,6 @@ pub struct Node(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub options: NodeOptions,
     pub runtime: Runtime,
-    pub transport: Arc<dyn PeerTransport>,
     pub cluster: Cluster,
     pub log: Log,
     pub cache: Cache,
@@ -91,8 +90,7 @@ impl Node {
             disk_limit: options.cache_limit,
         };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
-        let disk_limit = options.cache_directory.as_ref().map(|_| options.cache_limit);
-        options.tenant.cache_capacity_bytes = disk_limit.unwrap_or(memory.get_cache_limit());
+        options.tenant.cache_capacity_bytes = cache.get_capacity();
         let tenant_options = memory.limit_tenant_options(options.tenant.clone());
         let identity = NodeIdentity {
             address: options.advertise_url.clone(),
@@ -103,7 +101,7 @@ impl Node {
             options.cluster.clone(),
             runtime.clone(),
             bucket.clone(),
-            transport.clone(),
+            transport,
         );
         let cluster = cluster.await?;
         let pauses = PauseDetector::new(runtime.clone(), options.min_pause);
@@ -132,20 +130,19 @@ impl Node {
             is_draining: AtomicBool::new(false),
             start_time: runtime.now(),
             runtime: runtime.clone(),
-            transport,
             options,
         }));
-        runtime.spawn(node.0.pauses.clone().run_sampling());
-        runtime.spawn(node.clone().run_maintenance());
-        runtime.spawn(node.clone().run_failure_watcher());
-        runtime.spawn(node.clone().run_collection());
-        runtime.spawn(node.clone().run_manifest_sweeps());
+        runtime.spawn_critical(Pool::Io, node.0.pauses.clone().run_sampling());
+        runtime.spawn_critical(Pool::Io, node.clone().run_maintenance());
+        runtime.spawn_critical(Pool::Io, node.clone().run_failure_watcher());
+        runtime.spawn_critical(Pool::Io, node.clone().run_collection());
+        runtime.spawn_critical(Pool::Io, node.clone().run_manifest_sweeps());
         if node.0.options.is_rebalancing_enabled {
-            runtime.spawn(node.clone().run_rebalancing());
+            runtime.spawn_critical(Pool::Io, node.clone().run_rebalancing());
         }
-        runtime.spawn(node.clone().run_throttle());
-        runtime.spawn(node.clone().run_warming());
-        runtime.spawn_on(Pool::Background, node.clone().run_cache_purges());
+        runtime.spawn_critical(Pool::Io, node.clone().run_throttle());
+        runtime.spawn_critical(Pool::Io, node.clone().run_warming());
+        runtime.spawn_critical(Pool::Background, node.clone().run_cache_purges());
         Ok(node)
     }
 

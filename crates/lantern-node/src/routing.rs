@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use lantern_api::{
     ApiError, Epoch, ErrorCode, ErrorResponse, Outcome, TenantName, TenantOperation,
 };
@@ -46,7 +47,7 @@ impl Node {
         let incarnation = incarnation.or_else(|| self.0.incarnations.find_value(&request.tenant));
         let fence = create_fence(&request, incarnation);
         // Boxing the rest keeps the future of the owner's path small.
-        Box::pin(self.route_request(request, arrival_time, fence, first_step)).await
+        self.route_request(request, arrival_time, fence, first_step).boxed().await
     }
 
     async fn route_request(
@@ -98,7 +99,10 @@ impl Node {
             };
             if let Some(reason) = reason {
                 let now = self.0.runtime.now();
-                if now - *hold_start.get_or_insert(now) >= self.0.options.hold_timeout {
+                // The first attempt counts for at most half, so that a long one leaves time for a takeover.
+                let hold_timeout = self.0.options.hold_timeout;
+                let start_time = arrival_time.max(now.saturating_sub(hold_timeout / 2));
+                if now - *hold_start.get_or_insert(start_time) >= hold_timeout {
                     let trace_id = format_args!("{:032x}", request.trace_id);
                     tracing::debug!(tenant = %request.tenant, %trace_id, reason, "no owner found");
                     break create_unavailable_error(&request.tenant, &reason).into();
@@ -116,6 +120,14 @@ impl Node {
             let incarnation = if let Fence::Incarnation(value) = fence { value } else { None };
             if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
                 break error.into();
+            }
+            // Nodes request checkpoints themselves, so one is no sign of a client.
+            if let Some(owner) = directive.unusable_owner.filter(|_| directive.is_successor)
+                && request.operation != TenantOperation::Checkpoint
+                && !self.0.cluster.record_blocked_request(owner, arrival_time)
+            {
+                let reason = "its owner is on the other side of a network partition";
+                break create_unavailable_error(&request.tenant, reason).into();
             }
             let directive = Directive { fence, ..directive };
             let result = if target.id == self.get_local().id {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ErrorCode, Schema, TenantOperation};
-use lantern_cluster::{Health, PROBE_TAG, Peer};
+use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
 use tokio::time::timeout;
 
@@ -13,7 +13,7 @@ use crate::{
     acquisition::{Acquisition, Intent},
     execution::MAX_INLINE_BODY_BYTES,
     fencing::answer_absent_tenant,
-    message::{Directive, Message, Step, decode_message, encode_message},
+    message::{Directive, Message, Step},
 };
 
 /// A request waits this long for one transition before routing checks its hold timeout.
@@ -27,12 +27,12 @@ const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Answers a message that another node has sent through its
-    /// [`PeerTransport`](crate::PeerTransport). A malformed one gets an empty reply.
+    /// [`PeerTransport`](crate::PeerTransport).
     pub async fn handle_peer_message(&self, message: Bytes) -> Bytes {
-        if message.first() == Some(&PROBE_TAG) {
-            return self.0.cluster.handle_probe(&message);
-        }
-        let Some((header, body)) = decode_message(&message) else { return Bytes::new() };
+        let (envelope, header, body) = match self.0.cluster.receive_message(&message).await {
+            Ok(message) => message,
+            Err(reply) => return reply,
+        };
         match header {
             Message::Serve { tenant, operation, conditions, trace_id, directive } => {
                 let step = match self.reserve_request(&tenant, body.len()) {
@@ -46,19 +46,19 @@ impl Node {
                     }
                     Err(error) => Step::Reply(error.into()),
                 };
-                step.encode()
+                step.encode(envelope)
             }
             Message::PrepareMove(proposal) => {
-                encode_message(&Box::pin(self.prepare_move(proposal)).await, &[])
+                envelope.encode_message(&Box::pin(self.prepare_move(proposal)).await, &[])
             }
             Message::FinishMove { tenant } => {
                 let (waiter, _) =
                     self.start_acquisition(&tenant, Intent { is_move: true, ..Intent::default() });
                 let is_opened = matches!(waiter.await, Acquisition::Opened(_));
                 self.0.warming_request.notify_one();
-                encode_message(&is_opened, &[])
+                envelope.encode_message(&is_opened, &[])
             }
-            Message::GetStatus => encode_message(&self.create_report(), &[]),
+            Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
         }
     }
 
@@ -187,7 +187,12 @@ impl Node {
             let _ = timeout(TRANSITION_TIMEOUT, waiter).await;
             return None;
         }
-        match timeout(self.0.options.commit_timeout, waiter).await {
+        let result = tokio::select! {
+            biased;
+            result = timeout(self.0.options.commit_timeout, waiter) => result,
+            () = self.wait_until_failed() => Ok(Acquisition::Changed),
+        };
+        match result {
             Ok(Acquisition::Opened(open)) => {
                 let request =
                     NodeRequest { operation: TenantOperation::Describe, ..request.clone() };

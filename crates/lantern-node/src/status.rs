@@ -36,6 +36,7 @@ impl Node {
         let reports = join_all(view.members.iter().map(|member| self.fetch_report(member))).await;
         let mut status = ClusterStatus {
             reporter: self.get_local().address.to_string(),
+            write_version: view.write_version,
             orphaned_stream_count: view.orphaned_streams.len() as u64,
             ..ClusterStatus::default()
         };
@@ -53,7 +54,14 @@ impl Node {
                 Health::Failed => NodeState::Failed,
             };
             let (url, id) = (member.peer.address.to_string(), member.peer.id.to_string());
-            status.nodes.push(NodeStatus { url, id, state, details });
+            status.nodes.push(NodeStatus {
+                url,
+                id,
+                state,
+                min_protocol_version: member.versions.min,
+                max_protocol_version: member.versions.max,
+                details,
+            });
         }
         status.nodes.sort_by(|left, right| left.url.cmp(&right.url));
         keep_busiest_tenants(&mut status.busiest_tenants);

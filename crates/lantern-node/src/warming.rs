@@ -105,6 +105,6 @@ impl Node {
 
     /// Returns the size of the tier that holds whole objects.
     pub(crate) fn get_cache_capacity(&self) -> u64 {
-        self.0.options.tenant.cache_capacity_bytes
+        self.0.cache.get_capacity()
     }
 }

@@ -17,6 +17,9 @@ impl Runtime {
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
+        if let Backend::Simulated(process) = &self.0 {
+            process.mark_next_task_critical();
+        }
         let runtime = self.clone();
         let terminate_on_panic = move |result: std::thread::Result<F::Output>| {
             result.unwrap_or_else(|payload| {

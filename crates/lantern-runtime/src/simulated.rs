@@ -1,7 +1,7 @@
 //! A process in a deterministic simulation: a group of tasks with its own clocks and generator.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     future::poll_fn,
     panic::AssertUnwindSafe,
     pin::{Pin, pin},
@@ -44,6 +44,7 @@ struct ProcessState {
     /// The probability that a poll is delayed, and the longest delay.
     scheduling_jitter: (f64, Duration),
     tasks: BTreeMap<u64, AbortHandle>,
+    critical_task_ids: BTreeSet<u64>,
     next_task_id: u64,
     panic_messages: Vec<String>,
 }
@@ -63,6 +64,7 @@ impl SimulatedProcess {
             paused_wakers: Vec::new(),
             scheduling_jitter: (0.0, Duration::ZERO),
             tasks: BTreeMap::new(),
+            critical_task_ids: BTreeSet::new(),
             next_task_id: 0,
             panic_messages: Vec::new(),
         })))
@@ -142,6 +144,17 @@ impl SimulatedProcess {
     /// Returns the messages of the panics in this process, including those of detached tasks.
     pub fn get_panic_messages(&self) -> Vec<String> {
         self.0.lock().panic_messages.clone()
+    }
+
+    /// Returns the number of running tasks whose panic the process would survive.
+    pub fn count_non_critical_tasks(&self) -> usize {
+        let state = self.0.lock();
+        state.tasks.keys().filter(|id| !state.critical_task_ids.contains(id)).count()
+    }
+
+    pub(crate) fn mark_next_task_critical(&self) {
+        let state = &mut *self.0.lock();
+        state.critical_task_ids.insert(state.next_task_id + 1);
     }
 
     pub(crate) fn get_boot_time(&self) -> Duration {
@@ -233,6 +246,7 @@ struct TaskRegistration {
 
 impl Drop for TaskRegistration {
     fn drop(&mut self) {
+        self.process.0.lock().critical_task_ids.remove(&self.task_id);
         let _handle = self.process.0.lock().tasks.remove(&self.task_id);
     }
 }

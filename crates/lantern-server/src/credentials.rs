@@ -59,7 +59,9 @@ impl Credentials {
             tokio::time::sleep(RELOAD_INTERVAL).await;
             let credentials = self.clone();
             let reload = move || [credentials.reload_keys(), credentials.reload_certificate()];
-            let Ok(results) = tokio::task::spawn_blocking(reload).await else { return };
+            let results = tokio::task::spawn_blocking(reload)
+                .await
+                .expect("reloading the credentials panicked");
             let errors: Vec<String> = (results.into_iter().filter_map(Result::err))
                 .map(|error| crate::reply::format_error_chain(&error))
                 .collect();

@@ -1,6 +1,8 @@
 //! The HTTP interface of a node: routes, access control, TLS, peer transport, metrics and console.
 
 #![allow(clippy::disallowed_methods)]
+// The `Send` check of a request descends through every future from the route to the bucket.
+#![recursion_limit = "256"]
 
 mod access;
 mod body;
@@ -123,7 +125,7 @@ impl Server {
         let peer_secret = PeerSecret::load_or_create(&bucket).await?;
         let transport = peer::HttpTransport::new(&peer_secret, &credentials)?;
         let node_options = NodeOptions { advertise_url, ..options.node_options };
-        let node = Node::start(node_options, runtime, bucket, Arc::new(transport)).await?;
+        let node = Node::start(node_options, runtime.clone(), bucket, Arc::new(transport)).await?;
         let state = Arc::new(ServerState {
             node,
             credentials: credentials.clone(),
@@ -133,7 +135,8 @@ impl Server {
             is_on_loopback,
             is_stopping: AtomicBool::new(false),
         });
-        let listener = Listener::start(socket, routes::create_router(state.clone()), credentials);
+        let listener =
+            Listener::start(&runtime, socket, routes::create_router(state.clone()), credentials);
         Ok(Self { state, listener, listen_url })
     }
 

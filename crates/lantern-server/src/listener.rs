@@ -11,11 +11,11 @@ use hyper_util::{
     },
     service::TowerToHyperService,
 };
+use lantern_runtime::{Pool, Runtime, Task};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::oneshot,
-    task::JoinHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -43,17 +43,18 @@ pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, Socke
 
 pub(crate) struct Listener {
     stop_sender: oneshot::Sender<()>,
-    accept_task: JoinHandle<()>,
+    accept_task: Task<()>,
 }
 
 impl Listener {
     pub(crate) fn start(
+        runtime: &Runtime,
         socket: TcpListener,
         router: Router,
         credentials: Arc<Credentials>,
     ) -> Self {
         let (stop_sender, stop_receiver) = oneshot::channel();
-        let accept_task = tokio::spawn(async move {
+        let accept_task = runtime.spawn_critical(Pool::Io, async move {
             let shutdown = GracefulShutdown::new();
             let acceptor = tls::create_acceptor(&credentials);
             tokio::select! {
@@ -72,7 +73,7 @@ impl Listener {
     /// Stops accepting, and waits for the requests in progress.
     pub(crate) async fn stop(self) {
         drop(self.stop_sender);
-        self.accept_task.await.expect("the accept loop does not panic");
+        self.accept_task.await;
     }
 }
 

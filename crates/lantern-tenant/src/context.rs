@@ -8,7 +8,7 @@ use std::sync::{
 use lantern_api::{ApiError, Position};
 use lantern_cache::Cache;
 use lantern_run::RunStore;
-use lantern_runtime::Runtime;
+use lantern_runtime::{Pool, Runtime};
 use lantern_snapshot::Snapshot;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -101,13 +101,16 @@ impl TenantContext {
         let (deletion_queue, receiver) = mpsc::unbounded_channel();
         let (flush_requests, flush_receiver) = mpsc::unbounded_channel();
         let interval = options.deletion_interval;
-        runtime.spawn(delete_queued_objects(
-            receiver,
-            flush_receiver,
-            cache.clone(),
-            interval,
-            counters.clone(),
-        ));
+        runtime.spawn_critical(
+            Pool::Io,
+            delete_queued_objects(
+                receiver,
+                flush_receiver,
+                cache.clone(),
+                interval,
+                counters.clone(),
+            ),
+        );
         let store = RunStore { cache, runtime };
         let merge_permits = Arc::new(Semaphore::new(options.max_node_merge_count));
         Self {

@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, BucketError, Priority};
-use lantern_cluster::{MEMBER_LIST_KEY, is_valid_member_list};
+use lantern_cluster::{MEMBER_LIST_KEY, MemberListError, check_member_list};
 use lantern_log::{MANIFEST_PREFIX, Manifest, ManifestState, get_manifest_key, parse_manifest_key};
 pub use report::{Damage, Report};
 
@@ -134,9 +134,15 @@ impl Verifier<'_> {
         self.checks_whole_bucket = true;
         match self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await? {
             None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),
-            Some(object) if !is_valid_member_list(&object.bytes) => {
-                let problem = "checksum mismatch or unknown format version";
-                self.report.add_finding(Finding::new_invalid(MEMBER_LIST_KEY, problem), None);
+            Some(object) => {
+                let finding = match check_member_list(&object.bytes) {
+                    Ok(()) => return Ok(()),
+                    Err(MemberListError::NewerFormat(cause)) => {
+                        Finding::from_newer_format(MEMBER_LIST_KEY, cause)
+                    }
+                    Err(error) => Finding::new_invalid(MEMBER_LIST_KEY, error),
+                };
+                self.report.add_finding(finding, None);
             }
             _ => {}
         }

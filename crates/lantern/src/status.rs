@@ -33,9 +33,20 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
         return Ok(print_json(&status)?);
     }
     print_table(
-        ["node", "state", "version", "tenants", "commits/s", "queries/s", "tail", "memory"],
+        [
+            "node",
+            "state",
+            "protocol",
+            "version",
+            "tenants",
+            "commits/s",
+            "queries/s",
+            "tail",
+            "memory",
+        ],
         status.nodes.iter().map(format_node),
     )?;
+    writeln!(io::stdout(), "\nWrite version: {}", status.write_version)?;
     print_section(
         "Unavailable tenants",
         &["tenant", "node", "reason"],
@@ -70,7 +81,11 @@ fn print_section<T>(
 }
 
 fn format_node(node: &NodeStatus) -> Vec<String> {
-    let mut cells = vec![node.url.clone(), format!("{:?}", node.state).to_lowercase()];
+    let mut cells = vec![
+        node.url.clone(),
+        format!("{:?}", node.state).to_lowercase(),
+        format!("{} to {}", node.min_protocol_version, node.max_protocol_version),
+    ];
     if let Some(details) = &node.details {
         cells.extend([
             details.version.clone(),

@@ -31,6 +31,9 @@ pub(crate) enum FaultKind {
     PauseWithStoppedClock,
     Partition,
     BucketPartition,
+    /// Each node but one loses the bucket.
+    BucketPartitionOfOthers,
+    TransferLimit,
     Rejection,
     BrownOut,
     LossyNetwork,
@@ -47,7 +50,7 @@ pub(crate) enum FaultKind {
 }
 
 impl FaultKind {
-    pub(crate) const ALL: [Self; 18] = [
+    pub(crate) const ALL: [Self; 20] = [
         Self::Crash,
         Self::CrashSeveral,
         Self::Drain,
@@ -56,6 +59,8 @@ impl FaultKind {
         Self::PauseWithStoppedClock,
         Self::Partition,
         Self::BucketPartition,
+        Self::BucketPartitionOfOthers,
+        Self::TransferLimit,
         Self::Rejection,
         Self::BrownOut,
         Self::LossyNetwork,
@@ -108,6 +113,14 @@ impl SimulatedCluster {
                 let connectivity = random.choose(&BUCKET_PARTITIONS);
                 Fault::BucketPartition { node, connectivity }
             }
+            FaultKind::BucketPartitionOfOthers => {
+                for node in self.list_nodes().into_iter().filter(|other| *other != node) {
+                    let connectivity = random.choose(&BUCKET_PARTITIONS);
+                    self.inject_fault(Fault::BucketPartition { node, connectivity }, duration);
+                }
+                return;
+            }
+            FaultKind::TransferLimit => self.draw_transfer_limit(node),
             FaultKind::BrownOut => Fault::BrownOut { profile: Box::new(self.draw_brown_out()) },
             FaultKind::LossyNetwork => {
                 let (max_delay, reset_probability) =
@@ -172,6 +185,12 @@ impl SimulatedCluster {
             }
         };
         self.inject_fault(fault, duration);
+    }
+
+    pub(crate) fn draw_transfer_limit(&self, node: usize) -> Fault {
+        let (max_bytes, affects_uploads) =
+            (self.recorder.draw(100..3000), self.recorder.draw_flag(0.7));
+        Fault::TransferLimit { node, max_bytes, affects_uploads }
     }
 
     fn draw_stall(&self, node: usize) -> Fault {

@@ -224,13 +224,17 @@ impl Simulation {
             return;
         }
         let node = nodes.swap_remove(random.draw(0..nodes.len()));
-        let fault = match random.draw(0..if nodes.len() > 1 { 4 } else { 3 }) {
+        let fault = match random.draw(0..5) {
             0 => Fault::Crash { node, disk: DiskState::Empty, loses_power: random.draw_flag(0.5) },
             1 => Fault::Pause { node, poll_count: random.draw(0..50), stops_clock: false },
             2 => Fault::BucketPartition { node, connectivity: random.choose(&BUCKET_PARTITIONS) },
-            // Only a majority may take over from an owner that still writes.
+            3 => cluster.draw_transfer_limit(node),
             _ => Fault::partition(&[node], &nodes, true),
         };
+        if matches!(fault, Fault::Partition { .. }) && nodes.len() == 1 {
+            // Both halves have clients, so either may win.
+            nodes.push(node);
+        }
         let cause = format!("{fault:?}");
         cluster.run_fault(fault, async { _ = self.check_liveness(&cause, &nodes).await }).await;
     }

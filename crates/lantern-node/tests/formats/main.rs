@@ -67,9 +67,7 @@ async fn open_fixture(name: &str) -> Node {
     let (store, runtime) = (MemoryBucket::default(), Runtime::new_simulated(99));
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(name);
     load_objects(&store, &root, &root);
-    assert!(lantern_cluster::is_valid_member_list(
-        &store.inspect_object("cluster/members").unwrap()
-    ));
+    lantern_cluster::check_member_list(&store.inspect_object("cluster/members").unwrap()).unwrap();
     let transport = MemoryNetwork::new(1).get_transport("node");
     let bucket = store.open_bucket(&runtime);
     Node::start(NodeOptions::default(), runtime, bucket, transport).await.unwrap()

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use lantern_bucket::{Connectivity, FaultProfile};
-use lantern_node::{Layout, NetworkConditions};
+use lantern_node::{Layout, NetworkConditions, NodeOptions};
 use tokio::time::sleep;
 
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Starts traffic that enters the cluster only through the nodes from `first_ingress_node` on.
-async fn start_loaded_cluster(
+pub async fn start_loaded_cluster(
     node_count: usize,
     first_ingress_node: usize,
     layout: Layout,
@@ -24,7 +24,7 @@ async fn start_loaded_cluster(
     (cluster, traffic)
 }
 
-async fn finish_traffic(cluster: &TestCluster, traffic: Traffic) -> Summary {
+pub async fn finish_traffic(cluster: &TestCluster, traffic: Traffic) -> Summary {
     sleep_seconds(15).await;
     let summary = traffic.finish().await;
     sleep_seconds(30).await;
@@ -131,12 +131,43 @@ async fn one_broken_link_is_bridged_by_a_third_node() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn even_split_moves_nothing() {
+async fn even_split_with_clients_on_both_sides_moves_the_tenants_of_one_side_once() {
     let (cluster, traffic) = start_loaded_cluster(2, 0, Layout::Shared).await;
     cluster.network.isolate_address(&get_address(0));
     sleep_seconds(30).await;
+    let evicted_nodes =
+        Vec::from_iter((0..2).filter(|index| !cluster.get_node(*index).node.is_ready()));
+    assert_eq!(evicted_nodes.len(), 1);
     cluster.network.heal_partitions();
-    finish_traffic(&cluster, traffic).await.assert_no_moves();
+    for record in finish_traffic(&cluster, traffic).await.0 {
+        let move_count = usize::from(record.owners[0] == evicted_nodes[0]);
+        assert_eq!(record.owners.len(), 1 + move_count, "{record:?}");
+        assert!(record.max_latency.as_secs() < 7, "{record:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn even_split_moves_nothing_while_clients_reach_the_owner() {
+    let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
+    let owner = cluster.create_tenant(0, "lab").await;
+    cluster.network.isolate_address(&get_address(0));
+    for index in 0..30 {
+        sleep_seconds(1).await;
+        assert_eq!(cluster.commit_row(owner, "lab", &index.to_string()).await.body["epoch"], 1);
+        assert!((0..2).all(|index| cluster.get_node(index).node.is_ready()));
+    }
+}
+
+/// A loop whose panic the node survived would leave it ready, but without that loop.
+#[tokio::test(start_paused = true)]
+async fn every_task_that_outlives_all_tenants_is_critical() {
+    let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(2, options).await;
+    Traffic::start(&cluster, 8).await.finish().await;
+    sleep_seconds(1000).await;
+    for index in 0..2 {
+        assert_eq!(cluster.get_node(index).process.count_non_critical_tasks(), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -35,7 +35,8 @@ pub struct TestCluster {
     pub network: MemoryNetwork,
     /// The runtime of the clients.
     pub runtime: Runtime,
-    options: NodeOptions,
+    /// The options of nodes that start from now on.
+    pub options: NodeOptions,
     nodes: Arc<Mutex<BTreeMap<usize, TestNode>>>,
 }
 

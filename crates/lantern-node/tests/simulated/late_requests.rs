@@ -127,6 +127,12 @@ async fn unconditional_change_that_waited_through_a_pause_does_nothing() {
                 let late_copy = cluster.send_copy(paused, change.clone(), &conditions);
                 let (_, position) = tokio::join!(late_copy, async {
                     sleep_seconds(15).await;
+                    // A deletion that was sent on before the pause has rightly taken effect by now.
+                    if change.0 == Delete
+                        && cluster.call_operation(live, TENANT, Describe).await.status == 404
+                    {
+                        cluster.create_tenant(live, TENANT).await;
+                    }
                     let position = cluster.recreate_tenant(live).await;
                     sleep_seconds(15).await;
                     process.resume();

@@ -66,14 +66,18 @@ async fn listing_pages_through_the_tenants_that_exist() {
     }
 }
 
-/// Two nodes have no majority, so neither takes over and the hold timeout ends the request.
+/// No node gets a reply from another, so no side is large enough to take over.
 #[tokio::test(start_paused = true)]
 async fn unanswered_forward_is_unknown_and_an_unsent_one_is_refused() {
-    let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
+    let cluster = TestCluster::start(4, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;
-    let other = 1 - owner;
+    let other = (owner + 1) % 4;
     cluster.commit_row(other, "lab", "first").await;
-    cluster.network.block_link(&get_address(owner), &get_address(other));
+    for source in 0..4 {
+        for target in (0..4).filter(|target| (source, *target) != (other, owner)) {
+            cluster.network.block_link(&get_address(source), &get_address(target));
+        }
+    }
     for (id, outcome) in [("delivered", "unknown"), ("unsent", "refused")] {
         let reply = cluster.commit_row(other, "lab", id).await;
         assert_eq!((reply.status, &reply.body["error"]["outcome"]), (503, &json!(outcome)));

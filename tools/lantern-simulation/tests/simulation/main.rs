@@ -1,5 +1,6 @@
 //! Fixed seeds, named scenarios and regressions of the deterministic simulation.
 
+mod partial_failures;
 mod regressions;
 mod scenarios;
 

@@ -56,7 +56,12 @@ fn stream_is_collected_when_its_idle_writer_never_sees_the_seal() {
 
 #[test]
 fn late_segment_is_deleted_when_the_collector_exits() {
-    check_scenario(use_one_tenant, async |simulation| {
+    // The seal takes the slot of the first stalled segment, so several must be in flight.
+    let configure = |configuration: &mut Configuration| {
+        use_one_tenant(configuration);
+        configuration.first_tenant_client_count = 6;
+    };
+    check_scenario(configure, async |simulation| {
         let (prefix, (owner, others)) = (get_stream_prefix(simulation), split_nodes(simulation));
         let stall =
             Fault::Stall { node: owner, steps: vec![Step::WriteSegment], holds_responses: false };

@@ -37,10 +37,10 @@ pub fn split_nodes(simulation: &Simulation) -> (usize, Vec<usize>) {
 }
 
 /// The owner and the epoch of every tenant at one moment.
-struct Placement(Vec<(TenantName, usize, u64)>);
+pub struct Placement(Vec<(TenantName, usize, u64)>);
 
 impl Placement {
-    fn record(simulation: &Simulation) -> Self {
+    pub fn record(simulation: &Simulation) -> Self {
         let describe = |tenant: TenantName| {
             let epoch = simulation.cluster.inspect_manifest(&tenant).unwrap().epoch.0;
             (tenant.clone(), simulation.cluster.find_owner(&tenant).unwrap(), epoch)
@@ -50,7 +50,12 @@ impl Placement {
 
     /// Checks that the tenants of `failed_nodes` have since been claimed at most `max_claim_count`
     /// times, and the others never: no takeover storm, and no tenant that moves back and forth.
-    fn assert_claims(&self, simulation: &Simulation, failed_nodes: &[usize], max_claim_count: u64) {
+    pub fn assert_claims(
+        &self,
+        simulation: &Simulation,
+        failed_nodes: &[usize],
+        max_claim_count: u64,
+    ) {
         for ((tenant, owner, epoch), (_, _, new_epoch)) in
             self.0.iter().zip(Self::record(simulation).0)
         {

@@ -1,0 +1,139 @@
+//! Measures whether this node can use the bucket, for its own report and as a witness for others.
+//!
+//! The poll of the member list shows a complete loss. When a transfer stays pending although small
+//! requests may work, the poll also tests a transfer of that size, and so do the polls of all peers:
+//! a node counts as working only if it can do what the stalled one cannot.
+
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use lantern_bucket::{BucketError, RequestCounts};
+use lantern_runtime::AbortOnDrop;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Cluster, ClusterError, cluster::State, membership::POLL_INTERVAL};
+
+/// A slower request, or a higher percentage of failed attempts within one probe interval, is a
+/// sign of a brown-out.
+const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
+const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
+
+/// A transfer that a node has attempted without success. A greater test covers a lesser one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransferTest {
+    size: u64,
+    includes_download: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct BucketState {
+    /// The start of the first poll since the last successful one.
+    pub pending_poll_start: Option<Duration>,
+    /// The time of the last sign of a brown-out.
+    pub last_trouble_time: Duration,
+    /// The stall as of the last sample. It grows by one interval a sample, so that it does not
+    /// include a pause of this process.
+    pub counted_stall: Duration,
+    /// The totals as of the last sample.
+    attempt_count: u64,
+    failure_count: u64,
+}
+
+type TestTask = AbortOnDrop<Result<(), BucketError>>;
+
+impl Cluster {
+    /// Returns how long this node has been unable to use the bucket.
+    pub fn get_bucket_stall(&self) -> Duration {
+        self.measure_bucket_stall(&self.0.state.lock())
+    }
+
+    /// A poll that is merely unlucky does not count while other requests succeed.
+    pub(crate) fn measure_bucket_stall(&self, state: &State) -> Duration {
+        let Some(poll_start) = state.bucket.pending_poll_start else { return Duration::ZERO };
+        let health = self.0.bucket.get_health();
+        let transfers = health.pending_upload.into_iter().chain(health.pending_download);
+        let stall = transfers.fold(health.time_since_success, |max, pending| max.max(pending.age));
+        stall.min(self.0.runtime.now().saturating_sub(poll_start))
+    }
+
+    /// Returns the test for this node's own pending transfers, if any is overdue.
+    pub(crate) fn find_transfer_test(&self) -> Option<TransferTest> {
+        let health = self.0.bucket.get_health();
+        let transfers = [(health.pending_upload, false), (health.pending_download, true)];
+        let tests = transfers.into_iter().filter_map(|(pending, includes_download)| {
+            let size = pending.filter(|pending| pending.age > MAX_HEALTHY_LATENCY)?.size;
+            Some(TransferTest { size, includes_download })
+        });
+        tests.max()
+    }
+
+    pub(crate) async fn run_poller(self) {
+        let mut test_task = None;
+        loop {
+            let _ = timeout(POLL_INTERVAL, self.0.poll_request.notified()).await;
+            // A new request finds the end of an outage sooner than the backoff of an old one.
+            match timeout(2 * POLL_INTERVAL, self.poll_bucket(&mut test_task)).await {
+                Ok(Ok(())) => self.0.state.lock().bucket.pending_poll_start = None,
+                Ok(Err(error)) => tracing::warn!(%error, "cannot poll the bucket"),
+                Err(_elapsed) => self.0.poll_request.notify_one(),
+            }
+        }
+    }
+
+    /// Reads the member list, and tests a transfer if needed. `test_task` outlives a poll that
+    /// times out, so that a slow link finishes it.
+    async fn poll_bucket(&self, test_task: &mut Option<TestTask>) -> Result<(), ClusterError> {
+        let test = {
+            let mut state = self.0.state.lock();
+            state.bucket.pending_poll_start.get_or_insert(self.0.runtime.now());
+            let peer_tests = (state.peers.values().map(|peer| &peer.observation))
+                .filter(|seen| !seen.is_unreachable && seen.report.has_bucket_stall())
+                .map(|seen| seen.report.transfer_test.unwrap_or_default());
+            peer_tests.chain(self.find_transfer_test()).max()
+        };
+        if let (Some(TransferTest { size, includes_download }), None) = (test, &test_task) {
+            let (bucket, id) = (self.0.bucket.clone(), self.0.local.id.0);
+            let test = async move { bucket.test_transfer(id, size, includes_download).await };
+            *test_task = Some(self.0.runtime.spawn(test).abort_on_drop());
+        }
+        let finish_test = async {
+            let result = OptionFuture::from(test_task.as_mut()).await;
+            *test_task = None;
+            result.transpose()
+        };
+        let (read_result, test_result) = tokio::join!(self.read_list(), finish_test);
+        test_result?;
+        read_result.map(drop)
+    }
+
+    /// Must be called once in each probe interval.
+    pub(crate) fn sample_bucket_health(&self, state: &mut State) {
+        let (metrics, now) = (self.0.bucket.get_metrics(), self.0.runtime.now());
+        let stall = self.measure_bucket_stall(state);
+        // Congestion delays bucket requests too, so a stall then counts at half its length.
+        let step = self.0.options.probe_interval / if self.is_congested(state) { 2 } else { 1 };
+        let state = &mut state.bucket;
+        state.counted_stall = stall.min(state.counted_stall + step);
+
+        let RequestCounts { put, get, head, list, delete } = metrics.requests;
+        let take_increase = |previous: &mut u64, total| total - std::mem::replace(previous, total);
+        let attempt_count =
+            take_increase(&mut state.attempt_count, put + get + head + list + delete);
+        // A timeout reports on the bucket as it was seconds ago; the poll shows a present stall.
+        let failure_count = take_increase(
+            &mut state.failure_count,
+            metrics.throttled_count + metrics.failure_count - metrics.timeout_count,
+        );
+        // The extra attempts keep one failure on an idle node from counting.
+        if failure_count * 100 > (attempt_count + 2) * MAX_HEALTHY_FAILURE_PERCENT
+            || state.pending_poll_start.is_some_and(|start| now - start > MAX_HEALTHY_LATENCY)
+        {
+            state.last_trouble_time = now;
+        }
+        // An early poll starts the stall's clock sooner.
+        if state.pending_poll_start.is_none() && self.find_transfer_test().is_some() {
+            self.0.poll_request.notify_one();
+        }
+    }
+}

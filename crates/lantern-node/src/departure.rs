@@ -1,0 +1,56 @@
+//! Makes a request leave this node with its tenant, whatever the request is waiting for.
+
+use std::{pin::Pin, time::Duration};
+
+use lantern_api::{ApiError, ErrorCode, TenantOperation};
+use lantern_tenant::TenantError;
+use tokio::time::{sleep, timeout};
+
+use crate::{Node, execution::has_commit_timeout, table::OpenTenant};
+
+/// Most requests end within this time, and so never subscribe to any event. A request also gets it
+/// after its tenant has left, to finish or to report a more exact outcome than `unknown`.
+const GRACE_PERIOD: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// Awaits `execution`, for at most `commit_timeout` if that applies to `operation`. Returns
+    /// `None`, which leaves its outcome unknown, if it outlasts its tenant's stay on this node.
+    pub(crate) async fn run_until_departure<T>(
+        &self,
+        open: &OpenTenant,
+        operation: &TenantOperation,
+        mut execution: Pin<&mut (dyn Future<Output = Result<T, TenantError>> + Send + '_)>,
+    ) -> Option<Result<T, TenantError>> {
+        let max_wait = match has_commit_timeout(operation) {
+            true => self.0.options.commit_timeout,
+            false => Duration::MAX,
+        };
+        if let Ok(result) = timeout(GRACE_PERIOD.min(max_wait), execution.as_mut()).await {
+            return Some(result);
+        }
+        let result = tokio::select! {
+            biased;
+            result = timeout(max_wait.saturating_sub(GRACE_PERIOD), execution) => result,
+            () = Box::pin(self.wait_for_departure(open, operation)) => return None,
+        };
+        Some(result.unwrap_or_else(|_elapsed| {
+            let message = format!("the request was not confirmed within {max_wait:?}");
+            Err(ApiError::new(ErrorCode::Timeout, message).into())
+        }))
+    }
+
+    async fn wait_for_departure(&self, open: &OpenTenant, operation: &TenantOperation) {
+        tokio::select! {
+            biased;
+            () = self.wait_until_failed() => {}
+            // A deletion stops the tenant itself, before it writes the tombstone.
+            () = open.tenant.wait_stopped(), if *operation != TenantOperation::Delete => {}
+        }
+        sleep(GRACE_PERIOD).await;
+    }
+
+    /// Completes as soon as [`Self::has_failed`] is true.
+    pub(crate) async fn wait_until_failed(&self) {
+        self.0.cluster.wait_unhealthy(self.get_local().id).await;
+    }
+}

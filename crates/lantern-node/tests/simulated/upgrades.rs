@@ -1,0 +1,150 @@
+//! Nodes that support different protocol versions, and what Lantern 0.1 leaves behind.
+
+use bytes::Bytes;
+use lantern_cluster::{MEMBER_LIST_KEY, VersionRange};
+use lantern_node::{Layout, Node};
+use lantern_runtime::SimulatedProcess;
+
+use crate::{
+    failures::{finish_traffic, start_loaded_cluster},
+    harness::{TestCluster, create_options, get_address, sleep_seconds},
+};
+
+/// Returns the fields after the nonce of a list whose only member has the address "old".
+fn encode_list_of_version_1(member_id: u8, evicted_ids: &[u8]) -> Vec<u8> {
+    let member = [&[member_id, 3], &b"old"[..], &[0, 0]].concat();
+    [&[1], &member[..], &[0, evicted_ids.len() as u8], evicted_ids].concat()
+}
+
+fn store_member_list(cluster: &TestCluster, format_version: u8, fields: &[u8]) {
+    let mut bytes = [&b"LNML"[..], &[format_version, 1, 1], fields].concat();
+    bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+    cluster.store.overwrite_object(MEMBER_LIST_KEY, Some(bytes.into()));
+}
+
+async fn restart_node(cluster: &mut TestCluster, index: usize, [min, max]: [u8; 2]) {
+    cluster.drain_and_stop_node(index).await;
+    cluster.options.cluster.versions = VersionRange { min, max };
+    cluster.start_nodes([index]).await;
+}
+
+async fn get_start_error(cluster: &TestCluster, [min, max]: [u8; 2]) -> String {
+    let (mut options, runtime) = (cluster.options.clone(), SimulatedProcess::new(9).get_runtime());
+    options.cluster.versions = VersionRange { min, max };
+    let (bucket, transport) =
+        (cluster.store.open_bucket(&runtime), cluster.network.get_transport("new"));
+    Node::start(options, runtime, bucket, transport).await.err().unwrap().to_string()
+}
+
+/// Returns the write version and the highest version of each node.
+async fn get_versions(cluster: &TestCluster) -> (u8, Vec<u8>) {
+    let status = cluster.get_node(0).node.get_cluster_status().await;
+    assert!(status.nodes.iter().all(|node| node.details.is_some()), "{status:?}");
+    (status.write_version, status.nodes.iter().map(|node| node.max_protocol_version).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
+    let mut cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    let traffic = crate::traffic::Traffic::start(&cluster, 4).await;
+    restart_node(&mut cluster, 0, [2, 3]).await;
+    restart_node(&mut cluster, 1, [2, 3]).await;
+    sleep_seconds(610).await;
+    assert_eq!(get_versions(&cluster).await, (2, vec![3, 3, 2]));
+
+    restart_node(&mut cluster, 2, [2, 3]).await;
+    sleep_seconds(60).await;
+    restart_node(&mut cluster, 2, [2, 2]).await;
+    restart_node(&mut cluster, 2, [2, 3]).await;
+    sleep_seconds(590).await;
+    assert_eq!(get_versions(&cluster).await, (2, vec![3, 3, 3]));
+    sleep_seconds(20).await;
+    assert_eq!(get_versions(&cluster).await, (3, vec![3, 3, 3]));
+    let error = get_start_error(&cluster, [2, 2]).await;
+    assert!(error.contains("protocol version 3, which needs a newer Lantern"), "{error}");
+
+    restart_node(&mut cluster, 1, [3, 4]).await;
+    assert_eq!(get_versions(&cluster).await, (3, vec![3, 4, 3]));
+    finish_traffic(&cluster, traffic).await.assert_no_errors(2.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_skips_a_release_joins_only_after_all_others_have_stopped() {
+    let (mut cluster, traffic) = start_loaded_cluster(2, 0, Layout::Shared).await;
+    let error = get_start_error(&cluster, [3, 4]).await;
+    assert!(error.contains("protocol version 3; it supports 2 to 2: upgrade"), "{error}");
+    assert_eq!(get_versions(&cluster).await, (2, vec![2, 2]));
+
+    (0..2).for_each(|index| cluster.kill_node(index));
+    cluster.options.cluster.versions = VersionRange { min: 3, max: 4 };
+    cluster.start_nodes(0..2).await;
+    assert_eq!(get_versions(&cluster).await, (3, vec![4, 4]));
+    finish_traffic(&cluster, traffic).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_nothing() {
+    let mut cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    restart_node(&mut cluster, 0, [2, 3]).await;
+    restart_node(&mut cluster, 1, [2, 3]).await;
+    cluster.get_node(2).process.pause();
+    sleep_seconds(620).await;
+    let list = cluster.store.inspect_object(MEMBER_LIST_KEY);
+    cluster.get_node(2).process.resume();
+    sleep_seconds(30).await;
+    assert!(!cluster.get_node(2).node.is_ready());
+    assert_eq!(cluster.commit_row(2, "lab", "row").await.body["error"]["code"], "unavailable");
+    assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY), list);
+    assert_eq!(get_versions(&cluster).await, (3, vec![3, 3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    store_member_list(&cluster, 3, &[]);
+    sleep_seconds(3).await;
+    assert!(!cluster.get_node(0).node.is_ready());
+    let error = get_start_error(&cluster, [2, 2]).await;
+    assert!(error.contains("member list format 3 needs a newer Lantern"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    let transport = cluster.network.get_transport("other");
+    // The first two are the start of a probe of 0.1, and its request for a status.
+    for message in [&[0, 7, 1][..], &[1, 3], &[3, 1, 3], &[2, 9], &[2, 0, 99], &[2, 1, 99], &[]] {
+        let reply = transport.send(&get_address(0), Bytes::copy_from_slice(message)).await;
+        assert_eq!(reply.unwrap()[..], [0xff, 2, 2], "{message:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_of_version_1_reads_of_its_replacement_and_then_cannot_read_the_list() {
+    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    store_member_list(&cluster, 1, &encode_list_of_version_1(7, &[]));
+    // A node of 0.1 gives an empty reply to a message that it cannot decode.
+    cluster.network.add_listener("old", cluster.runtime.clone(), async |_| Bytes::new());
+    let read_list = || cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap();
+    let check_replacement = async {
+        for _ in 0..2 {
+            sleep_seconds(1).await;
+            let list = read_list();
+            assert!(list.starts_with(b"LNML\x01"), "{list:?}");
+            assert!(
+                list[..list.len() - 4].ends_with(&encode_list_of_version_1(0, &[7])),
+                "{list:?}"
+            );
+        }
+    };
+    tokio::join!(cluster.start_nodes(0..3), check_replacement);
+    assert!(read_list().starts_with(b"LNML\x02"));
+    assert_eq!(get_versions(&cluster).await, (2, vec![2, 2, 2]));
+
+    // After the list was lost, an old node can write its own again. Running nodes ignore that one.
+    store_member_list(&cluster, 1, &encode_list_of_version_1(7, &[]));
+    cluster.create_tenant(0, "lab").await;
+    assert!(read_list().starts_with(b"LNML\x02"));
+    cluster.assert_settled().await;
+}
