@@ -105,3 +105,10 @@ A client now asks for the incarnation before its first commit, so the scripted s
 request. Their scripts and assertions are unchanged. Python's `test_timeout_is_unknown` used a socket that answers nothing, where the
 commit is now never sent. It now uses a server that answers the lookup and not the commit, with the same timeout and assertion. The
 silent socket is `test_timeout_of_the_lookup_is_refused`.
+
+## Scores under a permission filter
+
+`selective_filter_far_from_the_query_gives_a_full_result` required the same rows and scores under a top-level filter and under
+the query's own filter. For a text search that was the leak itself: equal scores mean that hidden rows are counted. It still
+requires identical rows, and identical scores for vector and hybrid searches. For the text search it now requires the BM25 score
+of the 12 visible rows, computed from the formula.
