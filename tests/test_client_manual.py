@@ -58,7 +58,7 @@ def test_npm_package_runs_the_typescript_samples(cluster, tmp_path):
 def test_both_packages_install_from_a_git_url(tmp_path):
     url = f"git+{REPOSITORY.as_uri()}"
     install = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--no-build-isolation", "--target=."]
-    run_command(*install, f"lantern-client @ {url}#subdirectory=clients/python", cwd=tmp_path)
+    run_command(*install, f"{url}#subdirectory=clients/python", cwd=tmp_path)
     assert (tmp_path / "lantern_client/py.typed").exists()
     (tmp_path / "package.json").write_text(json.dumps({"type": "module"}))
     run_command("npm", "install", "--no-audit", "--no-fund", url, cwd=tmp_path)

@@ -53,7 +53,7 @@ class Batch {
   edgeCount = 0;
 
   addRow(record: Fields, idField: string, vectorFields: readonly string[]): void {
-    const { [idField]: value, ...fields } = record;
+    const { [idField]: value, ...fields }: Record<string, unknown> = record;
     const id = formatId(idField, value);
     for (const name of vectorFields) {
       const vector = fields[name];

@@ -43,9 +43,8 @@ class LoadError(Exception):
         self.progress = progress
 
     def __str__(self) -> str:
-        return (
-            f"{self.args[0]}; the first {self.progress.row_count} rows and {self.progress.edge_count} edges are saved"
-        )
+        message, progress = self.args
+        return f"{message}; the first {progress.row_count} rows and {progress.edge_count} edges are saved"
 
 
 class LoadOptions(TypedDict, total=False):

@@ -24,10 +24,11 @@ def iterate_records(source: Any, vector_fields: Collection[str]) -> Iterator[Map
     """Yields each record of `source`. A table's missing cells are left out."""
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(source, pandas.DataFrame):
-        return _iterate_data_frame(pandas, source, vector_fields)
-    if hasattr(source, "__arrow_c_stream__"):
-        return _iterate_arrow_stream(source, vector_fields)
-    return iter(source)
+        yield from _iterate_data_frame(pandas, source, vector_fields)
+    elif hasattr(source, "__arrow_c_stream__"):
+        yield from _iterate_arrow_stream(source, vector_fields)
+    else:
+        yield from source
 
 
 def _check_column_names(names: list[str]) -> list[str]:
