@@ -77,6 +77,14 @@ impl Log {
     /// Seals `id` if it is not sealed yet, raises its trim over the covered segments and deletes
     /// them. Repeat it until it returns [`Collection::Finished`].
     pub async fn collect_stream(&self, id: StreamId) -> Result<Collection, LogError> {
+        let result = self.trim_covered_segments(id).await;
+        if let Err(LogError::Corruption { .. }) = result {
+            self.schedule_damaged_stream_collection(id);
+        }
+        result
+    }
+
+    async fn trim_covered_segments(&self, id: StreamId) -> Result<Collection, LogError> {
         let (store, stream) = (&self.0.store, self.0.tails.get_stream(id));
         let end = stream.seal(Slot(0)).await?.slot;
         let mut version = store.read_trim(id).await?;
@@ -124,14 +132,15 @@ impl Log {
         Ok(streams.filter(|id: &StreamId| id.is_dedicated()).collect())
     }
 
-    /// A missing or unreadable manifest is `None`, which covers nothing.
-    async fn read_manifests(
+    /// `tenants` are known to exist. A lost or unreadable manifest is `None`, which covers nothing.
+    pub(crate) async fn read_manifests(
         &self,
         tenants: Vec<TenantName>,
     ) -> Result<BTreeMap<TenantName, Option<Manifest>>, LogError> {
         let read_manifest = |tenant: TenantName| async move {
             match self.0.store.read_manifest(&tenant, Priority::Background).await {
-                Ok(stored) => Ok((tenant, stored.map(|stored| stored.manifest))),
+                Ok(Some(stored)) => Ok((tenant, Some(stored.manifest))),
+                Ok(None) => self.mark_lost_manifest(&tenant).await.map(|()| (tenant, None)),
                 Err(LogError::Corruption { .. } | LogError::NewerFormat { .. }) => {
                     Ok((tenant, None))
                 }
@@ -144,7 +153,11 @@ impl Log {
 
     /// Deletes the listed slots below the trim, and with `end` also those after that seal. The trim
     /// must have been seen at `end` after the seal was, which proves that those never counted.
-    async fn sweep_stream(&self, id: StreamId, end: Option<Slot>) -> Result<(), LogError> {
+    pub(crate) async fn sweep_stream(
+        &self,
+        id: StreamId,
+        end: Option<Slot>,
+    ) -> Result<(), LogError> {
         let trim = self.0.store.read_trim(id).await?.slot;
         let is_garbage = |slot: Slot| slot < trim || end.is_some_and(|end| slot > end);
         let mut keys = self.0.store.list_keys(&id.get_prefix()).await?;
@@ -177,10 +190,14 @@ impl Log {
             let id = binding.stream;
             let is_needed = new.closed_extents.iter().any(|extent| extent.binding.stream == id);
             if id.is_dedicated() && !is_needed {
-                let collect = move |log: Log| async move { log.collect_stream(id).await.map(drop) };
-                self.run_in_background(Duration::ZERO, collect);
+                self.schedule_collection(id);
             }
         }
+    }
+
+    pub(crate) fn schedule_collection(&self, id: StreamId) {
+        let collect = move |log: Log| async move { log.collect_stream(id).await.map(drop) };
+        self.run_in_background(Duration::ZERO, collect);
     }
 
     /// Soon deletes the blobs of `tenant` that a crash left behind: uploaded but never logged, or
@@ -207,8 +224,11 @@ impl Log {
     }
 
     /// Runs `job` after `delay`, and again after each failure of the bucket.
-    fn run_in_background<F>(&self, delay: Duration, job: impl Fn(Log) -> F + Send + 'static)
-    where
+    pub(crate) fn run_in_background<F>(
+        &self,
+        delay: Duration,
+        job: impl Fn(Log) -> F + Send + 'static,
+    ) where
         F: Future<Output = Result<(), LogError>> + Send,
     {
         let (log, mut backoff) = (self.clone(), Backoff::new(&self.0.runtime));

@@ -106,7 +106,8 @@ pub fn parse_manifest_key(key: &str) -> Option<TenantName> {
     key.strip_prefix(MANIFEST_PREFIX)?.strip_suffix("/manifest")?.parse().ok()
 }
 
-pub(crate) fn get_blob_prefix(tenant: &TenantName) -> String {
+/// Returns the prefix of every blob of `tenant`.
+pub fn get_blob_prefix(tenant: &TenantName) -> String {
     format!("blobs/{tenant}/")
 }
 

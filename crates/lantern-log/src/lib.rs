@@ -39,6 +39,7 @@
 
 mod barrier;
 mod collect;
+mod erase;
 mod error;
 pub mod format;
 mod ids;
@@ -54,14 +55,16 @@ mod stream;
 mod tail;
 mod takeover;
 mod tenant_log;
+mod unreferenced;
 mod upload;
 
 pub use barrier::READ_LEASE;
 pub use collect::Collection;
+pub use erase::PlaceholderClaim;
 pub use error::LogError;
 pub use ids::{
-    MANIFEST_PREFIX, STREAM_PREFIX, Slot, StreamId, get_blob_key, get_manifest_key,
-    parse_manifest_key, parse_slot_key,
+    MANIFEST_PREFIX, STREAM_PREFIX, Slot, StreamId, get_blob_key, get_blob_prefix,
+    get_manifest_key, parse_manifest_key, parse_slot_key,
 };
 pub use log::{Log, LogCounters, LogOptions};
 pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};

@@ -23,6 +23,9 @@ pub(crate) enum Mutation {
     ResumeAfterUnknownRelease,
     BarrierFromMissingSlot,
     LeaseOutsidePrefix,
+    EraseAtCheckpoint,
+    EraseWithoutFence,
+    TrimReferencedDamage,
     // Only the model has the mutations below.
     #[cfg(test)]
     #[allow(dead_code)]

@@ -8,6 +8,7 @@ use crate::{
     LogError, Slot, StreamId,
     format::SlotHeader,
     mutation::Mutation,
+    parse_slot_key,
     store::Store,
     tail::{SealedStream, SharedResult},
 };
@@ -116,11 +117,37 @@ impl SealedStream {
         self.get_sealing(first_slot).await
     }
 
+    /// Like [`Self::seal`], but passes a damaged header or trim. The result fences the writer, but
+    /// need not be the end that a recovery would find after a repair, so nothing is replayed to it.
+    pub(crate) async fn seal_despite_damage(
+        self: &Arc<Self>,
+        first_slot: Slot,
+    ) -> Result<StreamEnd, LogError> {
+        match self.seal(first_slot).await {
+            Err(LogError::Corruption { .. }) => self.find_verified_end(first_slot, true).await,
+            result => result,
+        }
+    }
+
+    /// Returns the trim. If that is damaged and `passes_damage` is set, a listing stands in for it.
+    async fn find_search_start(&self, passes_damage: bool) -> Result<Slot, LogError> {
+        match self.read_trim().await {
+            Err(LogError::Corruption { .. }) if passes_damage => {
+                let keys = self.store.list_keys(&self.id.get_prefix()).await?;
+                let slots: Vec<Slot> = keys.iter().filter_map(|key| parse_slot_key(key)).collect();
+                let mut frontier = Frontier::new(slots.first().copied().unwrap_or_default());
+                frontier.probe_slots(&self.store, self.id, &slots).await?;
+                Ok(frontier.first_unconfirmed_slot)
+            }
+            result => result,
+        }
+    }
+
     fn get_sealing(self: &Arc<Self>, first_slot: Slot) -> SharedResult<StreamEnd> {
         let start_task = || {
             let stream = self.clone();
             let task = self.runtime.spawn(async move {
-                let result = stream.find_verified_end(first_slot).await;
+                let result = stream.find_verified_end(first_slot, false).await;
                 if result.is_err() {
                     stream.end.lock().take();
                 }
@@ -131,13 +158,17 @@ impl SealedStream {
         self.end.lock().get_or_insert_with(start_task).clone()
     }
 
-    async fn find_verified_end(self: &Arc<Self>, first_slot: Slot) -> Result<StreamEnd, LogError> {
-        let mut start = first_slot.max(self.read_trim().await?);
+    async fn find_verified_end(
+        self: &Arc<Self>,
+        first_slot: Slot,
+        passes_damage: bool,
+    ) -> Result<StreamEnd, LogError> {
+        let mut start = first_slot.max(self.find_search_start(passes_damage).await?);
         loop {
             let prefetch =
                 |found: Frontier| self.prefetch_segments(start..found.first_unconfirmed_slot);
             let frontier = Frontier::locate(&self.store, self.id, start, prefetch).await?;
-            let slot = self.find_first_seal(frontier).await?;
+            let slot = self.find_first_seal(frontier, passes_damage).await?;
             let end = StreamEnd { slot, known_time: self.runtime.now() };
             if Mutation::DeleteAfterUnverifiedSeal.is_active() {
                 self.store.delete_slots(self.id, slot + 1..slot + MAX_SEAL_WINDOW).await?;
@@ -148,7 +179,7 @@ impl SealedStream {
             let mut beyond = Frontier::new(slot);
             let later_slots = LOSS_PROBE_OFFSETS.map(|offset| slot + offset);
             let (trim, ()) = futures::try_join!(
-                self.read_trim(),
+                self.find_search_start(passes_damage),
                 beyond.probe_slots(&self.store, self.id, &later_slots)
             )?;
             // Either shows that this slot once held a segment, so the seal there fences nobody.
@@ -160,7 +191,11 @@ impl SealedStream {
     }
 
     /// Occupies every slot from the frontier on, until one of them holds a seal.
-    async fn find_first_seal(&self, frontier: Frontier) -> Result<Slot, LogError> {
+    async fn find_first_seal(
+        &self,
+        frontier: Frontier,
+        passes_damage: bool,
+    ) -> Result<Slot, LogError> {
         let mut slots = frontier.first_unconfirmed_slot..frontier.next_slot + 1;
         let mut window = FIRST_SEAL_WINDOW;
         loop {
@@ -171,8 +206,11 @@ impl SealedStream {
                 })
                 .collect();
             while let Some((slot, header)) = headers.next().await {
-                if header? == SlotHeader::Seal {
-                    return Ok(slot);
+                match header {
+                    Ok(SlotHeader::Seal) => return Ok(slot),
+                    Ok(SlotHeader::Segment { .. }) => {}
+                    Err(LogError::Corruption { .. }) if passes_damage => {}
+                    Err(error) => return Err(error),
                 }
             }
             slots = slots.end..slots.end + window;

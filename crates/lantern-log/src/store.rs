@@ -79,6 +79,12 @@ impl Store {
         object.map(|object| decode_stored_manifest(tenant, object)).transpose()
     }
 
+    pub(crate) async fn create_placeholder(&self, tenant: &TenantName) -> Result<(), LogError> {
+        let placeholder = format::encode_placeholder(self.runtime.random_u64());
+        self.bucket.create(&get_manifest_key(tenant), placeholder, Priority::Log).await?;
+        Ok(())
+    }
+
     /// Replaces `current` with `next`, and resends the same bytes until the outcome is final.
     pub(crate) async fn write_manifest(
         &self,
@@ -97,7 +103,10 @@ impl Store {
                     return Ok(ManifestWrite::Won(StoredManifest { manifest: next, etag }));
                 }
                 Ok(CasOutcome::Lost { current } | CasOutcome::Unknown { current }) => {
-                    let object = current.ok_or(LogError::new_corruption(key, "it is missing"))?;
+                    let Some(object) = current else {
+                        self.create_placeholder(&next.tenant).await?;
+                        return Err(LogError::new_corruption(key, "it is missing"));
+                    };
                     return decode_stored_manifest(&next.tenant, object)
                         .map(ManifestWrite::Superseded);
                 }
@@ -112,6 +121,19 @@ impl Store {
 
     pub(crate) async fn read_trim(&self, stream: StreamId) -> Result<TrimVersion, LogError> {
         decode_trim_version(stream, self.bucket.get(&stream.get_trim_key(), Priority::Log).await?)
+    }
+
+    /// Like [`Self::read_trim`], but a damaged trim counts as slot 0, so that it can be replaced.
+    pub(crate) async fn read_trim_despite_damage(
+        &self,
+        stream: StreamId,
+    ) -> Result<TrimVersion, LogError> {
+        let object = self.bucket.get(&stream.get_trim_key(), Priority::Log).await?;
+        let etag = object.as_ref().map(|object| object.etag.clone());
+        match decode_trim_version(stream, object) {
+            Err(LogError::Corruption { .. }) => Ok(TrimVersion { slot: Slot(0), etag }),
+            result => result,
+        }
     }
 
     /// Raises the trim to at least the end of `slots`, and then deletes them.

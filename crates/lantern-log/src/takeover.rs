@@ -17,7 +17,7 @@ use crate::{
 pub struct Claim {
     log: Log,
     /// The version that the open replaces.
-    manifest: StoredManifest,
+    pub(crate) manifest: StoredManifest,
     epoch: Epoch,
     /// The stream of the binding, whose sealing started beside the claim.
     stream: Option<Arc<SealedStream>>,
@@ -109,7 +109,7 @@ impl Log {
         Ok(Claim { log: self.clone(), manifest, epoch, stream: Some(stream) })
     }
 
-    async fn replace_manifest(
+    pub(crate) async fn replace_manifest(
         &self,
         current: Option<&StoredManifest>,
         next: Manifest,

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, ErrorCode, QueryRequest, Schema, TakeoverStatus, TenantName};
+use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, Schema, TakeoverStatus, TenantName};
 use lantern_cluster::{Health, NodeId, Peer};
 use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
 use lantern_tenant::{Recovery, Tenant, encode_initial_state};
@@ -43,6 +43,8 @@ pub(crate) struct Intent {
     pub query: Option<NodeRequest>,
     /// Create the tenant with this schema, in place of this tombstone.
     pub creation: Option<(Schema, Option<Arc<StoredManifest>>)>,
+    /// Delete this incarnation of the tenant, which cannot be opened.
+    pub erasure: Option<Epoch>,
 }
 
 /// The stream of the tenants with [`Layout::Shared`]. It is created on first use.
@@ -94,6 +96,9 @@ impl Node {
     ) -> Result<Acquisition, ApiError> {
         if self.has_failed() {
             return Ok(Acquisition::Declined);
+        }
+        if let Some(incarnation) = intent.erasure {
+            return self.erase_tenant(tenant, incarnation).await;
         }
         if let Some((schema, tombstone)) = intent.creation {
             return match self.is_draining() {
@@ -312,7 +317,7 @@ impl Node {
     }
 }
 
-fn handle_log_error(error: LogError) -> Result<Acquisition, ApiError> {
+pub(crate) fn handle_log_error(error: LogError) -> Result<Acquisition, ApiError> {
     match error {
         LogError::Superseded { .. } => Ok(Acquisition::Changed),
         error => Err(convert_log_error(error)),

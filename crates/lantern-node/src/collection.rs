@@ -75,12 +75,12 @@ struct UnsettledTenant {
 pub(crate) struct UnsettledTenants(Mutex<BTreeMap<TenantName, UnsettledTenant>>);
 
 impl UnsettledTenants {
-    /// Records the latest error. Only another `corruption` replaces a `corruption`.
+    /// Records the latest error. An error about unreadable data is replaced only by another one.
     pub fn insert_tenant(&self, tenant: &TenantName, error: ApiError, now: Duration) {
         let mut tenants = self.0.lock();
         let previous = tenants.get(tenant);
-        let was_corrupt = previous.is_some_and(|entry| entry.error.code == ErrorCode::Corruption);
-        if !was_corrupt || error.code == ErrorCode::Corruption {
+        let was_corrupt = previous.is_some_and(|entry| entry.error.code.is_unreadable_data());
+        if !was_corrupt || error.code.is_unreadable_data() {
             let backoff = previous.map_or(Backoff::new(now), |entry| entry.backoff);
             tenants.insert(tenant.clone(), UnsettledTenant { error, error_time: now, backoff });
         }
@@ -91,14 +91,14 @@ impl UnsettledTenants {
     }
 
     pub fn is_corrupt(&self, tenant: &TenantName) -> bool {
-        self.0.lock().get(tenant).is_some_and(|entry| entry.error.code == ErrorCode::Corruption)
+        self.0.lock().get(tenant).is_some_and(|entry| entry.error.code.is_unreadable_data())
     }
 
-    /// Repeats a recent `corruption`, so that requests do not cause a claim each.
+    /// Repeats a recent `corruption` or `newer_format`, so that requests do not cause a claim each.
     pub fn check_corruption(&self, tenant: &TenantName, now: Duration) -> Result<(), ApiError> {
         match self.0.lock().get(tenant) {
             Some(UnsettledTenant { error, error_time, .. })
-                if error.code == ErrorCode::Corruption
+                if error.code.is_unreadable_data()
                     && now.saturating_sub(*error_time) < CORRUPTION_RETRY_DELAY =>
             {
                 Err(error.clone())
@@ -302,7 +302,8 @@ impl Node {
                         }
                     }
                     Ok(None) => {}
-                    Err(error) => is_complete &= !error.retryable,
+                    // The tenant of a newer manifest is left to a newer node, with its stream.
+                    Err(error) => is_complete &= error.code == ErrorCode::Corruption,
                 }
             }
             is_complete &= self.settle_tenants(tenants).await;

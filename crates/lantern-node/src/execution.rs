@@ -237,7 +237,7 @@ impl Node {
     fn record_error(&self, request: &NodeRequest, error: &ApiError) {
         match error.code {
             ErrorCode::Overloaded => self.0.counters.overloaded.increment(),
-            ErrorCode::Corruption | ErrorCode::Internal => {
+            ErrorCode::Corruption | ErrorCode::NewerFormat | ErrorCode::Internal => {
                 let trace_id = format_args!("{:032x}", request.trace_id);
                 tracing::error!(tenant = %request.tenant, %trace_id, %error, "a request failed");
             }

@@ -23,6 +23,7 @@ mod activity;
 mod clock_echo;
 mod cold_gate;
 mod collection;
+mod damaged_tenants;
 mod departure;
 mod erasure;
 mod execution;

@@ -27,6 +27,8 @@ pub(crate) enum Message {
     FinishMove { tenant: TenantName },
     /// The reply is a [`NodeReport`](crate::status::NodeReport).
     GetStatus,
+    /// Stop a tenant whose manifest is damaged. The reply says whether it is no longer served.
+    StopDamagedTenant { tenant: TenantName },
 }
 
 /// What the routing node knows that the serving node needs.

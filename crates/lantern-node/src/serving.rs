@@ -58,6 +58,9 @@ impl Node {
                 self.0.warming_request.notify_one();
                 envelope.encode_message(&is_opened, &[])
             }
+            Message::StopDamagedTenant { tenant } => {
+                envelope.encode_message(&Box::pin(self.stop_damaged_tenant(&tenant)).await, &[])
+            }
             Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
         }
     }
@@ -125,6 +128,14 @@ impl Node {
             Acquisition::Opened(_) | Acquisition::Changed => None,
             // Only a manifest read that was issued after the request arrived is a read barrier.
             Acquisition::Absent(_) if !is_initiator && !is_later => None,
+            // This lookup precedes every creation and deletion.
+            Acquisition::Absent(None) if request.operation == TenantOperation::GetGeneration => {
+                match timeout(TRANSITION_TIMEOUT, self.detect_lost_manifest(tenant)).await {
+                    Ok(Ok(true)) => None,
+                    Ok(Ok(false)) => self.serve_absent_tenant(request, None).await,
+                    _ => Some(Step::Retry { reason: "its objects cannot be listed".to_owned() }),
+                }
+            }
             Acquisition::Absent(tombstone) => self.serve_absent_tenant(request, tombstone).await,
             Acquisition::OwnedBy(owner) if Some(owner.id) == directive.unusable_owner => {
                 self.relay_request(&owner, request, directive).await
@@ -139,6 +150,12 @@ impl Node {
                     && request.operation == TenantOperation::GetGeneration =>
             {
                 Some(Step::Reply(self.read_damaged_generation(tenant).await))
+            }
+            Acquisition::Failed(error)
+                if error.code == ErrorCode::Corruption
+                    && request.operation == TenantOperation::Delete =>
+            {
+                Some(self.delete_damaged_tenant(request).await)
             }
             Acquisition::Failed(error) => Some(Step::Reply(error.into())),
         }

@@ -13,7 +13,8 @@ use crate::{
     engine::{Engine, Job, State},
 };
 
-fn format_object_prefix(tenant: &TenantName) -> String {
+/// Returns the prefix of every run and dead-marks object of `tenant`.
+pub fn format_object_prefix(tenant: &TenantName) -> String {
     format!("runs/{tenant}/")
 }
 

@@ -41,6 +41,7 @@ mod sequencer;
 mod tenant;
 
 pub use checkpoint_state::{encode_initial_state, verify_checkpoint};
+pub use collection::format_object_prefix;
 pub use context::{TenantContext, TenantMetrics};
 pub use error::TenantError;
 pub use options::TenantOptions;

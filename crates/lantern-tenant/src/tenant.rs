@@ -8,13 +8,13 @@ use lantern_api::{
     TenantGeneration, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
-use lantern_log::TenantLog;
+use lantern_log::{LogError, TenantLog};
 use lantern_runtime::Pool;
 use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    Recovery,
+    Recovery, TenantError,
     engine::{Engine, Job},
     error::Result,
     policy::RunSize,
@@ -221,6 +221,10 @@ impl Tenant {
         let delete = async move {
             let result = engine.log.delete().await;
             engine.stop();
+            if let Err(LogError::Corruption { .. }) = result {
+                // The manifest is damaged, so the next attempt deletes the tenant unopened.
+                return Err(TenantError::NotOwner);
+            }
             result?;
             engine.context.collect_deleted_tenant(engine.log.get_tenant(), engine.log.get_epoch());
             Ok(engine.log.get_last_position())

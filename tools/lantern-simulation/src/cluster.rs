@@ -80,6 +80,9 @@ pub struct ClusterState {
     pub(crate) network: MemoryNetwork,
     pub(crate) faults: FaultState,
     pub(crate) durable_positions: DurablePositions,
+    /// The highest position of each tenant in any reply or manifest.
+    pub(crate) reported_positions:
+        Mutex<std::collections::BTreeMap<TenantName, lantern_api::Position>>,
     /// Every tenant and epoch for which a node has sent a claim.
     pub(crate) claimed_epochs: Mutex<BTreeSet<(TenantName, Epoch)>>,
     traps: Mutex<Vec<Trap>>,
@@ -106,6 +109,7 @@ impl SimulatedCluster {
             store: MemoryBucket::new(configuration.bucket_profile, recorder.draw_seed()),
             network: MemoryNetwork::new(recorder.draw_seed()),
             faults: FaultState::default(),
+            reported_positions: Mutex::default(),
             durable_positions: Mutex::default(),
             claimed_epochs: Mutex::default(),
             traps: Mutex::default(),

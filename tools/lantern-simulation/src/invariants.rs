@@ -32,6 +32,9 @@ impl SimulatedCluster {
         position: Position,
         reporter: &str,
     ) {
+        (self.reported_positions.lock().entry(tenant.clone()))
+            .and_modify(|highest| *highest = position.max(*highest))
+            .or_insert(position);
         let is_known =
             self.durable_positions.lock().get(tenant).is_some_and(|known| position <= *known);
         if !is_known && position > self.check_durable_position(tenant) {
@@ -92,7 +95,7 @@ impl SimulatedCluster {
         }
     }
 
-    fn read_slot(&self, stream: StreamId, slot: Slot) -> Option<SlotObject> {
+    pub(crate) fn read_slot(&self, stream: StreamId, slot: Slot) -> Option<SlotObject> {
         let content = self.store.inspect_object(&stream.get_slot_key(slot))?;
         SlotObject::decode(stream, slot, &content).ok()
     }

@@ -10,6 +10,7 @@
 mod clients;
 mod cluster;
 mod configuration;
+mod erasure;
 mod faults;
 mod interceptor;
 mod invariants;

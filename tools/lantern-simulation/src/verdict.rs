@@ -21,7 +21,7 @@ const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// A PUT that the bucket holds for longer may land after the last sweep, and remain as garbage.
-const MAX_SWEPT_HOLD: Duration = Duration::from_secs(60);
+pub(crate) const MAX_SWEPT_HOLD: Duration = Duration::from_secs(60);
 
 /// The number of committed transactions of each tenant whose retry an audit checks.
 const REPLAY_COUNT: usize = 12;
@@ -51,6 +51,9 @@ impl Simulation {
         self.lifecycle_client.iter().for_each(|client| client.check_history());
         if is_intact && !random.has_failures() && random.draw_flag(0.25) {
             self.check_deletion().await;
+        }
+        if !is_intact && !random.has_failures() {
+            self.check_erasure().await;
         }
         let stored_keys = cluster.store.inspect_keys("");
         tracing::info!(target: "simulation", "the bucket holds {stored_keys:#?}");
@@ -113,7 +116,7 @@ impl Simulation {
         }
     }
 
-    async fn wait_for_collection(
+    pub(crate) async fn wait_for_collection(
         &self,
         participle: &str,
         find_remaining_key: impl Fn() -> Option<String>,
@@ -148,7 +151,7 @@ impl Simulation {
         })
     }
 
-    fn get_max_hold(&self) -> Duration {
+    pub(crate) fn get_max_hold(&self) -> Duration {
         Duration::from_secs_f64(self.cluster.configuration.bucket_profile.max_hold_ms / 1000.0)
     }
 

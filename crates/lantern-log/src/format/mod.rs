@@ -30,6 +30,8 @@ const MANIFEST_FORMAT: Format = Format { name: "manifest", magic: *b"LNMF", vers
 const TRIM_FORMAT: Format = Format { name: "trim", magic: *b"LNTR", version: 1 };
 const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 };
 
+const PLACEHOLDER_MAGIC: &[u8] = b"LNPH";
+
 /// The reason why bytes are not a valid object.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -43,6 +45,8 @@ pub enum DecodeError {
     Checksum,
     #[error("the content belongs to another key")]
     Misplaced,
+    #[error("the manifest was lost, or the deletion of its tenant is unfinished")]
+    Placeholder,
     #[error("malformed content: {0}")]
     Malformed(#[from] postcard::Error),
 }
@@ -99,11 +103,19 @@ pub fn encode_manifest(manifest: &Manifest) -> Bytes {
     wrap_payload(MANIFEST_FORMAT, &serialize_value(manifest)).into()
 }
 
+/// Encodes what stands in for a lost or damaged manifest. `nonce` gives it an ETag of its own.
+pub(crate) fn encode_placeholder(nonce: u64) -> Bytes {
+    [PLACEHOLDER_MAGIC, &nonce.to_le_bytes()].concat().into()
+}
+
 /// Decodes the manifest object of `tenant`.
 pub fn decode_manifest(
     tenant: &lantern_api::TenantName,
     object: &[u8],
 ) -> Result<Manifest, DecodeError> {
+    if object.starts_with(PLACEHOLDER_MAGIC) {
+        return Err(DecodeError::Placeholder);
+    }
     let manifest: Manifest = decode_value(MANIFEST_FORMAT, object)?;
     if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
 }

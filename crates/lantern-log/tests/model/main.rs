@@ -4,6 +4,7 @@
 //! one family of interleavings. Every scenario checks every property, and must also reach the
 //! state that it exists for. Every mutation must violate a property in the scenario named for it.
 
+mod erasure;
 #[path = "../../src/mutation.rs"]
 mod mutation;
 mod properties;
@@ -85,8 +86,14 @@ impl Protocol {
     }
 }
 
-const NO_BUDGET: Budget =
-    Budget { segments: [0; 3], takeovers: [[0; 2]; 3], checkpoints: 0, releases: 0, deletes: 0 };
+const NO_BUDGET: Budget = Budget {
+    segments: [0; 3],
+    takeovers: [[0; 2]; 3],
+    checkpoints: 0,
+    releases: 0,
+    deletes: 0,
+    erasures: 0,
+};
 
 const BASE: Protocol = Protocol {
     open_tenant_count: 1,
@@ -198,4 +205,27 @@ fn replaced_owner_answers_no_read() {
         Mutation::LeaseOutsidePrefix,
         Mutation::SkipLeaseWait,
     ]);
+}
+
+/// A tenant is erased unread and recreated, while its old owner and a neighbour go on writing.
+#[test]
+fn erasure_races_with_the_old_owner_and_a_neighbour() {
+    let takeovers = [[0, 0], [2, 1], [0, 0]];
+    let protocol = Protocol {
+        open_tenant_count: 2,
+        budget: Budget { segments: [2, 0, 0], takeovers, erasures: 1, ..NO_BUDGET },
+        goal: |state| {
+            state.tenants[0].observed.length == erasure::ERA_POSITION && state.streams[0].trim == 2
+        },
+        ..BASE
+    };
+    protocol.assert_safe("erasure");
+    protocol.assert_detects(&[
+        Mutation::EraseAtCheckpoint,
+        Mutation::EraseWithoutFence,
+        Mutation::TrimReferencedDamage,
+    ]);
+    let budget = Budget { takeovers: [[0, 0], [2, 0], [0, 0]], checkpoints: 1, ..protocol.budget };
+    Protocol { open_tenant_count: 1, budget, has_reads: true, ..protocol }
+        .assert_safe("erasure and reads");
 }

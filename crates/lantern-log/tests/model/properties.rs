@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use crate::{Mutation, Protocol, state::*, takeover::replay_batch};
+use crate::{Mutation, Protocol, erasure::SKIPPED_EPOCH, state::*, takeover::replay_batch};
 
 pub fn list_safety_properties() -> Vec<Property<Protocol>> {
     vec![
@@ -22,7 +22,9 @@ pub fn list_safety_properties() -> Vec<Property<Protocol>> {
             state.tenants.iter().enumerate().all(|(index, tenant)| {
                 let mut records =
                     (1..=tenant.observed.length).map(|at| tenant.observed.get_record(at));
-                records.all(|record| is_in_landed_prefix(state, index, record))
+                records.all(|record| {
+                    record.epoch == SKIPPED_EPOCH || is_in_landed_prefix(state, index, record)
+                })
             })
         }),
         Property::always(
@@ -78,7 +80,7 @@ fn is_in_landed_prefix(state: &State, index: usize, record: Record) -> bool {
 }
 
 /// Returns what a successor would recover if nothing else ran, or `None` if it would fail.
-fn recover_history(state: &State, index: usize) -> Option<History> {
+pub fn recover_history(state: &State, index: usize) -> Option<History> {
     let (tenant, manifest) = (&state.tenants[index], &state.tenants[index].manifest);
     let replay_binding = |mut history: History, binding: Binding, end_slot: u8| {
         let stream = &state.streams[usize::from(binding.stream)];

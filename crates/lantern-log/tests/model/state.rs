@@ -205,6 +205,7 @@ pub struct Budget {
     pub checkpoints: u8,
     pub releases: u8,
     pub deletes: u8,
+    pub erasures: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -46,9 +46,11 @@ impl Successors<'_> {
             self.add_bucket_steps(node);
             for stream in 0..MODEL_NODE_COUNT {
                 self.add_sealer_steps(node, stream);
+                self.add_damaged_stream_collection(node, stream);
             }
             for tenant in 0..TENANT_COUNT {
                 self.add_takeover_steps(node, tenant);
+                self.add_erasure(node, tenant);
                 self.add_owner_steps(node, tenant);
                 self.add_manifest_write_steps(node, tenant);
             }

@@ -3,6 +3,7 @@
 mod append;
 mod collection;
 mod corruption;
+mod erasure;
 mod format;
 mod gate;
 mod harness;

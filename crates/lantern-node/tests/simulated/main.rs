@@ -2,6 +2,7 @@
 
 mod admission;
 mod caches;
+mod erasure;
 mod failures;
 mod harness;
 mod held_requests;

@@ -1,0 +1,148 @@
+//! Deletes a tenant that cannot be recovered.
+//!
+//! A tombstone must cover every batch of its tenant, and lie above every position and epoch that a
+//! client has seen. Damage hides the last ones, so the tombstone starts a new *era*: a range of
+//! positions and epochs above all that the name can have used. Each era is reserved by an object of
+//! its own, so the sequence of eras outlasts the manifest.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lantern_api::{Epoch, Position, TenantName};
+use lantern_bucket::{CasOutcome, CreateOutcome, Etag, Priority};
+use tokio::time::sleep;
+
+use crate::{
+    Log, LogError, Manifest, ManifestState, Slot, StoredManifest, StreamId,
+    barrier::LEASE_WAIT,
+    collect::SWEEP_DELAY,
+    format::{DecodeError, decode_manifest, encode_placeholder},
+    get_manifest_key,
+    mutation::Mutation,
+};
+
+/// A tenant needs 12 years at 25,000 commits a second to use up an era. The first 900 eras end
+/// below 2^53, which every JSON parser keeps exact.
+const POSITIONS_PER_ERA: u64 = 10_000_000_000_000;
+
+/// That is one takeover a second for 31 years.
+const EPOCHS_PER_ERA: u64 = 1_000_000_000;
+
+/// The right to replace a damaged manifest with a tombstone. No earlier owner can write it any more.
+pub struct PlaceholderClaim {
+    log: Log,
+    tenant: TenantName,
+    etag: Etag,
+}
+
+impl Log {
+    /// Claims a tenant, fences its writer and returns the tombstone that it then writes. It reads
+    /// no record. Run it in a task that is not cancelled.
+    pub async fn erase_tenant(&self, manifest: StoredManifest) -> Result<StoredManifest, LogError> {
+        let claimed = self.claim(manifest).await?.manifest;
+        if let Some(binding) = claimed.binding {
+            self.fence_writer(binding.stream, binding.first_slot).await?;
+        }
+        let last_era = (claimed.checkpoint_position.0 / POSITIONS_PER_ERA)
+            .max(claimed.epoch.0 / EPOCHS_PER_ERA);
+        let mut tombstone =
+            self.reserve_era(&claimed.tenant, claimed.incarnation, last_era).await?;
+        if Mutation::EraseAtCheckpoint.is_active() {
+            tombstone.checkpoint_position = claimed.checkpoint_position;
+        }
+        let tombstone = self.replace_manifest(Some(&claimed), tombstone).await?;
+        self.collect_closed_extents(&claimed, &tombstone);
+        self.schedule_blob_sweep(&tombstone.tenant);
+        Ok(tombstone)
+    }
+
+    /// Replaces the damaged manifest of `tenant` with a placeholder. Fails with `Superseded` if the
+    /// manifest is not damaged.
+    pub async fn claim_damaged_manifest(
+        &self,
+        tenant: &TenantName,
+    ) -> Result<PlaceholderClaim, LogError> {
+        let (bucket, key) = (&self.0.store.bucket, get_manifest_key(tenant));
+        if let Some(object) = bucket.get(&key, Priority::Log).await?
+            && decode_manifest(tenant, &object.bytes)
+                .is_err_and(|error| !matches!(error, DecodeError::NewerFormat(_)))
+        {
+            let placeholder = encode_placeholder(self.0.runtime.random_u64());
+            let write =
+                bucket.compare_and_swap(&key, Some(&object.etag), placeholder, Priority::Log);
+            if let CasOutcome::Won(etag) = write.await? {
+                return Ok(PlaceholderClaim { log: self.clone(), tenant: tenant.clone(), etag });
+            }
+        }
+        Err(LogError::Superseded { tenant: tenant.clone() })
+    }
+
+    /// Creates a placeholder unless `tenant`, of which the caller has seen data, has a manifest.
+    /// The name is then damaged instead of unused, so it is not created again at epoch 1.
+    pub async fn mark_lost_manifest(&self, tenant: &TenantName) -> Result<(), LogError> {
+        self.0.store.create_placeholder(tenant).await
+    }
+
+    /// Returns once the writer of `stream` can acknowledge no new record and serve no read.
+    async fn fence_writer(&self, stream: StreamId, first_slot: Slot) -> Result<(), LogError> {
+        if !Mutation::EraseWithoutFence.is_active() {
+            self.0.tails.get_stream(stream).seal_despite_damage(first_slot).await?;
+            sleep(LEASE_WAIT).await;
+        }
+        Ok(())
+    }
+
+    /// Reserves the first unused era after `last_era`, and returns the tombstone that starts it.
+    async fn reserve_era(
+        &self,
+        tenant: &TenantName,
+        incarnation: Epoch,
+        last_era: u64,
+    ) -> Result<Manifest, LogError> {
+        let (bucket, mut era) = (&self.0.store.bucket, last_era + 1);
+        while bucket.create(&format!("eras/{tenant}/{era}"), Bytes::new(), Priority::Log).await?
+            == CreateOutcome::Exists
+        {
+            era += 1;
+        }
+        Ok(Manifest {
+            tenant: tenant.clone(),
+            counter: 0,
+            nonce: 0,
+            epoch: Epoch(era * EPOCHS_PER_ERA),
+            incarnation,
+            owner: None,
+            state: ManifestState::Deleted,
+            binding: None,
+            closed_extents: Vec::new(),
+            checkpoint_position: Position(era * POSITIONS_PER_ERA),
+            checkpoint_state: Bytes::new(),
+        })
+    }
+}
+
+impl PlaceholderClaim {
+    /// Writes the tombstone of `incarnation`, and returns it. The binding is unknown, so the caller
+    /// must have had every node that it can reach stop the tenant. `streams` are the shared streams
+    /// of all others. They are sealed, like the dedicated streams that no manifest refers to.
+    pub async fn erase_tenant(
+        self,
+        incarnation: Epoch,
+        mut streams: BTreeSet<StreamId>,
+    ) -> Result<StoredManifest, LogError> {
+        let Self { log, tenant, etag } = self;
+        streams.extend(log.list_unreferenced_streams().await?);
+        try_join_all(streams.into_iter().map(|stream| log.fence_writer(stream, Slot(0)))).await?;
+        let manifest = log.reserve_era(&tenant, incarnation, 0).await?;
+        let placeholder = StoredManifest { manifest: manifest.clone(), etag };
+        let tombstone = log.replace_manifest(Some(&placeholder), manifest).await?;
+        log.schedule_blob_sweep(&tenant);
+        log.run_in_background(SWEEP_DELAY, |log| async move {
+            let streams = log.list_unreferenced_streams().await?;
+            streams.into_iter().for_each(|stream| log.schedule_collection(stream));
+            Ok(())
+        });
+        Ok(tombstone)
+    }
+}

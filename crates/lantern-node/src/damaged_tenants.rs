@@ -1,0 +1,116 @@
+//! Deletes the tenants that cannot be opened, and notices lost manifests.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::future::{join_all, try_join_all};
+use lantern_api::{ApiError, Epoch, TenantName};
+use lantern_bucket::{ListRequest, Priority};
+use lantern_log::{LogError, ManifestState, StoredManifest, StreamId, get_blob_prefix};
+use lantern_tenant::format_object_prefix;
+use tokio::time::timeout;
+
+use crate::{
+    Node, NodeRequest,
+    acquisition::{Acquisition, Intent, handle_log_error},
+    fencing::{answer_absent_tenant, create_incarnation_error},
+    message::{Message, Step},
+};
+
+impl Node {
+    /// Serves the deletion of a tenant that has just failed to open with `corruption`.
+    pub(crate) async fn delete_damaged_tenant(&self, request: &NodeRequest) -> Step {
+        let intent = Intent { erasure: request.conditions.incarnation, ..Intent::default() };
+        let (waiter, is_initiator) = self.start_acquisition(&request.tenant, intent);
+        match timeout(self.0.options.commit_timeout, waiter).await {
+            _ if !is_initiator => Step::Retry { reason: "it is being opened".to_owned() },
+            Ok(Acquisition::Absent(tombstone)) => Step::Reply(
+                answer_absent_tenant(request, tombstone.as_deref())
+                    .expect("a deletion creates no tenant"),
+            ),
+            Ok(Acquisition::Declined) => Step::Declined,
+            Ok(Acquisition::Failed(error)) if !error.retryable => Step::Reply(error.into()),
+            _ => Step::Interrupted { reason: "its deletion was not confirmed".to_owned() },
+        }
+    }
+
+    /// Writes the tombstone of `incarnation` without opening the tenant. A damaged manifest has no
+    /// incarnation to compare.
+    pub(crate) async fn erase_tenant(
+        &self,
+        tenant: &TenantName,
+        incarnation: Epoch,
+    ) -> Result<Acquisition, ApiError> {
+        let result = match self.0.log.read_manifest(tenant).await {
+            Ok(Some(manifest)) if manifest.state != ManifestState::Deleted => {
+                if manifest.incarnation != incarnation {
+                    return Err(create_incarnation_error(tenant, incarnation));
+                }
+                self.0.log.erase_tenant(manifest).await
+            }
+            Ok(_) => return Ok(Acquisition::Changed),
+            Err(LogError::Corruption { .. }) => {
+                self.erase_without_manifest(tenant, incarnation).await
+            }
+            Err(error) => Err(error),
+        };
+        result.map_or_else(handle_log_error, |tombstone| {
+            tracing::warn!(%tenant, epoch = %tombstone.epoch, "deleted a damaged tenant");
+            self.0.unsettled.remove_tenant(tenant);
+            self.collect_tombstone(&tombstone);
+            Ok(Acquisition::Absent(Some(Arc::new(tombstone))))
+        })
+    }
+
+    async fn erase_without_manifest(
+        &self,
+        tenant: &TenantName,
+        incarnation: Epoch,
+    ) -> Result<StoredManifest, LogError> {
+        let claim = self.0.log.claim_damaged_manifest(tenant).await?;
+        claim.erase_tenant(incarnation, self.stop_unknown_owner(tenant).await).await
+    }
+
+    /// Asks every other member to stop `tenant`. Returns the shared streams of those that did not
+    /// confirm it, and of former members.
+    async fn stop_unknown_owner(&self, tenant: &TenantName) -> BTreeSet<StreamId> {
+        let (view, message) =
+            (self.0.cluster.get_view(), Message::StopDamagedTenant { tenant: tenant.clone() });
+        let mut calls = Vec::new();
+        for member in view.members.iter().filter(|member| member.peer != *self.get_local()) {
+            calls.push(async {
+                let reply = self.call_peer(&member.peer, &message, &[]).await;
+                member.stream.as_ref().filter(|_| !matches!(reply, Ok((true, _))))
+            });
+        }
+        let streams = join_all(calls).await.into_iter().flatten().chain(&view.orphaned_streams);
+        streams.filter_map(|stream| stream.parse().ok()).collect()
+    }
+
+    /// Stops serving `tenant` if its manifest is damaged. Returns whether it is not served here.
+    pub(crate) async fn stop_damaged_tenant(&self, tenant: &TenantName) -> bool {
+        let Some(open) = self.0.table.find_open(tenant) else { return true };
+        let is_damaged =
+            matches!(self.0.log.read_manifest(tenant).await, Err(LogError::Corruption { .. }));
+        if is_damaged {
+            let _transition = self.0.table.begin_closing(&open);
+            self.abandon_tenant(&open, "its manifest is damaged");
+        }
+        is_damaged
+    }
+
+    /// Returns whether `tenant`, which had no manifest, has runs or blobs. It then has one now.
+    pub(crate) async fn detect_lost_manifest(&self, tenant: &TenantName) -> Result<bool, LogError> {
+        let requests = [format_object_prefix(tenant), get_blob_prefix(tenant)]
+            .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
+        let bucket = self.0.cache.get_bucket();
+        let pages = try_join_all(
+            requests.each_ref().map(|request| bucket.list_page(request, Priority::Query)),
+        )
+        .await?;
+        let has_objects = pages.iter().any(|page| !page.objects.is_empty());
+        if has_objects {
+            self.0.log.mark_lost_manifest(tenant).await?;
+        }
+        Ok(has_objects)
+    }
+}

@@ -1,0 +1,149 @@
+//! A damaged tenant can be deleted and recreated, and one in a newer format cannot.
+
+use bytes::Bytes;
+use lantern_api::TenantOperation::*;
+use lantern_log::format::{HEADER_BYTES, decode_manifest, encode_manifest};
+use lantern_node::Layout;
+use serde_json::json;
+
+use crate::harness::*;
+
+const MANIFEST_KEY: &str = "tenants/lab/manifest";
+
+async fn commit_secret(cluster: &TestCluster, id: &str, word_count: usize) -> Reply {
+    let upsert =
+        json!({"op": "upsert", "id": id, "fields": {"body": "secret ".repeat(word_count)}});
+    let body = json!({"request_id": id, "operations": [upsert]});
+    cluster.send_request(0, "lab", Commit, &body).await.unwrap()
+}
+
+fn list_keys_with_secret(cluster: &TestCluster, prefix: &str) -> Vec<String> {
+    let mut keys = cluster.store.inspect_keys(prefix);
+    keys.retain(|key| {
+        String::from_utf8_lossy(&cluster.store.inspect_object(key).unwrap()).contains("secret ")
+    });
+    keys
+}
+
+/// Gives "lab" a run, a blob and segments, beside a neighbour. Its last position is 5.
+async fn start_cluster(layout: Layout) -> TestCluster {
+    let mut options = create_options(layout);
+    options.log.min_blob_bytes = 2000;
+    let cluster = TestCluster::start(1, options).await;
+    cluster.create_tenant(0, "lab").await;
+    cluster.create_tenant(0, "neighbour").await;
+    commit_secret(&cluster, "in-run", 1).await;
+    cluster.call_operation(0, "lab", Checkpoint).await;
+    sleep_seconds(40).await;
+    for (id, word_count) in [("first", 1), ("in-blob", 400), ("third", 1), ("last", 1)] {
+        assert_eq!(commit_secret(&cluster, id, word_count).await.status, 200);
+        cluster.commit_row(0, "neighbour", id).await;
+    }
+    cluster
+}
+
+fn change_checkpoint_state(cluster: &TestCluster, change: impl FnOnce(&mut Vec<u8>)) {
+    let object = cluster.store.inspect_object(MANIFEST_KEY).unwrap();
+    let mut manifest = decode_manifest(&"lab".parse().unwrap(), &object).unwrap();
+    let mut state = manifest.checkpoint_state.to_vec();
+    change(&mut state);
+    manifest.checkpoint_state = state.into();
+    cluster.store.overwrite_object(MANIFEST_KEY, Some(encode_manifest(&manifest)));
+}
+
+async fn restart_node(cluster: &TestCluster) {
+    cluster.kill_node(0);
+    cluster.start_nodes([0]).await;
+}
+
+async fn assert_erasure(cluster: &TestCluster, node_index: usize) {
+    let deletion = cluster.call_operation(node_index, "lab", Delete).await;
+    assert_eq!(deletion.status, 200, "{deletion:?}");
+    assert_eq!(commit_secret(cluster, "late", 1).await.status, 404);
+    cluster.create_tenant(0, "lab").await;
+    let commit = cluster.commit_row(0, "lab", "recreated").await.body;
+    assert!(
+        commit["position"].as_u64() > Some(6) && commit["epoch"].as_u64() > Some(1),
+        "{commit}"
+    );
+
+    sleep_seconds(790).await;
+    cluster.assert_settled().await;
+    assert_eq!(list_keys_with_secret(cluster, ""), [""; 0]);
+    for key in cluster.store.inspect_keys("streams/") {
+        assert!(cluster.store.inspect_object(&key).unwrap().len() <= HEADER_BYTES, "{key}");
+    }
+    for (tenant, row_count) in [("lab", 1), ("neighbour", 4)] {
+        assert_eq!(cluster.call_operation(0, tenant, Describe).await.body["row_count"], row_count);
+    }
+    cluster.list_running_nodes().into_iter().for_each(|index| cluster.kill_node(index));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_a_damaged_or_missing_object_is_erased() {
+    for layout in LAYOUTS {
+        for prefix in ["streams/", "blobs/", "runs/", "tenants/"] {
+            for content in [Some(Bytes::from("secret ".repeat(20))), None] {
+                println!("{layout:?}, {prefix}, missing: {}", content.is_none());
+                let cluster = start_cluster(layout).await;
+                let key = match prefix {
+                    "tenants/" => MANIFEST_KEY.to_owned(),
+                    _ => list_keys_with_secret(&cluster, prefix).remove(0),
+                };
+                cluster.store.overwrite_object(&key, content);
+                restart_node(&cluster).await;
+                assert_erasure(&cluster, 0).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_a_damaged_checkpoint_state_is_erased() {
+    for layout in LAYOUTS {
+        let cluster = start_cluster(layout).await;
+        change_checkpoint_state(&cluster, |state| state.truncate(9));
+        restart_node(&cluster).await;
+        assert_eq!(commit_secret(&cluster, "refused", 1).await.body["error"]["code"], "corruption");
+        assert_erasure(&cluster, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_owner_stops_when_its_damaged_manifest_is_erased() {
+    for layout in LAYOUTS {
+        for node_index in 0..2 {
+            for content in [Some(Bytes::new()), None] {
+                println!("{layout:?}, node{node_index}, missing: {}", content.is_none());
+                let cluster = start_cluster(layout).await;
+                cluster.start_nodes([1]).await;
+                cluster.store.overwrite_object(MANIFEST_KEY, content);
+                assert_erasure(&cluster, node_index).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_a_newer_state_is_reported_and_keeps_its_objects() {
+    for format in ["checkpoint state", "snapshot state"] {
+        let cluster = start_cluster(Layout::Shared).await;
+        change_checkpoint_state(&cluster, |state| {
+            // The snapshot state follows the version and its own length, a varint.
+            let snapshot_offset = 2 + state[1..].iter().take_while(|byte| **byte >= 0x80).count();
+            state[if format == "snapshot state" { snapshot_offset } else { 0 }] = 99;
+        });
+        let keys = list_keys_with_secret(&cluster, "");
+        restart_node(&cluster).await;
+        for operation in [Describe, Compact, Delete] {
+            let error = cluster.call_operation(0, "lab", operation).await.body["error"].take();
+            assert_eq!(error["code"], "newer_format");
+            assert!(
+                error.to_string().contains(&format!("{format} format 99 needs a newer Lantern"))
+            );
+        }
+        sleep_seconds(900).await;
+        assert_eq!(list_keys_with_secret(&cluster, ""), keys);
+        assert_eq!(cluster.commit_row(0, "neighbour", "later").await.status, 200);
+    }
+}

@@ -1,0 +1,63 @@
+//! The check after a run on a damaged bucket: every tenant can be deleted and created again.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lantern_api::{PositionResponse, TenantName, TenantOperation};
+use lantern_log::{
+    MANIFEST_PREFIX,
+    format::{HEADER_BYTES, SlotObject},
+    parse_manifest_key,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{Simulation, invariants::parse_slot_key, trap::is_data_key, verdict::MAX_SWEPT_HOLD};
+
+const DELETION_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl Simulation {
+    pub(crate) async fn check_erasure(&self) {
+        let (cluster, recorder) = (&self.cluster, &self.cluster.recorder);
+        // An object that lands after the last listing of its tenant is outside the promise.
+        sleep(self.get_max_hold().max(MAX_SWEPT_HOLD)).await;
+        let keys = cluster.store.inspect_keys(MANIFEST_PREFIX);
+        let tenants: Vec<_> = keys.iter().filter_map(|key| parse_manifest_key(key)).collect();
+        let erase_tenant = async |tenant: &TenantName| {
+            let old_position = cluster.reported_positions.lock().get(tenant).copied();
+            cluster.repeat_request(tenant, &TenantOperation::Delete, b"").await;
+            let reply = cluster.repeat_request(tenant, &TenantOperation::PutSchema, b"{}").await;
+            let response = serde_json::from_slice::<PositionResponse>(&reply.body).ok();
+            if response.map(|response| response.position) <= old_position {
+                recorder.record_failure(format!(
+                    "erasure: {tenant} had {old_position:?}, then {reply:?}"
+                ));
+            }
+            cluster.repeat_request(tenant, &TenantOperation::Delete, b"").await;
+            recorder.add_count("erasures after damage", 1);
+        };
+        if timeout(DELETION_TIMEOUT, join_all(tenants.iter().map(erase_tenant))).await.is_err() {
+            return recorder
+                .record_failure(format!("erasure: it took more than {DELETION_TIMEOUT:?}"));
+        }
+        let may_hold_records = |key: &str| {
+            parse_slot_key(key).is_some_and(|(stream, slot)| {
+                match cluster.read_slot(stream, slot) {
+                    Some(SlotObject::Seal) => false,
+                    Some(SlotObject::Segment(segment)) => !segment.batches.is_empty(),
+                    None => cluster
+                        .store
+                        .inspect_object(key)
+                        .is_some_and(|object| object.len() > HEADER_BYTES),
+                }
+            }) && self.get_max_hold() <= MAX_SWEPT_HOLD
+        };
+        let find_data_key = || {
+            cluster
+                .store
+                .inspect_keys("")
+                .into_iter()
+                .find(|key| is_data_key(key) || may_hold_records(key))
+        };
+        self.wait_for_collection("erased", find_data_key).await;
+    }
+}
