@@ -6,7 +6,6 @@ use futures::{FutureExt, future::join_all};
 use lantern_cluster::{
     ClusterView, Health, NodeId, get_max_target_load, get_mean_load, plan_rebalance,
 };
-use lantern_runtime::Pool;
 use tokio::time::sleep;
 
 use crate::{Node, activity::LOAD_SCALE, handover::list_loads, table::OpenTenant};
@@ -72,7 +71,7 @@ impl Node {
                 let mean_load = get_mean_load(local_load, &peer_loads);
                 let is_filling =
                     peer_loads.iter().any(|(_, load)| load * 100 < mean_load * percent);
-                let core_count = self.0.runtime.get_thread_count(Pool::Query) as u64;
+                let core_count = self.0.runtime.get_core_count() as u64;
                 let is_busy =
                     local_load > BUSY_LOAD_PER_CORE * core_count || self.0.throttle.is_overloaded();
                 if !(is_busy || is_filling || was_filling) {

@@ -85,11 +85,30 @@ impl Runtime {
         (self.random_u64() >> 11) as f64 / (1u64 << 53) as f64
     }
 
-    /// Returns the number of threads in `pool`; a simulated process reports 2 for each.
+    /// Returns the number of cores that the pools are sized for; a simulated process has 2.
+    pub fn get_core_count(&self) -> usize {
+        self.get_thread_count(Pool::Background)
+    }
+
+    /// Returns the number of threads in `pool`.
     pub fn get_thread_count(&self, pool: Pool) -> usize {
         match &self.0 {
             Backend::Real(handles) => handles.get_handle(pool).metrics().num_workers(),
+            Backend::Simulated(_) if pool == Pool::Query => real::count_query_threads(2),
             Backend::Simulated(_) => 2,
+        }
+    }
+
+    pub fn is_simulated(&self) -> bool {
+        matches!(self.0, Backend::Simulated(_))
+    }
+
+    /// Waits for the time of [`SimulatedProcess::set_poll_time`]. In production it does nothing.
+    pub async fn simulate_poll_time(&self) {
+        if let Backend::Simulated(process) = &self.0
+            && !process.get_poll_time().is_zero()
+        {
+            tokio::time::sleep(process.get_poll_time()).await;
         }
     }
 

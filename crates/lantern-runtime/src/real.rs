@@ -35,7 +35,7 @@ impl ThreadPools {
         let io_thread_count = core_count.div_ceil(2).clamp(core_count.min(2), MAX_IO_THREAD_COUNT);
         Ok(Self {
             io: create_builder("io", io_thread_count).build()?,
-            query: create_builder("query", core_count)
+            query: create_builder("query", count_query_threads(core_count))
                 .on_thread_start(|| lower_thread_priority(QUERY_NICE_INCREMENT))
                 .build()?,
             background: create_builder("background", core_count)
@@ -61,6 +61,11 @@ impl ThreadPools {
         }
         output
     }
+}
+
+/// The threads beyond the core count let a query start while long polls occupy every core.
+pub(crate) fn count_query_threads(core_count: usize) -> usize {
+    core_count + core_count.div_ceil(2)
 }
 
 fn lower_thread_priority(nice_increment: i32) {

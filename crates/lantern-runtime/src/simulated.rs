@@ -43,6 +43,7 @@ struct ProcessState {
     paused_wakers: Vec<Waker>,
     /// The probability that a poll is delayed, and the longest delay.
     scheduling_jitter: (f64, Duration),
+    poll_time: Duration,
     tasks: BTreeMap<u64, AbortHandle>,
     critical_task_ids: BTreeSet<u64>,
     next_task_id: u64,
@@ -63,6 +64,7 @@ impl SimulatedProcess {
             clock_stop_instant: None,
             paused_wakers: Vec::new(),
             scheduling_jitter: (0.0, Duration::ZERO),
+            poll_time: Duration::ZERO,
             tasks: BTreeMap::new(),
             critical_task_ids: BTreeSet::new(),
             next_task_id: 0,
@@ -96,6 +98,16 @@ impl SimulatedProcess {
     /// would. Tasks then overtake each other, although computation takes no virtual time.
     pub fn set_scheduling_jitter(&self, probability: f64, max_delay: Duration) {
         self.0.lock().scheduling_jitter = (probability, max_delay);
+    }
+
+    /// Sets the cost model for CPU time: each poll of a task of the CPU scheduler occupies a thread
+    /// for `poll_time`, and ends at the first yield point. It is 0 in a new process.
+    pub fn set_poll_time(&self, poll_time: Duration) {
+        self.0.lock().poll_time = poll_time;
+    }
+
+    pub(crate) fn get_poll_time(&self) -> Duration {
+        self.0.lock().poll_time
     }
 
     /// Ends a pause and cancels a scheduled one.

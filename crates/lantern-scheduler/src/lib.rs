@@ -2,9 +2,16 @@
 //!
 //! Every piece of work has a [`WorkContext`]. Where it needs a resource that is exhausted, it waits
 //! in that resource's [`FairQueue`], and afterwards it is charged what it measurably used.
+//! [`CpuScheduler`] does that for CPU time, and `lantern-bucket` for requests and bytes.
 
+mod backlog;
 mod context;
+mod cpu;
 mod queue;
+mod threads;
+mod time_slice;
 
 pub use context::{Class, TenantKey, WorkContext};
+pub use cpu::{CpuScheduler, TaskSize};
 pub use queue::{ClassWeights, DEFAULT_WEIGHTS, Eligibility, FairQueue, QueueKey};
+pub use time_slice::{CriticalSection, yield_if_due};

@@ -136,19 +136,22 @@ impl<T> FairQueue<T> {
     pub fn charge(&mut self, class: Class, tenant: TenantKey, cost: u64) {
         let is_uncontended = self.is_empty();
         let queue = &mut self.classes[class as usize];
-        let class_start_time = queue.virtual_time.max(self.clock);
-        queue.virtual_time =
-            class_start_time + u128::from(cost) * COST_SCALE / u128::from(queue.weight);
-        let flow_start_time = queue.update_flow(tenant, |flow| {
-            let end_time = flow.virtual_time + u128::from(cost);
-            std::mem::replace(&mut flow.virtual_time, end_time)
+        // The clocks may have advanced while this work ran beside other work, so the cost is added
+        // to the virtual time at which it started.
+        let class_start_time = queue.virtual_time;
+        let weighted_cost = u128::from(cost) * COST_SCALE / u128::from(queue.weight);
+        queue.virtual_time = self.clock.max(class_start_time + weighted_cost);
+        let flow_start_time =
+            queue.flows.get(&tenant).map_or(queue.clock, |flow| flow.virtual_time);
+        queue.update_flow(tenant, |flow| {
+            flow.virtual_time = flow.virtual_time.max(flow_start_time + u128::from(cost));
         });
         // Use of a resource that nobody waits for must not accumulate as a debt.
         if queue.item_count == 0 {
-            queue.clock = flow_start_time;
+            queue.clock = queue.clock.max(flow_start_time);
         }
         if is_uncontended {
-            self.clock = class_start_time;
+            self.clock = self.clock.max(class_start_time);
         }
     }
 

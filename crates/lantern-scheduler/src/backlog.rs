@@ -1,0 +1,62 @@
+//! Decides when a queue is too long to join.
+//!
+//! A burst and an overload look the same by length, and differ in duration. So any burst is
+//! admitted, and a queue that persists is limited to what its tenant completes in a short time. By
+//! Little's law that bounds the wait, without an estimate of the cost of a task or of the capacity.
+
+use std::time::Duration;
+
+/// Long enough for the queries that were held during a takeover.
+const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
+
+/// The wait of an admitted task under overload.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
+
+/// Keeps the threads busy when one task takes longer than [`TARGET_QUEUE_DELAY`].
+const MIN_QUEUE_LENGTH: f64 = 2.0;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    waiting_count: usize,
+    /// When `waiting_count` last rose from 0.
+    start_time: Duration,
+    /// Until this time, a queue that has emptied does not start a new burst.
+    overload_end_time: Duration,
+    /// Decays with the time constant [`TARGET_QUEUE_DELAY`], from `completion_time`.
+    completion_count: f64,
+    completion_time: Duration,
+}
+
+impl Backlog {
+    pub fn add_waiter(&mut self, now: Duration) {
+        if self.waiting_count == 0 {
+            self.start_time = now;
+        }
+        self.waiting_count += 1;
+    }
+
+    pub fn remove_waiter(&mut self) {
+        self.waiting_count -= 1;
+    }
+
+    pub fn record_completion(&mut self, now: Duration) {
+        (self.completion_count, self.completion_time) = (self.count_completions(now) + 1.0, now);
+    }
+
+    /// Returns whether another task may join the queue.
+    pub fn admit_task(&mut self, now: Duration) -> bool {
+        let is_burst =
+            (self.overload_end_time..self.start_time + MAX_BURST_DURATION).contains(&now);
+        let max_length = self.count_completions(now).max(MIN_QUEUE_LENGTH);
+        let is_admitted = is_burst || (self.waiting_count as f64) < max_length;
+        if !is_admitted {
+            self.overload_end_time = now + MAX_BURST_DURATION;
+        }
+        is_admitted
+    }
+
+    fn count_completions(&self, now: Duration) -> f64 {
+        let age = now.saturating_sub(self.completion_time);
+        self.completion_count * (-age.div_duration_f64(TARGET_QUEUE_DELAY)).exp()
+    }
+}

@@ -1,0 +1,133 @@
+//! A simulated process has two cores, and each poll takes one millisecond of virtual time.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lantern_runtime::SimulatedProcess;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+use crate::{CriticalSection, TenantKey, yield_if_due};
+
+const POLL_TIME: Duration = Duration::from_millis(1);
+
+fn create_scheduler() -> CpuScheduler {
+    let process = SimulatedProcess::new(1);
+    process.set_poll_time(POLL_TIME);
+    CpuScheduler::new(process.get_runtime())
+}
+
+fn create_context(class: Class, tenant_index: usize) -> WorkContext {
+    WorkContext::new(class, TenantKey::from_name(&tenant_index.to_string()))
+}
+
+async fn consume_polls(poll_count: u32) {
+    for _ in 1..poll_count {
+        yield_if_due().await;
+    }
+}
+
+/// The task returns its latency in milliseconds.
+fn spawn_polls(
+    cpu: &CpuScheduler,
+    context: WorkContext,
+    size: TaskSize,
+    poll_count: u32,
+) -> Task<u128> {
+    let start_time = Instant::now();
+    cpu.spawn(context, size, async move {
+        consume_polls(poll_count).await;
+        assert_eq!(WorkContext::get_current(), context);
+        start_time.elapsed().as_millis()
+    })
+}
+
+async fn spawn_backlog(
+    cpu: &CpuScheduler,
+    class: Class,
+    size: TaskSize,
+    tenant_count: usize,
+) -> Vec<Task<u128>> {
+    let spawn_task =
+        |index| spawn_polls(cpu, create_context(class, index % tenant_count), size, 1000);
+    let tasks = (0..100).map(spawn_task).collect();
+    sleep(100 * POLL_TIME).await;
+    tasks
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_delays_neither_a_neighbour_nor_a_short_task_of_its_tenant() {
+    let cpu = create_scheduler();
+    spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 1).await;
+    assert_eq!(
+        spawn_polls(&cpu, create_context(Class::Query, 1), TaskSize::Unbounded, 10).await,
+        10
+    );
+    assert_eq!(spawn_polls(&cpu, create_context(Class::Query, 0), TaskSize::Short, 1).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_of_a_tenant_finish_in_order_on_all_cores() {
+    let (cpu, context) = (create_scheduler(), create_context(Class::Query, 0));
+    let latencies = join_all((0..6).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
+    assert_eq!(latencies.await, [10, 10, 20, 20, 30, 30]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_keeps_a_fifth_of_the_background_pool() {
+    let cpu = create_scheduler();
+    spawn_backlog(&cpu, Class::Commit, TaskSize::Bulk, 50).await;
+    spawn_backlog(&cpu, Class::Checkpoint, TaskSize::Unbounded, 50).await;
+    let latency =
+        spawn_polls(&cpu, create_context(Class::Merge, 0), TaskSize::Unbounded, 400).await;
+    assert!((950..1050).contains(&latency), "{latency}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn critical_section_is_not_queued_but_is_charged() {
+    let cpu = create_scheduler();
+    spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 30).await;
+    let task = cpu.spawn(create_context(Class::Query, 99), TaskSize::Unbounded, async {
+        let (section, start_time) = (CriticalSection::enter(), Instant::now());
+        consume_polls(21).await;
+        let section_time = start_time.elapsed();
+        drop(section);
+        yield_if_due().await;
+        (section_time, start_time.elapsed())
+    });
+    let (section_time, total_time) = task.await;
+    assert_eq!(section_time, 20 * POLL_TIME);
+    assert!(total_time > 200 * POLL_TIME, "{total_time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_and_panicking_tasks_release_their_threads() {
+    let (cpu, context) = (create_scheduler(), create_context(Class::Query, 0));
+    spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 5)
+        .await
+        .into_iter()
+        .for_each(Task::abort);
+    cpu.spawn(context, TaskSize::Unbounded, async { panic!("expected by the test") });
+    sleep(5 * POLL_TIME).await;
+    assert_eq!(cpu.count_waiting_tasks(Class::Query), 0);
+    let latencies = join_all((0..2).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
+    assert_eq!(latencies.await, [10, 10]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_is_admitted_and_overload_is_refused_at_full_goodput() {
+    let (cpu, context) = (create_scheduler(), create_context(Class::Query, 0));
+    // The capacity is 500 tasks a second, and 1,000 are offered.
+    let mut tasks = Vec::new();
+    for _ in 0..10_000 {
+        let is_admitted = cpu.admit_task(context, TaskSize::Unbounded);
+        tasks.push(is_admitted.then(|| spawn_polls(&cpu, context, TaskSize::Unbounded, 4)));
+        assert!(cpu.admit_task(context, TaskSize::Short));
+        assert!(cpu.admit_task(create_context(Class::Query, 1), TaskSize::Unbounded));
+        sleep(POLL_TIME).await;
+    }
+    assert!(tasks[..1000].iter().all(Option::is_some));
+    let latencies = join_all(tasks.drain(5000..).flatten()).await;
+    assert!((2475..=2525).contains(&latencies.len()), "{}", latencies.len());
+    assert!(latencies.iter().all(|latency| *latency < 270), "{latencies:?}");
+}
