@@ -74,6 +74,15 @@ impl AnalyzedText {
         &self.positions[start..start + count]
     }
 
+    /// Each distinct term with its ascending positions.
+    pub(super) fn iterate_terms(&self) -> impl Iterator<Item = (Term, &[u32])> {
+        let mut end = 0;
+        self.terms.chunk_by(Term::eq).map(move |group| {
+            end += group.len();
+            (group[0], &self.positions[end - group.len()..end])
+        })
+    }
+
     /// Each occurrence as its term and position, sorted by both.
     pub(super) fn iterate_occurrences(&self) -> impl ExactSizeIterator<Item = (Term, u32)> {
         self.terms.iter().copied().zip(self.positions.iter().copied())

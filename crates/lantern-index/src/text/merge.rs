@@ -30,17 +30,18 @@ impl TermRange {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct RowPosting {
+    term: Term,
     ordinal: u32,
     frequency: u32,
-    positions_start: u32,
+    /// The start and end of its encoded positions.
+    position_bounds: [u32; 2],
 }
 
-/// The postings of analyzed rows, grouped by term. Both lists end with an entry that only marks
-/// the end of the one before.
+/// The postings of analyzed rows, grouped by term.
 pub struct InvertedRows {
-    /// Each term with the index of its first posting.
+    /// Each term with the index of its first posting. The last entry only marks the end.
     terms: Vec<(Term, u32)>,
     postings: Vec<RowPosting>,
     positions: Vec<u8>,
@@ -50,38 +51,31 @@ impl InvertedRows {
     /// `rows` are new ordinals with their text, in ascending order of ordinal.
     pub fn new(rows: &[(u32, &AnalyzedText)]) -> Self {
         let count = rows.iter().map(|(_, text)| text.iterate_occurrences().len()).sum();
-        let mut occurrences = Vec::with_capacity(count);
-        for &(ordinal, text) in rows {
-            occurrences.extend(
-                text.iterate_occurrences().map(|(term, position)| (term, ordinal, position)),
-            );
-        }
-        let mut terms = Vec::with_capacity(count / 2);
-        let mut postings: Vec<RowPosting> = Vec::with_capacity(count + 1);
+        let mut postings = Vec::with_capacity(count);
         let mut positions = Vec::with_capacity(count * 2);
-        let (mut last_term, mut last_ordinal, mut last_position) = (None, 0, 0);
-        for (term, ordinal, position) in sort_by_term(occurrences, |occurrence| occurrence.0) {
-            let is_new_term = last_term != Some(term);
-            if is_new_term {
-                terms.push((term, postings.len() as u32));
-            }
-            match postings.last_mut() {
-                Some(posting) if !is_new_term && ordinal == last_ordinal => posting.frequency += 1,
-                _ => {
-                    postings.push(RowPosting {
-                        ordinal,
-                        frequency: 1,
-                        positions_start: positions.len() as u32,
-                    });
-                    last_position = 0;
+        for &(ordinal, text) in rows {
+            for (term, term_positions) in text.iterate_terms() {
+                let (start, mut last_position) = (positions.len() as u32, 0);
+                for &position in term_positions {
+                    write_varint(&mut positions, (position - last_position).into());
+                    last_position = position;
                 }
+                let (frequency, end) = (term_positions.len() as u32, positions.len() as u32);
+                postings.push(RowPosting {
+                    term,
+                    ordinal,
+                    frequency,
+                    position_bounds: [start, end],
+                });
             }
-            write_varint(&mut positions, (position - last_position).into());
-            (last_term, last_ordinal, last_position) = (Some(term), ordinal, position);
         }
-        terms.push((Term::MAX, postings.len() as u32));
-        postings
-            .push(RowPosting { positions_start: positions.len() as u32, ..RowPosting::default() });
+        let postings = sort_by_term(postings, |posting| posting.term);
+        let (mut terms, mut start) = (Vec::new(), 0);
+        for group in postings.chunk_by(|left, right| left.term == right.term) {
+            terms.push((group[0].term, start));
+            start += group.len() as u32;
+        }
+        terms.push((Term::MAX, start));
         Self { terms, postings, positions }
     }
 
@@ -92,11 +86,9 @@ impl InvertedRows {
     fn append_postings<'a>(&'a self, term_index: usize, output: &mut Vec<Posting<'a>>) {
         let (start, end) =
             (self.terms[term_index].1 as usize, self.terms[term_index + 1].1 as usize);
-        output.extend(self.postings[start..=end].array_windows().map(|[posting, next]| Posting {
-            ordinal: posting.ordinal,
-            frequency: posting.frequency,
-            positions: &self.positions
-                [posting.positions_start as usize..next.positions_start as usize],
+        output.extend(self.postings[start..end].iter().map(|posting| {
+            let RowPosting { ordinal, frequency, position_bounds: [start, end], .. } = *posting;
+            Posting { ordinal, frequency, positions: &self.positions[start as usize..end as usize] }
         }));
     }
 }
