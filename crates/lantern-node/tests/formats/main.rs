@@ -133,3 +133,35 @@ async fn large_layouts_of_version_0_1_are_readable_before_and_after_compaction()
     assert_eq!(reply, json!({"position": 305}));
     check_archive(&node).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn runs_of_version_0_1_compare_instants_and_row_versions() {
+    let node = open_fixture("0.1-times").await;
+    let send = async |operation, body| send_request(&node, "times", operation, body).await;
+    let find = async |key: &str, value| {
+        find_chunks(&node, "times", None, json!({"type": "scan", key: value})).await
+    };
+    for request_id in ["before the merge", "after the merge"] {
+        for (filter, expected) in [
+            (json!({"time": {"$gte": "2024-03-04T06:00:00Z"}}), &[1, 5][..]),
+            (json!({"time": "2024-03-04T05:06:07.000Z"}), &[3, 4]),
+            (json!({"time": {"$prefix": "2024-03-04T1"}}), &[0, 4]),
+            (json!({"$version": {"$gt": 4}}), &[0, 1]),
+        ] {
+            assert_eq!(find("filter", filter.clone()).await, expected, "{filter} {request_id}");
+        }
+        assert_eq!(find("order_by", json!({"field": "time"})).await, [0, 3, 4, 2, 1, 5]);
+        assert_eq!(find("order_by", json!({"field": "$version"})).await, [5, 4, 3, 2, 1, 0]);
+        let count = json!({"queries": [{"type": "count", "group_by": "time", "limit": 1}]});
+        assert_eq!(
+            send(TenantOperation::Query, count).await["results"][0]["groups"],
+            json!([{"value": "2024-03-04 05:06:07+00", "count": 2}])
+        );
+
+        let fields = json!({"time": "2024-03-04T12:00+09"});
+        let operations = json!([{"op": "upsert", "id": "chunk:0", "fields": fields}]);
+        let request = json!({"request_id": request_id, "operations": operations});
+        let position = send(TenantOperation::Commit, request).await["position"].as_u64().unwrap();
+        assert_eq!(send(TenantOperation::Compact, json!({})).await["position"], position);
+    }
+}
