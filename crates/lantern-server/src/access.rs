@@ -1,12 +1,9 @@
 //! Who may send a request: the origin check and authentication.
 
-use std::{
-    net::IpAddr,
-    sync::{Arc, LazyLock},
-};
+use std::sync::{Arc, LazyLock};
 
-use axum::http::{HeaderName, header, request::Parts, uri::Authority};
-use lantern_api::{ApiError, ErrorCode, abbreviate_text};
+use axum::http::{HeaderName, header, request::Parts};
+use lantern_api::{ApiError, ErrorCode, check_loopback_host, check_origin};
 
 use crate::{ServerState, token::Claims};
 
@@ -18,7 +15,9 @@ pub(crate) fn authenticate(state: &ServerState, request: &Parts) -> Result<Arc<C
     check_origin(request)?;
     let verifier = state.credentials.token_verifier.load();
     let Some(verifier) = verifier.as_ref() else {
-        check_host(state, request)?;
+        if state.is_on_loopback {
+            check_loopback_host(request, state.advertise_url.host_str())?;
+        }
         return Ok(UNRESTRICTED_CLAIMS.clone());
     };
     let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -40,45 +39,6 @@ fn decode_basic_password(scheme: &str, credential: &str) -> Option<String> {
     scheme.eq_ignore_ascii_case("basic").then_some(())?;
     let user_and_password = base64_simd::STANDARD.decode_to_vec(credential.trim()).ok()?;
     Some(str::from_utf8(&user_and_password).ok()?.split_once(':')?.1.to_owned())
-}
-
-/// Browsers name the page's origin in every request that is not a plain GET. No reply has CORS
-/// headers, so a page of another origin cannot read the reply to a GET.
-fn check_origin(request: &Parts) -> Result<(), ApiError> {
-    let Some(origin) = request.headers.get(header::ORIGIN) else { return Ok(()) };
-    let origin = origin.to_str().unwrap_or_default();
-    match (origin.split_once("://"), get_host(request)) {
-        (Some((_, origin_host)), Some(host)) if origin_host.eq_ignore_ascii_case(host) => Ok(()),
-        _ => Err(ApiError::new(
-            ErrorCode::Forbidden,
-            format!("requests from the origin {:?} are not accepted", abbreviate_text(origin)),
-        )),
-    }
-}
-
-/// A page can make its own DNS name resolve to 127.0.0.1 and so pass the origin check. An
-/// anonymous loopback node therefore answers only to IP addresses, `localhost` and its own name.
-fn check_host(state: &ServerState, request: &Parts) -> Result<(), ApiError> {
-    let Some(host) = get_host(request).filter(|_| state.is_on_loopback) else { return Ok(()) };
-    let is_own_name = |name: &str| {
-        name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
-            || name.eq_ignore_ascii_case("localhost")
-            || state.advertise_url.host_str().is_some_and(|own| name.eq_ignore_ascii_case(own))
-    };
-    let is_accepted = match request.uri.host() {
-        Some(name) => is_own_name(name),
-        None => host.parse::<Authority>().is_ok_and(|authority| is_own_name(authority.host())),
-    };
-    is_accepted.then_some(()).ok_or_else(|| {
-        let host = abbreviate_text(host);
-        let message =
-            format!("a loopback node without --auth-keys does not serve the host {host:?}");
-        ApiError::new(ErrorCode::Forbidden, message)
-    })
-}
-
-fn get_host(request: &Parts) -> Option<&str> {
-    request.uri.authority().map(Authority::as_str).or_else(|| get_header(request, header::HOST))
 }
 
 pub(crate) fn get_header(request: &Parts, name: HeaderName) -> Option<&str> {

@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow, bail};
 use http::{Method, StatusCode, header::CONTENT_TYPE};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
+use lantern_api::{ApiError, check_loopback_host, check_origin};
 use lantern_bucket::{
     Connectivity, FaultProfile,
     simulated::{ALL_CLIENTS, SimulatedStore},
@@ -78,6 +79,29 @@ impl Settings {
     }
 }
 
+/// The admin routes need no signature, so a web page could otherwise call them.
+pub(crate) fn check_admin_access(
+    request: &http::request::Parts,
+    is_on_loopback: bool,
+) -> Result<(), ApiError> {
+    if request.uri.path().starts_with("/_admin/") {
+        check_origin(request)?;
+        if is_on_loopback {
+            check_loopback_host(request, None)?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn create_json_response(
+    status: StatusCode,
+    document: Value,
+) -> anyhow::Result<s3s::HttpResponse> {
+    let response =
+        http::Response::builder().status(status).header(CONTENT_TYPE, "application/json");
+    Ok(response.body(format!("{document}\n").into())?)
+}
+
 pub(crate) struct Admin {
     store: Arc<SimulatedStore<Storage>>,
     initial_settings: Settings,
@@ -132,9 +156,7 @@ impl Admin {
             Ok(document) => (StatusCode::OK, document),
             Err(error) => (StatusCode::BAD_REQUEST, json!({"error": format!("{error:#}")})),
         };
-        let response =
-            http::Response::builder().status(status).header(CONTENT_TYPE, "application/json");
-        Ok(response.body(format!("{document}\n").into())?)
+        create_json_response(status, document)
     }
 
     /// Applies all of `change` or, if a value is invalid, none of it.

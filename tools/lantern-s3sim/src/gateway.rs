@@ -57,7 +57,7 @@ impl Gateway {
         &self,
         request: Request<Incoming>,
     ) -> anyhow::Result<HttpResponse> {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         let path: Vec<u8> = percent_encoding::percent_decode_str(head.uri.path()).collect();
         let key = path.splitn(3, |byte| *byte == b'/').nth(2).unwrap_or_default();
         let is_admin = path.starts_with(b"/_admin/");
@@ -67,6 +67,11 @@ impl Gateway {
                 .forward_request(shard as usize, head, body.into())
                 .await?
                 .map(Body::from));
+        }
+        if head.uri.path().starts_with("/_admin/") {
+            // They name this gateway, which has checked them.
+            head.headers.remove(http::header::HOST);
+            head.headers.remove(http::header::ORIGIN);
         }
         let body = Limited::new(body, MAX_BROADCAST_BODY_SIZE).collect().await;
         let body = body.map_err(|error| anyhow!(error))?.to_bytes();

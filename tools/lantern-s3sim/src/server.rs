@@ -3,17 +3,24 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use http::StatusCode;
 use hyper::service::service_fn;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
 };
+use serde_json::json;
 use tokio::{
     net::{TcpListener, TcpSocket},
     task::{JoinHandle, JoinSet},
 };
 
-use crate::{Arguments, gateway::Gateway, shard::Shard};
+use crate::{
+    Arguments,
+    admin::{check_admin_access, create_json_response},
+    gateway::Gateway,
+    shard::Shard,
+};
 
 /// A takeover opens hundreds of connections at once, and a dropped SYN costs a second.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -34,7 +41,11 @@ impl Server {
         let listener = bind_listener(arguments.listen)
             .with_context(|| format!("cannot listen on {}", arguments.listen))?;
         let address = listener.local_addr()?;
-        Ok(Self { address, task: tokio::spawn(accept_connections(listener, router)) })
+        let is_on_loopback = address.ip().to_canonical().is_loopback();
+        Ok(Self {
+            address,
+            task: tokio::spawn(accept_connections(listener, router, is_on_loopback)),
+        })
     }
 
     /// Returns the S3 endpoint.
@@ -68,7 +79,7 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-async fn accept_connections(listener: TcpListener, router: Arc<Router>) {
+async fn accept_connections(listener: TcpListener, router: Arc<Router>, is_on_loopback: bool) {
     let mut connections = JoinSet::new();
     loop {
         let stream = match listener.accept().await {
@@ -82,9 +93,17 @@ async fn accept_connections(listener: TcpListener, router: Arc<Router>) {
         while connections.try_join_next().is_some() {}
         let router = router.clone();
         connections.spawn(async move {
-            let service = service_fn(|request| {
+            let service = service_fn(|request: http::Request<_>| {
                 let router = router.clone();
                 async move {
+                    let (head, body) = request.into_parts();
+                    if let Err(error) = check_admin_access(&head, is_on_loopback) {
+                        return create_json_response(
+                            StatusCode::FORBIDDEN,
+                            json!({"error": error.message}),
+                        );
+                    }
+                    let request = http::Request::from_parts(head, body);
                     match &*router {
                         Router::Shard(shard) => shard.route_request(request).await,
                         Router::Gateway(gateway) => gateway.route_request(request).await,

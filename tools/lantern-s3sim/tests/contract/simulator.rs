@@ -56,6 +56,24 @@ fn objects_survive_a_restart_with_a_torn_journal() {
 }
 
 #[tokio::test]
+async fn admin_routes_refuse_other_origins_and_hosts() {
+    let (gateway, shards) = start_sharded_simulator().await;
+    for url in [gateway.get_url(), shards[0].get_url()] {
+        for (name, value, expected_status) in [
+            ("origin", "http://page.example", 403),
+            ("host", "page.example", 403),
+            ("origin", &url, 200),
+            ("host", "localhost", 200),
+        ] {
+            let request = http::Request::get(format!("{url}/_admin/stats")).header(name, value);
+            let client = Client::builder(TokioExecutor::new()).build_http();
+            let response = client.request(request.body(String::new()).unwrap()).await.unwrap();
+            assert_eq!(response.status(), expected_status, "{name}: {value}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn wrong_secret_key_is_rejected() {
     let server = start_simulator(&["--in-memory"]).await.unwrap();
     let backend = connect(server.get_url(), "", "client", "wrong-secret");
