@@ -7,6 +7,11 @@ cargo fmt --all --check
 cargo clippy --locked --workspace --all-targets -- -D warnings
 cargo_test=(cargo test --locked --workspace --features "lantern-s3sim/external-s3,lantern/external-s3")
 scripts/with-external-s3 "${cargo_test[@]}"
+if command -v minio >/dev/null || [ -n "${LANTERN_REQUIRE_PROGRAMS:-}" ]; then
+  LANTERN_TEST_S3_SERVER=minio scripts/with-external-s3 "${cargo_test[@]}" --test processes external_s3
+else
+  echo "Skipped the tests on MinIO: minio is not on PATH."
+fi
 # The tests on public data sets are reported as ignored above.
 if [ -n "${LANTERN_TEST_DATA:-}" ]; then
   "${cargo_test[@]}" --test engine -- --ignored cora cranfield_bm25 ${LANTERN_TEST_EMBEDDINGS:+cranfield_vector}

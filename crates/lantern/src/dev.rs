@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use lantern_bench::{ClusterOptions, LocalCluster};
+use lantern_bench::{ClusterOptions, LocalCluster, StoreArguments};
 
 use crate::process::listen_for_termination;
 
@@ -22,6 +22,8 @@ pub struct DevArguments {
     /// The simulator's latency and faults
     #[arg(long, default_value = "standard", value_parser = ["none", "standard", "slow", "hostile"])]
     profile: String,
+    #[command(flatten)]
+    store: StoreArguments,
     /// More flags for every `lantern serve`
     #[arg(last = true, value_name = "SERVE_FLAGS")]
     node_arguments: Vec<String>,
@@ -33,6 +35,7 @@ pub async fn run_cluster(arguments: DevArguments) -> Result<()> {
         node_count: arguments.nodes.into(),
         first_port: arguments.port,
         profile: arguments.profile,
+        external_bucket: arguments.store.describe_bucket()?,
         node_arguments: arguments.node_arguments,
         ..ClusterOptions::new(std::env::current_exe()?, &arguments.data_dir)
     };

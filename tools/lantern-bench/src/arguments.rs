@@ -149,6 +149,8 @@ pub struct LocalArguments {
     /// Flags for `lantern s3sim`, separated by spaces.
     #[arg(long, value_name = "FLAGS", default_value = "--in-memory", allow_hyphen_values = true)]
     pub simulator_flags: String,
+    #[command(flatten)]
+    pub store: crate::StoreArguments,
     /// Keeps caches and logs here [default: a temporary directory, removed unless the run fails].
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,

@@ -19,7 +19,7 @@ mod session;
 pub use arguments::BenchArguments;
 pub use cluster::{
     BucketDescription, ClusterDescription, ClusterOptions, LocalCluster, NodeDescription,
-    PartitionDirection,
+    PartitionDirection, StoreArguments,
 };
 pub use demo::{DemoArguments, run_demo};
 pub use http::{Endpoint, Request, TransportError, create_delivery};

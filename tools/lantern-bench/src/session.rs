@@ -102,11 +102,12 @@ impl Session {
                     .collect(),
                 node_arguments,
                 node_cpus: local.node_cpus.clone(),
+                external_bucket: local.store.describe_bucket()?,
                 uses_proxies: arguments.faults.fault.iter().any(|fault| fault.needs_proxies()),
                 ..ClusterOptions::new(executable, data_directory)
             };
-            bucket_urls
-                .push(cluster.insert(LocalCluster::start(options).await?).get_bucket().url.clone());
+            let bucket = cluster.insert(LocalCluster::start(options).await?).get_bucket();
+            bucket_urls.extend(bucket.pid.map(|_simulator_pid| bucket.url.clone()));
         }
         let bucket_shards =
             bucket_urls.iter().map(|url| Endpoint::new_anonymous(url)).collect::<Result<_>>()?;

@@ -1,14 +1,38 @@
-//! The end-to-end test on an S3 server that this project did not write.
+//! The end-to-end tests on an S3 server that this project did not write.
 
 use lantern_bench::BucketDescription;
 
-use crate::harness::{ALL_NODES, TestCluster};
+use crate::faults::run_lantern;
+use crate::harness::{ALL_NODES, TestCluster, lock_machine};
+
+fn get_endpoint() -> String {
+    std::env::var("LANTERN_TEST_S3_ENDPOINT").expect("run this test under scripts/with-external-s3")
+}
+
+#[tokio::test]
+async fn check_store_accepts_the_server() {
+    let _machine = lock_machine().await;
+    let flags = format!("--bucket s3://lantern/checked --endpoint {}", get_endpoint());
+    let output = run_lantern(&format!("check-store {flags} --samples 100")).await;
+    assert!(output.contains(&format!("lantern serve {flags}")), "{output}");
+}
+
+#[tokio::test]
+async fn faults_under_load_leave_a_clean_history() {
+    let _machine = lock_machine().await;
+    let output = run_lantern(&format!(
+        "bench --store-endpoint {} --store-bucket s3://lantern/faults-{} --nodes 3 --tenants 6 \
+         --preload 300 --rate 30 --seed 1 --warm-up 1 --duration 30 --request-timeout 120 \
+         --fault kill,pause,peer-partition --victim hottest --fault-at 2 --fault-duration 6 --fault-gap 3",
+        get_endpoint(), std::process::id()
+    )).await;
+    assert!(output.contains("clean, from empty caches: 0 violations"), "{output}");
+}
 
 #[tokio::test]
 async fn commits_survive_a_takeover_and_the_loss_of_every_cache() {
-    let url = std::env::var("LANTERN_TEST_S3_ENDPOINT");
     let bucket = BucketDescription {
-        url: url.expect("run this test under scripts/with-external-s3"),
+        url: get_endpoint(),
         pid: None,
         uri: format!("s3://lantern/end-to-end-{}", std::process::id()),
         access_key_id: "lantern-test".to_owned(),

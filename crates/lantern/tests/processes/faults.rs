@@ -9,7 +9,7 @@ use tokio::process::Command;
 use crate::harness::{EXECUTABLE, lock_machine};
 
 /// Runs `lantern` with `arguments`, which must succeed, and returns its standard output.
-async fn run_lantern(arguments: &str) -> String {
+pub async fn run_lantern(arguments: &str) -> String {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments.split_whitespace()).stdin(Stdio::null()).kill_on_drop(true);
     let output = command.output().await.unwrap();

@@ -2,6 +2,7 @@
 
 mod process;
 mod proxy;
+mod store;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use tokio::net::TcpListener;
 
 use process::{Server, Spawner};
 use proxy::{BlockRules, Proxy};
+pub use store::StoreArguments;
 
 const SIMULATOR_BUCKET_URI: &str = "s3://lantern/data";
 const SIMULATOR_ACCESS_KEY_ID: &str = "lantern";
