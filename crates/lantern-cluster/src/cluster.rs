@@ -98,6 +98,8 @@ pub(crate) struct State {
     pub peers: BTreeMap<NodeId, PeerState>,
     pub report_count: u64,
     pub bucket: BucketState,
+    /// How long [`MemberList::find_next_write_version`] has had its present result.
+    pub next_write_version_age: Duration,
     pub has_left: bool,
     deposition_expiry: Duration,
     congestion_expiry: Duration,
@@ -323,6 +325,9 @@ impl Cluster {
             if let Some(outage) = &mut peer.outage {
                 outage.is_partition |= challenge.is_some() && member.challenge != challenge;
             }
+        }
+        if list.find_next_write_version() != state.list.find_next_write_version() {
+            state.next_write_version_age = Duration::ZERO;
         }
         state.list = list;
         self.publish_view(&state);

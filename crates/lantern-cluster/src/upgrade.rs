@@ -61,13 +61,12 @@ impl Cluster {
 
     /// Counts polls instead of reading a clock, so that a pause or a clock jump shortens no delay.
     pub(crate) async fn run_write_version_updates(self) {
-        let (mut candidate, mut supported_time) = (None, Duration::ZERO);
         loop {
             sleep(POLL_INTERVAL).await;
-            let version = self.0.state.lock().list.find_next_write_version();
-            supported_time = match std::mem::replace(&mut candidate, version) == version {
-                true => supported_time + POLL_INTERVAL,
-                false => Duration::ZERO,
+            let (version, supported_time) = {
+                let mut state = self.0.state.lock();
+                state.next_write_version_age += POLL_INTERVAL;
+                (state.list.find_next_write_version(), state.next_write_version_age)
             };
             let Some(version) = version.filter(|_| supported_time >= WRITE_VERSION_DELAY) else {
                 continue;

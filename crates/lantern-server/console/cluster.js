@@ -22,7 +22,7 @@ export async function refreshCluster() {
   if (previousSample) updateCharts(previousSample, sample);
   previousSample = sample;
 
-  replaceContent("reporter", `reported by ${status.reporter}`);
+  replaceContent("reporter", `reported by ${status.reporter}, write version ${status.write_version}`);
   replaceContent("nodes", createNodeTable(status.nodes));
   replaceContent("takeovers", createTakeoverTable(status.recent_takeovers.slice(0, MAX_ROW_COUNT)));
   const busiestRows = status.busiest_tenants.slice(0, MAX_ROW_COUNT).map((tenant) => [

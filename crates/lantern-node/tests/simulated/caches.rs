@@ -87,3 +87,15 @@ async fn node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.moves_total), 5);
     query_tenants(&cluster).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_unusable_disk_is_not_given_the_tenants_that_the_disk_would_hold() {
+    let (mut cluster, directory) = start_cluster(1, 20 << 20).await;
+    std::fs::write(directory.path().join("node1"), "not a directory").unwrap();
+    // The memory cache holds two tenants. With its disk, the node would get five.
+    cluster.options.memory_limit = 8 << 20;
+    cluster.start_nodes([1]).await;
+    sleep_seconds(60).await;
+    let tenant_counts = list_tenant_counts(&cluster);
+    assert!(tenant_counts[1] <= 2, "{tenant_counts:?}");
+}
