@@ -112,3 +112,17 @@ silent socket is `test_timeout_of_the_lookup_is_refused`.
 the query's own filter. For a text search that was the leak itself: equal scores mean that hidden rows are counted. It still
 requires identical rows, and identical scores for vector and hybrid searches. For the text search it now requires the BM25 score
 of the 12 visible rows, computed from the formula.
+
+## Tests that changed with the handling of partial failures
+
+No second reader has checked these yet.
+
+| Test | Why it was wrong | Replacement |
+|---|---|---|
+| `even_split_moves_nothing` | It required the outage that [is now fixed](partial-failures.md#an-even-split) | Two tests: with clients on both sides, one side's tenants move exactly once; with clients only at the owner, nothing moves |
+| `unanswered_forward_is_unknown_and_an_unsent_one_is_refused` | It relied on the same outage to end its requests | Four nodes, so that no side may take over. The assertions are the same |
+| `late_segment_is_deleted_when_the_collector_exits` | Its own precondition, that a segment lands late, failed after the timing changed. That needs two segments in flight, which one client probably gave only by chance | Six clients. The assertions are the same |
+| `unconditional_change_that_waited_through_a_pause_does_nothing` | It assumed that a delete cannot be sent on within 12 polls of any task. One that is sent before the pause rightly takes effect, and the test's own delete then got 404 | It creates the tenant again in that case. The assertions are the same |
+
+Two new kinds of random fault change what every seed does, so the two regression tests that only name a seed no
+longer replay their original situations.
