@@ -111,6 +111,20 @@ def test_pages_stay_at_the_first_position(notes):
     assert row_ids == expected_ids
 
 
+def test_each_holder_has_its_own_pin(notes):
+    notes.commit(Transaction().upsert("a", {}))
+    removed, kept = notes.create_pin(), notes.create_pin(60)
+    notes.commit(Transaction().delete("a"))
+    assert notes.delete_pin(removed["id"]) == {"id": removed["id"]}
+    with pytest.raises(RefusedError, match="snapshot_expired"):
+        notes.renew_pin(removed["id"])
+    renewed = notes.renew_pin(kept["id"])
+    assert renewed["expires_at"] > kept["expires_at"]
+    assert notes.create_pin(60, kept["id"]) == renewed
+    assert notes.compact()["retained_by"] == [{"type": "pin", **renewed}]
+    assert read_rows(notes, at_position=kept["position"]) == {"a": {}}
+
+
 def test_snapshots_maintenance_and_deletion(notes, create_client, cluster):
     notes.commit(Transaction().upsert("a", {"year": 2020}))
     snapshot = notes.pin_snapshot()

@@ -6,7 +6,7 @@ import { encodeJson } from "./encoding.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import type { Call, Router } from "./routing.js";
 import type { PendingRequests, TenantSession } from "./sessions.js";
-import type { Transaction } from "./transaction.js";
+import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
 
 /** A query's own `timeout_ms` must expire before the call does, so that the error names it. */
@@ -14,6 +14,10 @@ const QUERY_TIMEOUT_MARGIN_MS = 1000;
 
 /** By tenant name, where the first commit of a transaction is recorded, so that other clients find that too. */
 const transactionRecords = new WeakMap<Transaction, Map<string, PendingRequests>>();
+
+function formatPinPath(pinId: string): string {
+  return `/pins/${encodePathSegment("pinId", pinId)}`;
+}
 
 function encodePathSegment(parameterName: string, value: string): string {
   // URL normalization removes these segments, which would address another route.
@@ -132,8 +136,8 @@ export class Tenant {
     return this.#runMaintenance("/checkpoint");
   }
 
-  /** Merges all runs, which removes deleted and overwritten data from the bucket. */
-  async compact(): Promise<api.PositionResponse> {
+  /** Merges all runs, which removes deleted and overwritten data once all of `retained_by` have ended. */
+  async compact(): Promise<api.CompactResponse> {
     return this.#runMaintenance("/compact");
   }
 
@@ -143,6 +147,22 @@ export class Tenant {
   }
 
   /** Pins the current position for `at_position` reads. */
+  async createPin(ttlSeconds = 3600, pinId: string = generateRequestId()): Promise<api.Pin> {
+    const body = encodeJson({ ttl_seconds: ttlSeconds });
+    return this.#sendChange("PUT", formatPinPath(pinId), { body, timeoutMs: this.#client.maintenanceTimeoutMs });
+  }
+
+  /** Makes a pin last at least `ttlSeconds` from now. Fails with `snapshot_expired` if it is gone. */
+  async renewPin(pinId: string, ttlSeconds = 3600): Promise<api.Pin> {
+    return this.#sendChange("POST", `${formatPinPath(pinId)}/renew`, { body: encodeJson({ ttl_seconds: ttlSeconds }) });
+  }
+
+  /** Removes a pin, if it exists. */
+  async deletePin(pinId: string): Promise<{ id: string }> {
+    return this.#sendChange("DELETE", formatPinPath(pinId));
+  }
+
+  /** Like `createPin`, but all callers at one position share one pin without an id. */
   async pinSnapshot(ttlSeconds = 3600): Promise<api.PinnedSnapshot> {
     const body = encodeJson({ ttl_seconds: ttlSeconds });
     return this.#sendChange("POST", "/snapshots", { body, timeoutMs: this.#client.maintenanceTimeoutMs });
@@ -153,7 +173,7 @@ export class Tenant {
     return this.#sendCall("GET", "/snapshots");
   }
 
-  /** Unpins the snapshot at `position`. */
+  /** Removes the pin without an id at `position`. */
   async unpinSnapshot(position: number): Promise<api.PositionResponse> {
     // The reply repeats `position`, which the tenant may never have reached.
     return this.#sendChange("DELETE", `/snapshots/${position}`, { ignoresPosition: true });

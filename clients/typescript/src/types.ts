@@ -152,5 +152,18 @@ export interface TenantList {
 }
 
 export interface PinnedSnapshot extends PositionResponse {
+  id?: string;
   expires_at: number;
+}
+
+export type Pin = Required<PinnedSnapshot>;
+
+/** Something that still holds data from before a compaction. */
+export type DataHolder =
+  | ({ type: "pin" } & PinnedSnapshot)
+  | { type: "cursor"; position: number; expires_at: number }
+  | { type: "request" };
+
+export interface CompactResponse extends PositionResponse {
+  retained_by: DataHolder[];
 }

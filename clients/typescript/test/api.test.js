@@ -116,6 +116,20 @@ test("pages stay at the first position", async () => {
   assert.deepEqual(pages, ["ab", "cd", "e"]);
 });
 
+test("each holder has its own pin", async () => {
+  const tenant = await createTenant();
+  await tenant.commit(new Transaction().upsert("a", {}));
+  const [removed, kept] = [await tenant.createPin(), await tenant.createPin(60)];
+  await tenant.commit(new Transaction().delete("a"));
+  assert.deepEqual(await tenant.deletePin(removed.id), { id: removed.id });
+  await assert.rejects(tenant.renewPin(removed.id), { code: "snapshot_expired" });
+  const renewed = await tenant.renewPin(kept.id);
+  assert.ok(renewed.expires_at > kept.expires_at);
+  assert.deepEqual(await tenant.createPin(60, kept.id), renewed);
+  assert.deepEqual((await tenant.compact()).retained_by, [{ type: "pin", ...renewed }]);
+  assert.deepEqual(await readRows(tenant, { at_position: kept.position }), { a: {} });
+});
+
 test("snapshots, maintenance and deletion", async () => {
   const tenant = await createTenant();
   await tenant.commit(new Transaction().upsert("a", { year: 2020 }));

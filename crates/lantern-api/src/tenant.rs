@@ -26,7 +26,7 @@ pub enum TenantOperation {
     Query,
     /// `POST /checkpoint`: returns [`PositionResponse`].
     Checkpoint,
-    /// `POST /compact`: returns [`PositionResponse`].
+    /// `POST /compact`: returns [`CompactResponse`].
     Compact,
     /// `POST /warm`: returns [`PositionResponse`].
     Warm,
@@ -36,6 +36,12 @@ pub enum TenantOperation {
     ListSnapshots,
     /// `DELETE /snapshots/{position}`: returns [`PositionResponse`].
     UnpinSnapshot { position: Position },
+    /// `PUT /pins/{id}`: takes [`PinRequest`]; returns [`PinnedSnapshot`].
+    CreatePin { id: String },
+    /// `POST /pins/{id}/renew`: takes [`PinRequest`]; returns [`PinnedSnapshot`].
+    RenewPin { id: String },
+    /// `DELETE /pins/{id}`: returns [`DeletedPin`].
+    DeletePin { id: String },
     /// `GET /incarnation`: returns [`crate::TenantIncarnation`] from the owner's memory.
     GetIncarnation,
     /// `GET /generation`: returns [`crate::TenantGeneration`], linearizably.
@@ -92,16 +98,59 @@ impl Validate for PinRequest {
     }
 }
 
-/// A pinned snapshot, which `at_position` reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// Checks the id that a holder has chosen for its pin.
+pub fn check_pin_id(id: &str) -> Result<(), ApiError> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    if (1..=64).contains(&id.len()) && id.bytes().all(is_allowed) {
+        return Ok(());
+    }
+    let id = crate::abbreviate_text(id);
+    Err(ApiError::invalid_request(format!(
+        "pin id {id:?} must have 1 to 64 ASCII letters, digits, '-' or '_'"
+    )))
+}
+
+/// One pin of a snapshot, which `at_position` reads while it has any.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PinnedSnapshot {
+    /// Absent for the pin that all callers of `POST /snapshots` share at this position.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
     pub position: Position,
     /// The Unix time, in seconds, after which the snapshot may be removed.
     pub expires_at: u64,
 }
 
-/// The pinned snapshots of a tenant, oldest first.
+/// The pins of a tenant, by position and then by id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotList {
     pub snapshots: Vec<PinnedSnapshot>,
+}
+
+/// A pin that no longer exists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeletedPin {
+    pub id: String,
+}
+
+/// The result of a compaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CompactResponse {
+    pub position: Position,
+    /// What still holds data from before the compaction, which may include erased data.
+    pub retained_by: Vec<DataHolder>,
+}
+
+/// Something that keeps replaced data in the bucket or in memory until it ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum DataHolder {
+    Pin(PinnedSnapshot),
+    /// The cursors at `position`. Each page that is read moves `expires_at`, a Unix time in seconds.
+    Cursor {
+        position: Position,
+        expires_at: u64,
+    },
+    /// Requests that were still running. They end within their timeouts.
+    Request,
 }

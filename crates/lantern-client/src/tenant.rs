@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{
-    CommitRequest, CommitResponse, PinRequest, PinnedSnapshot, Position, PositionResponse,
-    QueryRequest, QueryResponse, RequestStatus, ResolveRequest, Schema, SnapshotList,
-    TenantDescription, TenantName,
+    CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest, PinnedSnapshot,
+    Position, PositionResponse, QueryRequest, QueryResponse, RequestStatus, ResolveRequest, Schema,
+    SnapshotList, TenantDescription, TenantName,
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -140,20 +140,51 @@ impl TenantClient {
 
     /// Writes the memtable to the bucket as a run.
     pub async fn checkpoint(&self) -> Result<Position, Error> {
-        self.run_maintenance("checkpoint").await
+        self.send_for_position(self.create_maintenance_call("checkpoint")).await
     }
 
-    /// Merges all runs, which removes deleted and overwritten data from the bucket.
-    pub async fn compact(&self) -> Result<Position, Error> {
-        self.run_maintenance("compact").await
+    /// Merges all runs, which removes deleted and overwritten data once all of `retained_by` have
+    /// ended.
+    pub async fn compact(&self) -> Result<CompactResponse, Error> {
+        let response: CompactResponse =
+            self.client.send(self.create_maintenance_call("compact")).await?;
+        self.observe_position(response.position);
+        Ok(response)
     }
 
     /// Loads the tenant into its owner's cache.
     pub async fn warm(&self) -> Result<Position, Error> {
-        self.run_maintenance("warm").await
+        self.send_for_position(self.create_maintenance_call("warm")).await
     }
 
-    /// Pins the present state for `at_position` reads.
+    /// Pins the present state for `at_position` reads. No other holder may use `pin_id`; take one
+    /// from [`crate::generate_request_id`], for example.
+    pub async fn create_pin(
+        &self,
+        pin_id: &str,
+        ttl_seconds: u64,
+    ) -> Result<PinnedSnapshot, Error> {
+        check_path_segment("pin_id", pin_id)?;
+        let mut call = self.create_call(Method::PUT, &["pins", pin_id]);
+        call.body = encode_body(&PinRequest { ttl_seconds });
+        call.timeout = self.client.get_options().maintenance_timeout;
+        self.client.send(call).await
+    }
+
+    /// Makes a pin last at least `ttl_seconds` from now. Fails with `snapshot_expired` if it is gone.
+    pub async fn renew_pin(&self, pin_id: &str, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
+        check_path_segment("pin_id", pin_id)?;
+        let call = self.create_call(Method::POST, &["pins", pin_id, "renew"]);
+        self.client.send(Call { body: encode_body(&PinRequest { ttl_seconds }), ..call }).await
+    }
+
+    /// Removes a pin, if it exists.
+    pub async fn delete_pin(&self, pin_id: &str) -> Result<(), Error> {
+        check_path_segment("pin_id", pin_id)?;
+        self.send::<DeletedPin>(Method::DELETE, &["pins", pin_id]).await.map(drop)
+    }
+
+    /// Like [`Self::create_pin`], but all callers at one position share one pin without an id.
     pub async fn pin_snapshot(&self, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
         let mut call = self.create_call(Method::POST, &["snapshots"]);
         call.body = encode_body(&PinRequest { ttl_seconds });
@@ -166,20 +197,15 @@ impl TenantClient {
         Ok(self.send::<SnapshotList>(Method::GET, &["snapshots"]).await?.snapshots)
     }
 
-    /// Unpins the snapshot at `position`.
+    /// Removes the pin without an id at `position`.
     pub async fn unpin_snapshot(&self, position: Position) -> Result<(), Error> {
         let path_segments = ["snapshots", &position.to_string()];
         self.send::<PositionResponse>(Method::DELETE, &path_segments).await.map(drop)
     }
 
-    async fn run_maintenance(&self, route: &str) -> Result<Position, Error> {
+    fn create_maintenance_call<'a>(&'a self, route: &'a str) -> Call<'a> {
         let timeout = self.client.get_options().maintenance_timeout;
-        self.send_for_position(Call {
-            timeout,
-            kind: CallKind::Maintenance,
-            ..self.create_call(Method::POST, &[route])
-        })
-        .await
+        Call { timeout, kind: CallKind::Maintenance, ..self.create_call(Method::POST, &[route]) }
     }
 
     fn observe_status(&self, status: RequestStatus) -> RequestStatus {

@@ -254,7 +254,8 @@ impl Node {
     }
 
     /// After an eviction, one node reads every manifest. That finds what no shared stream names:
-    /// dedicated streams, unfinished claims, and deletions whose objects may remain.
+    /// dedicated streams, unfinished claims, pins without an owner, and deletions
+    /// whose objects may remain.
     pub(crate) async fn run_manifest_sweeps(self) {
         loop {
             sleep(5 * COLLECTION_INTERVAL).await;
@@ -295,9 +296,11 @@ impl Node {
                             unreferenced_streams.remove(&stream);
                         }
                         let owner = manifest.owner.as_ref().map(|owner| NodeId(owner.instance_id));
-                        if manifest.binding.is_some()
-                            && owner.is_some_and(|owner| evicted_nodes.contains(&owner))
-                        {
+                        let needs_owner = match manifest.binding {
+                            Some(_) => owner.is_some_and(|owner| evicted_nodes.contains(&owner)),
+                            None => lantern_tenant::has_pins(&manifest.checkpoint_state),
+                        };
+                        if needs_owner {
                             tenants.push(manifest.tenant.clone());
                         }
                     }

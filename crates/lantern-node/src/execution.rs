@@ -31,7 +31,7 @@ const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;
 /// timeout, and maintenance takes as long as the tenant's size requires.
 pub(crate) fn has_commit_timeout(operation: &TenantOperation) -> bool {
     use TenantOperation::*;
-    !matches!(operation, Query | Checkpoint | Compact | Warm | PinSnapshot)
+    !matches!(operation, Query | Checkpoint | Compact | Warm | PinSnapshot | CreatePin { .. })
 }
 
 impl Node {
@@ -188,11 +188,22 @@ impl Node {
                 encode_position(tenant.drop_field_once(name, drop_generation).await?)
             }
             TenantOperation::Checkpoint => encode_position(tenant.checkpoint().await?),
-            TenantOperation::Compact => encode_position(tenant.compact().await?),
+            TenantOperation::Compact => encode_response(&tenant.compact().await?),
             TenantOperation::Warm => encode_position(tenant.warm().await?),
             TenantOperation::PinSnapshot => {
                 let (pin, _reservation) = self.parse_body::<PinRequest>(request)?;
                 encode_response(&tenant.pin_snapshot(pin).await?)
+            }
+            TenantOperation::CreatePin { id } => {
+                let (pin, _reservation) = self.parse_body::<PinRequest>(request)?;
+                encode_response(&tenant.create_pin(id.clone(), pin).await?)
+            }
+            TenantOperation::RenewPin { id } => {
+                let (pin, _reservation) = self.parse_body::<PinRequest>(request)?;
+                encode_response(&tenant.renew_pin(id.clone(), pin).await?)
+            }
+            TenantOperation::DeletePin { id } => {
+                encode_response(&tenant.delete_pin(id.clone()).await?)
             }
             TenantOperation::ListSnapshots => encode_response(&tenant.list_snapshots().await?),
             TenantOperation::UnpinSnapshot { position } => {
@@ -206,9 +217,12 @@ impl Node {
         &self,
         request: &NodeRequest,
     ) -> Result<(T, Reservation), ApiError> {
-        // These two have a default for every key, so their body may be omitted.
-        let is_optional =
-            matches!(request.operation, TenantOperation::PutSchema | TenantOperation::PinSnapshot);
+        use TenantOperation::*;
+        // These have a default for every key, so their body may be omitted.
+        let is_optional = matches!(
+            request.operation,
+            PutSchema | PinSnapshot | CreatePin { .. } | RenewPin { .. }
+        );
         let body = if is_optional && request.body.is_empty() { b"{}" } else { &request.body[..] };
         let reservation = self.reserve_memory(&request.tenant, estimate_parsed_bytes(body))?;
         Ok((parse_request(body)?, reservation))

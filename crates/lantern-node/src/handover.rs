@@ -91,16 +91,25 @@ impl Node {
     pub async fn drain(&self) {
         self.0.is_draining.store(true, Relaxed);
         self.0.cluster.start_draining();
+        let mut has_pins = false;
         let hand_over_all = async {
             while !self.0.table.is_empty() {
+                has_pins |= self
+                    .0
+                    .table
+                    .list_open()
+                    .iter()
+                    .any(|open| open.tenant.get_statistics().has_pins);
                 self.drain_open_tenants().await;
                 sleep(Duration::from_millis(20)).await;
             }
         };
         let is_complete = timeout(DRAIN_TIMEOUT, hand_over_all).await.is_ok()
             && self.0.unsettled.list_tenants().is_empty();
-        // The process exits before its dedicated streams and deleted tenants have been collected.
+        // The process exits before its dedicated streams and deleted tenants have been collected,
+        // and a tenant that found no new owner needs one for its pins to expire.
         let needs_sweep = !is_complete
+            || has_pins
             || self.is_collecting_tombstones()
             || self.0.log.get_counters().dedicated_stream_count > 0;
         let (has_left, _) = tokio::join!(

@@ -249,6 +249,7 @@ fn mark_outcome_unknown(reply: NodeReply) -> NodeReply {
 fn has_effect(operation: &TenantOperation) -> bool {
     use TenantOperation::*;
     matches!(operation, Commit | Resolve | PutSchema | Delete | DropField { .. })
+        || matches!(operation, CreatePin { .. } | RenewPin { .. } | DeletePin { .. })
         || !is_repeatable(operation)
 }
 

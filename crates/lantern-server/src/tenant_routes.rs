@@ -68,14 +68,23 @@ define_routes! {
     "checkpoint": POST "/checkpoint", Admin, "Write the memtable to the bucket",
         () -> PositionResponse, |_| Ok(TenantOperation::Checkpoint);
     "compact": POST "/compact", Admin, "Merge all runs and remove dead data",
-        () -> PositionResponse, |_| Ok(TenantOperation::Compact);
+        () -> CompactResponse, |_| Ok(TenantOperation::Compact);
     "warm": POST "/warm", Admin, "Load the tenant into its owner's cache",
         () -> PositionResponse, |_| Ok(TenantOperation::Warm);
-    "pin_snapshot": POST "/snapshots", Admin, "Pin the present state",
+    "create_pin": PUT "/pins/{id}", Admin, "Pin the present state, unless this pin exists",
+        (PinRequest) -> PinnedSnapshot,
+        |id| check_pin_id(id).map(|()| TenantOperation::CreatePin { id: id.into() });
+    "renew_pin": POST "/pins/{id}/renew", Admin, "Extend the lifetime of a pin",
+        (PinRequest) -> PinnedSnapshot,
+        |id| check_pin_id(id).map(|()| TenantOperation::RenewPin { id: id.into() });
+    "delete_pin": DELETE "/pins/{id}", Admin, "Remove a pin",
+        () -> DeletedPin,
+        |id| check_pin_id(id).map(|()| TenantOperation::DeletePin { id: id.into() });
+    "pin_snapshot": POST "/snapshots", Admin, "Pin the present state without an id",
         (PinRequest) -> PinnedSnapshot, |_| Ok(TenantOperation::PinSnapshot);
-    "list_snapshots": GET "/snapshots", Read, "List the pinned snapshots",
+    "list_snapshots": GET "/snapshots", Read, "List the pins",
         () -> SnapshotList, |_| Ok(TenantOperation::ListSnapshots);
-    "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Unpin a snapshot",
+    "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Remove the pin without an id",
         () -> PositionResponse, parse_unpin_operation;
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use lantern_api::{PinnedSnapshot, Position};
+use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_run::Destination;
 use lantern_runtime::{AbortOnDrop, Pool};
@@ -268,9 +268,9 @@ impl Engine {
         pins: &BTreeMap<Position, Pin>,
     ) -> Result<Bytes> {
         let snapshot = self.encode_checkpoint(checkpoint).await?;
-        let pins = pins.iter().map(|(&position, pin)| {
-            (PinnedSnapshot { position, expires_at: pin.expires_at }, pin.encoded_snapshot.clone())
-        });
+        let pins = pins
+            .iter()
+            .map(|(&position, pin)| (position, pin.holders.clone(), pin.encoded_snapshot.clone()));
         let vector_history = self.state.lock().vector_history.clone();
         let state = CheckpointState {
             snapshot,

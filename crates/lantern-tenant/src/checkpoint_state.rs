@@ -2,25 +2,36 @@
 //! postcard encoding. The manifest has the magic number and the checksum.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, PinnedSnapshot, Position, Schema, check_format_version};
+use lantern_api::{ApiError, Position, Schema, check_format_version};
 use lantern_bucket::Bucket;
 use lantern_run::{DecodeError, RunError, TenantSchema};
 use lantern_snapshot::{encode_empty_state, verify_state};
 use serde::{Deserialize, Serialize};
 
-use crate::fingerprint::VectorFieldHistory;
+use crate::{fingerprint::VectorFieldHistory, pins::PinHolders};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
+/// Version 1 has one expiry time in place of `Holders`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CheckpointState {
+pub(crate) struct CheckpointState<Holders = PinHolders> {
     /// The schema, runs and dead marks, as `lantern-snapshot` encodes them.
     pub snapshot: Bytes,
     /// The position of the last record that had an effect.
     pub last_write_position: Position,
     pub vector_history: VectorFieldHistory,
-    /// Each pin with its encoded snapshot.
-    pub pins: Vec<(PinnedSnapshot, Bytes)>,
+    /// Each pinned position, with its pins and its encoded snapshot.
+    pub pins: Vec<(Position, Holders, Bytes)>,
+}
+
+impl From<CheckpointState<u64>> for CheckpointState {
+    fn from(state: CheckpointState<u64>) -> Self {
+        let CheckpointState { snapshot, last_write_position, vector_history, pins } = state;
+        let pins = (pins.into_iter()).map(|(position, expires_at, snapshot)| {
+            (position, [(None, expires_at)].into(), snapshot)
+        });
+        Self { snapshot, last_write_position, vector_history, pins: pins.collect() }
+    }
 }
 
 impl CheckpointState {
@@ -35,6 +46,7 @@ impl CheckpointState {
         check_format_version("checkpoint state", version, FORMAT_VERSION)
             .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
         let state = match version {
+            1 => postcard::from_bytes::<CheckpointState<u64>>(encoded).ok().map(Self::from),
             FORMAT_VERSION => postcard::from_bytes(encoded).ok(),
             _ => None,
         };
@@ -48,9 +60,14 @@ impl CheckpointState {
 /// Returns the checkpoint state of a new tenant with `schema`.
 pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
     let snapshot = encode_empty_state(TenantSchema::default().add_fields(schema)?);
-    let mut state = CheckpointState { snapshot, ..Default::default() };
+    let mut state: CheckpointState = CheckpointState { snapshot, ..Default::default() };
     state.vector_history.record_schema(Position::default(), schema);
     Ok(state.encode())
+}
+
+/// Returns whether `checkpoint_state` has pins, which expire only while the tenant is open.
+pub fn has_pins(checkpoint_state: &[u8]) -> bool {
+    CheckpointState::decode(checkpoint_state).is_ok_and(|state| !state.pins.is_empty())
 }
 
 /// Reads every object that `checkpoint_state` references, those of pinned snapshots included, and
@@ -60,7 +77,7 @@ pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<
         Ok(state) => state,
         Err(error) => return vec![error],
     };
-    let mut snapshots: Vec<Bytes> = state.pins.into_iter().map(|(_, snapshot)| snapshot).collect();
+    let mut snapshots: Vec<Bytes> = state.pins.into_iter().map(|(.., snapshot)| snapshot).collect();
     snapshots.push(state.snapshot);
     snapshots.dedup();
     let mut errors = Vec::new();
@@ -86,7 +103,7 @@ mod tests {
             byte: u8,
         ) {
             let (snapshot, position) = (Bytes::from(snapshot), Position(position));
-            let pins = vec![(PinnedSnapshot { position, expires_at: 5 }, snapshot.clone())];
+            let pins = vec![(position, PinHolders::from([(None, 5), (Some("id".into()), 6)]), snapshot.clone())];
             let state = CheckpointState { snapshot, last_write_position: position, pins, ..Default::default() };
             let mut bytes = state.encode().to_vec();
             prop_assert_eq!(CheckpointState::decode(&bytes).unwrap(), state);

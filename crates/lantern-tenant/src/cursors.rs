@@ -38,6 +38,11 @@ impl CursorSnapshots {
         self.snapshots.is_empty()
     }
 
+    /// Returns each view with the time of its last use.
+    pub fn iterate_views(&self) -> impl Iterator<Item = (&View, Duration)> {
+        self.snapshots.values().map(|snapshot| (&snapshot.view, snapshot.last_use_time))
+    }
+
     /// Removes the snapshots that are past their retention, and the least recently used ones while
     /// a limit is exceeded. Returns them, to be dropped outside the state lock.
     pub fn remove_expired(&mut self, now: Duration, options: &TenantOptions) -> Vec<View> {

@@ -27,6 +27,7 @@ mod engine;
 mod error;
 mod evaluation;
 mod fingerprint;
+mod holders;
 mod merge_schedule;
 mod objects;
 mod options;
@@ -40,7 +41,7 @@ mod schema_change;
 mod sequencer;
 mod tenant;
 
-pub use checkpoint_state::{encode_initial_state, verify_checkpoint};
+pub use checkpoint_state::{encode_initial_state, has_pins, verify_checkpoint};
 pub use collection::format_object_prefix;
 pub use context::{TenantContext, TenantMetrics};
 pub use error::TenantError;

@@ -118,6 +118,15 @@ impl ObjectRegistry {
             .collect()
     }
 
+    /// Returns the keys of the objects that only readers keep from being deleted.
+    pub fn list_unlinked_keys(&self) -> Vec<String> {
+        let objects = self.objects.lock();
+        (objects.values().filter_map(Weak::upgrade))
+            .filter(|object| object.is_unlinked.load(Relaxed))
+            .map(|object| object.key.clone())
+            .collect()
+    }
+
     pub fn hold_objects(&self, keys: impl IntoIterator<Item = impl Into<String>>) -> ObjectSet {
         let mut keys: Vec<String> = keys.into_iter().map(Into::into).collect();
         keys.sort_unstable();

@@ -1,5 +1,5 @@
 //! Pinned snapshots. The manifest holds each one's encoded state, so it survives a takeover and
-//! its objects stay referenced.
+//! its objects stay referenced. A snapshot has one pin for each holder, and ends with the last.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, PinnedSnapshot, Position, SnapshotList, check_limit};
 
 use crate::{
+    checkpoint::Checkpoint,
     engine::{Engine, Job, State, View},
     error::Result,
 };
@@ -14,51 +15,119 @@ use crate::{
 /// How often pins and cursors are checked for expiry while there are any. It costs no request.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 
+/// A pin takes up to 75 bytes of the manifest, so all of them take less than 20 KB.
+const MAX_HOLDER_COUNT: usize = 256;
+
+/// The Unix time in seconds at which each pin of a snapshot expires, by its id. `None` is the one
+/// pin that all holders without an id share.
+pub(crate) type PinHolders = BTreeMap<Option<String>, u64>;
+
 #[derive(Clone)]
 pub(crate) struct Pin {
-    /// A Unix time in seconds.
-    pub expires_at: u64,
+    pub holders: PinHolders,
     pub encoded_snapshot: Bytes,
     pub view: View,
 }
 
+impl Pin {
+    pub fn list_holders(&self) -> impl Iterator<Item = PinnedSnapshot> {
+        let position = self.view.get_position();
+        (self.holders.iter()).map(move |(id, &expires_at)| PinnedSnapshot {
+            id: id.clone(),
+            position,
+            expires_at,
+        })
+    }
+}
+
+fn count_holders(pins: &BTreeMap<Position, Pin>) -> usize {
+    pins.values().map(|pin| pin.holders.len()).sum()
+}
+
+fn find_position(pins: &BTreeMap<Position, Pin>, id: &str) -> Option<Position> {
+    let id = Some(id.to_owned());
+    pins.iter().find(|(_, pin)| pin.holders.contains_key(&id)).map(|(position, _)| *position)
+}
+
 impl Engine {
-    pub async fn pin_snapshot(self: &Arc<Self>, ttl_seconds: u64) -> Result<PinnedSnapshot> {
+    /// Pins the present state. A pin that has `id` already keeps its position, and is renewed.
+    pub async fn create_pin(
+        self: &Arc<Self>,
+        id: Option<String>,
+        ttl_seconds: u64,
+    ) -> Result<PinnedSnapshot> {
         let mut checkpoint = self.checkpoint.lock().await;
+        let mut pins = self.get_unexpired_pins();
+        if let Some(position) = id.as_ref().and_then(|id| find_position(&pins, id)) {
+            return self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await;
+        }
         self.flush_memtable(&mut checkpoint).await?;
         let encoded_snapshot = self.encode_checkpoint(&mut checkpoint).await?;
         let position = checkpoint.view.get_position();
         // Opening it again gives a view that holds exactly the objects that the encoding names.
         let view = View::open(&self.context, &self.objects, position, &encoded_snapshot)?;
-
-        let mut pins = self.get_unexpired_pins();
-        let pin = pins.entry(position).or_insert(Pin { expires_at: 0, encoded_snapshot, view });
-        let now_seconds = self.get_runtime().get_unix_time().as_secs();
-        pin.expires_at = pin.expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
-        let reply = PinnedSnapshot { position, expires_at: pin.expires_at };
+        pins.entry(position).or_insert(Pin { holders: PinHolders::new(), encoded_snapshot, view });
         let max_pin_count = self.context.options.max_pin_count;
         check_limit("the count of pinned snapshots", pins.len(), max_pin_count)?;
-        self.publish_checkpoint(&mut checkpoint, pins).await?;
-        self.start_expiry(&mut self.state.lock());
-        Ok(reply)
+        self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await
     }
 
-    pub async fn unpin_snapshot(self: &Arc<Self>, position: Position) -> Result<Position> {
+    pub async fn renew_pin(
+        self: &Arc<Self>,
+        id: String,
+        ttl_seconds: u64,
+    ) -> Result<PinnedSnapshot> {
+        let mut checkpoint = self.checkpoint.lock().await;
+        let pins = self.get_unexpired_pins();
+        let Some(position) = find_position(&pins, &id) else {
+            self.log.take_barrier().await?;
+            let message = format!("pin {id:?} does not exist; it may have expired or been deleted");
+            return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
+        };
+        self.publish_holder(&mut checkpoint, pins, position, Some(id), ttl_seconds).await
+    }
+
+    /// Makes the pin `id` at `position` last at least `ttl_seconds`, so a late copy shortens nothing.
+    async fn publish_holder(
+        self: &Arc<Self>,
+        checkpoint: &mut Checkpoint,
+        mut pins: BTreeMap<Position, Pin>,
+        position: Position,
+        id: Option<String>,
+        ttl_seconds: u64,
+    ) -> Result<PinnedSnapshot> {
+        let holders = &mut pins.get_mut(&position).expect("pins has this position").holders;
+        let now_seconds = self.get_runtime().get_unix_time().as_secs();
+        let old_expires_at = holders.get(&id).copied().unwrap_or(0);
+        let expires_at = old_expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
+        holders.insert(id.clone(), expires_at);
+        check_limit("the count of pins", count_holders(&pins), MAX_HOLDER_COUNT)?;
+        self.publish_checkpoint(checkpoint, pins).await?;
+        self.start_expiry(&mut self.state.lock());
+        Ok(PinnedSnapshot { id, position, expires_at })
+    }
+
+    /// Removes the pins for whose position and id `is_removed` holds.
+    pub async fn remove_pins(
+        &self,
+        is_removed: impl Fn(Position, Option<&str>) -> bool,
+    ) -> Result<()> {
         let mut checkpoint = self.checkpoint.lock().await;
         let mut pins = self.get_unexpired_pins();
-        match pins.remove(&position) {
-            Some(_) => self.publish_checkpoint(&mut checkpoint, pins).await?,
-            None => self.log.take_barrier().await?,
+        pins.retain(|position, pin| {
+            pin.holders.retain(|id, _| !is_removed(*position, id.as_deref()));
+            !pin.holders.is_empty()
+        });
+        if count_holders(&pins) == count_holders(&self.state.lock().pins) {
+            return Ok(self.log.take_barrier().await?);
         }
-        Ok(position)
+        self.publish_checkpoint(&mut checkpoint, pins).await
     }
 
     pub async fn list_snapshots(&self) -> Result<SnapshotList> {
         self.log.take_barrier().await?;
-        let pins = self.get_unexpired_pins().into_iter();
-        let snapshots =
-            pins.map(|(position, pin)| PinnedSnapshot { position, expires_at: pin.expires_at });
-        Ok(SnapshotList { snapshots: snapshots.collect() })
+        let snapshots = self.get_unexpired_pins().values().flat_map(Pin::list_holders).collect();
+        Ok(SnapshotList { snapshots })
     }
 
     pub fn get_pinned_view(&self, position: Position) -> Result<View, ApiError> {
@@ -71,7 +140,10 @@ impl Engine {
     pub fn get_unexpired_pins(&self) -> BTreeMap<Position, Pin> {
         let now_seconds = self.get_runtime().get_unix_time().as_secs();
         let mut pins = self.state.lock().pins.clone();
-        pins.retain(|_, pin| pin.expires_at > now_seconds);
+        pins.retain(|_, pin| {
+            pin.holders.retain(|_, expires_at| *expires_at > now_seconds);
+            !pin.holders.is_empty()
+        });
         pins
     }
 
@@ -85,8 +157,8 @@ impl Engine {
             let now = engine.get_runtime().now();
             let views = engine.state.lock().cursors.remove_expired(now, &engine.context.options);
             drop(views);
-            let pin_count = engine.state.lock().pins.len();
-            if engine.get_unexpired_pins().len() < pin_count {
+            let holder_count = count_holders(&engine.state.lock().pins);
+            if count_holders(&engine.get_unexpired_pins()) < holder_count {
                 let mut checkpoint = engine.checkpoint.lock().await;
                 engine.publish_checkpoint(&mut checkpoint, engine.get_unexpired_pins()).await?;
             }

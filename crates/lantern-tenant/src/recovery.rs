@@ -146,9 +146,9 @@ impl RestoredState {
         let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
         view.last_write_position = stored.last_write_position;
         let mut pins = BTreeMap::new();
-        for (pin, encoded_snapshot) in stored.pins {
-            let view = View::open(context, &objects, pin.position, &encoded_snapshot)?;
-            pins.insert(pin.position, Pin { expires_at: pin.expires_at, encoded_snapshot, view });
+        for (position, holders, encoded_snapshot) in stored.pins {
+            let view = View::open(context, &objects, position, &encoded_snapshot)?;
+            pins.insert(position, Pin { holders, encoded_snapshot, view });
         }
         let checkpoint = Checkpoint::new(context, &objects, view.clone(), stored.snapshot, &pins);
         let mut state = State {

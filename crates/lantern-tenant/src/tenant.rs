@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
-    ApiError, CommitRequest, CommitResponse, ErrorCode, PinRequest, PinnedSnapshot, Position,
-    QueryRequest, QueryResponse, RequestStatus, Schema, SnapshotList, TenantDescription,
-    TenantGeneration, check_limit, limits::MAX_ID_BYTES,
+    ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, ErrorCode, PinRequest,
+    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema, SnapshotList,
+    TenantDescription, TenantGeneration, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::{LogError, TenantLog};
@@ -44,6 +44,7 @@ pub struct TenantStatistics {
     pub dead_bytes: u64,
     /// Whether a release would end a cursor.
     pub has_cursors: bool,
+    pub has_pins: bool,
     /// Whether a release would end a cursor, or delay a merge, a collection or a pin's expiry.
     pub is_busy: bool,
     /// The corruption that keeps checkpoints from finishing. Commits are refused with it.
@@ -174,9 +175,10 @@ impl Tenant {
         Ok(position)
     }
 
-    /// Merges every confirmed record into one run without dead data, and returns its position.
-    pub async fn compact(&self) -> Result<Position> {
-        self.run_task(|engine| async move { engine.compact().await }).await
+    /// Merges every confirmed record into one run without dead data.
+    pub async fn compact(&self) -> Result<CompactResponse> {
+        let position = self.run_task(|engine| async move { engine.compact().await }).await?;
+        Ok(CompactResponse { position, retained_by: self.engine.list_data_holders(position) })
     }
 
     /// Downloads the tenant's runs into the cache, and returns the position that they are of.
@@ -189,18 +191,45 @@ impl Tenant {
         .await
     }
 
-    /// Checkpoints and pins the present state.
+    /// Checkpoints and pins the present state, with the pin that has no id.
     pub async fn pin_snapshot(&self, request: PinRequest) -> Result<PinnedSnapshot> {
-        self.run_task(|engine| async move { engine.pin_snapshot(request.ttl_seconds).await }).await
+        self.run_task(|engine| async move { engine.create_pin(None, request.ttl_seconds).await })
+            .await
+    }
+
+    /// Checkpoints and pins the present state. If the pin `id` exists, it is renewed instead.
+    pub async fn create_pin(&self, id: String, request: PinRequest) -> Result<PinnedSnapshot> {
+        self.run_task(
+            |engine| async move { engine.create_pin(Some(id), request.ttl_seconds).await },
+        )
+        .await
+    }
+
+    /// Extends the lifetime of the pin `id`, which must exist.
+    pub async fn renew_pin(&self, id: String, request: PinRequest) -> Result<PinnedSnapshot> {
+        self.run_task(|engine| async move { engine.renew_pin(id, request.ttl_seconds).await }).await
+    }
+
+    /// Removes the pin `id`, if it exists.
+    pub async fn delete_pin(&self, id: String) -> Result<DeletedPin> {
+        self.run_task(|engine| async move {
+            engine.remove_pins(|_, pin_id| pin_id == Some(&id)).await?;
+            Ok(DeletedPin { id })
+        })
+        .await
     }
 
     pub async fn list_snapshots(&self) -> Result<SnapshotList> {
         self.engine.list_snapshots().await
     }
 
-    /// Removes the pin at `position`, if there is one.
+    /// Removes the pin without an id at `position`, if there is one.
     pub async fn unpin_snapshot(&self, position: Position) -> Result<Position> {
-        self.run_task(|engine| async move { engine.unpin_snapshot(position).await }).await
+        self.run_task(|engine| async move {
+            engine.remove_pins(|pin_position, id| pin_position == position && id.is_none()).await?;
+            Ok(position)
+        })
+        .await
     }
 
     /// Closes admission, checkpoints and gives the tenant up. This epoch is never served again,
@@ -251,6 +280,7 @@ impl Tenant {
             is_busy: !state.cursors.is_empty()
                 || !state.pins.is_empty()
                 || state.is_job_running[Job::OrphanCollection as usize],
+            has_pins: !state.pins.is_empty(),
             has_cursors: !state.cursors.is_empty(),
             failure: state.failure.clone(),
             ..Default::default()

@@ -3,7 +3,10 @@
 //! The output is JSON Lines: a header with the schema, one `upsert` or `upsert_edge` operation on
 //! each line, and a trailer with their count, by which an import detects a truncated file.
 
-use std::io::{self, BufWriter, Write};
+use std::{
+    io::{self, BufWriter, Write},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
@@ -12,12 +15,14 @@ use lantern_api::{
     TenantName, Upsert, UpsertEdge, VectorEncoding,
     limits::{MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
 };
-use lantern_client::TenantClient;
+use lantern_client::{TenantClient, generate_request_id};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 
 pub(crate) const EXPORT_FORMAT_VERSION: u32 = 1;
 /// How long the snapshot of an export that crashed keeps its data in the bucket.
-const SNAPSHOT_TTL_SECONDS: u64 = 24 * 3600;
+const PIN_TTL_SECONDS: u64 = 300;
+const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const ROW_PAGE_SIZE: usize = 2000;
 
 #[derive(Serialize, Deserialize)]
@@ -38,8 +43,11 @@ pub(crate) struct ExportTrailer {
 /// Writes `tenant` to `output` as JSON Lines, read from a pinned snapshot.
 pub(crate) async fn export_snapshot(tenant: &TenantClient, output: impl Write) -> Result<()> {
     let schema = tenant.describe().await?.schema;
-    let earlier_snapshots = tenant.list_snapshots().await?;
-    let position = tenant.pin_snapshot(SNAPSHOT_TTL_SECONDS).await?.position;
+    let pin_id = format!("export-{}", generate_request_id());
+    let position = tenant.create_pin(&pin_id, PIN_TTL_SECONDS).await?.position;
+    // A task of its own goes on while a slow reader blocks `output`.
+    let mut renewal = JoinSet::new();
+    renewal.spawn(renew_pin_periodically(tenant.clone(), pin_id.clone()));
     let header = ExportHeader {
         format_version: EXPORT_FORMAT_VERSION,
         tenant: tenant.get_name().clone(),
@@ -47,12 +55,20 @@ pub(crate) async fn export_snapshot(tenant: &TenantClient, output: impl Write) -
         schema,
     };
     let result = write_export(tenant, header, BufWriter::with_capacity(1 << 20, output)).await;
-    if earlier_snapshots.iter().all(|snapshot| snapshot.position != position)
-        && let Err(error) = tenant.unpin_snapshot(position).await
-    {
+    renewal.shutdown().await;
+    if let Err(error) = tenant.delete_pin(&pin_id).await {
         eprintln!("warning: snapshot {position} stays pinned until it expires: {error}");
     }
     result
+}
+
+async fn renew_pin_periodically(tenant: TenantClient, pin_id: String) {
+    loop {
+        tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
+        if let Err(error) = tenant.renew_pin(&pin_id, PIN_TTL_SECONDS).await {
+            eprintln!("warning: cannot renew pin {pin_id}: {error}");
+        }
+    }
 }
 
 async fn write_export(

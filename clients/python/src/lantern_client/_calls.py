@@ -11,9 +11,12 @@ from urllib.parse import quote, urlencode
 from ._encoding import encode_json
 from ._routing import Call, CallKind, Router
 from ._sessions import TenantSession
-from ._transaction import Transaction
+from ._transaction import Transaction, generate_request_id
 from .types import (
     CommitResponse,
+    CompactResponse,
+    DeletedPin,
+    Pin,
     PinnedSnapshot,
     PositionResponse,
     Query,
@@ -59,6 +62,10 @@ def define_method(create_call: Callable[Concatenate[Any, P], Call[T]]) -> ApiMet
         return self._send(create_call(self, *args, **kwargs))
 
     return cast(ApiMethod[P, T], send_call)
+
+
+def format_pin_path(pin_id: str) -> str:
+    return f"/pins/{encode_path_segment('pin_id', pin_id)}"
 
 
 def encode_path_segment(parameter_name: str, value: str) -> str:
@@ -205,8 +212,8 @@ class BaseTenant:
         return self._create_maintenance_call("/checkpoint")
 
     @define_method
-    def compact(self) -> Call[PositionResponse]:
-        """Merges all runs, which removes deleted and overwritten data from the bucket."""
+    def compact(self) -> Call[CompactResponse]:
+        """Merges all runs, which removes deleted and overwritten data once all of `retained_by` have ended."""
         return self._create_maintenance_call("/compact")
 
     @define_method
@@ -215,8 +222,26 @@ class BaseTenant:
         return self._create_maintenance_call("/warm")
 
     @define_method
+    def create_pin(self, ttl_seconds: int = 3600, pin_id: str | None = None) -> Call[Pin]:
+        """Pins the current position for `at_position` reads. `pin_id` defaults to a new one."""
+        path = format_pin_path(generate_request_id() if pin_id is None else pin_id)
+        call = self._create_call("PUT", path, encode_json({"ttl_seconds": ttl_seconds}))
+        call.timeout = self._client.maintenance_timeout
+        return call
+
+    @define_method
+    def renew_pin(self, pin_id: str, ttl_seconds: int = 3600) -> Call[Pin]:
+        """Makes a pin last at least `ttl_seconds` from now. Fails with `snapshot_expired` if it is gone."""
+        return self._create_call("POST", f"{format_pin_path(pin_id)}/renew", encode_json({"ttl_seconds": ttl_seconds}))
+
+    @define_method
+    def delete_pin(self, pin_id: str) -> Call[DeletedPin]:
+        """Removes a pin, if it exists."""
+        return self._create_call("DELETE", format_pin_path(pin_id))
+
+    @define_method
     def pin_snapshot(self, ttl_seconds: int = 3600) -> Call[PinnedSnapshot]:
-        """Pins the current position for `at_position` reads."""
+        """Like `create_pin`, but all callers at one position share one pin without an id."""
         return self._create_maintenance_call("/snapshots", encode_json({"ttl_seconds": ttl_seconds}), "change")
 
     @define_method
@@ -226,7 +251,7 @@ class BaseTenant:
 
     @define_method
     def unpin_snapshot(self, position: int) -> Call[PositionResponse]:
-        """Unpins the snapshot at `position`."""
+        """Removes the pin without an id at `position`."""
         call = self._create_call("DELETE", f"/snapshots/{position:d}")
         # The reply repeats `position`, which the tenant may never have reached.
         call.observes_position = False

@@ -197,8 +197,31 @@ class TenantList(TypedDict):
     next_cursor: NotRequired[str | None]
 
 
-class PinnedSnapshot(PositionResponse):
+class Pin(PositionResponse):
+    id: str
     expires_at: int
+
+
+class PinnedSnapshot(PositionResponse):
+    id: NotRequired[str]
+    expires_at: int
+
+
+class DeletedPin(TypedDict):
+    id: str
+
+
+class DataHolder(TypedDict):
+    """Something that still holds data from before a compaction."""
+
+    type: Literal["pin", "cursor", "request"]
+    id: NotRequired[str]
+    position: NotRequired[int]
+    expires_at: NotRequired[int]
+
+
+class CompactResponse(PositionResponse):
+    retained_by: list[DataHolder]
 
 
 class SnapshotList(TypedDict):

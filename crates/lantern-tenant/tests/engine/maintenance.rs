@@ -95,7 +95,7 @@ async fn compaction_removes_deleted_data_from_the_bucket() {
     owner.tenant.checkpoint().await.unwrap();
     let old_keys = owner.list_run_keys();
     owner.commit(json!([{"op": "delete", "id": "0003"}])).await;
-    assert_eq!(owner.tenant.compact().await.unwrap(), Position(2));
+    assert_eq!(owner.tenant.compact().await.unwrap().position, Position(2));
     sleep_seconds(10).await;
     let statistics = owner.tenant.get_statistics();
     assert_eq!((statistics.run_count, statistics.dead_bytes, statistics.row_count), (1, 0, 19));

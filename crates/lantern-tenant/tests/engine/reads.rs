@@ -135,7 +135,10 @@ async fn pinned_snapshot_survives_compaction_and_takeover_until_it_is_removed() 
         owner.tenant.compact().await.unwrap();
         let owner = owner.take_over().await;
         sleep_seconds(500).await;
-        assert_eq!(owner.tenant.list_snapshots().await.unwrap().snapshots, [pin]);
+        assert_eq!(
+            owner.tenant.list_snapshots().await.unwrap().snapshots,
+            std::slice::from_ref(&pin)
+        );
         let response = owner.query(create_count_request("at_position", 1)).await.unwrap();
         assert_eq!((response.position, response.results[0].count), (Position(1), Some(5)));
         assert_eq!(owner.list_run_keys().len(), 2);

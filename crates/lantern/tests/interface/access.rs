@@ -70,7 +70,7 @@ async fn every_documented_route_enforces_its_scope_and_tenant() {
             }
         }
     }
-    assert_eq!(tenant_route_count, 16);
+    assert_eq!(tenant_route_count, 19);
     assert_eq!(
         call_with_token(&cluster, &foreign_token, "GET /v1/cluster", Value::Null).await.0,
         403

@@ -7,6 +7,7 @@ mod commands;
 mod documentation;
 mod harness;
 mod limits;
+mod pins;
 mod shutdown;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,0 +1,118 @@
+//! Each holder has its own pin, and a compaction names the holders of replaced data.
+
+use lantern_api::{Position, TenantOperation, TenantOperation::*};
+use lantern_node::Layout;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+async fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    cluster.commit_row(0, "lab", "first").await;
+    cluster
+}
+
+async fn send_body(cluster: &TestCluster, operation: TenantOperation, body: Value) -> Value {
+    cluster.send_request(0, "lab", operation, &body).await.unwrap().body
+}
+
+async fn create_pin(cluster: &TestCluster, id: &str, ttl_seconds: u64) -> Value {
+    send_body(cluster, CreatePin { id: id.into() }, json!({"ttl_seconds": ttl_seconds})).await
+}
+
+async fn renew_pin(cluster: &TestCluster, id: &str, ttl_seconds: u64) -> Value {
+    send_body(cluster, RenewPin { id: id.into() }, json!({"ttl_seconds": ttl_seconds})).await
+}
+
+async fn list_pins(cluster: &TestCluster) -> Value {
+    send_body(cluster, ListSnapshots, json!({})).await["snapshots"].take()
+}
+
+async fn is_first_position_readable(cluster: &TestCluster) -> bool {
+    let query = json!({"at_position": 1, "queries": [{"type": "count"}]});
+    send_body(cluster, Query, query).await["results"][0]["count"] == 1
+}
+
+async fn delete_first_row_and_compact(cluster: &TestCluster) -> Value {
+    let deletion = json!({"request_id": "erase", "operations": [{"op": "delete", "id": "first"}]});
+    send_body(cluster, Commit, deletion).await;
+    send_body(cluster, Compact, json!({})).await["retained_by"].take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_and_late_calls_harm_no_other_holder() {
+    let cluster = start_cluster().await;
+    let kept = create_pin(&cluster, "kept", 7 * 86_400).await;
+    create_pin(&cluster, "export", 300).await;
+    send_body(&cluster, PinSnapshot, json!({})).await;
+    cluster.commit_row(0, "lab", "second").await;
+    for _ in 0..2 {
+        for removal in [DeletePin { id: "export".into() }, UnpinSnapshot { position: Position(1) }]
+        {
+            assert_eq!(cluster.call_operation(0, "lab", removal).await.status, 200);
+        }
+        assert_eq!(renew_pin(&cluster, "export", 300).await["error"]["code"], "snapshot_expired");
+        assert_eq!(create_pin(&cluster, "kept", 1).await, kept);
+        assert_eq!(renew_pin(&cluster, "kept", 1).await, kept);
+        cluster.kill_node(0);
+        cluster.start_nodes([0]).await;
+        sleep_seconds(60).await;
+        assert_eq!(list_pins(&cluster).await, json!([kept]));
+        assert!(is_first_position_readable(&cluster).await);
+    }
+    cluster.call_operation(0, "lab", DeletePin { id: "kept".into() }).await;
+    assert!(!is_first_position_readable(&cluster).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pins_of_one_position_are_renewed_and_expire_separately() {
+    let cluster = start_cluster().await;
+    create_pin(&cluster, "expiring", 100).await;
+    create_pin(&cluster, "renewed", 100).await;
+    sleep_seconds(90).await;
+    let renewed = renew_pin(&cluster, "renewed", 100).await;
+    sleep_seconds(90).await;
+    assert_eq!(list_pins(&cluster).await, json!([renewed]));
+    assert!(is_first_position_readable(&cluster).await);
+    sleep_seconds(20).await;
+    assert!(!is_first_position_readable(&cluster).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_pin_frees_its_runs_without_a_request_after_a_restart() {
+    for is_drained in [false, true] {
+        let cluster = start_cluster().await;
+        create_pin(&cluster, "export", 300).await;
+        let pinned_key = cluster.store.inspect_keys("runs/").remove(0);
+        delete_first_row_and_compact(&cluster).await;
+        match is_drained {
+            true => cluster.drain_and_stop_node(0).await,
+            false => cluster.kill_node(0),
+        }
+        cluster.start_nodes([0]).await;
+        sleep_seconds(200).await;
+        assert!(cluster.store.inspect_object(&pinned_key).is_some());
+        sleep_seconds(200).await;
+        assert!(cluster.store.inspect_object(&pinned_key).is_none(), "is_drained is {is_drained}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_names_the_pins_and_cursors_that_hold_erased_data() {
+    let cluster = start_cluster().await;
+    let mut pin = create_pin(&cluster, "backup", 3600).await;
+    pin["type"] = "pin".into();
+    assert_eq!(send_body(&cluster, Compact, json!({})).await["retained_by"], json!([]));
+    cluster.commit_row(0, "lab", "second").await;
+    send_body(&cluster, Query, json!({"queries": [{"type": "scan", "limit": 1}]})).await;
+
+    let holders = delete_first_row_and_compact(&cluster).await;
+    let cursor = json!({"type": "cursor", "position": 2, "expires_at": holders[1]["expires_at"]});
+    assert_eq!(holders, json!([pin, cursor]));
+    sleep_seconds(700).await;
+    create_pin(&cluster, "later", 3600).await;
+    assert_eq!(delete_first_row_and_compact(&cluster).await, json!([pin]));
+    cluster.call_operation(0, "lab", DeletePin { id: "backup".into() }).await;
+    assert_eq!(delete_first_row_and_compact(&cluster).await, json!([]));
+}
