@@ -110,11 +110,18 @@ impl ColumnType {
     }
 
     /// Like [`Self::parse_value`], but without the conversions that only `--column-type` selects:
-    /// rounding a number, and reading a code such as `F` or `1` as a boolean.
+    /// rounding a number, reading a code such as `F` or `1` as a boolean, and reading `{k=1}`, which
+    /// may be a map of DuckDB, as an array.
     pub(super) fn infer_value(self, text: &str) -> Option<Value> {
         let is_word = |word: &str| word.eq_ignore_ascii_case(text) || word[..1] == *text;
-        if self == Self::Boolean && !is_word("true") && !is_word("false") {
-            return None;
+        match self {
+            Self::Boolean if !is_word("true") && !is_word("false") => return None,
+            Self::StringArray
+                if text.starts_with('{') && text.split([',', '"']).next()?.contains('=') =>
+            {
+                return None;
+            }
+            _ => {}
         }
         (self.parse_value(text))
             .filter(|value| value.as_number().is_none_or(|number| is_exact(number, text)))
@@ -126,6 +133,14 @@ pub(super) fn is_missing_value(text: &str) -> bool {
 }
 
 fn parse_date_time<const N: usize>(text: &str, numeric_formats: [&str; N]) -> Option<Value> {
+    let format_instant =
+        |instant: DateTime<_>| instant.to_rfc3339_opts(SecondsFormat::AutoSi, true);
+    // A fast path for RFC 3339, also with the offset in hours that databases write.
+    if let Ok(instant) = DateTime::parse_from_rfc3339(text)
+        .or_else(|_| DateTime::parse_from_rfc3339(&[text, ":00"].concat()))
+    {
+        return Some(format_instant(instant).into());
+    }
     let (date, remainder) = (UNAMBIGUOUS_DATE_FORMATS.iter().chain(&numeric_formats))
         .filter_map(|format| NaiveDate::parse_and_remainder(text, format).ok())
         .find(|(date, _)| (1000..=9999).contains(&date.year()))?;
@@ -143,9 +158,10 @@ fn parse_date_time<const N: usize>(text: &str, numeric_formats: [&str; N]) -> Op
         let mut parsed = chrono::format::Parsed::new();
         chrono::format::parse(&mut parsed, offset, chrono::format::StrftimeItems::new("%#z"))
             .ok()?;
-        let instant: DateTime<_> =
-            date.and_time(time).and_local_timezone(parsed.to_fixed_offset().ok()?).single()?;
-        Some(instant.to_rfc3339_opts(SecondsFormat::AutoSi, true))
+        date.and_time(time)
+            .and_local_timezone(parsed.to_fixed_offset().ok()?)
+            .single()
+            .map(format_instant)
     });
     timestamp.map(Value::from)
 }

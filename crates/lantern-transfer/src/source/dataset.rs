@@ -99,7 +99,7 @@ impl Dataset {
     fn read_file(&self, index: usize, sink: ChunkSink) -> Result<()> {
         let file = &self.files[index];
         match (file.format, &self.tables[index]) {
-            (Format::Jsonl, _) => jsonl::read_chunks(file, sink),
+            (Format::Jsonl, _) => jsonl::read_chunks(file, &self.schema, sink),
             (Format::Parquet, _) => parquet::read_chunks(file, &self.arguments, &self.schema, sink),
             (Format::Csv, Some(table)) => table.read_chunks(file, &self.column_types, sink),
             (Format::Csv, None) => Ok(()),

@@ -7,6 +7,7 @@ use memchr::{memchr, memchr2};
 
 use super::{
     InputFile,
+    column_type::is_missing_value,
     tokenizer::{Quoting, Row, RowReader, decode_escape},
 };
 use crate::ImportArguments;
@@ -106,6 +107,8 @@ impl Dialect {
     /// Compares double quoting with no quoting, under which `unquoted_invalid_count` rows are invalid.
     fn fits_double_quoting(&self, file: &InputFile, unquoted_invalid_count: u64) -> Result<bool> {
         let (mut invalid_row_count, mut has_literal_quote) = (0, false);
+        // For each column: whether it has plain text without quotes, and with quotes.
+        let mut text_styles = vec![[false; 2]; self.header.count_cells()];
         let result = self.visit_rows(file.open_text()?.0, |row| {
             let is_valid = row.fits_columns(self.header.count_cells()) && !row.has_text_after_quote;
             invalid_row_count += u64::from(!is_valid);
@@ -115,14 +118,27 @@ impl Dialect {
                 true => memchr2(b'\n', b'\r', cell.bytes).is_some(),
                 false => memchr(b'"', cell.bytes).is_some(),
             });
+            for (styles, cell) in text_styles.iter_mut().zip(row.iterate_cells()) {
+                let has_style = &mut styles[usize::from(cell.is_quoted)];
+                *has_style = *has_style || is_plain_text(cell.bytes);
+            }
             Ok(())
         });
+        // A writer quotes either all text of a column, or only the cells that need it.
+        has_literal_quote |= text_styles.contains(&[true; 2]);
         Ok(match result {
             Ok(()) => invalid_row_count + u64::from(has_literal_quote) <= unquoted_invalid_count,
             // The next pass reports the unclosed quote.
             Err(_) => unquoted_invalid_count > 0,
         })
     }
+}
+
+/// Returns whether `bytes` is a value with letters that no writer needs to quote.
+fn is_plain_text(bytes: &[u8]) -> bool {
+    bytes.iter().any(u8::is_ascii_alphabetic)
+        && !bytes.iter().any(|byte| b"\",;\t\r\n".contains(byte))
+        && !str::from_utf8(bytes).is_ok_and(is_missing_value)
 }
 
 /// Takes the earliest header under any delimiter, and of several on one line, the widest.

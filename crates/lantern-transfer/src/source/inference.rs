@@ -124,6 +124,8 @@ struct ColumnInference {
     bracketed_count: u64,
     /// A cell on which two candidates disagree.
     ambiguous_cell: Option<String>,
+    /// A number that may be a code, such as the version 1.10.
+    code_cell: Option<String>,
     /// The cell that left no candidate.
     untyped_cell: Option<String>,
 }
@@ -149,18 +151,22 @@ impl ColumnInference {
             Some(_) => {}
         }
 
-        let (mut first_value, mut is_ambiguous) = (None, false);
+        let (mut first_value, mut is_ambiguous, mut is_code) = (None, false, false);
         self.candidates.retain(|candidate| {
             let Some(value) = candidate.infer_value(text) else {
                 // The second pass reports the cell, so that the other cells do not become strings.
                 return matches!(candidate, Number | DecimalComma) && is_infinity(text);
             };
-            let is_code = has_optional_quotes && value.is_f64() && is_numeric_code(text);
+            let loses_digits = value.is_f64() && !text.contains(',') && is_numeric_code(text);
+            is_code |= loses_digits;
             is_ambiguous |= first_value.as_ref().is_some_and(|first_value| *first_value != value);
             first_value.get_or_insert(value);
-            !is_code
+            !(loses_digits && has_optional_quotes)
         });
         let describe_cell = || format!("{file_name}: line {line}: {:?}", abbreviate_text(text));
+        if is_code {
+            self.code_cell.get_or_insert_with(describe_cell);
+        }
         if self.candidates.is_empty() {
             self.untyped_cell = Some(describe_cell());
         } else if is_ambiguous {
@@ -169,7 +175,7 @@ impl ColumnInference {
         }
     }
 
-    /// Returns the type, and a warning if a column of mostly numbers or dates is stored as strings.
+    /// Returns the type, and a warning if the choice between numbers and strings is uncertain.
     fn resolve_type(
         &self,
         name: &str,
@@ -192,7 +198,7 @@ impl ColumnInference {
             ([first, ..], ..) => *first,
             ([], _, Some(cell)) if self.bracketed_count * 2 > self.value_count => bail!(
                 "{cell} is not a valid array or object in the notation of column {name:?}; correct \
-                 the value, or pass --column-type \"{name}=string\""
+                 the value, or pass --column-type \"{name}=string\" or \"{name}=string-array\""
             ),
             ([], _, Some(cell))
                 if self.numeric_count * 2 > self.value_count && !has_quoted_string =>
@@ -206,7 +212,13 @@ impl ColumnInference {
             }
             ([], ..) => ColumnType::String,
         };
-        Ok((column_type, None))
+        let warning = self.code_cell.as_ref().filter(|_| column_type == Number).map(|cell| {
+            format!(
+                "{cell} is stored as a number; if the column {name:?} holds codes, pass \
+                 --column-type \"{name}=string\" to keep their digits"
+            )
+        });
+        Ok((column_type, warning))
     }
 }
 
@@ -281,6 +293,13 @@ mod tests {
                 expects_warning
             );
         }
+    }
+
+    #[test]
+    fn a_number_that_loses_trailing_zeros_gives_a_warning() {
+        assert_eq!(infer_type(&["1.5", "2.0", "10"], b',').unwrap(), (Number, None));
+        let (_, warning) = infer_type(&["2301.00001", "2301.10000"], b',').unwrap();
+        assert!(warning.unwrap().starts_with("a.csv: line 3"));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lantern_api::{Fields, abbreviate_text, limits::MAX_REQUEST_BYTES};
+use lantern_api::{Fields, Schema, abbreviate_text, limits::MAX_REQUEST_BYTES};
 use serde::de::DeserializeOwned;
 use serde_json::{Number, Value, value::RawValue};
 
@@ -21,12 +21,13 @@ pub(super) fn read_export_header(file: &InputFile) -> Result<Option<ExportHeader
     is_export.then(|| parse_line(&line).context("line 1")).transpose()
 }
 
-pub(super) fn read_chunks(file: &InputFile, sink: ChunkSink) -> Result<()> {
+pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) -> Result<()> {
+    let schema = schema.clone();
     let is_export = read_export_header(file)?.is_some();
     let (mut reader, handle) = file.open_text()?;
     let mut chunks = ChunkBuilder::new(handle, sink, move |line: Vec<u8>| match is_export {
         true => parse_line(&line).map(Record::Operation),
-        false => parse_fields(&line).map(Record::Flat),
+        false => parse_fields(&line, &schema).map(Record::Flat),
     });
     let (mut record_count, mut trailer) = (0, None);
     let mut line = Vec::new();
@@ -81,9 +82,10 @@ fn split_array(text: &str) -> Result<Vec<(u64, &str)>> {
 
 /// Parses an object, in which Python's `NaN` is null. The text is searched only after the parser
 /// has failed or has returned a number that it may have rounded.
-fn parse_fields(line: &[u8]) -> Result<Fields> {
+fn parse_fields(line: &[u8], schema: &Schema) -> Result<Fields> {
+    let is_attribute = |(name, _): &(&String, &Value)| !schema.vectors.contains_key(*name);
     if let Ok(fields) = parse_line::<Fields>(line)
-        && !fields.values().any(has_large_float)
+        && !has_large_number(fields.iter().filter(is_attribute).map(|(_, value)| value))
     {
         return Ok(fields);
     }
@@ -104,12 +106,12 @@ fn parse_fields(line: &[u8]) -> Result<Fields> {
 }
 
 /// The parser returns an integer beyond 64 bits as a float.
-fn has_large_float(value: &Value) -> bool {
-    match value {
-        Value::Array(elements) => elements.iter().any(has_large_float),
-        Value::Object(fields) => fields.values().any(has_large_float),
-        _ => value.is_f64() && value.as_f64().is_some_and(|float| float.abs() >= i64::MAX as f64),
-    }
+fn has_large_number<'a>(mut values: impl Iterator<Item = &'a Value>) -> bool {
+    values.any(|value| match value {
+        Value::Array(elements) => has_large_number(elements.iter()),
+        Value::Object(fields) => has_large_number(fields.values()),
+        _ => value.as_f64().is_some_and(|float| float.abs() >= i64::MAX as f64),
+    })
 }
 
 fn replace_nan(text: &str) -> String {

@@ -116,15 +116,29 @@ impl<'a> Parser<'a> {
         let mut fields = Fields::new();
         while !self.consume_token("}") {
             let key = self.parse_python_value(depth + 1)?;
-            if !self.consume_token(":") {
+            // `{12:30:00}` is an array of times.
+            if !self.consume_token(if key.is_string() { ":" } else { ": " }) {
                 let is_set = fields.is_empty() && (self.consume_token(", ") || may_be_set);
                 return self.parse_python_sequence(vec![key], "}", depth).filter(|_| is_set);
             }
             let name = key.as_str().map_or_else(|| key.to_string(), str::to_owned);
-            fields.insert(name, self.parse_python_value(depth + 1)?);
+            fields.insert(name, self.parse_member_value(depth + 1)?);
             self.consume_token(",");
         }
         Some(fields.into())
+    }
+
+    /// DuckDB prints a struct like a dict, but quotes a string only where it must.
+    fn parse_member_value(&mut self, depth: usize) -> Option<Value> {
+        let mut lookahead = Parser { remainder: self.remainder };
+        let text = lookahead.consume_until(|character| ",[]{}()\"'".contains(character)).trim();
+        if text.is_empty() || !lookahead.remainder.starts_with([',', '}']) {
+            return self.parse_python_value(depth);
+        }
+        *self = lookahead;
+        let mut parser = Parser { remainder: text };
+        let value = parser.parse_python_word(depth).filter(|_| parser.remainder.is_empty());
+        Some(value.unwrap_or_else(|| text.into()))
     }
 
     fn parse_python_word(&mut self, depth: usize) -> Option<Value> {

@@ -36,9 +36,13 @@ pub(super) fn is_exact(number: &Number, text: &str) -> bool {
     else {
         return true;
     };
+    let shortest_text = number.to_string();
+    if shortest_text == text {
+        return true;
+    }
     let digits = extract_significant_digits(text);
     digits.len() <= EXACT_DIGIT_COUNT
-        || digits == extract_significant_digits(&number.to_string())
+        || digits == extract_significant_digits(&shortest_text)
         || digits == extract_significant_digits(&format!("{float:.*e}", digits.len() - 1))
 }
 

@@ -20,6 +20,7 @@ async fn quotes_and_backslashes_are_text_in_a_plain_tsv_file() {
         ["\"Open", "b", "c"],
         ["\"Title\" and more", "\"Whole\"", "c"],
         ["\"Whole\"", "5\"", "c"],
+        ["\"Whole\"", "b", "c"],
         ["C:\\new", "\\alpha", "c"],
     ] {
         let content = format!("id\ta\n1\t{}\n2\t{}\n3\t{}\n", cells[0], cells[1], cells[2]);
@@ -34,6 +35,7 @@ async fn ambiguous_or_invalid_text_is_refused_until_the_named_flag_is_passed() {
         ("id\ta\n1\tC:\\new\n", "--quoting none", json!(["C:\\new"])),
         ("id\ta\n1\tx\\ny\n", "--quoting backslash", json!(["x\ny"])),
         ("id,a\n1,\"Open\n2,5\" disk\n", "--quoting none", json!(["\"Open", "5\" disk"])),
+        ("id,a\n1,{k=1}\n", "--column-type a=string-array", json!([["k=1"]])),
         ("id,a\n1,inf\n2,1\n", "--column-type a=string", json!(["inf", "1"])),
         ("id,a\n1,[1 ... 2]\n", "--column-type a=string", json!(["[1 ... 2]"])),
     ] {
@@ -76,6 +78,8 @@ async fn arrays_booleans_and_timestamps_get_their_types() {
         (["[np.float32(0.5), nan]", "set()"], json!([[0.5, null], []])),
         (["{'k': array(['a'], dtype='<U1')}", "{'k': True}"], json!([{"k": ["a"]}, {"k": true}])),
         (["[staff, lab a]", "[007]"], json!([["staff", "lab a"], ["007"]])),
+        (["{'k': x y}", "{'k': NULL}"], json!([{"k": "x y"}, {"k": null}])),
+        (["{12:30:00}", "{}"], json!([["12:30:00"], []])),
         (["[deleted]", "text"], json!(["[deleted]", "text"])),
         (["t", "f"], json!([true, false])),
         (["m", "f"], json!(["m", "f"])),

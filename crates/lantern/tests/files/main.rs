@@ -63,3 +63,26 @@ async fn the_files_of_every_exporting_program_give_the_same_rows() {
         assert_eq!(import_rows(&cluster, &arguments).await.as_ref(), Ok(&expected), "{name}");
     }
 }
+
+#[tokio::test]
+async fn imported_timestamps_compare_as_instants() {
+    let cluster = start_cluster().await;
+    let lines = [
+        json!({"id": 1, "time": "2024-03-04 05:06:07+00"}),
+        json!({"id": 2, "time": "2024-03-04T00:06:07.500000-0500"}),
+    ];
+    cluster.write_file("a.jsonl", lines.map(|line| line.to_string()).join("\n"));
+    let filter = json!({"time": {"$gt": "2024-03-04T14:06:07+09:00"}});
+    for (tenant, path) in [
+        ("jsonl", "a.jsonl"),
+        ("csv", "fixtures/papers/postgresql.csv"),
+        ("parquet", "fixtures/papers/pandas.parquet"),
+    ] {
+        cluster.run_lantern(&format!("import --tenant {tenant} {path}")).await.unwrap();
+        let arguments = format!("query --tenant {tenant} --json --filter {filter}");
+        let reply: Value =
+            serde_json::from_str(&cluster.run_lantern(&arguments).await.unwrap()).unwrap();
+        let rows = reply["results"][0]["rows"].as_array().unwrap();
+        assert_eq!(rows.iter().map(|row| &row["id"]).collect::<Vec<_>>(), ["2"], "{path}");
+    }
+}
