@@ -17,8 +17,60 @@ a numeric column into strings, and a total row became a record. Stripping a curr
 data, and refusing would block columns of codes, so both now give a warning with the line. Left alone:
 a spreadsheet's serial date is a number, and undeclared columns keep the letter case of their header.
 
-The `csv` crate's line numbers count neither the empty lines before a record nor the second byte of a
-CRLF, so the reader counts lines itself.
+## Quoting
+
+Version 0.1 used the `csv` crate, which reports neither whether a cell was quoted nor a misplaced quote.
+So `"1.10"` became 1.1, and two unrelated quotes in a TSV file merged rows. It also miscounted lines,
+which had needed a second copy of every byte. A small tokenizer replaces both.
+
+The rules come from files written by pandas, NumPy, pyarrow, polars, DuckDB, PostgreSQL and LibreOffice.
+
+| Option | Result |
+|---|---|
+| TSV has no quoting | Breaks the TSV of pandas, pyarrow and PostgreSQL's CSV mode. Rejected |
+| TSV is quoted if a strict parser accepts it | `"Open` and a later `5"` are valid RFC 4180, and still merge. Rejected |
+| Parse both ways, and count invalid rows and quotes that no CSV writer emits | Chosen. A quoted cell whose lines are all valid rows is read as rows; `--quoting double` overrides that |
+| Decode backslashes if all are valid escapes | Corrupts `C:\new`. They are decoded only beside a `\N` cell; otherwise the import asks |
+| Every quoted cell is a string | Turns all numbers of a `QUOTE_ALL` file into strings. Quotes count only if some cell lacks them |
+
+Unquoted `2301.10000` cannot be told from a price written with `%.5f`, so it stays a number, with a warning.
+
+Three samples in 205 variants then differed without a warning only where the data differs: serial dates,
+the letter case of an undeclared column, an extra column, and numbers as JSON strings.
+
+## Parquet
+
+Arrow's JSON writer gave hexadecimal for bytes and UUIDs, rounded decimals and turned infinities into null.
+Values are now converted directly. The reader drops the months of an interval, so intervals are refused.
+It also caps its batch size at the footer's row count, which is why a count of 0 imported nothing.
+
+| Layout of an export | Result |
+|---|---|
+| One JSON column for all fields | Exact, but useless in a data frame. Rejected |
+| Typed columns, and JSON where a type is inexact | One explicit null, or `1` among floats, makes a whole column JSON. Rejected |
+| Typed columns, and an overflow column for the exceptions | Chosen |
+
+The types depend on every record. A temporary file costs disk space, but scans the tenant once, not twice.
+
+## CPU time of the readers
+
+CPU seconds of the import process, release builds, alternating runs on a shared machine: the median of
+three (six for JSON Lines). The wide table has 100,000 rows with 60 words and 128 dimensions; the
+narrow one 500,000 rows of an id, an integer, a float, a boolean and a timestamp.
+
+| File | 0.1, user | Now, user | 0.1, with system | Now, with system |
+|---|---|---|---|---|
+| Wide CSV, 194 MB | 3.26 | 1.97 | 3.61 | 2.91 |
+| Wide TSV | 2.97 | 1.91 | 3.50 | 2.85 |
+| Wide JSON Lines | 1.38 | 1.37 | 1.76 | 1.55 |
+| Wide Parquet | 0.83 | 0.85 | 1.46 | 1.02 |
+| Narrow CSV | 2.79 | 2.27 | 2.94 | 3.11 |
+| Narrow Parquet | 1.45 | 1.33 | 1.88 | 1.53 |
+
+System time varied by up to 1 s between equal runs. The first version was slower in two cases. Narrow CSV
+took 2.98 s of user time, because timestamps with offsets are now parsed; a fast path for RFC 3339 and one
+for floats in their shortest spelling fixed that. JSON Lines took 9% longer, because the search for rounded
+integers visited every vector element; it now skips declared vectors.
 
 ## Resumption
 
