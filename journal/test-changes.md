@@ -126,3 +126,8 @@ No second reader has checked these yet.
 
 Two new kinds of random fault change what every seed does, so the two regression tests that only name a seed no
 longer replay their original situations.
+
+## Declared fields of an import
+
+`a_bad_record_is_reported_with_its_line` passed `--vector v:2` for files without a valid `v`, which is now an error before any
+record is stored. It declares the field through the API instead. Its files, messages and row counts are unchanged.
