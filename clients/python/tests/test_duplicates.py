@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from lantern_client import Client, RefusedError, Transaction, UnknownOutcomeError
-from local_cluster import TIMEOUT_SECONDS
+from local_cluster import TIMEOUT_SECONDS, start_cluster
 
 
 class Proxy(ThreadingHTTPServer):
@@ -172,6 +172,16 @@ def test_unanswered_read_is_not_unknown(create_client):
         for read_tenant in (tenant.describe, lambda: read_rows(tenant)):
             with pytest.raises(RefusedError, match="transport"):
                 read_tenant()
+
+
+def test_query_timeout_is_final_and_names_its_value(create_client, tmp_path):
+    # A barrier takes at least 20 ms on this profile.
+    with start_cluster(tmp_path, node_count=1, profile="standard") as slow_cluster:
+        tenant = create_client(slow_cluster.urls).get_tenant("notes")
+        tenant.put_schema()
+        with pytest.raises(RefusedError, match=r"timeout_ms of 5$") as error:
+            tenant.query({"type": "count"}, linearizable=True, timeout_ms=5)
+        assert not error.value.details["retryable"]
 
 
 def test_query_echoes_the_clock_of_the_owner(proxy, tenant):

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, ClockSample, Epoch, ErrorCode, ErrorResponse, Outcome, PositionResponse,
-    RequestConditions, TenantGeneration, TenantName, TenantOperation,
+    ApiError, ClockSample, DEFAULT_TIMEOUT_MS, Epoch, ErrorCode, ErrorResponse, Outcome,
+    PositionResponse, RequestConditions, TenantGeneration, TenantName, TenantOperation,
 };
 use lantern_log::{LogError, StoredManifest};
 use lantern_tenant::TenantError;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Node, NodeReply, NodeRequest, acquisition::convert_log_error, clock_echo::check_clock,
@@ -32,7 +32,12 @@ impl Node {
         {
             return Box::pin(self.deliver_with_generation(request)).await;
         }
-        self.deliver_request(request, self.0.runtime.now()).await
+        let query_body = (request.operation == Query).then(|| request.body.clone());
+        let reply = self.deliver_request(request, self.0.runtime.now()).await;
+        match query_body.filter(|_| reply.status == ErrorCode::Timeout.get_http_status()) {
+            Some(body) => NodeReply { owner: reply.owner, ..create_query_timeout(&body).into() },
+            None => reply,
+        }
     }
 
     async fn deliver_with_generation(&self, request: NodeRequest) -> NodeReply {
@@ -148,6 +153,22 @@ pub(crate) fn create_incarnation_error(tenant: &TenantName, expected: Epoch) -> 
          tenant has been deleted since the lookup"
     );
     ApiError::new(ErrorCode::TenantNotFound, message)
+}
+
+/// The owner knows only the time that was left. A retry would disregard the caller's own
+/// `timeout_ms`; after the default one it can succeed, because the caches are warmer.
+fn create_query_timeout(body: &[u8]) -> ApiError {
+    #[derive(Default, Deserialize)]
+    struct QueryHeader {
+        timeout_ms: Option<u64>,
+    }
+    let QueryHeader { timeout_ms } = serde_json::from_slice(body).unwrap_or_default();
+    let message = format!(
+        "the query exceeded its timeout_ms of {}",
+        timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)
+    );
+    let error = ApiError::new(ErrorCode::Timeout, message).with_outcome(Outcome::Refused);
+    ApiError { retryable: timeout_ms.is_none(), ..error }
 }
 
 fn create_json_reply(response: &impl Serialize) -> NodeReply {

@@ -1,0 +1,35 @@
+"""Plain HTTP requests that wait in the kernel while their node is paused."""
+
+import contextlib
+import http.client
+import json
+import os
+import signal
+import time
+
+from lantern_client import Client, Transaction
+from local_cluster import TIMEOUT_SECONDS
+
+
+def test_deletes_in_a_socket_buffer_and_in_the_accept_queue_do_nothing(private_cluster):
+    paused_url, *live_urls = private_cluster.urls
+    with Client(live_urls, timeout=TIMEOUT_SECONDS) as client, contextlib.ExitStack() as cleanup:
+        tenant = client.get_tenant("notes")
+        tenant.put_schema()
+        connections = [http.client.HTTPConnection(paused_url.removeprefix("http://")) for _ in range(2)]
+        connections[0].request("GET", "/v1/tenants/notes")
+        connections[0].getresponse().read()
+
+        private_cluster.pause_node(paused_url)
+        time.sleep(1.5)
+        for connection in connections:
+            cleanup.callback(connection.close)
+            connection.request("DELETE", "/v1/tenants/notes")
+        tenant.delete()
+        tenant.put_schema()
+        tenant.commit(Transaction().upsert("a", {}))
+        os.kill(private_cluster.paused_pids.pop(), signal.SIGCONT)
+
+        errors = [json.load(connection.getresponse()).get("error", {}) for connection in connections]
+        assert [(error.get("code"), error.get("outcome")) for error in errors] == [("unavailable", "refused")] * 2
+        assert tenant.describe()["row_count"] == 1
