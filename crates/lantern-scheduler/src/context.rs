@@ -36,6 +36,18 @@ impl TenantKey {
     }
 }
 
+impl From<TenantKey> for u64 {
+    fn from(key: TenantKey) -> Self {
+        key.0
+    }
+}
+
+impl From<u64> for TenantKey {
+    fn from(hash: u64) -> Self {
+        Self(hash)
+    }
+}
+
 /// Identifies the account that work is charged to, and when its result stops being useful.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WorkContext {

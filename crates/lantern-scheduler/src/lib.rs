@@ -3,15 +3,20 @@
 //! Every piece of work has a [`WorkContext`]. Where it needs a resource that is exhausted, it waits
 //! in that resource's [`FairQueue`], and afterwards it is charged what it measurably used.
 //! [`CpuScheduler`] does that for CPU time, and `lantern-bucket` for requests and bytes.
+//! Memory is held and not consumed, so it is reserved in the [`MemoryLedger`] instead.
 
 mod backlog;
 mod context;
 mod cpu;
+mod memory;
 mod queue;
 mod threads;
 mod time_slice;
 
 pub use context::{Class, TenantKey, WorkContext};
 pub use cpu::{CpuScheduler, TaskSize};
+pub use memory::{
+    BuildReservation, MemoryAccount, MemoryLedger, MemoryUse, Reservation, ReservedBuffer,
+};
 pub use queue::{ClassWeights, DEFAULT_WEIGHTS, Eligibility, FairQueue, QueueKey};
 pub use time_slice::{CriticalSection, yield_if_due};

@@ -1,0 +1,129 @@
+//! The ledger of a node's memory.
+//!
+//! Whatever grows with a request or with data holds a [`Reservation`]. There are three ways to get one:
+//!
+//! - A request calls [`Reservation::grow`], which is refused unless as much stays free as its tenant
+//!   holds. So `n` busy tenants get about `1 / (n + 1)` each, and a quiet one always finds memory.
+//!   A request never waits while it holds memory, so requests cannot deadlock.
+//! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. One checkpoint and one merge
+//!   may exceed the capacity, so the work that frees memory is never starved.
+//! - Confirmed data cannot be refused. [`Reservation::set_bytes`] records it, which leaves less for
+//!   the other two.
+
+mod account;
+mod buffer;
+
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+pub use account::{MemoryAccount, Reservation};
+pub use buffer::ReservedBuffer;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::TenantKey;
+
+/// Tenants' totals are in an array indexed by their keys, so they need no lock and no allocation.
+/// One node in 40 has a neighbour that shares the index of its busiest tenant.
+const TENANT_SLOT_COUNT: usize = 8192;
+
+/// A waiting build polls, so that releasing memory on the commit path has nobody to wake.
+const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What memory is reserved for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryUse {
+    /// Bodies, parsed forms, resolved effects, working memory and unsent replies.
+    Request,
+    /// Records that no checkpoint covers, and what is derived from them.
+    Memtable,
+    /// Snapshots that only cursors keep alive.
+    Cursor,
+    /// Decoded run headers and dead marks.
+    Index,
+    /// The buffers of a build that frees a memtable.
+    Checkpoint,
+    /// The buffers of any other build.
+    Merge,
+}
+
+/// Counts reserved memory by tenant and by use. Clones share their totals.
+#[derive(Clone)]
+pub struct MemoryLedger(Arc<Totals>);
+
+struct Totals {
+    capacity: u64,
+    bytes_by_use: [AtomicU64; MemoryUse::Merge as usize + 1],
+    bytes_by_tenant: Box<[AtomicU64]>,
+    checkpoint_overcommit: Arc<Semaphore>,
+    merge_overcommit: Arc<Semaphore>,
+}
+
+/// The memory of one build, released when this is dropped.
+pub struct BuildReservation {
+    _reservation: Reservation,
+    _overcommit_permit: Option<OwnedSemaphorePermit>,
+}
+
+impl MemoryLedger {
+    pub fn new(capacity: u64) -> Self {
+        Self(Arc::new(Totals {
+            capacity,
+            bytes_by_use: Default::default(),
+            bytes_by_tenant: (0..TENANT_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            checkpoint_overcommit: Arc::new(Semaphore::new(1)),
+            merge_overcommit: Arc::new(Semaphore::new(1)),
+        }))
+    }
+
+    /// Opens an account for one request, or for one use of a tenant's data.
+    pub fn open_account(&self, tenant: TenantKey, memory_use: MemoryUse) -> MemoryAccount {
+        MemoryAccount::new(self.clone(), tenant, memory_use)
+    }
+
+    /// Waits until a build may allocate `byte_count`. It must not wait for another build afterwards.
+    /// All builds together count as one tenant, so they leave memory for requests.
+    pub async fn reserve_build(&self, memory_use: MemoryUse, byte_count: u64) -> BuildReservation {
+        let mut reservation = self.open_account(TenantKey::NODE, memory_use).record_bytes(0);
+        let overcommit = match memory_use {
+            MemoryUse::Checkpoint => &self.0.checkpoint_overcommit,
+            _ => &self.0.merge_overcommit,
+        };
+        let mut acquisition = pin!(overcommit.clone().acquire_owned());
+        while reservation.grow(byte_count as usize).is_err() {
+            if let Ok(permit) = tokio::time::timeout(BUILD_POLL_INTERVAL, &mut acquisition).await {
+                reservation.set_bytes(byte_count);
+                return BuildReservation {
+                    _reservation: reservation,
+                    _overcommit_permit: permit.ok(),
+                };
+            }
+        }
+        BuildReservation { _reservation: reservation, _overcommit_permit: None }
+    }
+
+    pub fn get_bytes(&self, memory_use: MemoryUse) -> u64 {
+        self.0.bytes_by_use[memory_use as usize].load(Relaxed)
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.0.bytes_by_use.iter().map(|bytes| bytes.load(Relaxed)).sum()
+    }
+
+    /// Returns the most that one request can reserve. It fits while a tenth of the capacity is in use.
+    pub fn get_max_request_bytes(&self) -> u64 {
+        self.0.capacity / 5 * 3
+    }
+
+    fn get_tenant_total(&self, tenant: TenantKey) -> &AtomicU64 {
+        &self.0.bytes_by_tenant[u64::from(tenant) as usize % TENANT_SLOT_COUNT]
+    }
+}
+
+#[cfg(test)]
+mod tests;

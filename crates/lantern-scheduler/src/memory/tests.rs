@@ -1,0 +1,88 @@
+use futures::FutureExt;
+use lantern_api::ErrorCode;
+
+use super::*;
+
+fn open_request(ledger: &MemoryLedger, tenant: &str) -> MemoryAccount {
+    ledger.open_account(TenantKey::from_name(tenant), MemoryUse::Request)
+}
+
+fn reserve_until_refused(ledger: &MemoryLedger, tenant: &str, size: usize) -> Vec<Reservation> {
+    (0..10_000).map_while(|_| open_request(ledger, tenant).reserve_bytes(size).ok()).collect()
+}
+
+#[test]
+fn each_tenant_takes_half_of_what_the_others_leave() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let reservations = ["a", "b", "c"].map(|tenant| reserve_until_refused(&ledger, tenant, 1000));
+    assert_eq!(reservations.each_ref().map(Vec::len), [500, 250, 125]);
+    drop(reservations);
+    assert_eq!(ledger.get_total_bytes(), 0);
+}
+
+#[test]
+fn memtable_counts_towards_the_share_of_its_tenant() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let account = ledger.open_account(TenantKey::from_name("a"), MemoryUse::Memtable);
+    let _memtable = account.record_bytes(600_000);
+    let error = open_request(&ledger, "a").reserve_bytes(1).err().unwrap();
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    assert_eq!(reserve_until_refused(&ledger, "b", 1000).len(), 200);
+}
+
+#[test]
+fn largest_request_grows_after_new_ones_are_refused() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let mut largest = open_request(&ledger, "a").reserve_bytes(200_000).unwrap();
+    let others = reserve_until_refused(&ledger, "a", 1000);
+    assert_eq!(others.len(), 300);
+    largest.grow(60_000).unwrap();
+}
+
+#[test]
+fn request_that_can_never_fit_exceeds_the_limit() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let account = open_request(&ledger, "a");
+    let _reservation = account.reserve_bytes(600_000).unwrap();
+    for byte_count in [1, usize::MAX] {
+        assert_eq!(account.reserve_bytes(byte_count).err().unwrap().code, ErrorCode::LimitExceeded);
+    }
+    assert_eq!(ledger.get_total_bytes(), 600_000);
+}
+
+#[test]
+fn transferred_bytes_are_released_with_the_account() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let account = open_request(&ledger, "a");
+    account.reserve_bytes(5000).unwrap().transfer_to_account(2000);
+    assert_eq!(ledger.get_bytes(MemoryUse::Request), 2000);
+    drop(account);
+    assert_eq!(ledger.get_total_bytes(), 0);
+}
+
+#[test]
+fn buffer_reserves_for_received_bytes_and_not_for_the_expected_length() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let mut buffer = ReservedBuffer::new(&open_request(&ledger, "a"), Some(900_000));
+    buffer.append_bytes(&[0; 5000]).unwrap();
+    assert_eq!(ledger.get_total_bytes(), 8192);
+    assert!(buffer.append_bytes(&vec![0; 800_000]).is_err());
+    assert_eq!((buffer.get_length(), ledger.get_total_bytes()), (5000, 8192));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memory() {
+    let ledger = MemoryLedger::new(1_000_000);
+    let replies = open_request(&ledger, "a").record_bytes(1_000_000);
+    let _merge = ledger.reserve_build(MemoryUse::Merge, 1000).now_or_never().unwrap();
+    let reserve_checkpoint = || Box::pin(ledger.reserve_build(MemoryUse::Checkpoint, 1000));
+    let first = reserve_checkpoint().now_or_never().unwrap();
+    let (mut second, mut third) = (reserve_checkpoint(), reserve_checkpoint());
+    assert!((&mut second).now_or_never().is_none() && (&mut third).now_or_never().is_none());
+    drop(first);
+    let _second = second.await;
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut third).await.is_err());
+    drop(replies);
+    let _third = third.await;
+    assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 2000);
+}
