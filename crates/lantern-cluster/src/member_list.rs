@@ -18,6 +18,11 @@ const FORMAT_VERSION: u8 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
 
+impl NodeId {
+    /// Among the evicted nodes, this stands for whatever a corrupt member list had recorded.
+    pub const LOST_MEMBERS: Self = Self(0);
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)

@@ -70,6 +70,20 @@ impl Cluster {
         list.await?.find_member(id).map(drop).ok_or(ClusterError::Evicted)
     }
 
+    /// Records as orphaned those of the shared `streams` that the list does not name.
+    pub async fn adopt_streams(&self, streams: &[String]) -> Result<(), ClusterError> {
+        let update = self.update_list(|list| {
+            for stream in streams {
+                if !list.orphaned_streams.contains(stream)
+                    && list.members.iter().all(|member| member.stream.as_ref() != Some(stream))
+                {
+                    list.orphaned_streams.push(stream.clone());
+                }
+            }
+        });
+        update.await.map(drop)
+    }
+
     /// Forgets an orphaned stream whose tail has been collected.
     pub async fn forget_stream(&self, stream: &str) -> Result<(), ClusterError> {
         self.update_list(|list| list.orphaned_streams.retain(|other| other != stream))
@@ -122,7 +136,11 @@ impl Cluster {
             Ok(list) if self.0.state.lock().list.version == 0 => return Ok(list),
             Ok(_) | Err(MemberListError::Corrupt) => {
                 tracing::warn!(key = MEMBER_LIST_KEY, "corrupt object; the next write replaces it");
-                return Ok(self.0.state.lock().list.clone());
+                let mut list = self.0.state.lock().list.clone();
+                if !list.evicted_nodes.contains(&NodeId::LOST_MEMBERS) {
+                    list.evicted_nodes.push(NodeId::LOST_MEMBERS);
+                }
+                return Ok(list);
             }
         };
         self.discard_list();

@@ -124,12 +124,17 @@ impl Log {
     /// successors says when to collect them, so after a crash some node must read the manifests,
     /// after this call, and collect the streams that none of them refers to.
     pub async fn list_dedicated_streams(&self) -> Result<BTreeSet<StreamId>, LogError> {
+        Ok(self.list_streams().await?.into_iter().filter(|id| id.is_dedicated()).collect())
+    }
+
+    /// Lists the streams of both layouts that still have segments.
+    pub async fn list_streams(&self) -> Result<BTreeSet<StreamId>, LogError> {
         let objects = self.0.store.bucket.list(STREAM_PREFIX, Priority::Background).await?;
         let segments = objects.iter().filter(|object| {
             object.size > HEADER_BYTES as u64 && parse_slot_key(&object.key).is_some()
         });
         let streams = segments.filter_map(|object| object.key.split('/').nth(1)?.parse().ok());
-        Ok(streams.filter(|id: &StreamId| id.is_dedicated()).collect())
+        Ok(streams.collect())
     }
 
     /// `tenants` are known to exist. A lost or unreadable manifest is `None`, which covers nothing.

@@ -265,6 +265,12 @@ impl Node {
                 continue;
             }
             sleep(SWEEP_DELAY).await;
+            if view.evicted_nodes.contains(&NodeId::LOST_MEMBERS)
+                && let Err(error) = self.adopt_lost_streams().await
+            {
+                tracing::warn!(%error, "cannot list the streams of a corrupt member list");
+                continue;
+            }
             let result = match self.sweep_manifests(&view.evicted_nodes).await {
                 Ok(false) => continue,
                 Ok(true) => {
@@ -275,6 +281,14 @@ impl Node {
             };
             result.unwrap_or_else(|error| tracing::warn!(%error, "cannot sweep the manifests"));
         }
+    }
+
+    /// Finds the shared streams that only a corrupt member list named, so that they are collected.
+    async fn adopt_lost_streams(&self) -> Result<(), ApiError> {
+        let streams = self.0.log.list_streams().await.map_err(create_retryable_error)?;
+        let streams: Vec<_> =
+            streams.iter().filter(|id| !id.is_dedicated()).map(StreamId::to_string).collect();
+        self.0.cluster.adopt_streams(&streams).await.map_err(create_retryable_error)
     }
 
     /// Returns whether no tenant and no dedicated stream of `evicted_nodes` is left.
@@ -297,7 +311,10 @@ impl Node {
                         }
                         let owner = manifest.owner.as_ref().map(|owner| NodeId(owner.instance_id));
                         let needs_owner = match manifest.binding {
-                            Some(_) => owner.is_some_and(|owner| evicted_nodes.contains(&owner)),
+                            Some(_) => owner.is_some_and(|owner| {
+                                evicted_nodes.contains(&owner)
+                                    || self.0.cluster.get_view().find_member(owner).is_none()
+                            }),
                             None => lantern_tenant::has_pins(&manifest.checkpoint_state),
                         };
                         if needs_owner {

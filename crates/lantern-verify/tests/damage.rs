@@ -221,3 +221,34 @@ async fn wrong_prefix_unknown_tenant_and_damaged_member_list_are_reported() {
     let report = check_store(&store, &[]).await.unwrap();
     assert!(report.to_string().starts_with("DAMAGED cluster/members: "), "{report}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn newer_objects_are_reported_apart_from_damaged_versions() {
+    let original = MemoryBucket::default();
+    write_database(&original).await;
+    let mut reported_kinds = BTreeSet::new();
+    for key in
+        ["tenants/", "blobs/", "streams/"].map(|prefix| original.inspect_keys(prefix)).concat()
+    {
+        let (store, mut content) =
+            (copy_store(&original), original.inspect_object(&key).unwrap().to_vec());
+        let read_u32 =
+            |offset: usize| u32::from_le_bytes(content[offset..][..4].try_into().unwrap());
+        let compute_mask = |version: u32| (version - 1).wrapping_mul(0x9e37_79b1);
+        let checksum = read_u32(8) ^ compute_mask(read_u32(4)) ^ compute_mask(9);
+        content[4] = 9;
+        store.overwrite_object(&key, Some(content.clone().into()));
+        let damage_report = check_store(&store, &[]).await.unwrap();
+        assert!(damage_report.newer_objects.is_empty(), "{damage_report}");
+
+        content[8..12].copy_from_slice(&checksum.to_le_bytes());
+        store.overwrite_object(&key, Some(content.into()));
+        let report = check_store(&store, &[]).await.unwrap();
+        assert!(report.damaged_objects.is_empty(), "{report}");
+        assert!(report.newer_objects.keys().eq(damage_report.damaged_objects.keys()), "{report}");
+        if report.to_string().contains("format 9 needs a newer Lantern") {
+            reported_kinds.insert(key.split('/').next().unwrap().to_owned());
+        }
+    }
+    assert_eq!(Vec::from_iter(reported_kinds), ["blobs", "streams", "tenants"]);
+}

@@ -16,8 +16,10 @@ use crate::{Simulation, invariants::parse_slot_key, trap::is_data_key, verdict::
 const DELETION_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Simulation {
-    pub(crate) async fn check_erasure(&self) {
+    pub(crate) async fn check_erasure(&mut self) {
         let (cluster, recorder) = (&self.cluster, &self.cluster.recorder);
+        // These repeat a call that gets `corruption` for ever, and expect their tenant to exist.
+        self.mirrored_tasks.drain(..).for_each(|task| task.abort());
         // An object that lands after the last listing of its tenant is outside the promise.
         sleep(self.get_max_hold().max(MAX_SWEPT_HOLD)).await;
         let keys = cluster.store.inspect_keys(MANIFEST_PREFIX);

@@ -91,6 +91,7 @@ pub struct Simulation {
     pub(crate) clients: Vec<TenantClient>,
     pub(crate) lifecycle_client: Option<LifecycleClient>,
     pub(crate) mirrored_client: Option<MirroredClient>,
+    pub(crate) mirrored_tasks: Vec<Task<()>>,
     pub(crate) maintenance_tasks: Vec<Task<MaintenanceClient>>,
     /// Cancelled when the load ends.
     pub(crate) stop: CancellationToken,
@@ -127,14 +128,22 @@ impl Simulation {
         for client in lifecycle_client.iter().chain(&lifecycle_client) {
             runtime.spawn(client.clone().run_calls(stop.clone()));
         }
-        let mut mirrored_client = None;
+        let (mut mirrored_client, mut mirrored_tasks) = (None, Vec::new());
         if configuration.mirrored_client_count > 0 {
             let client = mirrored_client.insert(MirroredClient::create_tenant(&cluster).await);
             for _ in 0..configuration.mirrored_client_count {
-                runtime.spawn(client.clone().run_calls(stop.clone()));
+                mirrored_tasks.push(runtime.spawn(client.clone().run_calls(stop.clone())));
             }
         }
-        Self { cluster, clients, lifecycle_client, mirrored_client, maintenance_tasks, stop }
+        Self {
+            cluster,
+            clients,
+            lifecycle_client,
+            mirrored_client,
+            mirrored_tasks,
+            maintenance_tasks,
+            stop,
+        }
     }
 
     /// Stops the clients from starting new calls.

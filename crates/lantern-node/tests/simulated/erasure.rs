@@ -110,6 +110,16 @@ async fn tenant_with_a_damaged_checkpoint_state_is_erased() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn streams_that_only_a_damaged_member_list_named_are_erased() {
+    for layout in LAYOUTS {
+        let cluster = start_cluster(layout).await;
+        cluster.store.overwrite_object("cluster/members", Some("damaged".into()));
+        restart_node(&cluster).await;
+        assert_erasure(&cluster, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_owner_stops_when_its_damaged_manifest_is_erased() {
     for layout in LAYOUTS {
         for node_index in 0..2 {
