@@ -131,3 +131,9 @@ longer replay their original situations.
 
 `a_bad_record_is_reported_with_its_line` passed `--vector v:2` for files without a valid `v`, which is now an error before any
 record is stored. It declares the field through the API instead. Its files, messages and row counts are unchanged.
+
+## Mutated version bytes
+
+Three property tests changed random bytes of a checkpoint state, a snapshot state or a log record, below the
+checksum that protects them, and accepted only `corruption`. A first byte above the known versions is now
+`newer_format`. Each test computes which of the two its input must give, so it is as strict as before.
