@@ -12,7 +12,6 @@ use tokio::time::timeout;
 use crate::{
     Node, NodeReply, NodeRequest,
     execution::has_commit_timeout,
-    fencing::create_incarnation_error,
     message::{Directive, Fence, Message, Step},
     table::Route,
 };
@@ -77,10 +76,13 @@ impl Node {
                     Some("no node can take it".to_owned())
                 }
                 Some(Step::Fenced(value)) => {
-                    if let Fence::Incarnation(expected) = fence {
+                    if let Fence::Incarnation(_) = fence {
                         self.0.incarnations.insert_value(&request.tenant, value);
-                        if let Some(expected) = expected.filter(|_| is_outcome_unknown) {
-                            break create_incarnation_error(&request.tenant, expected).into();
+                        if is_outcome_unknown {
+                            // A retry would run in the new incarnation, perhaps a second time.
+                            let reason = "an attempt on its deleted incarnation got no answer";
+                            let error = create_unavailable_error(&request.tenant, reason);
+                            break ApiError { retryable: false, ..error }.into();
                         }
                         fence = Fence::Incarnation(Some(value));
                     } else {
