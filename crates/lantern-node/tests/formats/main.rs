@@ -78,7 +78,8 @@ async fn bucket_of_version_0_1_is_readable_before_and_after_compaction() {
     let node = open_fixture("0.1").await;
     check_library(&node).await;
     let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
-    assert_eq!(reply, json!({"position": 23}));
+    let pin = json!({"type": "pin", "position": 20, "expires_at": 2_098_761_841});
+    assert_eq!(reply, json!({"position": 23, "retained_by": [pin]}));
     check_library(&node).await;
     assert_eq!(find_chunks(&node, "released", None, json!({"type": "scan"})).await, [0]);
     let reply = send_request(&node, "deleted", TenantOperation::Describe, json!({})).await;
@@ -130,7 +131,7 @@ async fn large_layouts_of_version_0_1_are_readable_before_and_after_compaction()
     let node = open_fixture("0.1-archive").await;
     check_archive(&node).await;
     let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
-    assert_eq!(reply, json!({"position": 305}));
+    assert_eq!(reply, json!({"position": 305, "retained_by": []}));
     check_archive(&node).await;
 }
 
@@ -163,5 +164,34 @@ async fn runs_of_version_0_1_compare_instants_and_row_versions() {
         let request = json!({"request_id": request_id, "operations": operations});
         let position = send(TenantOperation::Commit, request).await["position"].as_u64().unwrap();
         assert_eq!(send(TenantOperation::Compact, json!({})).await["position"], position);
+    }
+}
+
+/// Only version 1 of the analyzer reads `C++` as `C`.
+#[tokio::test(start_paused = true)]
+async fn text_fields_of_version_0_1_keep_their_analyzer() {
+    // The first field is declared in a checkpoint state, and the second in a log record.
+    for (fixture, tenant, old_field) in
+        [("0.1", "library", "body"), ("0.1-archive", "archive", "title")]
+    {
+        let node = open_fixture(fixture).await;
+        let send = async |operation, body| send_request(&node, tenant, operation, body).await;
+        let before = send(TenantOperation::Describe, json!({})).await;
+        let after = send(TenantOperation::PutSchema, before["schema"].clone()).await;
+        assert_eq!(after["position"].as_u64().unwrap(), before["position"]);
+
+        send(TenantOperation::PutSchema, json!({"text": {old_field: {}, "new": {}}})).await;
+        let fields = json!({old_field: "C++", "new": "C++"});
+        let operations = json!([{"op": "upsert", "id": "chunk:900", "fields": fields}]);
+        send(TenantOperation::Commit, json!({"request_id": "new", "operations": operations})).await;
+        for operation in [TenantOperation::Describe, TenantOperation::Compact] {
+            assert!(send(operation, json!({})).await["error"].is_null());
+            for (field, query, expected) in
+                [(old_field, "c", &[900][..]), ("new", "c", &[]), ("new", "c++", &[900])]
+            {
+                let search = json!({"type": "search", "text": {"field": field, "query": query}});
+                assert_eq!(find_chunks(&node, tenant, None, search).await, expected, "{field}");
+            }
+        }
     }
 }
