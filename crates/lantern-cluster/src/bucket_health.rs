@@ -19,6 +19,10 @@ use crate::{Cluster, ClusterError, cluster::State, membership::POLL_INTERVAL};
 const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
 const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
 
+/// While other requests succeed, a stall rests on one test. It starts this much later, so that the
+/// test outlasts the 2.3 s that a lost attempt and a lost hedge take.
+const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
+
 /// A transfer that a node has attempted without success. A greater test covers a lesser one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TransferTest {
@@ -53,8 +57,10 @@ impl Cluster {
         let Some(poll_start) = state.bucket.pending_poll_start else { return Duration::ZERO };
         let health = self.0.bucket.get_health();
         let transfers = health.pending_upload.into_iter().chain(health.pending_download);
-        let stall = transfers.fold(health.time_since_success, |max, pending| max.max(pending.age));
-        stall.min(self.0.runtime.now().saturating_sub(poll_start))
+        let poll_age = self.0.runtime.now().saturating_sub(poll_start);
+        transfers
+            .map(|pending| pending.age.min(poll_age).saturating_sub(TRANSFER_GRACE_PERIOD))
+            .fold(health.time_since_success.min(poll_age), Duration::max)
     }
 
     /// Returns the test for this node's own pending transfers, if any is overdue.

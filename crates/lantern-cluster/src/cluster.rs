@@ -86,6 +86,7 @@ pub(crate) struct Shared {
     pub transport: Arc<dyn PeerTransport>,
     pub state: Mutex<State>,
     pub poll_request: Notify,
+    pub eviction_notice_request: Notify,
     /// The start time of the latest finished refresh of the member list.
     pub refresh_start: tokio::sync::Mutex<Duration>,
     /// Always holds the latest view, but notifies only when routes change.
@@ -146,6 +147,7 @@ impl Cluster {
             transport,
             state: Mutex::new(state),
             poll_request: Notify::new(),
+            eviction_notice_request: Notify::new(),
             refresh_start: tokio::sync::Mutex::default(),
             view: watch::Sender::default(),
         }));
@@ -155,6 +157,9 @@ impl Cluster {
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),
+            runtime
+                .spawn_critical(Pool::Io, cluster.clone().run_eviction_notices())
+                .abort_on_drop(),
             runtime
                 .spawn_critical(Pool::Io, cluster.clone().run_write_version_updates())
                 .abort_on_drop(),
@@ -300,10 +305,11 @@ impl Cluster {
         self.publish_view(&state);
     }
 
-    /// Adopts `list` if it is newer, and starts or stops a prober for each changed member.
+    /// Adopts `list` if it is newer and supported, and starts or stops a prober for each changed member.
     pub(crate) fn install_list(&self, list: MemberList) {
         let mut state = self.0.state.lock();
-        if list.version <= state.list.version || state.is_stopped {
+        let is_supported = self.0.options.versions.contains(list.write_version);
+        if !is_supported || list.version <= state.list.version || state.is_stopped {
             return;
         }
         state.peers.retain(|id, _| list.find_member(*id).is_some());

@@ -123,11 +123,14 @@ impl MemberList {
         }
     }
 
-    /// Replaces every member with a placeholder at its address, whose id is its index.
+    /// Evicts all members for one unreachable placeholder, so that none has a majority to rejoin.
     pub fn replace_members(&mut self) {
-        for (index, member) in (0..).zip(self.members.clone()) {
-            self.add_member(&Peer { id: NodeId(index), ..member.peer }, member.versions);
-        }
+        let placeholder = Peer { id: NodeId(0), address: "".into() };
+        self.evict_members(|member| member.peer != placeholder);
+        self.add_member(
+            &placeholder,
+            VersionRange { min: self.write_version, max: self.write_version },
+        );
     }
 
     /// Returns the highest version that all members support, if it is above the write version.

@@ -104,6 +104,9 @@ impl Cluster {
         &self,
         message: &Bytes,
     ) -> Result<(Envelope, T, Bytes), Bytes> {
+        if let [0 | 1, ..] = **message {
+            self.0.eviction_notice_request.notify_waiters();
+        }
         let versions = self.0.options.versions;
         let create_refusal = || Bytes::from(vec![UNSUPPORTED_TAG, versions.min, versions.max]);
         let envelope = (postcard::from_bytes::<Envelope>(message).ok())

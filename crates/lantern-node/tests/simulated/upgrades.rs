@@ -8,11 +8,12 @@ use lantern_runtime::SimulatedProcess;
 use crate::{
     failures::{finish_traffic, start_loaded_cluster},
     harness::{TestCluster, create_options, get_address, sleep_seconds},
+    traffic::Traffic,
 };
 
-/// Returns the fields after the nonce of a list whose only member has the address "old".
-fn encode_list_of_version_1(member_id: u8, evicted_ids: &[u8]) -> Vec<u8> {
-    let member = [&[member_id, 3], &b"old"[..], &[0, 0]].concat();
+/// Returns the fields after the nonce of a list with one member.
+fn encode_list_of_version_1(member_id: u8, address: &str, evicted_ids: &[u8]) -> Vec<u8> {
+    let member = [&[member_id, address.len() as u8], address.as_bytes(), &[0, 0]].concat();
     [&[1], &member[..], &[0, evicted_ids.len() as u8], evicted_ids].concat()
 }
 
@@ -46,7 +47,7 @@ async fn get_versions(cluster: &TestCluster) -> (u8, Vec<u8>) {
 #[tokio::test(start_paused = true)]
 async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
     let mut cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
-    let traffic = crate::traffic::Traffic::start(&cluster, 4).await;
+    let traffic = Traffic::start(&cluster, 4).await;
     restart_node(&mut cluster, 0, [2, 3]).await;
     restart_node(&mut cluster, 1, [2, 3]).await;
     sleep_seconds(610).await;
@@ -121,9 +122,9 @@ async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn member_of_version_1_reads_of_its_replacement_and_then_cannot_read_the_list() {
+async fn member_of_version_1_reads_of_its_eviction_and_then_cannot_read_the_list() {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
-    store_member_list(&cluster, 1, &encode_list_of_version_1(7, &[]));
+    store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
     // A node of 0.1 gives an empty reply to a message that it cannot decode.
     cluster.network.add_listener("old", cluster.runtime.clone(), async |_| Bytes::new());
     let read_list = || cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap();
@@ -133,7 +134,7 @@ async fn member_of_version_1_reads_of_its_replacement_and_then_cannot_read_the_l
             let list = read_list();
             assert!(list.starts_with(b"LNML\x01"), "{list:?}");
             assert!(
-                list[..list.len() - 4].ends_with(&encode_list_of_version_1(0, &[7])),
+                list[..list.len() - 4].ends_with(&encode_list_of_version_1(0, "", &[7])),
                 "{list:?}"
             );
         }
@@ -143,8 +144,40 @@ async fn member_of_version_1_reads_of_its_replacement_and_then_cannot_read_the_l
     assert_eq!(get_versions(&cluster).await, (2, vec![2, 2, 2]));
 
     // After the list was lost, an old node can write its own again. Running nodes ignore that one.
-    store_member_list(&cluster, 1, &encode_list_of_version_1(7, &[]));
+    store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
     cluster.create_tenant(0, "lab").await;
     assert!(read_list().starts_with(b"LNML\x02"));
     cluster.assert_settled().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_of_version_1_that_resumes_reads_of_its_eviction_and_disturbs_no_tenant() {
+    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
+    let old_process = SimulatedProcess::new(7);
+    cluster.network.add_listener("old", old_process.get_runtime(), async |_| Bytes::new());
+    old_process.pause();
+    cluster.start_nodes(0..3).await;
+    let traffic = Traffic::start(&cluster, 9).await;
+    sleep_seconds(60).await;
+    let check_notice = async || {
+        let mut format_versions = vec![2];
+        for _ in 0..70 {
+            sleep_seconds(1).await;
+            format_versions.push(cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap()[4]);
+        }
+        format_versions.dedup();
+        assert_eq!(format_versions, [2, 1, 2]);
+    };
+    old_process.resume();
+    check_notice().await;
+    // One that had been evicted before the upgrade is known only by its probes.
+    let transport = cluster.network.get_transport("evicted");
+    for index in 0..3 {
+        transport.send(&get_address(index), Bytes::from_static(&[0, 8, 1])).await.unwrap();
+    }
+    check_notice().await;
+    let summary = finish_traffic(&cluster, traffic).await;
+    summary.assert_no_moves();
+    summary.assert_no_errors(1.0);
 }
