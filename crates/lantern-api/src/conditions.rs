@@ -20,7 +20,7 @@ pub const MAX_CLOCK_ECHO_COUNT: usize = 64;
 pub struct RequestConditions {
     /// The request applies only to the tenant that this epoch created, or would create.
     pub incarnation: Option<Epoch>,
-    /// A schema change skips the fields that were dropped after this generation.
+    /// A change skips the fields that were dropped, and the settings changed, after this generation.
     pub drop_generation: Option<u64>,
     /// The read lease must also hold by the client's estimate of the owner's clock.
     pub clock_echoes: Option<Vec<ClockEcho>>,
@@ -89,7 +89,7 @@ pub struct TenantIncarnation {
 pub struct TenantGeneration {
     /// The epoch that created the tenant.
     pub incarnation: Epoch,
-    /// The number of field drops in this incarnation.
+    /// The number of field drops and settings changes in this incarnation.
     pub drop_generation: u64,
 }
 

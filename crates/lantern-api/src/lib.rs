@@ -20,6 +20,7 @@ mod query;
 mod query_response;
 mod query_validation;
 mod schema;
+mod settings;
 mod tenant;
 mod vector;
 
@@ -35,6 +36,7 @@ pub use parse::*;
 pub use query::*;
 pub use query_response::*;
 pub use schema::*;
+pub use settings::*;
 pub use tenant::*;
 pub use vector::*;
 

@@ -170,8 +170,9 @@ async fn build_sections(
         is_in_memory: matches!(options.destination, Destination::Memory),
         read_options,
     };
-    rows::build_section(&context, writer).await?;
-    let header = vector::build_section(&context, writer).await?;
+    let row_bytes = rows::build_section(&context, writer).await?;
+    let (header, vector_bytes) = vector::build_section(&context, writer).await?;
+    summary.logical_size.row_bytes = row_bytes + vector_bytes;
     writer.set_section_header(SectionId::Vector, header).await?;
     let header = text::build_section(&context, writer).await?;
     writer.set_section_header(SectionId::Text, header).await?;

@@ -43,7 +43,7 @@ pub use keys::IdBatch;
 pub use lantern_cache::ReadOptions;
 pub use lantern_index::codec::DecodeError;
 pub use memory_part::MemoryPart;
-pub use part_data::{PartData, PartSummary};
+pub use part_data::{LogicalSize, PartData, PartSummary};
 pub use requests::{RequestKey, RequestRecord};
 pub use row::{Row, RowVectors};
 pub use schema::{FieldId, TenantSchema, TenantSchemaV1, TextField, VectorField};

@@ -44,6 +44,7 @@ impl MemoryPart {
         let keys = Bytes::copy_from_slice(block.finish_block());
         let mut summary = PartSummary::default();
         edges.iter().for_each(|edge| summary.add_edge(&edge.fields));
+        summary.logical_size.edge_bytes = edges.iter().map(|edge| edge.get_logical_bytes()).sum();
         let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
         let requests = requests::encode_table(records, &mut summary);
         let (attribute_cache, field_caches) = Default::default();
@@ -146,8 +147,9 @@ impl MemoryPart {
     }
 
     fn update_sizes(mut self) -> Self {
-        let row_bytes: usize =
-            self.rows.iter().map(|row| size_of::<Row>() + row.get_byte_count()).sum();
+        let logical_bytes: usize = self.rows.iter().map(|row| row.get_byte_count()).sum();
+        self.summary.logical_size.row_bytes = logical_bytes as u64;
+        let row_bytes = logical_bytes + self.rows.len() * size_of::<Row>();
         let tables = [&self.keys, &self.outgoing_edges, &self.incoming_edges, &self.requests];
         self.summary.row_count = self.rows.len() as u32;
         self.summary.request_bytes = self.requests.len() as u64;

@@ -32,6 +32,18 @@ pub struct PartSummary {
     pub request_time_range_ms: Option<(u64, u64)>,
     /// Whether any request id has no timestamp.
     pub has_permanent_requests: bool,
+    /// Version 1 of the snapshot state lacks this, so version 2 stores it beside the summaries.
+    #[serde(skip)]
+    pub logical_size: LogicalSize,
+}
+
+/// The size of data as its user wrote it, without indexes or compression.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogicalSize {
+    /// Ids, JSON fields and 4 bytes for each vector component.
+    pub row_bytes: u64,
+    /// Sources, labels, targets and any JSON fields.
+    pub edge_bytes: u64,
 }
 
 impl PartSummary {

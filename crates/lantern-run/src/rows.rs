@@ -66,15 +66,17 @@ fn decode_row(entry: &Entry, masked_fields: &[&str]) -> Result<Row, DecodeError>
     Ok(Row::new(decode_utf8(entry.key)?, version, fields, RowVectors::new()))
 }
 
+/// Returns the size of the row's id and fields.
 async fn write_row(
     row: &Row,
     buffer: &mut Vec<u8>,
     table: &mut TableWriter<'_>,
-) -> Result<u32, RunError> {
+) -> Result<usize, RunError> {
     buffer.clear();
     write_varint(buffer, row.version.0);
     buffer.extend_from_slice(&row.fields);
-    table.add_entry(row.id.as_bytes(), buffer).await
+    table.add_entry(row.id.as_bytes(), buffer).await?;
+    Ok(row.id.len() + row.fields.len())
 }
 
 enum RowInput<'a> {
@@ -96,18 +98,19 @@ async fn open_input<'a>(
     })
 }
 
+/// Writes the section, and returns the total size of the ids and fields.
 pub(crate) async fn build_section(
     context: &BuildContext<'_>,
     writer: &mut RunWriter,
-) -> Result<(), RunError> {
+) -> Result<u64, RunError> {
     let mut inputs =
         try_join_all((0..context.inputs.len()).map(|index| open_input(context, index))).await?;
     let mut table = TableWriter::new(SectionId::Rows, Some(writer));
-    let mut buffer = Vec::new();
+    let (mut buffer, mut logical_bytes) = (Vec::new(), 0);
     for source in context.row_sources {
-        match &mut inputs[source.input_index as usize] {
+        logical_bytes += match &mut inputs[source.input_index as usize] {
             RowInput::Memory(part) => {
-                write_row(part.get_row(source.ordinal)?, &mut buffer, &mut table).await?;
+                write_row(part.get_row(source.ordinal)?, &mut buffer, &mut table).await?
             }
             RowInput::Run { scan, masked_fields } => {
                 scan.seek_ordinal(source.ordinal).await?;
@@ -115,14 +118,17 @@ pub(crate) async fn build_section(
                 let entry =
                     scan.get_entry().ok_or_else(|| report(DecodeError("row is missing")))?;
                 if masked_fields.is_empty() {
+                    let mut reader = Reader::new(entry.value);
+                    reader.read_varint().map_err(report)?;
                     table.add_entry(entry.key, entry.value).await?;
+                    entry.key.len() + reader.get_remaining().len()
                 } else {
                     let row = decode_row(&entry, masked_fields).map_err(report)?;
-                    write_row(&row, &mut buffer, &mut table).await?;
+                    write_row(&row, &mut buffer, &mut table).await?
                 }
             }
-        }
+        };
     }
     table.finish_section().await?;
-    Ok(())
+    Ok(logical_bytes as u64)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_api::{ApiError, ErrorCode, Language, Metric, Schema, Validate};
+use lantern_api::{ApiError, ErrorCode, Language, Metric, Schema, SettingKey, Validate};
 use lantern_index::text::{Analyzer, AnalyzerVersion};
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +38,11 @@ impl TextField {
     }
 }
 
-/// The declared fields by name, and the names that have been dropped.
+/// The declared fields by name, the names that have been dropped, and the settings.
 ///
 /// Each drop starts a new *drop generation*. A run remembers the generation it was built in, and
-/// the fields dropped since then are masked in it. So a drop rewrites no run.
+/// the fields dropped since then are masked in it. So a drop rewrites no run. A change of the
+/// settings starts a generation too, by which a late copy of its request is recognized.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantSchema {
     pub vectors: BTreeMap<String, VectorField>,
@@ -50,6 +51,8 @@ pub struct TenantSchema {
     drop_generation: u64,
     /// The generation that the latest drop of each name started.
     dropped_fields: BTreeMap<String, u64>,
+    /// The value of each setting that was ever changed, and the generation that this started.
+    settings: BTreeMap<SettingKey, (Option<u64>, u64)>,
 }
 
 impl TenantSchema {
@@ -84,6 +87,28 @@ impl TenantSchema {
         schema.drop_generation += 1;
         schema.dropped_fields.insert(name.to_owned(), schema.drop_generation);
         schema
+    }
+
+    /// Returns `None` if the setting has its default.
+    pub fn get_setting(&self, key: SettingKey) -> Option<u64> {
+        self.settings.get(&key)?.0
+    }
+
+    /// Returns this schema with those of `changes` whose setting has not been changed after
+    /// `generation`, or `None` if there are no such changes.
+    pub fn change_settings(
+        &self,
+        changes: &[(SettingKey, Option<u64>)],
+        generation: u64,
+    ) -> Option<Self> {
+        let mut schema = self.clone();
+        schema.drop_generation += 1;
+        for &(key, value) in changes {
+            if self.settings.get(&key).is_none_or(|(_, latest)| *latest <= generation) {
+                schema.settings.insert(key, (value, schema.drop_generation));
+            }
+        }
+        (schema.settings != self.settings).then_some(schema)
     }
 
     pub fn is_declared(&self, name: &str) -> bool {
@@ -140,6 +165,13 @@ impl From<TenantSchemaV1> for TenantSchema {
         let text = text.into_iter().map(|(name, (id, language))| {
             (name, TextField { id, language, analyzer_version: AnalyzerVersion::V1 })
         });
-        Self { vectors, text: text.collect(), next_field_id, drop_generation, dropped_fields }
+        Self {
+            vectors,
+            text: text.collect(),
+            next_field_id,
+            drop_generation,
+            dropped_fields,
+            settings: BTreeMap::new(),
+        }
     }
 }

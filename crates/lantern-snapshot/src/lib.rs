@@ -20,6 +20,7 @@ mod read;
 mod snapshot;
 mod state;
 mod stored_marks;
+mod usage;
 
 pub use change::{Change, Effect};
 pub use merge::{MergeOutput, Reservation};
@@ -27,3 +28,4 @@ pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::RowLocation;
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{EncodedState, encode_empty_state, verify_state};
+pub use usage::DataUsage;

@@ -10,8 +10,8 @@ use lantern_api::{Position, check_format_version};
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, verify_block};
 use lantern_run::{
-    DecodeError, PartData, Run, RunError, RunReference, RunStore, TenantSchema, TenantSchemaV1,
-    verify_run,
+    DecodeError, LogicalSize, PartData, PartSummary, Run, RunError, RunReference, RunStore,
+    TenantSchema, TenantSchemaV1, verify_run,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,13 +25,15 @@ const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
 const MAX_INLINE_MARK_BYTES: usize = 64 << 10;
 
-/// Version 1 differs only in its schema.
+/// Version 1 has another schema, and no logical sizes.
 #[derive(Serialize, Deserialize)]
-struct StoredState<Schema = Arc<TenantSchema>> {
+struct StoredState<Schema = Arc<TenantSchema>, Sizes = Vec<LogicalSize>> {
     schema: Schema,
     request_horizon_ms: Option<u64>,
     runs: Vec<StoredRun>,
     marks: MarksLocation,
+    /// One for each run.
+    logical_sizes: Sizes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,18 +56,38 @@ impl StoredState {
     }
 }
 
-impl From<StoredState<TenantSchemaV1>> for StoredState {
-    fn from(state: StoredState<TenantSchemaV1>) -> Self {
-        let StoredState { schema, request_horizon_ms, runs, marks } = state;
-        Self { schema: Arc::new(schema.into()), request_horizon_ms, runs, marks }
+impl From<StoredState<TenantSchemaV1, ()>> for StoredState {
+    fn from(state: StoredState<TenantSchemaV1, ()>) -> Self {
+        let StoredState { schema, request_horizon_ms, runs, marks, .. } = state;
+        let logical_sizes =
+            runs.iter().map(|run| estimate_logical_size(&run.reference.summary)).collect();
+        Self { schema: Arc::new(schema.into()), request_horizon_ms, runs, marks, logical_sizes }
     }
+}
+
+/// A run of Lantern 0.1 is about 1.22 times its data, and a typical edge has 20 bytes. The next
+/// merge of the run replaces this estimate.
+fn estimate_logical_size(summary: &PartSummary) -> LogicalSize {
+    let total_bytes =
+        (summary.byte_count.saturating_sub(summary.request_bytes) as f64 / 1.22) as u64;
+    let edge_bytes = match summary.row_count {
+        0 => total_bytes,
+        _ => (20 * u64::from(summary.edge_count)).min(total_bytes / 2),
+    };
+    LogicalSize { row_bytes: total_bytes - edge_bytes, edge_bytes }
 }
 
 /// Returns the state of a snapshot that has `schema` and no data.
 pub fn encode_empty_state(schema: TenantSchema) -> Bytes {
     let marks = MarksLocation::Inline(Bytes::new());
-    StoredState { schema: schema.into(), request_horizon_ms: None, runs: Vec::new(), marks }
-        .encode()
+    StoredState {
+        schema: schema.into(),
+        request_horizon_ms: None,
+        runs: Vec::new(),
+        marks,
+        logical_sizes: Vec::new(),
+    }
+    .encode()
 }
 
 pub struct EncodedState {
@@ -124,8 +146,14 @@ impl Snapshot {
             MarksLocation::Object { key: marks_key.to_owned(), size }
         };
         let schema = self.0.schema.clone();
-        let state =
-            StoredState { schema, request_horizon_ms: self.0.request_horizon_ms, runs, marks };
+        let logical_sizes = runs.iter().map(|run| run.reference.summary.logical_size).collect();
+        let state = StoredState {
+            schema,
+            request_horizon_ms: self.0.request_horizon_ms,
+            runs,
+            marks,
+            logical_sizes,
+        };
         Ok(EncodedState { bytes: state.encode(), object_keys })
     }
 
@@ -136,7 +164,8 @@ impl Snapshot {
         let Some(stored) = decode_state(state)? else { return Ok(Self(Arc::new(snapshot))) };
         snapshot.schema = stored.schema;
         snapshot.request_horizon_ms = stored.request_horizon_ms;
-        for run in stored.runs {
+        for (mut run, logical_size) in stored.runs.into_iter().zip(stored.logical_sizes) {
+            run.reference.summary.logical_size = logical_size;
             let data = PartData::Run(Run::open(&snapshot.lineage.store, run.reference));
             let mut part = snapshot.lineage.create_part(data);
             part.dead_row_count = run.dead_row_count;
@@ -184,7 +213,7 @@ pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
 fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
     let stored: StoredState = match state {
         [] => return Ok(None),
-        [1, encoded @ ..] => postcard::from_bytes::<StoredState<TenantSchemaV1>>(encoded)
+        [1, encoded @ ..] => postcard::from_bytes::<StoredState<TenantSchemaV1, ()>>(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?
             .into(),
         [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded)
@@ -202,7 +231,7 @@ fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
             && run.dead_edge_count <= summary.edge_count
             && u64::from(summary.row_count) <= summary.byte_count
     };
-    match stored.runs.iter().all(is_consistent) {
+    match stored.runs.iter().all(is_consistent) && stored.runs.len() == stored.logical_sizes.len() {
         true => Ok(Some(stored)),
         false => Err(report_corruption(DecodeError("counts of a run contradict each other"))),
     }

@@ -16,6 +16,16 @@ impl PartSummary {
     }
 }
 
+/// The bytes that terminate the three components of an encoded key.
+const KEY_TERMINATOR_BYTES: usize = 3;
+
+impl Edge {
+    pub(crate) fn get_logical_bytes(&self) -> u64 {
+        let field_bytes = if self.fields == EMPTY_FIELDS { 0 } else { self.fields.len() };
+        (self.source.len() + self.label.len() + self.target.len() + field_bytes) as u64
+    }
+}
+
 /// Returns the outgoing and incoming tables of a memory part with these distinct `edges`.
 pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
     let mut numbers = vec![0; edges.len()];
@@ -76,6 +86,8 @@ pub(crate) async fn merge_edges(
             DEAD_ORDINAL
         } else {
             summary.add_edge(entry.value);
+            let key_bytes = entry.key.len().saturating_sub(KEY_TERMINATOR_BYTES);
+            summary.logical_size.edge_bytes += (key_bytes + entry.value.len()) as u64;
             table.add_entry(entry.key, entry.value).await?
         };
         new_ordinals[input_index].push(new_ordinal);

@@ -20,20 +20,21 @@ const BATCH_BYTES: usize = 4 << 20;
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
 const MAX_BUFFERED_CODE_BYTES: usize = 512 << 20;
 
-/// Writes the section's blocks and returns its header.
+/// Writes the section's blocks and returns its header, and the total size of the vectors.
 pub(crate) async fn build_section(
     context: &BuildContext<'_>,
     writer: &mut RunWriter,
-) -> Result<Vec<u8>, RunError> {
-    let mut header = Vec::new();
+) -> Result<(Vec<u8>, u64), RunError> {
+    let (mut header, mut vector_bytes) = (Vec::new(), 0);
     for field in context.schema.vectors.values() {
         let inputs = VectorInputs::open(context, field).await?;
         let rows = inputs.find_rows();
+        vector_bytes += (4 * field.dimensions * rows.count_ones(..)) as u64;
         if !rows.is_clear() {
             append_field_index(&mut header, field.id, &build_index(&inputs, rows, writer).await?);
         }
     }
-    Ok(header)
+    Ok((header, vector_bytes))
 }
 
 /// The vectors of one field, by new ordinal.

@@ -1,0 +1,99 @@
+//! A tenant's settings, quotas and usage.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ApiError, Validate};
+
+/// The limits on a tenant. `null` is no limit, which is the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Quotas {
+    pub commits_per_second: Option<u64>,
+    pub queries_per_second: Option<u64>,
+    pub logical_bytes: Option<u64>,
+}
+
+/// The settings of a tenant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantSettings {
+    pub quotas: Quotas,
+}
+
+/// Identifies one setting. Stored data holds the index of the variant, so a new one comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SettingKey {
+    CommitsPerSecond,
+    QueriesPerSecond,
+    LogicalBytes,
+}
+
+/// Changes the quotas that it names. `null` removes one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QuotasUpdate {
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    pub commits_per_second: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    pub queries_per_second: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    pub logical_bytes: Option<Option<u64>>,
+}
+
+/// Changes the settings that it names. `null` returns one to its default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SettingsUpdate {
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    pub quotas: Option<Option<QuotasUpdate>>,
+}
+
+/// Keeps a `null` value apart from an absent key.
+fn parse_present<'a, T: Deserialize<'a>, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
+}
+
+impl SettingsUpdate {
+    /// Returns the new value of each setting that is named; `None` is the default.
+    pub fn list_changes(&self) -> Vec<(SettingKey, Option<u64>)> {
+        let Some(quotas) = self.quotas else { return Vec::new() };
+        let changes = [
+            (SettingKey::CommitsPerSecond, quotas.map(|quotas| quotas.commits_per_second)),
+            (SettingKey::QueriesPerSecond, quotas.map(|quotas| quotas.queries_per_second)),
+            (SettingKey::LogicalBytes, quotas.map(|quotas| quotas.logical_bytes)),
+        ];
+        changes
+            .into_iter()
+            .filter_map(|(key, value)| Some((key, value.unwrap_or(Some(None))?)))
+            .collect()
+    }
+}
+
+impl From<QuotasUpdate> for SettingsUpdate {
+    fn from(quotas: QuotasUpdate) -> Self {
+        Self { quotas: Some(Some(quotas)) }
+    }
+}
+
+impl Validate for SettingsUpdate {
+    /// Every unsigned integer is a valid quota.
+    fn validate(&self) -> Result<(), ApiError> {
+        Ok(())
+    }
+}
+
+/// What a tenant stores, and what it has done since its creation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantUsage {
+    /// The ids, JSON fields and vectors of the live rows and edges. Exact after a compaction.
+    pub logical_bytes: u64,
+    /// The size of the tenant's present runs in the bucket.
+    pub stored_bytes: u64,
+    pub row_count: u64,
+    pub edge_count: u64,
+    /// Committed transactions. Exact, also after a crash.
+    pub commit_count: u64,
+    /// Query requests that started to run. A crash loses those since the last checkpoint.
+    pub query_count: u64,
+}
