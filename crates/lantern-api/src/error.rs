@@ -126,6 +126,16 @@ impl ApiError {
         Self::new(ErrorCode::LimitExceeded, message)
     }
 
+    /// Creates the error of a query that has used up `timeout`, which is the caller's `timeout_ms`.
+    pub fn query_timeout(timeout: std::time::Duration) -> Self {
+        let message = format!("the query exceeded its timeout_ms of {}", timeout.as_millis());
+        Self {
+            outcome: Outcome::Refused,
+            retryable: false,
+            ..Self::new(ErrorCode::Timeout, message)
+        }
+    }
+
     /// Replaces the outcome. An aborted request is final, so it is not retryable.
     #[must_use]
     pub fn with_outcome(mut self, outcome: Outcome) -> Self {

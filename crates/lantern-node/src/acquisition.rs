@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, Schema, TakeoverStatus, TenantName};
 use lantern_cluster::{Health, NodeId, Peer};
 use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
+use lantern_scheduler::{Class, TenantKey, WorkContext};
 use lantern_tenant::{Recovery, Tenant, encode_initial_state};
 use parking_lot::Mutex;
 
@@ -73,8 +74,10 @@ impl Node {
             Opening::InProgress(waiter) => (Ok(waiter), false),
             Opening::Started(transition) => {
                 let (node, waiter) = (self.clone(), transition.create_waiter());
+                let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
                 self.0.runtime.spawn(async move {
-                    let result = node.acquire_tenant(&transition.name, intent).await;
+                    let result =
+                        context.attach_to(node.acquire_tenant(&transition.name, intent)).await;
                     transition.finish(result.unwrap_or_else(Acquisition::Failed));
                 });
                 (Ok(waiter), true)
@@ -267,8 +270,7 @@ impl Node {
             name,
             tenant,
             is_used: true.into(),
-            query_queue: self.0.query_gate.create_tenant_queue(),
-            cold_queries: Default::default(),
+            query_permits: Default::default(),
             query_cancellation: Default::default(),
             activity: Mutex::new(activity),
         }))

@@ -1,4 +1,4 @@
-//! What placement, warming and admission know about an open tenant.
+//! What placement and warming know about an open tenant.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,7 +6,8 @@ use lantern_cache::Cache;
 use lantern_tenant::{Tenant, TenantStatistics};
 use serde::{Deserialize, Serialize};
 
-use crate::throttle::COMMIT_UNIT_BYTES;
+/// The body of a commit of one chunk, which is the unit of load.
+const COMMIT_UNIT_BYTES: f64 = 6000.0;
 
 /// Rates are averaged over about this many one-second samples.
 const AVERAGED_SAMPLE_COUNT: u32 = 15;

@@ -6,25 +6,24 @@ use lantern_api::{ApiError, ErrorCode, TenantOperation};
 use lantern_tenant::TenantError;
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, execution::has_commit_timeout, table::OpenTenant};
+use crate::{Node, table::OpenTenant};
 
 /// Most requests end within this time, and so never subscribe to any event. A request also gets it
 /// after its tenant has left, to finish or to report a more exact outcome than `unknown`.
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 impl Node {
-    /// Awaits `execution`, for at most `commit_timeout` if that applies to `operation`. Returns
+    /// Awaits `execution`, until `deadline` if `commit_timeout` has set one. Returns
     /// `None`, which leaves its outcome unknown, if it outlasts its tenant's stay on this node.
     pub(crate) async fn run_until_departure<T>(
         &self,
         open: &OpenTenant,
         operation: &TenantOperation,
+        deadline: Option<Duration>,
         mut execution: Pin<&mut (dyn Future<Output = Result<T, TenantError>> + Send + '_)>,
     ) -> Option<Result<T, TenantError>> {
-        let max_wait = match has_commit_timeout(operation) {
-            true => self.0.options.commit_timeout,
-            false => Duration::MAX,
-        };
+        let max_wait = deadline
+            .map_or(Duration::MAX, |deadline| deadline.saturating_sub(self.0.runtime.now()));
         if let Ok(result) = timeout(GRACE_PERIOD.min(max_wait), execution.as_mut()).await {
             return Some(result);
         }
@@ -34,7 +33,8 @@ impl Node {
             () = Box::pin(self.wait_for_departure(open, operation)) => return None,
         };
         Some(result.unwrap_or_else(|_elapsed| {
-            let message = format!("the request was not confirmed within {max_wait:?}");
+            let message =
+                format!("the request was not confirmed within {:?}", self.0.options.commit_timeout);
             Err(ApiError::new(ErrorCode::Timeout, message).into())
         }))
     }

@@ -1,6 +1,7 @@
 //! Executes a request on a tenant that is open here.
 
 use std::{
+    num::NonZeroU64,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -13,19 +14,17 @@ use lantern_api::{
     PositionResponse, QueryRequest, ResolveRequest, Schema, TenantIncarnation, TenantOperation,
     Validate, check_request_id, estimate_parsed_bytes, parse_request,
 };
-use lantern_runtime::Pool;
-use lantern_tenant::TenantError;
+use lantern_runtime::AbortOnDrop;
+use lantern_scheduler::{Class, TaskSize, TenantKey, WorkContext};
+use lantern_tenant::{SequencedCommit, Tenant, TenantError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Node, NodeReply, NodeRequest, Reservation, message::Step, node::Shared, table::OpenTenant,
+    Node, NodeReply, NodeRequest, Reservation,
+    admission::{MAX_INLINE_BODY_BYTES, classify_body},
+    message::Step,
+    table::OpenTenant,
 };
-
-/// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
-pub(crate) const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
-
-/// A larger body is bulk work, which must not delay queries either.
-const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;
 
 /// Returns whether the operation ends with `timeout` after `commit_timeout`. A query has its own
 /// timeout, and maintenance takes as long as the tenant's size requires.
@@ -40,19 +39,32 @@ impl Node {
         &self,
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
+        arrival_time: Duration,
     ) -> Option<Step> {
         open.is_used.store(true, Relaxed);
+        let max_wait = self.0.options.commit_timeout;
+        let context = WorkContext {
+            class: if request.operation == TenantOperation::Query {
+                Class::Query
+            } else {
+                Class::Commit
+            },
+            tenant: TenantKey::from_name(open.name.as_str()),
+            deadline: has_commit_timeout(&request.operation).then(|| arrival_time + max_wait),
+        };
         let mut clock = None;
-        let execution = self
-            .run_conditionally(open, request, &mut clock, || self.dispatch_request(open, request));
+        let execution = self.run_conditionally(open, request, &mut clock, || {
+            context.attach_to(self.dispatch_request(open, request, arrival_time))
+        });
         let execution = match request.operation {
             TenantOperation::Query => (open.query_cancellation.run_until_cancelled(execution))
                 .map(|result| result.unwrap_or(Err(TenantError::NotOwner)))
                 .left_future(),
             _ => execution.right_future(),
         };
-        let Some(result) =
-            self.run_until_departure(open, &request.operation, pin!(execution)).await
+        let Some(result) = self
+            .run_until_departure(open, &request.operation, context.deadline, pin!(execution))
+            .await
         else {
             self.remove_deposed_tenant(open);
             return Some(Step::Interrupted { reason: "its owner changed".to_owned() });
@@ -78,58 +90,28 @@ impl Node {
         Some(Step::Reply(NodeReply { owner: Some(self.get_local().address.clone()), ..reply }))
     }
 
-    /// Passes admission, and runs the request on the thread pool that suits it.
     async fn dispatch_request(
         &self,
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
+        arrival_time: Duration,
     ) -> Result<Bytes, TenantError> {
         match request.operation {
-            TenantOperation::Commit => {
-                self.admit_commit(request)?;
-                if request.body.len() <= MAX_INLINE_BODY_BYTES {
-                    return self.execute_commit(open, request).await;
-                }
+            TenantOperation::Commit => self.execute_commit(open, request).await,
+            TenantOperation::Query => {
+                Box::pin(self.execute_query(open, request, arrival_time)).await
             }
-            TenantOperation::Query => return Box::pin(self.dispatch_query(open, request)).await,
-            // A client's first commit waits for this, so it must not queue behind queries.
+            // A client's first commit waits for this, so it must not queue behind other requests.
             TenantOperation::GetIncarnation => {
-                return Box::pin(self.execute_operation(open, request, Duration::ZERO)).await;
+                Box::pin(self.execute_operation(open, request)).await
             }
-            _ => {}
+            _ => {
+                let size = classify_body(&request.body);
+                let (node, open, request) = (self.clone(), open.clone(), request.clone());
+                let execution = async move { node.execute_operation(&open, &request).await };
+                self.spawn_request_task(size, execution).await
+            }
         }
-        self.spawn_operation(open, request, Duration::ZERO).await
-    }
-
-    async fn dispatch_query(
-        &self,
-        open: &Arc<OpenTenant>,
-        request: &NodeRequest,
-    ) -> Result<Bytes, TenantError> {
-        let Shared { cold_gate, query_gate, runtime, throttle, .. } = &*self.0;
-        let (_pending_permit, start_time) =
-            (open.query_queue.count_pending_query()?, runtime.now());
-        let get_timeout = || read_query_timeout(&request.body);
-        let _cold_permits =
-            cold_gate.admit_query(&open.cold_queries, &open.activity, get_timeout).await?;
-        let _thread_permits = (query_gate.admit_query(&open.query_queue).await)
-            .inspect_err(|_| throttle.record_refused_query())?;
-        self.spawn_operation(open, request, runtime.now().saturating_sub(start_time)).await
-    }
-
-    /// `queue_time` is how long a query has waited for admission, which counts towards its timeout.
-    async fn spawn_operation(
-        &self,
-        open: &Arc<OpenTenant>,
-        request: &NodeRequest,
-        queue_time: Duration,
-    ) -> Result<Bytes, TenantError> {
-        let is_bulk = request.body.len() > MAX_INTERACTIVE_BODY_BYTES;
-        let pool = if is_bulk { Pool::Background } else { Pool::Query };
-        let (node, open, request) = (self.clone(), open.clone(), request.clone());
-        let execution =
-            Box::pin(async move { node.execute_operation(&open, &request, queue_time).await });
-        self.0.runtime.spawn_on(pool, execution).abort_on_drop().await
     }
 
     async fn execute_commit(
@@ -137,32 +119,82 @@ impl Node {
         open: &OpenTenant,
         request: &NodeRequest,
     ) -> Result<Bytes, TenantError> {
-        let (commit, _reservation) = self.parse_body::<CommitRequest>(request)?;
-        let response = open.tenant.commit(commit).await?;
+        let (admission, tenant) = (&self.0.admission, &open.tenant);
+        admission.check_log_space(tenant)?;
+        let (commit, _reservation) =
+            match admission.admit_body(tenant, Class::Commit, &request.body)? {
+                None => self.sequence_commit(tenant, request).await?,
+                Some(size) => {
+                    let (node, task_tenant, request) =
+                        (self.clone(), tenant.clone(), request.clone());
+                    let sequence =
+                        async move { node.sequence_commit(&task_tenant, &request).await };
+                    self.spawn_request_task(size, sequence).await?
+                }
+            };
+        let response = tenant.confirm_commit(commit).await?;
         self.0.counters.commits.increment();
         encode_response(&response)
+    }
+
+    async fn sequence_commit(
+        &self,
+        tenant: &Tenant,
+        request: &NodeRequest,
+    ) -> Result<(SequencedCommit, Reservation), TenantError> {
+        let (commit, reservation) = self.parse_body::<CommitRequest>(request)?;
+        Ok((tenant.sequence_commit(commit).await?, reservation))
+    }
+
+    async fn execute_query(
+        &self,
+        open: &OpenTenant,
+        request: &NodeRequest,
+        arrival_time: Duration,
+    ) -> Result<Bytes, TenantError> {
+        let (admission, tenant) = (&self.0.admission, &open.tenant);
+        let _permit = open.query_permits.acquire_permit()?;
+        let (query, _reservation) =
+            match admission.admit_body(tenant, Class::Query, &request.body)? {
+                None => self.parse_body::<QueryRequest>(request)?,
+                Some(size) => {
+                    let (node, request) = (self.clone(), request.clone());
+                    let parse = async move { node.parse_body(&request) };
+                    self.spawn_request_task(size, parse).await?
+                }
+            };
+        self.0.has_leased_read.fetch_or(query.min_position.is_some(), Relaxed);
+        let deadline = Some(arrival_time.saturating_add(query.get_timeout()));
+        let execution = tenant.query_and_encode(query, |response| encode_response(&response));
+        let result =
+            WorkContext { deadline, ..WorkContext::get_current() }.attach_to(execution).await;
+        open.activity.lock().last_query_time = Some(self.0.runtime.now());
+        result.inspect(|_| self.0.counters.queries.increment())
+    }
+
+    /// Runs a part of the current request on its tenant's share of the CPU.
+    fn spawn_request_task<F>(&self, size: TaskSize, future: F) -> AbortOnDrop<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let context = WorkContext::get_current();
+        self.0
+            .tenant_context
+            .get_cpu_scheduler()
+            .spawn(context, size, Box::pin(future))
+            .abort_on_drop()
     }
 
     async fn execute_operation(
         &self,
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
-        queue_time: Duration,
     ) -> Result<Bytes, TenantError> {
         let (tenant, address) = (&open.tenant, &self.get_local().address);
         let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
         match &request.operation {
-            TenantOperation::Commit => self.execute_commit(open, request).await,
-            TenantOperation::Query => {
-                let (mut query, _reservation) = self.parse_body::<QueryRequest>(request)?;
-                let remaining_time = query.get_timeout().saturating_sub(queue_time);
-                query.timeout_ms = Some((remaining_time.as_micros() as u64).div_ceil(1000).max(1));
-                self.0.has_leased_read.fetch_or(query.min_position.is_some(), Relaxed);
-                let response = tenant.query(query).await;
-                open.activity.lock().last_query_time = Some(self.0.runtime.now());
-                let response = response?;
-                self.0.counters.queries.increment();
-                encode_response(&response)
+            TenantOperation::Commit | TenantOperation::Query => {
+                unreachable!("dispatch_request executes these")
             }
             TenantOperation::Resolve => {
                 let (resolve, _reservation) = self.parse_body::<ResolveRequest>(request)?;
@@ -260,16 +292,18 @@ impl Node {
     }
 }
 
-/// Returns the timeout of a query that has not been parsed yet. A large or invalid body gets the default.
-fn read_query_timeout(body: &[u8]) -> Duration {
+/// Returns the `timeout_ms` of a query without parsing the rest. Only the owner reads that of a
+/// large or invalid body.
+pub(crate) fn read_query_timeout(request: &NodeRequest) -> Option<Duration> {
     #[derive(Deserialize)]
     struct Timeout {
-        timeout_ms: Option<u64>,
+        timeout_ms: Option<NonZeroU64>,
     }
-    let parsed =
-        (body.len() <= MAX_INLINE_BODY_BYTES).then(|| serde_json::from_slice::<Timeout>(body));
-    let timeout_ms = parsed.and_then(|parsed| parsed.ok()?.timeout_ms);
-    Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS))
+    if request.operation != TenantOperation::Query || request.body.len() > MAX_INLINE_BODY_BYTES {
+        return None;
+    }
+    let Timeout { timeout_ms } = serde_json::from_slice(&request.body).ok()?;
+    Some(Duration::from_millis(timeout_ms.map_or(DEFAULT_TIMEOUT_MS, NonZeroU64::get)))
 }
 
 /// Converts the failure of an operation that may already have taken effect.

@@ -7,8 +7,7 @@
 //!    loop between nodes, and it remembers whether any attempt has an unknown outcome.
 //! 2. `serving` runs on the picked node. It finds the tenant in the `table`, or has `acquisition`
 //!    read the manifest and open, take over or create the tenant, or names the real owner.
-//! 3. `execution` passes admission (`memory`, `throttle`, `cold_gate`, `query_gate`) and calls
-//!    the tenant.
+//! 3. `execution` reserves `memory`, passes `admission` and calls the tenant.
 //!
 //! Background tasks bound the tail (`tail`), sample loads and release idle tenants (`maintenance`),
 //! move tenants (`rebalancing`, `spreading`, `handover`), download cold ones (`warming`),
@@ -20,8 +19,8 @@
 
 mod acquisition;
 mod activity;
+mod admission;
 mod clock_echo;
-mod cold_gate;
 mod collection;
 mod damaged_tenants;
 mod departure;
@@ -37,7 +36,6 @@ mod metrics;
 mod node;
 mod options;
 mod pauses;
-mod query_gate;
 mod rebalancing;
 mod request;
 mod routing;
@@ -46,7 +44,6 @@ mod spreading;
 mod status;
 mod table;
 mod tail;
-mod throttle;
 mod warming;
 
 pub use lantern_cluster::{

@@ -50,10 +50,21 @@ impl Node {
                 tenants.iter().for_each(|open| self.sample_tenant(open));
                 self.publish_load();
                 self.publish_cache_usage();
-                self.0.cold_gate.record_miss_count(self.0.cache.get_metrics().miss_count);
                 self.release_idle_tenants(tenants);
             }
         }
+    }
+
+    /// Tells the bucket and the other nodes when this one lacks CPU time.
+    pub(crate) async fn run_cpu_sampling(self) {
+        let report_sample = |duration, is_starved| {
+            self.0.cache.get_bucket().record_cpu_sample(duration, is_starved);
+            self.0.cluster.record_cpu_sample(duration, is_starved);
+            if self.0.admission.is_overloaded() {
+                self.0.cluster.record_overload();
+            }
+        };
+        self.0.admission.run_sampling(report_sample).await;
     }
 
     pub(crate) fn sample_tenant(&self, open: &Arc<OpenTenant>) {

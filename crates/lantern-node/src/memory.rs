@@ -24,9 +24,6 @@ const LARGE_REQUEST_PERCENT: u64 = 15;
 /// Above this share, the largest memtables are checkpointed early.
 const MEMTABLE_CHECKPOINT_PERCENT: u64 = 7;
 
-/// Between this share and [`MEMTABLE_PERCENT`], commits are throttled more and more.
-const MEMTABLE_THROTTLE_PERCENT: u64 = 10;
-
 /// A reservation may take this share if it is nearly alone, so that the largest valid request
 /// works under a small limit too.
 const LONE_REQUEST_PERCENT: u64 = 50;
@@ -103,13 +100,12 @@ impl MemoryBudget {
         self.get_share(MEMTABLE_CHECKPOINT_PERCENT)
     }
 
-    /// Returns 0 or less while `memtable_bytes` needs no throttling, and 1 at its limit.
-    pub fn get_memtable_pressure(&self, memtable_bytes: u64) -> f64 {
-        let start = self.get_share(MEMTABLE_THROTTLE_PERCENT) as f64;
-        (memtable_bytes as f64 - start) / (self.get_share(MEMTABLE_PERCENT) as f64 - start).max(1.0)
+    /// Returns the bytes of records that all tenants together may have awaiting a checkpoint.
+    pub fn get_memtable_limit(&self) -> u64 {
+        self.get_share(MEMTABLE_PERCENT)
     }
 
-    /// Lowers the sizes in `options`, so that one tenant alone does not cause throttling.
+    /// Lowers the sizes in `options`, so that one tenant alone does not use up a share.
     pub fn limit_tenant_options(&self, options: TenantOptions) -> TenantOptions {
         TenantOptions {
             checkpoint_bytes: options.checkpoint_bytes.min(self.get_share(3)),

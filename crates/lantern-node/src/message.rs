@@ -2,7 +2,7 @@
 //!
 //! After a release, a change of their encoding needs a new [`lantern_cluster::VersionRange`].
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
@@ -40,6 +40,8 @@ pub(crate) struct Directive {
     /// Whether the serving node was chosen to take over from `unusable_owner`, once that has failed.
     pub is_successor: bool,
     pub fence: Fence,
+    /// The time since the request reached the first node, which counts towards its timeout.
+    pub request_age: Duration,
 }
 
 /// Keeps a copy of a request that arrives late from taking effect. A fence without a value admits
@@ -163,7 +165,7 @@ mod tests {
                 operation: TenantOperation::GetRequest { request_id },
                 conditions: RequestConditions { incarnation: Some(Epoch(3)), ..Default::default() },
                 trace_id,
-                directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None) },
+                directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3) },
             };
             let envelope = Envelope { version: 2, channel: Channel::Node };
             let message = envelope.encode_message(&header, &body);

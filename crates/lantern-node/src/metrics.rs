@@ -146,7 +146,7 @@ impl Node {
                 + cache.memory_bytes
                 + self.0.tenant_context.get_memory_bytes(),
             memory_limit_bytes: self.0.options.memory_limit,
-            scheduling_delay: self.0.throttle.get_scheduling_delay(),
+            scheduling_delay: self.0.admission.get_scheduling_delay(),
             bucket_stall: self.0.cluster.get_bucket_stall(),
             bucket: self.0.cache.get_bucket().get_metrics(),
             cache,

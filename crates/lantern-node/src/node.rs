@@ -21,15 +21,13 @@ use parking_lot::Mutex;
 use crate::{
     NodeOptions,
     acquisition::SharedStream,
-    cold_gate::ColdGate,
+    admission::Admission,
     collection::UnsettledTenants,
     handover::IncomingTenants,
     memory::MemoryBudget,
     metrics::Counters,
     pauses::PauseDetector,
-    query_gate::QueryGate,
     table::{BoundedMap, Route, TenantTable},
-    throttle::Throttle,
 };
 
 /// A node that has been unable to use the bucket for this long is not ready.
@@ -62,9 +60,7 @@ pub(crate) struct Shared {
     /// Wakes the warming task when a tenant has arrived, whose newest run is never cached.
     pub warming_request: tokio::sync::Notify,
     pub memory: MemoryBudget,
-    pub throttle: Throttle,
-    pub query_gate: QueryGate,
-    pub cold_gate: ColdGate,
+    pub admission: Admission,
     /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
     pub has_leased_read: AtomicBool,
     pub counters: Counters,
@@ -105,10 +101,12 @@ impl Node {
         );
         let cluster = cluster.await?;
         let pauses = PauseDetector::new(runtime.clone(), options.min_pause);
+        let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options);
         let node = Self(Arc::new(Shared {
             cluster,
             log: Log::new(bucket, runtime.clone(), identity, options.log.clone()),
-            tenant_context: TenantContext::new(runtime.clone(), cache.clone(), tenant_options),
+            admission: Admission::new(runtime.clone(), tenant_context.get_cpu_scheduler().clone()),
+            tenant_context,
             cache,
             table: TenantTable::default(),
             routes: BoundedMap::default(),
@@ -121,9 +119,6 @@ impl Node {
             incoming: IncomingTenants::default(),
             warming_request: Default::default(),
             memory,
-            throttle: Throttle::new(),
-            query_gate: QueryGate::new(runtime.clone()),
-            cold_gate: ColdGate::new(runtime.clone()),
             has_leased_read: AtomicBool::new(false),
             counters: Counters::default(),
             takeovers: Mutex::default(),
@@ -140,7 +135,7 @@ impl Node {
         if node.0.options.is_rebalancing_enabled {
             runtime.spawn_critical(Pool::Io, node.clone().run_rebalancing());
         }
-        runtime.spawn_critical(Pool::Io, node.clone().run_throttle());
+        runtime.spawn_critical(Pool::Io, node.clone().run_cpu_sampling());
         runtime.spawn_critical(Pool::Io, node.clone().run_warming());
         runtime.spawn_critical(Pool::Background, node.clone().run_cache_purges());
         Ok(node)

@@ -72,8 +72,8 @@ impl Node {
                 let is_filling =
                     peer_loads.iter().any(|(_, load)| load * 100 < mean_load * percent);
                 let core_count = self.0.runtime.get_core_count() as u64;
-                let is_busy =
-                    local_load > BUSY_LOAD_PER_CORE * core_count || self.0.throttle.is_overloaded();
+                let is_busy = local_load > BUSY_LOAD_PER_CORE * core_count
+                    || self.0.admission.is_overloaded();
                 if !(is_busy || is_filling || was_filling) {
                     continue;
                 }
@@ -100,7 +100,7 @@ impl Node {
             return 0;
         };
         let mut local_load = self.publish_load();
-        if self.0.throttle.is_overloaded() {
+        if self.0.admission.is_overloaded() {
             // The load counts only admitted commits, and this node may be slower than the others.
             let max_peer_load = peer_loads.iter().map(|(_, load)| *load).max().unwrap_or(0);
             local_load = local_load.max(max_peer_load * 3 / 2);

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::{
     Node, NodeReply, NodeRequest,
-    execution::has_commit_timeout,
+    execution::{has_commit_timeout, read_query_timeout},
     message::{Directive, Fence, Message, Step},
     table::Route,
 };
@@ -38,15 +38,21 @@ impl Node {
             if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
                 return error.into();
             }
-            match self.execute_request(&open, &request).await {
+            match self.execute_request(&open, &request, arrival_time).await {
                 Some(Step::Reply(reply)) => return reply,
                 step => first_step = step,
             }
         }
         let incarnation = incarnation.or_else(|| self.0.incarnations.find_value(&request.tenant));
         let fence = create_fence(&request, incarnation);
+        let query_timeout = read_query_timeout(&request);
         // Boxing the rest keeps the future of the owner's path small.
-        self.route_request(request, arrival_time, fence, first_step).boxed().await
+        let routing = self.route_request(request, arrival_time, fence, first_step).boxed();
+        let Some(query_timeout) = query_timeout else { return routing.await };
+        let remaining_time =
+            query_timeout.saturating_sub(self.0.runtime.now().saturating_sub(arrival_time));
+        let result = Box::pin(timeout(remaining_time, routing)).await;
+        result.unwrap_or_else(|_elapsed| ApiError::query_timeout(query_timeout).into())
     }
 
     async fn route_request(
@@ -131,11 +137,10 @@ impl Node {
                 let reason = "its owner is on the other side of a network partition";
                 break create_unavailable_error(&request.tenant, reason).into();
             }
-            let directive = Directive { fence, ..directive };
+            let request_age = self.0.runtime.now().saturating_sub(arrival_time);
+            let directive = Directive { fence, request_age, ..directive };
             let result = if target.id == self.get_local().id {
                 Box::pin(self.serve_request(&request, directive)).await
-            } else if let Err(error) = self.admit_forward(&request) {
-                break error.into();
             } else {
                 self.forward_request(target, &request, directive).await
             };

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use crate::{
     Node, NodeReply, NodeRequest,
     acquisition::{Acquisition, Intent},
-    execution::MAX_INLINE_BODY_BYTES,
+    admission::MAX_INLINE_BODY_BYTES,
     fencing::answer_absent_tenant,
     message::{Directive, Message, Step},
 };
@@ -67,6 +67,7 @@ impl Node {
 
     /// Makes one attempt: executes the request if the tenant is open here or can be opened here.
     pub(crate) async fn serve_request(&self, request: &NodeRequest, directive: Directive) -> Step {
+        let arrival_time = self.0.runtime.now().saturating_sub(directive.request_age);
         for transition_index in 0..MAX_TRANSITION_COUNT {
             let open = match self.0.table.find_open(&request.tenant) {
                 Some(open) => open,
@@ -89,7 +90,7 @@ impl Node {
                 self.remove_deposed_tenant(&open);
                 return Step::Fenced(value);
             }
-            if let Some(step) = self.execute_request(&open, request).await {
+            if let Some(step) = self.execute_request(&open, request, arrival_time).await {
                 return step;
             }
         }
@@ -176,7 +177,8 @@ impl Node {
             Health::Failed => Some(Step::Redirect(owner.clone())),
             Health::Healthy if owner.id == self.get_local().id => None,
             Health::Healthy => {
-                let directive = Directive { fence: directive.fence, ..Directive::default() };
+                let directive =
+                    Directive { unusable_owner: None, is_successor: false, ..directive };
                 Some(self.forward_request(owner, request, directive).await)
             }
             Health::Unreachable => Some(Step::Retry {
@@ -213,7 +215,7 @@ impl Node {
             Ok(Acquisition::Opened(open)) => {
                 let request =
                     NodeRequest { operation: TenantOperation::Describe, ..request.clone() };
-                Some(match self.execute_request(&open, &request).await {
+                Some(match self.execute_request(&open, &request, self.0.runtime.now()).await {
                     Some(Step::Reply(reply)) if reply.status == 200 => {
                         Step::Reply(NodeReply { status: 201, ..reply })
                     }

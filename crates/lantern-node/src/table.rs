@@ -14,10 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    acquisition::Acquisition, activity::Activity, cold_gate::TenantColdQueries,
-    query_gate::TenantQueries,
-};
+use crate::{acquisition::Acquisition, activity::Activity, admission::QueryPermits};
 
 /// The entries of one generation of a [`BoundedMap`]: about 4 MB.
 const GENERATION_SIZE: usize = 32_768;
@@ -28,8 +25,7 @@ pub(crate) struct OpenTenant {
     pub tenant: Tenant,
     /// Set by every request and cleared by the sampler, which keeps clock reads off the hot path.
     pub is_used: AtomicBool,
-    pub query_queue: TenantQueries,
-    pub cold_queries: TenantColdQueries,
+    pub query_permits: QueryPermits,
     /// Sends the unanswered queries of a tenant that is being released on to its next owner.
     pub query_cancellation: CancellationToken,
     pub activity: Mutex<Activity>,

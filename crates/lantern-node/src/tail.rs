@@ -15,9 +15,11 @@ const DUE_FILL: f64 = 0.9;
 /// A group of equally old tenants is checkpointed over this fraction of the bound.
 const SPREAD_FILL: f64 = 0.7;
 
-/// Commits are throttled between these multiples of `max_tail_bytes`.
-const THROTTLE_START_FILL: f64 = 2.0;
-const THROTTLE_END_FILL: f64 = 4.0;
+/// A corrupt tenant may pin the shared stream up to this multiple of the bound.
+const MAX_CORRUPT_FILL: f64 = 2.0;
+
+/// Commits are refused before the tail reaches this multiple of `max_tail_bytes`.
+const MAX_TAIL_FILL: u64 = 4;
 
 /// Dedicated streams share the node's bound, but each gets at least this fraction of it.
 const MIN_DEDICATED_SHARE: f64 = 1.0 / 32.0;
@@ -46,17 +48,17 @@ impl Node {
         dedicated.chain(self.0.shared_stream.get_current()).collect()
     }
 
-    /// Requests the checkpoints that the tail bound and the memory limit need, and throttles
-    /// commits if those lag.
+    /// Requests the checkpoints that the tail bound and the memory limit need, and tells
+    /// admission how much space is left.
     pub(crate) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
         self.bound_dedicated_tails(tenants);
         let stream = self.0.shared_stream.get_current().filter(|stream| !stream.is_stopped());
-        let tail_pressure = stream.map_or(0.0, |stream| self.bound_shared_tail(&stream));
+        let free_tail_bytes = stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream));
         let memtable_bytes = self.0.tenant_context.get_metrics().memtable_bytes;
         self.bound_memtables(tenants, memtable_bytes);
         self.bound_run_headers(tenants);
-        let memtable_pressure = self.0.memory.get_memtable_pressure(memtable_bytes);
-        self.0.throttle.set_backlog_pressure(tail_pressure.max(memtable_pressure));
+        let free_memtable_bytes = self.0.memory.get_memtable_limit().saturating_sub(memtable_bytes);
+        self.0.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
     }
 
     /// Returns `tail` as a fraction of the bound that it is closest to, for a stream that has
@@ -68,14 +70,14 @@ impl Node {
         (size_fill / share).max(tail.age.div_duration_f64(MAX_TAIL_AGE))
     }
 
-    /// Returns the pressure on commits.
-    fn bound_shared_tail(&self, stream: &Stream) -> f64 {
+    /// Returns the bytes by which the tail may still grow.
+    fn bound_shared_tail(&self, stream: &Stream) -> u64 {
         let tail = stream.get_tail();
         let fills: Vec<f64> = tail.tenants.iter().map(|tail| self.get_fill(tail, 1.0)).collect();
         for (pin, fill) in tail.tenants.iter().zip(&fills).take(count_due_tenants(&fills)) {
             let Some(open) = self.0.table.find_open(&pin.tenant) else { continue };
             open.tenant.request_checkpoint();
-            if *fill > THROTTLE_START_FILL
+            if *fill > MAX_CORRUPT_FILL
                 && let Some(failure) = open.tenant.get_statistics().failure
             {
                 // It will never checkpoint. Its neighbours reopen on a new stream without it.
@@ -84,8 +86,7 @@ impl Node {
                 stream.abandon();
             }
         }
-        let byte_fill = tail.bytes as f64 / self.0.options.max_tail_bytes as f64;
-        (byte_fill - THROTTLE_START_FILL) / (THROTTLE_END_FILL - THROTTLE_START_FILL)
+        self.0.options.max_tail_bytes.saturating_mul(MAX_TAIL_FILL).saturating_sub(tail.bytes)
     }
 
     fn bound_dedicated_tails(&self, tenants: &[Arc<OpenTenant>]) {

@@ -10,6 +10,7 @@ use lantern_index::attribute::{
     get_order_prefix, is_hashed_value, is_timestamp_value,
 };
 use lantern_run::attribute::PathIndex;
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 use serde_json::Value;
 
@@ -171,7 +172,7 @@ async fn resolve_strings(
     for batch in sampled_groups.chunks(execution.get_row_batch_size()) {
         let locations = select_sample_rows(execution, batch).await?;
         for (group, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
-            tokio::task::consume_budget().await;
+            yield_if_due().await;
             let fields = parse_attributes(&row)?;
             let is_group_value = |value: &&Value| {
                 encode_indexed_value(value).is_some_and(|encoded| encoded == group.value)

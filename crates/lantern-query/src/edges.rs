@@ -6,6 +6,7 @@ use std::ops::Bound;
 use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, EdgesQuery, NodeSet, QueryResult, ResultEdge};
 use lantern_run::{Direction, Edge, EdgeScan};
+use lantern_scheduler::yield_if_due;
 
 use crate::cursor::CursorScope;
 use crate::edge_pages::{EdgePages, get_neighbor};
@@ -122,7 +123,7 @@ impl EdgeReader<'_> {
         pages: &mut EdgePages<'_>,
         limit: usize,
     ) -> Result<Vec<Edge>, ApiError> {
-        tokio::task::consume_budget().await;
+        yield_if_due().await;
         let limit = if self.neighbors.is_some() { limit.min(FIRST_READ_EDGES) } else { limit };
         let snapshot = self.execution.snapshot;
         let limit = limit.min(MAX_READ_BYTES.div_ceil(snapshot.get_max_edge_field_bytes().max(1)));

@@ -10,6 +10,7 @@ use lantern_api::{ApiError, Comparison, Filter, ID_FIELD, VERSION_FIELD};
 use lantern_index::attribute::{Condition, KeyRange};
 use lantern_run::attribute::{find_rows, find_rows_with_vector};
 use lantern_run::{PartData, RunError};
+use lantern_scheduler::yield_if_due;
 use serde_json::Value;
 
 use crate::execution::Execution;
@@ -42,7 +43,7 @@ where
     'a: 'c,
 {
     async move {
-        tokio::task::consume_budget().await;
+        yield_if_due().await;
         let create_empty = || RowSet::create_empty(execution.parts, &execution.budget);
         match filter {
             Filter::And(members) => {
@@ -76,7 +77,7 @@ where
                 let ids: Vec<_> = ids.iter().filter_map(Value::as_str).collect();
                 let mut rows = create_empty()?;
                 for batch in ids.chunks(ID_BATCH_SIZE) {
-                    tokio::task::consume_budget().await;
+                    yield_if_due().await;
                     let locations = execution.locate_rows(batch).await?;
                     locations.into_iter().flatten().for_each(|location| rows.set(location, true));
                 }

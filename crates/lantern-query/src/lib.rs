@@ -31,7 +31,7 @@ mod text_search;
 mod traversal;
 mod vector_search;
 
-use lantern_api::{ApiError, ErrorCode, Filter, QueryRequest, QueryResponse, TenantName};
+use lantern_api::{ApiError, Filter, QueryRequest, QueryResponse, TenantName};
 use lantern_snapshot::Snapshot;
 
 pub use cursor::get_cursor_position;
@@ -51,7 +51,7 @@ pub struct QueryContext<'a> {
     pub memory_limit: usize,
 }
 
-/// Runs the queries of a validated `request` on `snapshot`, within the request's timeout.
+/// Runs the queries of a validated `request` on `snapshot`. The caller applies its timeout.
 ///
 /// If the request has a cursor, `snapshot` must be the one at [`get_cursor_position`].
 pub async fn execute_request(
@@ -59,16 +59,8 @@ pub async fn execute_request(
     request: &QueryRequest,
     context: &QueryContext<'_>,
 ) -> Result<QueryResponse, ApiError> {
-    let timeout = request.get_timeout();
-    let run_queries = async {
-        let execution = Execution::for_request(snapshot, request, context.memory_limit).await?;
-        execution.run_queries(request, context.tenant).await
-    };
-    // Long loops yield, which is when the timeout can cancel them.
-    let results = tokio::time::timeout(timeout, run_queries).await.map_err(|_| {
-        let message = format!("the request did not finish in timeout_ms {}", timeout.as_millis());
-        ApiError::new(ErrorCode::Timeout, message)
-    })??;
+    let execution = Execution::for_request(snapshot, request, context.memory_limit).await?;
+    let results = execution.run_queries(request, context.tenant).await?;
     Ok(QueryResponse { position: snapshot.get_position(), results })
 }
 

@@ -7,6 +7,7 @@ use lantern_api::limits::MAX_RESULT_COUNT;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, LimitPer};
 use lantern_index::attribute::{collect_path_values, encode_exact_value};
 use lantern_run::Row;
+use lantern_scheduler::yield_if_due;
 use serde_json::Value;
 
 use crate::execution::Execution;
@@ -49,7 +50,7 @@ pub(crate) async fn rank_with_limit_per(
         for batch in candidates.chunks((2 * limit).clamp(32, execution.get_row_batch_size())) {
             let locations: Vec<_> = batch.iter().map(|(_, location)| *location).collect();
             for (candidate, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
-                tokio::task::consume_budget().await;
+                yield_if_due().await;
                 eligible.set(candidate.1, false);
                 let scalars = collect_scalars(&row, &limit_per.field)?;
                 if !scalars.is_empty() {

@@ -3,6 +3,7 @@
 use lantern_api::limits::MAX_PAGE_BYTES;
 use lantern_api::{ApiError, ResultRow, estimate_parsed_bytes};
 use lantern_run::Row;
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 
 use crate::budget::MemoryBudget;
@@ -83,7 +84,7 @@ impl<'a> Page<'a> {
         let mut result_rows = Vec::with_capacity(locations.len());
         for batch in locations.chunks(execution.get_row_batch_size()) {
             for row in execution.read_rows(batch, &projection.vector_fields).await? {
-                tokio::task::consume_budget().await;
+                yield_if_due().await;
                 let (mut result_row, mut size) = projection.project_row(&row)?;
                 annotate(result_rows.len(), &row, &mut result_row, &mut size);
                 if !self.admit_item(size)? {

@@ -13,6 +13,7 @@ use lantern_index::attribute::{
 };
 use lantern_run::attribute::PathIndex;
 use lantern_run::{PartData, Row};
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 
 use crate::cursor::{CursorScope, reject_cursor};
@@ -269,7 +270,7 @@ impl PartScan<'_> {
         };
         for batch in locations.chunks(execution.get_row_batch_size()) {
             for (row, &location) in execution.read_rows(batch, &[]).await?.iter().zip(batch) {
-                tokio::task::consume_budget().await;
+                yield_if_due().await;
                 let value = self.scan.get_sort_value(row)?;
                 let ordering = self.last_value.map(|last| self.scan.compare_values(&value, last));
                 if location.ordinal >= ordering.map_or(0, |order| self.get_first_ordinal(order)) {

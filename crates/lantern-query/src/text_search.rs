@@ -16,8 +16,8 @@ use lantern_run::{
     DecodeError, FieldId, MemoryPart, PartData, QUERY_READ_OPTIONS, Run, RunError, TenantSchema,
     TextField,
 };
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, Snapshot};
-use tokio::task::consume_budget;
 
 use crate::execution::Execution;
 use crate::search::{Hit, keep_best_hits};
@@ -95,14 +95,6 @@ pub(crate) async fn prefetch_postings(
     let search = TextSearch::new(snapshot.get_schema(), query)?;
     try_join_all(snapshot.load_parts().await?.iter().map(|part| search.read_blocks(part))).await?;
     Ok(())
-}
-
-/// Charges the task for a step whose cost grows with `clause_count`, so that a long query yields,
-/// and can time out, as often as a short one.
-async fn consume_clause_budget(clause_count: usize) {
-    for _ in 0..clause_count.div_ceil(4).min(128) {
-        consume_budget().await;
-    }
 }
 
 struct TextSearch<'a> {
@@ -192,7 +184,7 @@ impl<'a> TextSearch<'a> {
                 Some(postings) => postings.list.count_live(absent_rows)?,
             });
             found.push(postings);
-            consume_budget().await;
+            yield_if_due().await;
         }
         Ok(found)
     }
@@ -232,7 +224,7 @@ impl<'a> TextSearch<'a> {
                 let mut search =
                     RunSearch::new(scorer, postings, allowed, limit, min_score).map_err(report)?;
                 while search.search_window().map_err(report)? {
-                    consume_clause_budget(postings.len()).await;
+                    yield_if_due().await;
                 }
                 Ok(search.finish())
             }

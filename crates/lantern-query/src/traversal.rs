@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use lantern_api::{ApiError, NodeSet, QueryResult, Reachable, TraversalStep, TraverseQuery};
 use lantern_run::{CompactString, Direction};
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 
 use crate::budget::Reservation;
@@ -171,7 +172,7 @@ impl<'a> Traversal<'a> {
                 let arrivals = self.follow_edges(step_index, needed_count).await?;
                 for (index, (id, arrival)) in arrivals.into_iter().enumerate() {
                     if index % 64 == 63 {
-                        tokio::task::consume_budget().await;
+                        yield_if_due().await;
                     }
                     let (visit_index, depth) = (self.visits.len() as u32, arrival.parent.depth + 1);
                     let state = &mut self.steps[step_index];
@@ -242,7 +243,7 @@ impl<'a> Traversal<'a> {
             if lists.is_empty() {
                 return Ok(hop.arrivals);
             }
-            tokio::task::yield_now().await;
+            yield_if_due().await;
             let limit = page_size.min(MAX_ROUND_EDGES / lists.len());
             self.read_round(step_index, &mut lists, limit, &mut hop).await?;
             for (_, pages) in &mut lists {

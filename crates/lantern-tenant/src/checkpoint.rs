@@ -11,7 +11,8 @@ use futures::future::{join_all, try_join_all};
 use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_run::Destination;
-use lantern_runtime::{AbortOnDrop, Pool};
+use lantern_runtime::AbortOnDrop;
+use lantern_scheduler::Class;
 use lantern_snapshot::{PartId, PartKind, PartStatistics};
 
 use crate::{
@@ -213,7 +214,7 @@ impl Engine {
         let resolve = async move {
             Ok(view.snapshot.resolve_edge_deletions(part_id, Priority::Checkpoint).await?)
         };
-        self.spawn_task(Pool::Background, resolve).abort_on_drop()
+        self.spawn_task(Class::Checkpoint, resolve).abort_on_drop()
     }
 
     /// Returns the encoding of the checkpoint's snapshot, which may upload its dead marks.
@@ -224,7 +225,7 @@ impl Engine {
         let (view, marks_key) = (checkpoint.view.clone(), self.create_object_key());
         let encode =
             async move { Ok(view.snapshot.encode_state(&marks_key, Priority::Checkpoint).await?) };
-        let encoded = self.spawn_task(Pool::Background, encode).abort_on_drop().await?;
+        let encoded = self.spawn_task(Class::Checkpoint, encode).abort_on_drop().await?;
         let objects = self.objects.hold_objects(encoded.object_keys);
         checkpoint.new_objects.push(objects.clone());
         checkpoint.encoded = Some((encoded.bytes.clone(), objects));

@@ -3,18 +3,12 @@
 //! A merge of runs reads the checkpoint's snapshot, not the applied one. Its result is then valid
 //! at the checkpoint position, so it can be published at once, and at every later position.
 
-use std::{
-    future::poll_fn,
-    pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    task::Poll,
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use lantern_api::{ApiError, ErrorCode, Position};
 use lantern_bucket::Priority;
 use lantern_run::{BuildOptions, Destination};
-use lantern_runtime::Pool;
+use lantern_scheduler::Class;
 use lantern_snapshot::{MergeOutput, PartId, PartKind, PartStatistics, Reservation};
 
 use crate::{
@@ -24,41 +18,12 @@ use crate::{
     policy::RunSize,
 };
 
-/// A build computes for about 3 ms in each poll, so this pause leaves it an eighth of a thread.
-const MERGE_PAUSE: Duration = Duration::from_millis(20);
-
 pub(crate) fn reserve_parts(view: &View, part_ids: &[PartId]) -> Result<Reservation> {
     let report_error = || ApiError::new(ErrorCode::Internal, "a part is reserved by two merges");
     Ok(view.snapshot.reserve_parts(part_ids).ok_or_else(report_error)?)
 }
 
-/// Runs `future`, with a pause before each poll while `must_pause` holds. It is slowed and not
-/// stopped, because it may hold a lock or a download that someone else waits for.
-async fn pause_between_polls<F: Future>(future: F, must_pause: impl Fn() -> bool) -> F::Output {
-    let mut future = pin!(future);
-    loop {
-        if must_pause() {
-            tokio::time::sleep(MERGE_PAUSE).await;
-        }
-        let mut is_polled = false;
-        let poll_once = poll_fn(|context| match std::mem::replace(&mut is_polled, true) {
-            false => future.as_mut().poll(context).map(Some),
-            true => Poll::Ready(None),
-        });
-        if let Some(output) = poll_once.await {
-            return output;
-        }
-    }
-}
-
 impl Engine {
-    /// When CPU time is short, checkpoints get it: they bound memory, while merges that start
-    /// later take more runs at once and so do less work in total.
-    fn must_merges_pause(&self) -> bool {
-        self.is_checkpoint_lagging()
-            && self.state.lock().run_count < self.context.options.max_run_count / 2
-    }
-
     /// Returns the Unix time in milliseconds before which UUIDv7 request ids may be dropped.
     fn get_request_cutoff_ms(&self) -> u64 {
         let now = self.get_runtime().get_unix_time();
@@ -75,15 +40,13 @@ impl Engine {
         let is_stored = matches!(destination, Destination::Bucket { .. });
         // The horizon must rise in the manifest write that drops the ids, so a freeze drops none.
         let drop_requests_before_ms = if is_stored { self.get_request_cutoff_ms() } else { 0 };
-        let can_wait =
-            matches!(destination, Destination::Bucket { priority: Priority::Background, .. });
-        let options = BuildOptions { destination, drop_requests_before_ms };
-        let (engine, view) = (self.clone(), view.clone());
-        let build = async move {
-            let build = view.snapshot.merge_parts(&part_ids, &options);
-            Ok(pause_between_polls(build, || can_wait && engine.must_merges_pause()).await?)
+        let class = match destination {
+            Destination::Bucket { priority: Priority::Background, .. } => Class::Merge,
+            _ => Class::Checkpoint,
         };
-        let result = self.spawn_task(Pool::Background, build).abort_on_drop().await;
+        let (options, view) = (BuildOptions { destination, drop_requests_before_ms }, view.clone());
+        let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
+        let result = self.spawn_task(class, build).abort_on_drop().await;
         match &result {
             Ok(merge) if is_stored => {
                 let byte_count =
@@ -214,7 +177,7 @@ impl Engine {
             };
             checkpoint.merge_count += 1;
             let engine = self.clone();
-            self.spawn_task(Pool::Query, async move {
+            self.spawn_task(Class::Log, async move {
                 let permit = engine.context.merge_permits.acquire().await;
                 // The newest view saves copying the rows that died while the merge waited.
                 let view = engine.checkpoint.lock().await.view.clone();

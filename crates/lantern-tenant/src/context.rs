@@ -9,6 +9,7 @@ use lantern_api::{ApiError, Position};
 use lantern_cache::Cache;
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
+use lantern_scheduler::CpuScheduler;
 use lantern_snapshot::Snapshot;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -86,6 +87,7 @@ impl Drop for MemoryCharge {
 #[derive(Clone)]
 pub struct TenantContext {
     pub(crate) store: RunStore,
+    pub(crate) cpu: CpuScheduler,
     pub(crate) options: Arc<TenantOptions>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) deletion_queue: DeletionQueue,
@@ -114,6 +116,7 @@ impl TenantContext {
         let store = RunStore { cache, runtime };
         let merge_permits = Arc::new(Semaphore::new(options.max_node_merge_count));
         Self {
+            cpu: CpuScheduler::new(store.runtime.clone()),
             store,
             options: Arc::new(options),
             counters,
@@ -121,6 +124,10 @@ impl TenantContext {
             merge_permits,
             flush_requests,
         }
+    }
+
+    pub fn get_cpu_scheduler(&self) -> &CpuScheduler {
+        &self.cpu
     }
 
     /// Makes one attempt to delete the queued objects now, before the process exits.

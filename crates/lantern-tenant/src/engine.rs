@@ -1,21 +1,21 @@
 //! The state that all operations of a tenant share, and its background tasks.
 //!
 //! Locks are taken in the order of their fields in [`Engine`]. Only `state` is synchronous, and it
-//! is never held across an await.
+//! is never held across an await. A task that can be queued takes `append_gate` and `view_lock`
+//! within a `CriticalSection`.
 
 use std::{
     collections::BTreeMap,
-    panic::AssertUnwindSafe,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
 use lantern_api::{ApiError, ErrorCode, Position};
 use lantern_index::codec::DecodeError;
 use lantern_log::TenantLog;
 use lantern_run::{RequestKey, TenantSchema};
-use lantern_runtime::{Pool, Runtime, Task};
+use lantern_runtime::Runtime;
+use lantern_scheduler::{Class, TenantKey};
 use lantern_snapshot::Snapshot;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -137,6 +137,7 @@ impl State {
 pub(crate) struct Engine {
     pub context: TenantContext,
     pub log: TenantLog,
+    pub tenant_key: TenantKey,
     pub objects: ObjectRegistry,
     pub cancellation: CancellationToken,
     /// Shared by each background merge; exclusive for whoever needs that none is running.
@@ -163,6 +164,7 @@ impl Engine {
         }
         Ok(Self {
             context,
+            tenant_key: TenantKey::from_name(log.get_tenant().as_str()),
             log,
             objects,
             cancellation: CancellationToken::new(),
@@ -188,29 +190,7 @@ impl Engine {
         self.cancellation.cancel();
     }
 
-    /// Runs `future` on `pool` until the tenant stops. A panic becomes an `internal` error.
-    pub fn spawn_task<T: Send + 'static>(
-        &self,
-        pool: Pool,
-        future: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Task<Result<T>> {
-        let cancellation = self.cancellation.clone();
-        let future = AssertUnwindSafe(Box::pin(future)).catch_unwind();
-        self.get_runtime().spawn_on(pool, async move {
-            tokio::select! {
-                biased;
-                () = cancellation.cancelled() => Err(TenantError::NotOwner),
-                result = future => result.unwrap_or_else(|_| {
-                    Err(ApiError::new(ErrorCode::Internal, "a task of the tenant panicked").into())
-                }),
-            }
-        })
-    }
-
     /// Starts `run` unless a task of `job` is running.
-    ///
-    /// Jobs take locks that readers wait for, so they move only their builds to the background
-    /// pool, where a task can wait long for a thread.
     pub fn start_job<F>(
         self: &Arc<Self>,
         state: &mut State,
@@ -222,9 +202,7 @@ impl Engine {
         if std::mem::replace(&mut state.is_job_running[job as usize], true) {
             return;
         }
-        // A freeze is the remedy for slow queries, so it must not queue behind them.
-        let pool = if matches!(job, Job::Freeze) { Pool::Io } else { Pool::Query };
-        let task = self.spawn_task(pool, run(self.clone()));
+        let task = self.spawn_task(Class::Log, run(self.clone()));
         let engine = self.clone();
         self.get_runtime().spawn(async move {
             if let Err(error) = task.await {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Position,
     Precondition, check_limit,
@@ -10,6 +11,7 @@ use lantern_api::{
 };
 use lantern_query::find_matching_rows;
 use lantern_run::{DecodeError, Row, RunError, TenantSchema, VectorField};
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Change, Effect, Snapshot};
 use serde::Serialize;
 use serde_json::{Value, value::RawValue};
@@ -74,6 +76,7 @@ pub(crate) async fn evaluate_request(
     for (index, operation) in request.operations.iter().enumerate() {
         (evaluation.apply_operation(operation).await)
             .map_err(|error| classify_error(error, "operations", index))?;
+        yield_if_due().await;
     }
     Ok(evaluation.affected)
 }
@@ -174,9 +177,9 @@ impl Evaluation<'_, '_> {
                 self.put_row(&patch.id, old_row.as_deref(), &patch.set, &patch.unset)?;
             }
             Operation::Delete(delete) => self.delete_row(&delete.id, delete.edges),
-            Operation::PatchWhere(patch) => Box::pin(self.patch_matching_rows(patch)).await?,
+            Operation::PatchWhere(patch) => self.patch_matching_rows(patch).boxed().await?,
             Operation::DeleteWhere(delete) => {
-                let (_, ids) = Box::pin(self.select_rows(&delete.filter, delete.max_rows)).await?;
+                let (_, ids) = self.select_rows(&delete.filter, delete.max_rows).boxed().await?;
                 ids.iter().for_each(|id| self.delete_row(id, delete.edges));
             }
             Operation::UpsertEdge(edge) => {
@@ -273,6 +276,7 @@ impl Evaluation<'_, '_> {
             for row in snapshot.get_rows(chunk, &vector_fields).await?.iter().flatten() {
                 self.put_row(&row.id, Some(row), &patch.set, &patch.unset)?;
                 self.check_effect_size()?;
+                yield_if_due().await;
             }
         }
         Ok(())

@@ -39,6 +39,7 @@ mod record;
 mod recovery;
 mod schema_change;
 mod sequencer;
+mod tasks;
 mod tenant;
 
 pub use checkpoint_state::{encode_initial_state, has_pins, verify_checkpoint};
@@ -49,4 +50,5 @@ pub use options::TenantOptions;
 pub use policy::CompactionPolicy;
 pub use record::verify_record;
 pub use recovery::Recovery;
+pub use sequencer::SequencedCommit;
 pub use tenant::{Tenant, TenantStatistics};

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_runtime::Pool;
+use lantern_scheduler::Class;
 
 use crate::{
     CompactionPolicy, TenantContext,
@@ -89,7 +89,7 @@ impl Engine {
         let factor = 1.0 + self.get_runtime().random_fraction() / 4.0;
         let interval = self.context.options.settle_delay.mul_f64(factor);
         let engine = self.clone();
-        self.spawn_task::<()>(Pool::Query, async move {
+        self.spawn_task::<()>(Class::Log, async move {
             let mut previous_count = engine.state.lock().record_count;
             let mut settled_count = None;
             loop {

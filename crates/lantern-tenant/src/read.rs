@@ -9,6 +9,7 @@ use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position, QueryRequest, QueryResponse};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
 use lantern_runtime::yield_to_woken_task;
+use lantern_scheduler::{CriticalSection, yield_if_due};
 use tokio::sync::MutexGuard;
 
 use crate::{
@@ -43,6 +44,7 @@ impl Engine {
             return Ok(view);
         }
         drop(view);
+        let section = CriticalSection::enter();
         let (guard, view) = Box::pin(self.lock_confirmed_view()).await?;
         drop(guard);
         // Unlocking passes the lock to the next waiter, which cannot run before this task yields.
@@ -50,6 +52,8 @@ impl Engine {
         if self.view_lock.try_lock().is_err() {
             yield_to_woken_task().await;
         }
+        drop(section);
+        yield_if_due().await;
         Ok(view)
     }
 

@@ -11,7 +11,8 @@ use lantern_api::{ApiError, Epoch, Position, QueryRequest, TenantName};
 use lantern_log::TenantLog;
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
 use lantern_run::PartData;
-use lantern_runtime::{AbortOnDrop, Pool};
+use lantern_runtime::{AbortOnDrop, Task};
+use lantern_scheduler::{Class, CpuScheduler, TaskSize, WorkContext, yield_if_due};
 use lantern_snapshot::Snapshot;
 
 use crate::{
@@ -60,14 +61,15 @@ impl Recovery {
             checkpoint_state,
             &records,
         )?;
-        let (runtime, view) = (&context.store.runtime, restored.state.view.clone());
+        let (cpu, view) = (context.cpu.clone(), restored.state.view.clone());
         let has_records = !records.is_empty();
         let replay = async move {
             let view = view.apply_records(&records).await?;
-            start_row_analysis(&view.snapshot).await?;
+            start_row_analysis(&cpu, &view.snapshot).await?;
             Ok(view)
         };
-        let replay = has_records.then(|| runtime.spawn_on(Pool::Query, replay).abort_on_drop());
+        let replay = has_records
+            .then(|| spawn_recovery_task(&context.cpu, Class::Log, replay).abort_on_drop());
         Ok(Self { restored, replay })
     }
 
@@ -75,7 +77,7 @@ impl Recovery {
     pub fn prefetch_headers(&self) {
         let snapshot = self.restored.state.view.snapshot.clone();
         let prefetch = async move { snapshot.prefetch_headers().await };
-        self.restored.context.store.runtime.spawn_on(Pool::Query, prefetch);
+        spawn_recovery_task(&self.restored.context.cpu, Class::Query, prefetch);
     }
 
     /// Runs `request` on the checkpoint until the returned task is dropped, and discards the
@@ -90,7 +92,7 @@ impl Recovery {
                 let _ = execute_request(&snapshot, &request, &context).await;
             }
         };
-        self.restored.context.store.runtime.spawn_on(Pool::Query, prefetch).abort_on_drop()
+        spawn_recovery_task(&self.restored.context.cpu, Class::Query, prefetch).abort_on_drop()
     }
 
     /// Returns the engine on the open `log`, whose readers wait for the replay.
@@ -99,7 +101,7 @@ impl Recovery {
         if let Some(replay) = self.replay {
             let guard = engine.view_lock.clone().try_lock_owned().expect("the engine is new");
             let task_engine = engine.clone();
-            engine.spawn_task(Pool::Query, async move {
+            engine.spawn_task(Class::Log, async move {
                 let _guard = guard;
                 // After an error, the next reader applies the records and reports its own.
                 task_engine.replace_view(replay.await?);
@@ -110,19 +112,31 @@ impl Recovery {
     }
 }
 
+/// Runs `future` for the tenant of the current [`WorkContext`], which has no engine yet.
+fn spawn_recovery_task<F>(cpu: &CpuScheduler, class: Class, future: F) -> Task<F::Output>
+where
+    F: Future<Output: Send + 'static> + Send + 'static,
+{
+    cpu.spawn(
+        WorkContext::new(class, WorkContext::get_current().tenant),
+        TaskSize::Unbounded,
+        future,
+    )
+}
+
 /// Tokenizes the replayed rows in one task for each part. The first search would do that on a
 /// single thread, and the checkpoint after the recovery needs the terms in any case.
-async fn start_row_analysis(snapshot: &Snapshot) -> Result<()> {
+async fn start_row_analysis(cpu: &CpuScheduler, snapshot: &Snapshot) -> Result<()> {
     for part in snapshot.load_parts().await? {
         let PartData::Memory(rows) = part.get_data().clone() else { continue };
         let (schema, dead_rows) = (snapshot.get_schema().clone(), part.get_dead_rows().clone());
-        snapshot.get_store().runtime.spawn_on(Pool::Background, async move {
+        spawn_recovery_task(cpu, Class::Checkpoint, async move {
             for ordinal in dead_rows.zeroes() {
                 for field in schema.text.values() {
                     // The row keeps the result, and its next reader reports an error.
                     let _ = rows.get_rows()[ordinal].get_analyzed_text(&schema, field.id);
                 }
-                tokio::task::consume_budget().await;
+                yield_if_due().await;
             }
         });
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position, Schema, TenantGeneration};
 use lantern_query::count_matching_rows;
 use lantern_run::TenantSchema;
+use lantern_scheduler::CriticalSection;
 
 use crate::{
     engine::Engine,
@@ -91,6 +92,7 @@ impl Engine {
         drop_generation: u64,
     ) -> Result<Position> {
         let (position, is_repeated) = {
+            let _section = CriticalSection::enter();
             let _shared_guard = self.append_gate.read().await;
             let mut state = self.state.lock();
             if state.schema.get_fields_dropped_after(drop_generation).contains(&name) {

@@ -8,12 +8,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, ErrorCode, Outcome, Position, Precondition,
     RequestStatus,
 };
 use lantern_run::{RequestKey, RequestRecord, TenantSchema};
-use lantern_runtime::Pool;
+use lantern_scheduler::{Class, CriticalSection, TaskSize};
 use lantern_snapshot::Snapshot;
 
 use crate::{
@@ -92,26 +93,41 @@ impl State {
     }
 }
 
-impl Engine {
-    pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<CommitResponse> {
-        let operation_count = request.operations.len() + request.preconditions.len();
-        let result = if operation_count > MAX_INLINE_OPERATION_COUNT || has_filter(&request) {
-            let engine = self.clone();
-            let sequence = async move { engine.sequence_commit(request).await };
-            self.spawn_task(Pool::Query, sequence).abort_on_drop().await
-        } else {
-            self.sequence_commit(request).await
-        };
-        let (position, reply) = self.verify_corruption(result).await?;
-        self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?;
-        Ok(reply?)
-    }
+/// Returns whether the evaluation of `request` is short whatever the tenant stores.
+fn is_small_blind_write(request: &CommitRequest) -> bool {
+    request.operations.len() + request.preconditions.len() <= MAX_INLINE_OPERATION_COUNT
+        && !has_filter(request)
+        && collect_read_ids(request).is_empty()
+}
 
-    /// Returns the reply to `request`, and the position that must be confirmed before it is sent.
-    async fn sequence_commit(
+/// A commit that has a record, and its reply, which must not be sent before that is confirmed.
+pub struct SequencedCommit {
+    position: Position,
+    reply: Result<CommitResponse, ApiError>,
+}
+
+impl Engine {
+    pub async fn sequence_commit(
         self: &Arc<Self>,
         request: CommitRequest,
-    ) -> Result<(Position, Result<CommitResponse, ApiError>)> {
+    ) -> Result<SequencedCommit> {
+        let result = if is_small_blind_write(&request) {
+            self.decide_commit(request).await
+        } else {
+            self.admit_task(Class::Commit, TaskSize::Unbounded)?;
+            let engine = self.clone();
+            let decide = async move { engine.decide_commit(request).await };
+            self.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide).await
+        };
+        self.verify_corruption(result).await
+    }
+
+    pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
+        self.log.wait_confirmed(commit.position).await.map_err(report_unknown_outcome)?;
+        Ok(commit.reply?)
+    }
+
+    async fn decide_commit(self: &Arc<Self>, request: CommitRequest) -> Result<SequencedCommit> {
         let decision = self.sequence_request(&request.request_id, Some(&request)).await?;
         let (position, status) = (decision.position, decision.get_status());
         let is_reused = decision.first_fingerprint.is_some_and(|first_fingerprint| {
@@ -136,7 +152,7 @@ impl Engine {
                 Ok(CommitResponse { position, epoch, replayed, affected })
             }
         };
-        Ok((position, reply))
+        Ok(SequencedCommit { position, reply })
     }
 
     pub async fn resolve(self: &Arc<Self>, request_id: &str) -> Result<RequestStatus> {
@@ -168,7 +184,7 @@ impl Engine {
         }
         let snapshot = &base.view.snapshot;
         if snapshot.may_contain_request(key)
-            && let Some(record) = Box::pin(snapshot.find_request(id)).await?
+            && let Some(record) = snapshot.find_request(id).boxed().await?
         {
             return Ok((Some(Decision::from_request_record(record)?), base));
         }
@@ -211,7 +227,7 @@ impl Engine {
                 }
             };
             let shared_guard = match exclusive_guard {
-                None => Some(self.append_gate.read().await),
+                None => Some((CriticalSection::enter(), self.append_gate.read().await)),
                 Some(_) => None,
             };
             {
@@ -232,8 +248,8 @@ impl Engine {
             // Any write overtakes a filter, so a second optimistic attempt would not help it.
             if conflict_count == if request.is_some_and(has_filter) { 1 } else { 3 } {
                 // Catching up may read the bucket, which is better done while the gate is open.
-                Box::pin(self.fork_head()).await?;
-                exclusive_guard = Some(self.append_gate.write().await);
+                self.fork_head().boxed().await?;
+                exclusive_guard = Some((CriticalSection::enter(), self.append_gate.write().await));
             }
         }
     }
@@ -278,7 +294,7 @@ impl Engine {
                 view: None,
             });
         }
-        Box::pin(self.read_rows(ids, has_filter(request), &base.view.snapshot)).await
+        self.read_rows(ids, has_filter(request), &base.view.snapshot).boxed().await
     }
 
     /// Reads the rows `ids` from `snapshot`, whose later records are guarded, and from those.

@@ -3,18 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
-    ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, ErrorCode, PinRequest,
-    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema, SnapshotList,
-    TenantDescription, TenantGeneration, check_limit, limits::MAX_ID_BYTES,
+    ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest,
+    PinnedSnapshot, Position, Query, QueryRequest, QueryResponse, RequestStatus, Schema,
+    SnapshotList, TenantDescription, TenantGeneration, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::{LogError, TenantLog};
-use lantern_runtime::Pool;
+use lantern_scheduler::{Class, TaskSize, WorkContext};
 use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    Recovery, TenantError,
+    Recovery, SequencedCommit, TenantError,
     engine::{Engine, Job},
     error::Result,
     policy::RunSize,
@@ -23,6 +23,16 @@ use crate::{
 /// Recovered records are checkpointed after one to two times this delay, which leaves the CPU and
 /// the bucket to the first requests of all the tenants that were taken over together.
 const RECOVERY_CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
+
+/// A request that only gets at most this many rows takes about one time slice.
+const MAX_POINT_READ_ROW_COUNT: usize = 100;
+
+fn is_point_read(request: &QueryRequest) -> bool {
+    let count_ids =
+        |query: &Query| if let Query::Get(get) = query { Some(get.ids.len()) } else { None };
+    let id_count: Option<usize> = request.queries.iter().map(count_ids).sum();
+    id_count.is_some_and(|id_count| id_count <= MAX_POINT_READ_ROW_COUNT)
+}
 
 /// The size and activity of one tenant in this epoch.
 #[derive(Clone, Debug, Default)]
@@ -76,7 +86,7 @@ impl Tenant {
             let delay =
                 RECOVERY_CHECKPOINT_DELAY.mul_f64(1.0 + engine.get_runtime().random_fraction());
             let task_engine = engine.clone();
-            engine.spawn_task(Pool::Io, async move {
+            engine.spawn_task(Class::Log, async move {
                 tokio::time::sleep(delay).await;
                 task_engine.start_checkpoint(&mut task_engine.state.lock());
                 Ok(())
@@ -92,7 +102,17 @@ impl Tenant {
 
     /// Runs a validated transaction, or replays the outcome of its request id. It has no timeout.
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
-        self.engine.commit(request).await
+        self.confirm_commit(self.sequence_commit(request).await?).await
+    }
+
+    /// The first half of [`Self::commit`], which takes nearly all of its CPU time.
+    pub async fn sequence_commit(&self, request: CommitRequest) -> Result<SequencedCommit> {
+        self.engine.sequence_commit(request).await
+    }
+
+    /// The second half of [`Self::commit`], which waits for the bucket.
+    pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
+        self.engine.confirm_commit(commit).await
     }
 
     /// Returns the outcome of `request_id`, and aborts the id if it has none.
@@ -105,18 +125,42 @@ impl Tenant {
         self.engine.get_request(request_id).await
     }
 
-    /// Runs validated queries on the query pool, within their `timeout_ms`.
+    /// Runs validated queries, within their `timeout_ms`.
     pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
+        self.query_and_encode(request, Ok).await
+    }
+
+    /// Like [`Self::query`], but calls `encode` in the query's task. The deadline of the current
+    /// [`WorkContext`], if it has one, is the end of `timeout_ms`.
+    pub async fn query_and_encode<T: Send + 'static>(
+        &self,
+        request: QueryRequest,
+        encode: fn(QueryResponse) -> Result<T>,
+    ) -> Result<T> {
+        let size = if is_point_read(&request) { TaskSize::Short } else { TaskSize::Unbounded };
+        self.admit_task(Class::Query, size)?;
+        let (timeout, now) = (request.get_timeout(), self.engine.get_runtime().now());
+        let remaining_time = WorkContext::get_current()
+            .deadline
+            .map_or(timeout, |deadline| deadline.saturating_sub(now));
         let needs_barrier = request.min_position.or(request.at_position).is_none();
         let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
-        let timeout = request.get_timeout();
         let engine = self.engine.clone();
-        let query = async move { engine.query(&request, barrier).await };
-        let task = self.engine.spawn_task(Pool::Query, query).abort_on_drop();
-        tokio::time::timeout(timeout, task).await.unwrap_or_else(|_| {
-            let message = format!("the query exceeded its timeout_ms of {}", timeout.as_millis());
-            Err(ApiError::new(ErrorCode::Timeout, message).into())
-        })
+        let query = async move { encode(engine.query(&request, barrier).await?) };
+        let task = self.engine.spawn_request_task(Class::Query, size, query);
+        tokio::time::timeout(remaining_time, task)
+            .await
+            .map_err(|_| ApiError::query_timeout(timeout))?
+    }
+
+    /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog.
+    pub fn admit_task(&self, class: Class, size: TaskSize) -> Result<()> {
+        self.engine.admit_task(class, size)
+    }
+
+    /// Returns the bytes of log records that no checkpoint covers.
+    pub fn get_memtable_bytes(&self) -> u64 {
+        self.engine.state.lock().memtable.get_bytes()
     }
 
     /// Returns the tenant's present state. `owner` is the URL of this node.
@@ -241,7 +285,8 @@ impl Tenant {
             engine.stop();
             result
         };
-        self.engine.get_runtime().spawn_on(Pool::Query, release).await
+        let context = WorkContext::new(Class::Log, self.engine.tenant_key);
+        self.engine.context.cpu.spawn(context, TaskSize::Unbounded, release).await
     }
 
     /// Writes the tombstone and returns the last position. The runs are deleted in the background.
@@ -330,7 +375,7 @@ impl Tenant {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let result = self.engine.spawn_task(Pool::Query, operation(self.engine.clone())).await;
+        let result = self.engine.spawn_task(Class::Log, operation(self.engine.clone())).await;
         self.engine.verify_corruption(result).await
     }
 }

@@ -7,6 +7,7 @@ mod failures;
 mod harness;
 mod held_requests;
 mod late_requests;
+mod overload;
 mod pins;
 mod placement;
 mod tenants;

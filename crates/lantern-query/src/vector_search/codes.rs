@@ -13,6 +13,7 @@ use lantern_index::vector::{
 };
 use lantern_run::vector::{ChunkAddress, VectorIndex};
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
+use lantern_scheduler::yield_if_due;
 
 use crate::prefetch::overlap_prefetch;
 
@@ -221,7 +222,7 @@ impl<'a> RunScan<'a> {
             };
             let (mut list_query, mut allowed_count) = (None, 0);
             for address in get_chunks(rank) {
-                tokio::task::consume_budget().await;
+                yield_if_due().await;
                 let coarse = next_coarse;
                 next_coarse = self.read_coarse_block(chunks.next(), downloads).await?;
                 let chunk = CoarseChunk::decode(&coarse, self.index.get_quantizer(), self.allowed)

@@ -8,6 +8,7 @@ use lantern_api::{ApiError, VectorQuery};
 use lantern_index::vector::{Candidate, QueryVector, Shortlist};
 use lantern_run::vector::VectorIndex;
 use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, VectorField};
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 
 use super::memory::MemoryScan;
@@ -137,7 +138,7 @@ impl<'a> VectorSearch<'a> {
                 });
             }
             if !remaining.is_empty() {
-                tokio::task::yield_now().await;
+                yield_if_due().await;
             }
         }
         Ok(shortlist.get_candidates().to_vec())
@@ -150,7 +151,7 @@ impl<'a> VectorSearch<'a> {
         let mut keys = vec![0.0; locations.len()];
         for (batch_index, indexes) in order.chunks(self.get_batch_size()).enumerate() {
             if batch_index > 0 {
-                tokio::task::yield_now().await;
+                yield_if_due().await;
             }
             let batch: Vec<RowLocation> = indexes.iter().map(|&index| locations[index]).collect();
             for (&index, key) in

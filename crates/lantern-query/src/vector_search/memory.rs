@@ -6,6 +6,7 @@ use lantern_index::vector::{
     Candidate, CoarseChunk, CoarseMatch, ListQuery, Quantizer, QueryVector, RunQuery, Shortlist,
 };
 use lantern_run::{FieldId, MemoryPart, RunError, TenantSchema, VectorField};
+use lantern_scheduler::yield_if_due;
 
 /// A smaller part is merged too soon to repay the building of its coarse blocks.
 const MIN_COARSE_SCAN_ROW_COUNT: usize = 32;
@@ -46,7 +47,7 @@ impl<'a> MemoryScan<'a> {
             self.query.scan_chunk(&chunk, shortlist, &mut matches);
             let ordinals: Vec<u32> = matches.iter().map(CoarseMatch::get_ordinal).collect();
             self.refine_rows(part, &ordinals, template, shortlist);
-            tokio::task::consume_budget().await;
+            yield_if_due().await;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use lantern_index::attribute::{
     find_blocks, is_under_field,
 };
 use lantern_index::codec::DecodeError;
+use lantern_scheduler::yield_if_due;
 
 use super::Directory;
 use super::memory::PathDictionary;
@@ -168,7 +169,7 @@ impl<'a> PathIndex<'a> {
                 let mut summary = find_summary(&group[0])
                     .map(|slot| (slot, FixedBitSet::with_capacity(self.row_count)));
                 for (&(block_index, range_index), block) in group.iter().zip(&mut blocks) {
-                    tokio::task::consume_budget().await;
+                    yield_if_due().await;
                     let output = summary.as_mut().map_or(&mut rows, |(_, rows)| rows);
                     let result =
                         match is_covered(block_index..block_index + 1, &ranges[range_index]) {
@@ -273,7 +274,7 @@ impl ValueWalk<'_> {
                 self.window_length = (self.window_length * 8).min(MAX_WINDOW_BLOCKS);
             }
             let Some(block) = self.window.pop_front() else { return Ok(false) };
-            tokio::task::consume_budget().await;
+            yield_if_due().await;
             let entry_count = self.entries.decode(block, &self.range, self.index.path.len());
             self.unvisited_entries =
                 0..entry_count.map_err(|cause| self.index.report_corruption(cause))?;
@@ -316,7 +317,7 @@ pub(super) async fn visit_fields(
     let ordinals: Vec<_> = rows.ones().map(|ordinal| ordinal as u32).collect();
     for batch in ordinals.chunks(ROW_BATCH_SIZE) {
         for (&ordinal, row) in batch.iter().zip(part.get_rows(schema, batch, &[], options).await?) {
-            tokio::task::consume_budget().await;
+            yield_if_due().await;
             visit(ordinal, &parse_fields(part, &row)?);
         }
     }

@@ -7,6 +7,7 @@ use lantern_bucket::{BucketError, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, append_block};
 use lantern_index::codec::DecodeError;
 use lantern_runtime::{AbortOnDrop, Pool};
+use lantern_scheduler::{WorkContext, yield_if_due};
 
 use super::header::{SectionLocation, SectionLocations, encode_header};
 use super::reference::{ObjectDescriptor, format_object_key};
@@ -99,7 +100,7 @@ impl RunWriter {
         };
         self.offset = address.get_end();
         if address.offset / YIELD_INTERVAL_BYTES != self.offset / YIELD_INTERVAL_BYTES {
-            tokio::task::yield_now().await;
+            yield_if_due().await;
         }
         Ok(address)
     }
@@ -142,6 +143,7 @@ impl RunWriter {
         let (store, priority) = (self.store.clone(), *priority);
         let upload = async move { store.write_object(&handle, object.into(), priority).await };
         // In a task of its own, the upload proceeds while the build computes.
+        let upload = WorkContext::get_current().attach_to(upload);
         self.uploads.push_back(self.store.runtime.spawn_on(Pool::Io, upload).abort_on_drop());
         Ok(())
     }

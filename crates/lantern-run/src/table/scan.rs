@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use lantern_index::codec::DecodeError;
 use lantern_index::table::BlockCursor;
+use lantern_scheduler::yield_if_due;
 
 use super::{Entry, TableReader};
 use crate::RunError;
@@ -113,7 +114,7 @@ impl<'a> TableScan<'a> {
                 count_blocks_within(unread, self.window_bytes)
             });
             if count >= BLOCKS_PER_YIELD {
-                tokio::task::yield_now().await;
+                yield_if_due().await;
             }
             let block_indexes: Vec<usize> = (block_index..block_index + count).collect();
             self.window = self.table.read_blocks(&block_indexes).await?.into();

@@ -8,6 +8,7 @@ use lantern_cache::ReadOptions;
 use lantern_index::text::{
     InvertedRows, MergeInput, RowLengths, TermBlock, TermRange, merge_terms,
 };
+use lantern_scheduler::yield_if_due;
 
 use super::TextIndex;
 use crate::field_section::{append_field_index, load_field_index};
@@ -113,7 +114,7 @@ async fn build_index(
             index.postings.0.push(writer.write_block(&block.postings).await?);
             index.positions.0.push(writer.write_block(&block.positions).await?);
         }
-        tokio::task::yield_now().await;
+        yield_if_due().await;
     }
     Ok(Some(index))
 }

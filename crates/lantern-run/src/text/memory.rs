@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_index::text::{Clause, RowPosting, TextColumns};
-use tokio::task::consume_budget;
+use lantern_scheduler::yield_if_due;
 
 use crate::{FieldId, MemoryPart, RunError, TenantSchema};
 
@@ -28,7 +28,7 @@ impl MemoryPart {
             rows.get(ordinal + ROW_PREFETCH_DISTANCE).inspect(|row| prefetch(&row.text_cache));
             columns.push_row(row.get_analyzed_text(schema, field_id)?);
             if ordinal % 32 == 31 {
-                consume_budget().await;
+                yield_if_due().await;
             }
         }
         Ok(self.field_caches.text.insert_value(field_id, columns))
@@ -65,7 +65,7 @@ impl MemoryPart {
                 (frequency > 0).then_some(RowPosting { clause_index, ordinal, frequency, length })
             }));
             if start > 0 {
-                consume_budget().await;
+                yield_if_due().await;
             }
         }
         Ok(postings)

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_index::vector::{ListEncoder, Quantizer, Trainer};
+use lantern_scheduler::yield_if_due;
 
 use super::{ChunkAddress, ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
@@ -138,7 +139,7 @@ async fn train_quantizer(
         trainer.add_sample(&borrow_vectors(&inputs.read_vectors(batch).await?));
     }
     while trainer.run_step() {
-        tokio::task::yield_now().await;
+        yield_if_due().await;
     }
     Ok(trainer.finish())
 }
@@ -163,7 +164,7 @@ async fn build_index(
         let vectors = borrow_vectors(&vectors);
         values.write_vectors(&vectors, writer).await?;
         encoder.add_vectors(batch, &vectors);
-        tokio::task::yield_now().await;
+        yield_if_due().await;
     }
     write_chunks(&mut encoder, &mut lists, writer).await?;
     Ok(VectorIndex { quantizer, values, lists })

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{CHUNK_VECTOR_COUNT, RowCode};
+use lantern_scheduler::yield_if_due;
 use smallvec::SmallVec;
 
 use crate::{FieldId, MemoryPart, Row, TenantSchema};
@@ -50,7 +51,7 @@ impl MemoryPart {
                 })
                 .collect();
             blocks.extend(RowCode::encode_coarse_block(&codes));
-            tokio::task::consume_budget().await;
+            yield_if_due().await;
         }
         self.field_caches.coarse_blocks.insert_value(field_id, blocks)
     }
