@@ -7,13 +7,13 @@ machine, 0.1's release build against a development build.
 
 | Fault | 0.1 | Now |
 |---|---|---|
-| The owner's uploads above 1,500 bytes hang | None in 25 s, all nodes ready | 3.8 s |
-| Two of three nodes lose the bucket | None in 25 s | 5.0 s |
-| Two nodes lose each other; the same in one direction | None in 25 s | 4.5 s; 4.5 s |
-| Three nodes all lose each other | None in 25 s | 8.2 s |
-| One of three nodes accepts no peer connections | 3.0 s, but it kept rejoining and was ready | 3.0 s, not ready |
-| A `patch`, sent to the owner, reads the bucket that the owner has lost | 20.3 s | 4.2 s |
-| The owner pauses, and 2.5 s later a second node: slowest of 36 Python SDK calls | 12.1 s | 8.2 s |
+| The owner's uploads above 1,500 bytes hang | None in 25 s, all nodes ready | 5.1 s |
+| Two of three nodes lose the bucket | None in 25 s | 4.8 s |
+| Two nodes lose each other; the same in one direction | None in 25 s | 4.4 s; 4.1 s |
+| Three nodes all lose each other | None in 25 s | 7.4 s |
+| One of three nodes accepts no peer connections | 3.0 s, but it kept rejoining and was ready | 2.8 s, not ready |
+| A `patch`, sent to the owner, reads the bucket that the owner has lost | 20.3 s | 4.1 s |
+| The owner pauses, and 2.5 s later a second node: slowest of 36 Python SDK calls | 12.1 s | 8.1 s |
 
 ## Transfers that hang above a size
 
@@ -27,6 +27,10 @@ Any successful PUT reset the stall, and the test write was small.
 
 The test is capped at 128 KiB. At 2 MiB it would also catch a proxy's 1 MB limit, but the tests of all nodes
 could then fill a slow link and sustain the stall that they measure.
+
+At first a stall counted from the start of the test. On the `hostile` profile that caused a false takeover in 1 of 385
+seeds, against none of 400 for 0.1, probably because an attempt and its hedge were both lost. It now counts 1 s later,
+which raised the first row from 3.8 s, and none of 339 seeds failed; so few failures do not prove the cause.
 
 A single witness needs longer times than a majority, because in a brown-out one idle node can be lucky.
 
