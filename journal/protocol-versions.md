@@ -35,7 +35,7 @@ had started. Each read had to contain every row acknowledged before it. At the e
 read every tenant, and `lantern verify` ran. Each of five cases ran in both layouts: one or all old nodes left running,
 one paused before or after the others stopped, and one restarted.
 
-In those ten runs of about a minute, none of 5,530 acknowledged commits was lost, no read was wrong and `verify` found
+In those ten runs of about a minute, none of 5,520 acknowledged commits was lost, no read was wrong and `verify` found
 nothing. The slowest commit through a new node took 2.5 s. Every surviving 0.1 node ended with `/readyz` failing, a resumed
 one after 5 to 36 `corruption` replies. Ten runs of 2.5 minutes on the build before, which outlast the delay of
 0.1's sweeps, lost nothing either.
