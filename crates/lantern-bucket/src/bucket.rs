@@ -7,27 +7,14 @@ use parking_lot::Mutex;
 
 use crate::{
     Backend, BackendError, BucketError, BucketHealth, BucketMetrics, ErrorKind, ListPage,
-    ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata, RequestKind,
+    ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata, Priority, RequestKind,
     monitor::Monitor,
-    pacer::Pacer,
-    retry::{Operation, Permits},
+    scheduler::{Demand, Scheduler},
 };
 
-/// The urgency of a request, highest first. Each priority has its own concurrency limit, and the
-/// lower ones slow down first when the store throttles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// Log segments, fencing and recovery. Never delayed by throttling.
-    Log,
-    /// Reads that a client waits for.
-    Query,
-    /// Checkpoints.
-    Checkpoint,
-    /// Downloads that fill a cache for later reads.
-    Warming,
-    /// Compaction and garbage collection.
-    Background,
-}
+/// The time that S3 may need for each key of a listing, and of a bulk delete.
+const LIST_TIME_PER_KEY: Duration = Duration::from_micros(400);
+const DELETE_TIME_PER_KEY: Duration = Duration::from_millis(3);
 
 /// Settings of a [`Bucket`].
 #[derive(Clone, Debug)]
@@ -51,8 +38,7 @@ pub(crate) struct BucketState {
     pub(crate) backend: Arc<dyn Backend>,
     pub(crate) runtime: Runtime,
     pub(crate) options: BucketOptions,
-    pub(crate) permits: Permits,
-    pub(crate) pacer: Pacer,
+    pub(crate) scheduler: Mutex<Scheduler>,
     pub(crate) monitor: Mutex<Monitor>,
 }
 
@@ -73,27 +59,35 @@ impl Bucket {
             backend,
             runtime,
             options,
-            permits: Permits::new(),
-            pacer: Pacer::default(),
+            scheduler: Mutex::default(),
             monitor,
         }))
     }
 
     /// Says whether the node lacked CPU time in the last `duration`, about 50 ms. From the first
-    /// call on, merges and cache warming are slowed down until that is rare.
+    /// call on, merges and cache warming transfer only what each call allows, until that is rare.
     pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
-        self.0.pacer.add_sample(self.0.runtime.now(), duration, is_starved);
-    }
-
-    /// Holds back the large transfers of merges for `duration`.
-    pub fn pause_merges(&self, duration: Duration) {
-        self.0.pacer.pause_merges(self.0.runtime.now() + duration);
+        let log_bytes = self.0.scheduler.lock().get_budget(RequestKind::Put).take_log_bytes();
+        for kind in [RequestKind::Get, RequestKind::Put] {
+            self.update_scheduler(kind, |scheduler| {
+                let allowance = &mut scheduler.get_budget(kind).bulk_allowance;
+                allowance.record_cpu_sample(duration, is_starved, log_bytes);
+            });
+        }
     }
 
     /// Reads a whole object; `None` means that the key does not exist.
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Option<Object>, BucketError> {
-        let operation = Operation { kind: RequestKind::Get, key, priority, size: 0 };
-        self.run_with_retries(operation, || self.send_get(key, None)).await
+        let demand = Demand::new(RequestKind::Get, priority, None);
+        let start_attempt = || async {
+            let object = self.send_get(key, None).await?;
+            if let Some(object) = &object {
+                let mut scheduler = self.0.scheduler.lock();
+                scheduler.get_budget(demand.kind).record_object_size(priority, object.size);
+            }
+            Ok(object)
+        };
+        self.run_with_retries(key, demand, start_attempt).await
     }
 
     /// Reads a non-empty `range` of an object. The result is shorter if the object ends earlier.
@@ -103,8 +97,8 @@ impl Bucket {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Option<Object>, BucketError> {
-        let operation = describe_range_read(key, &range, priority);
-        self.run_with_retries(operation, || self.send_get(key, Some(range.clone()))).await
+        let demand = describe_range_read(&range, priority);
+        self.run_with_retries(key, demand, || self.send_get(key, Some(range.clone()))).await
     }
 
     /// Makes exactly one attempt of [`Self::get_range`].
@@ -114,8 +108,8 @@ impl Bucket {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Option<Object>, BucketError> {
-        let operation = describe_range_read(key, &range, priority);
-        self.run_once(operation, self.send_get(key, Some(range))).await
+        let demand = describe_range_read(&range, priority);
+        self.run_once(key, demand, self.send_get(key, Some(range))).await
     }
 
     /// Reads one page of a listing. Listings lag, so safety must never depend on one.
@@ -124,11 +118,10 @@ impl Bucket {
         request: &ListRequest,
         priority: Priority,
     ) -> Result<ListPage, BucketError> {
-        // A full page is about 300 KB of XML, and the store needs time to assemble it.
-        let size = 4096 * request.max_keys as u64;
-        let operation = Operation { kind: RequestKind::List, key: &request.prefix, priority, size };
-        let start_attempt = || self.send(operation.kind, self.0.backend.list_page(request));
-        self.run_with_retries(operation, start_attempt).await
+        let service_time = LIST_TIME_PER_KEY * request.max_keys as u32;
+        let demand = Demand { kind: RequestKind::List, priority, size: Some(0), service_time };
+        let start_attempt = || self.send(demand.kind, self.0.backend.list_page(request));
+        self.run_with_retries(&request.prefix, demand, start_attempt).await
     }
 
     /// Lists all objects whose key starts with `prefix`, in ascending order.
@@ -166,10 +159,10 @@ impl Bucket {
                         _ => Err(BackendError::new(ErrorKind::Unavailable, "no key was deleted")),
                     }
                 };
-                // S3 needs a few milliseconds for each key, which this size adds to the timeouts.
-                let size = 32_768 * remaining_keys.len() as u64;
-                let operation = Operation { kind: RequestKind::Delete, key, priority, size };
-                remaining_keys = self.run_with_retries(operation, start_attempt).await?;
+                let service_time = DELETE_TIME_PER_KEY * remaining_keys.len() as u32;
+                let demand =
+                    Demand { kind: RequestKind::Delete, priority, size: Some(0), service_time };
+                remaining_keys = self.run_with_retries(key, demand, start_attempt).await?;
             }
         }
         Ok(())
@@ -221,8 +214,8 @@ impl std::fmt::Debug for Bucket {
     }
 }
 
-fn describe_range_read<'a>(key: &'a str, range: &Range<u64>, priority: Priority) -> Operation<'a> {
+fn describe_range_read(range: &Range<u64>, priority: Priority) -> Demand {
     // An open-ended range must not disable the timeouts.
     let size = range.end.saturating_sub(range.start).min(1 << 28);
-    Operation { kind: RequestKind::Get, key, priority, size }
+    Demand::new(RequestKind::Get, priority, Some(size))
 }

@@ -1,12 +1,15 @@
 //! Conditional writes, and how their outcome is determined when responses are lost.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 
 use crate::{
-    BackendError, Bucket, BucketError, Condition, ErrorKind, Etag, Object, Payload, Priority,
-    RequestKind, retry::Operation,
+    BackendError, Bucket, BucketError, Condition, ErrorKind, Etag, Object, Payload, Permit,
+    Priority, RequestKind, retry::SINGLE_ATTEMPT_TIMEOUT, scheduler::Demand,
 };
 
 /// The final outcome of [`Bucket::compare_and_swap`]. No attempt can take effect afterwards.
@@ -29,6 +32,20 @@ pub enum CreateOutcome {
     Exists,
 }
 
+impl Permit {
+    /// Spends this permit on [`Bucket::try_create`].
+    pub async fn try_create(
+        self,
+        key: &str,
+        payload: Payload,
+    ) -> Result<CreateOutcome, BucketError> {
+        let bucket = self.bucket.clone();
+        let attempt = pin!(bucket.send_create(key, &payload));
+        let result = self.run_attempt(SINGLE_ATTEMPT_TIMEOUT, attempt).await;
+        result.map_err(|cause| BucketError::new(RequestKind::Put, key, cause))
+    }
+}
+
 impl Bucket {
     /// Makes exactly one create-only PUT. After an error it may still take effect at any time.
     pub async fn try_create(
@@ -38,7 +55,7 @@ impl Bucket {
         priority: Priority,
     ) -> Result<CreateOutcome, BucketError> {
         let payload = payload.into();
-        self.run_once(describe_put(key, &payload, priority), self.send_create(key, &payload)).await
+        self.run_once(key, describe_put(&payload, priority), self.send_create(key, &payload)).await
     }
 
     /// Repeats [`Self::try_create`] until the store gives one of its two outcomes.
@@ -49,8 +66,8 @@ impl Bucket {
         priority: Priority,
     ) -> Result<CreateOutcome, BucketError> {
         let payload = payload.into();
-        let operation = describe_put(key, &payload, priority);
-        self.run_with_retries(operation, || self.send_create(key, &payload)).await
+        let demand = describe_put(&payload, priority);
+        self.run_with_retries(key, demand, || self.send_create(key, &payload)).await
     }
 
     /// Stores an object under a key that nobody else writes, so an existing object is ours.
@@ -103,7 +120,7 @@ impl Bucket {
                 current => Ok(CasOutcome::Unknown { current }),
             }
         };
-        self.run_with_retries(describe_put(key, &payload, priority), start_attempt).await
+        self.run_with_retries(key, describe_put(&payload, priority), start_attempt).await
     }
 
     /// Checks that the store enforces `If-None-Match` and `If-Match`, which fencing depends on.
@@ -171,6 +188,6 @@ impl Bucket {
     }
 }
 
-fn describe_put<'a>(key: &'a str, payload: &Payload, priority: Priority) -> Operation<'a> {
-    Operation { kind: RequestKind::Put, key, priority, size: payload.get_size() }
+fn describe_put(payload: &Payload, priority: Priority) -> Demand {
+    Demand::new(RequestKind::Put, priority, Some(payload.get_size()))
 }

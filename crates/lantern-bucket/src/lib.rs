@@ -8,27 +8,33 @@
 //! atomically with it, and GET and HEAD see every completed write. Listings may lag, and a write
 //! that failed or was abandoned may still take effect at any later time.
 
+mod allowance;
 mod backend;
 mod bucket;
 mod conditional;
+mod congestion;
 mod error;
 mod listing_probe;
 mod monitor;
-mod pacer;
+mod permit;
+mod priority;
+mod request_limit;
 mod retry;
 mod s3;
+mod scheduler;
 pub mod simulated;
 mod transfer_check;
-mod window;
 
 pub use backend::{
     Backend, Condition, Etag, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata,
     Payload, RequestKind,
 };
-pub use bucket::{Bucket, BucketOptions, Priority};
+pub use bucket::{Bucket, BucketOptions};
 pub use conditional::{CasOutcome, CreateOutcome};
 pub use error::{BackendError, BucketError, ErrorKind};
 pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};
+pub use permit::Permit;
+pub use priority::Priority;
 pub use s3::{S3Backend, S3ConfigurationError, S3Credentials, S3Options};
 pub use simulated::{Connectivity, FaultProfile, MemoryBucket};
 pub use transfer_check::PendingTransfer;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
 use lantern_bucket::{ErrorKind, Priority};
 use lantern_runtime::Pool;
+use lantern_scheduler::WorkContext;
 use tokio::sync::oneshot;
 
 use crate::{BlockRange, Cache, CacheError, ObjectHandle, disk::PAGE_SIZE};
@@ -126,7 +127,7 @@ impl Cache {
             // The task outlives a caller that is dropped, since others may be waiting for it.
             let task =
                 self.clone().run_download(object.clone(), download.clone(), priority, sender);
-            self.0.runtime.spawn_critical(Pool::Io, task);
+            self.0.runtime.spawn_critical(Pool::Io, WorkContext::get_current().attach_to(task));
             download
         };
         ranges.iter().map(&mut start_download).collect()

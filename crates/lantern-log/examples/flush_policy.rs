@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use futures::future::join_all;
 use lantern_bucket::simulated::{FaultProfile, MemoryBucket};
-use lantern_log::{FlushPolicy, Log, LogOptions, NodeIdentity, TenantLog};
+use lantern_log::{FlushPolicy, Log, LogOptions, NodeIdentity, SegmentCopies, TenantLog};
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -56,6 +56,9 @@ struct Arguments {
     dedicated: bool,
     #[arg(long)]
     request_rate: Option<f64>,
+    /// Fixes the number of PUTs that start together.
+    #[arg(long, value_parser = 1..=2)]
+    segment_copies: Option<i64>,
     /// Multiples of the median latency, separated by commas, or `none`.
     #[arg(long)]
     hedge_delays: Option<String>,
@@ -79,6 +82,10 @@ impl Arguments {
             if self.dedicated { &mut options.dedicated_policy } else { &mut options.shared_policy };
         if let Some(rate) = self.request_rate {
             (policy.busy_request_rate, policy.light_request_rate) = (rate, rate);
+        }
+        if let Some(count) = self.segment_copies {
+            policy.segment_copies =
+                if count == 1 { SegmentCopies::One } else { SegmentCopies::Two };
         }
         for (text, delays) in [
             (&self.hedge_delays, &mut policy.hedge_delays),

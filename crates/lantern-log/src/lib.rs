@@ -39,6 +39,7 @@
 
 mod barrier;
 mod collect;
+mod copies;
 mod erase;
 mod error;
 pub mod format;
@@ -60,6 +61,7 @@ mod upload;
 
 pub use barrier::READ_LEASE;
 pub use collect::Collection;
+pub use copies::SegmentCopies;
 pub use erase::PlaceholderClaim;
 pub use error::LogError;
 pub use ids::{

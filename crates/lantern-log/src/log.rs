@@ -29,10 +29,6 @@ pub struct LogOptions {
     pub max_stream_unconfirmed_bytes: u64,
     /// The least time between two updates of a stream's trim; each costs a PUT and a bulk delete.
     pub trim_interval: Duration,
-    /// The most segment reads in flight for all recoveries. At 50 ms each, 1,200 segments take
-    /// four rounds, and three successors together stay inside one second of S3's read limit.
-    /// A large segment counts once for each 80 KiB.
-    pub max_tail_read_count: usize,
 }
 
 impl Default for LogOptions {
@@ -44,7 +40,6 @@ impl Default for LogOptions {
             max_tenant_unconfirmed_bytes: 96 << 20,
             max_stream_unconfirmed_bytes: 384 << 20,
             trim_interval: Duration::from_secs(2),
-            max_tail_read_count: 320,
         }
     }
 }
@@ -91,7 +86,7 @@ impl Log {
         options: LogOptions,
     ) -> Self {
         let store = Store::new(bucket, runtime.clone());
-        let tails = TailCache::new(store.clone(), runtime.clone(), options.max_tail_read_count);
+        let tails = TailCache::new(store.clone(), runtime.clone());
         let counters = Mutex::default();
         Self(Arc::new(LogContext { store, runtime, identity, options, counters, tails }))
     }

@@ -6,6 +6,10 @@
 
 use std::time::Duration;
 
+use lantern_bucket::Bucket;
+
+use crate::{SegmentCopies, copies::CopyGain};
+
 /// The price of a GET relative to a PUT on S3.
 const PROBE_COST: f64 = 0.08;
 
@@ -17,6 +21,13 @@ const OVERLOAD_THROTTLE_RATIO: f64 = 0.25;
 
 /// How many segments' worth of unused budget a quiet stream may spend without waiting.
 const MAX_BURST_SEGMENT_COUNT: u32 = 2;
+
+/// A segment takes at most this share of the upload window, so that a slow link stays pipelined and
+/// a resend is cheap.
+const SEGMENTS_PER_WINDOW: u64 = 4;
+
+/// However small the window is, a backlog goes out in segments whose HTTP headers cost little.
+const MIN_SEGMENT_LIMIT_BYTES: u64 = 32 << 10;
 
 /// The flush policy of a stream. Delays are multiples of the observed median PUT latency, so one
 /// policy fits fast and slow buckets.
@@ -32,7 +43,8 @@ pub struct FlushPolicy {
     pub max_segment_bytes: u64,
     /// The most slots between the first unconfirmed one and the next.
     pub max_pipeline_depth: u64,
-    /// When to send another copy of a PUT that is not confirmed yet, in ascending order.
+    pub segment_copies: SegmentCopies,
+    /// When to send another PUT of a segment that is not confirmed yet, in ascending order.
     pub hedge_delays: Vec<f64>,
     /// When to read the slot's header, in ascending order. A PUT often takes effect long before
     /// its response arrives, and a probe can observe that.
@@ -44,7 +56,7 @@ pub struct FlushPolicy {
 impl FlushPolicy {
     /// The default for a stream that a node's tenants share. Fifteen such streams cost $15.30 an
     /// hour when busy and $11.60 at light load. The second copy doubles the uploaded bytes and
-    /// takes about 30 ms off the p99; remove it on a store whose latencies are correlated.
+    /// takes about 30 ms off the p99.
     pub fn new_shared() -> Self {
         Self {
             busy_request_rate: 58.0,
@@ -52,7 +64,8 @@ impl FlushPolicy {
             busy_record_rate: 1500.0,
             max_segment_bytes: 1 << 20,
             max_pipeline_depth: 64,
-            hedge_delays: vec![0.0, 2.5],
+            segment_copies: SegmentCopies::Auto,
+            hedge_delays: vec![2.5],
             probe_delays: vec![0.25, 0.5, 0.75, 1.0, 1.4],
             retries_immediately: true,
         }
@@ -61,7 +74,12 @@ impl FlushPolicy {
     /// The default for a stream of one tenant. Thousands of these share the bucket's read limit,
     /// so they send no probes.
     pub fn new_dedicated() -> Self {
-        Self { hedge_delays: vec![4.0], probe_delays: Vec::new(), ..Self::new_shared() }
+        Self {
+            segment_copies: SegmentCopies::One,
+            hedge_delays: vec![4.0],
+            probe_delays: Vec::new(),
+            ..Self::new_shared()
+        }
     }
 }
 
@@ -76,17 +94,17 @@ pub(crate) struct UploadCost {
 /// When the extra requests for one segment are due, from the start of its first PUT.
 #[derive(Debug, Default)]
 pub(crate) struct UploadPlan {
+    pub(crate) sends_copy: bool,
     pub(crate) hedge_delays: Vec<Duration>,
     pub(crate) probe_delays: Vec<Duration>,
     pub(crate) retries_immediately: bool,
-    /// The time after which a PUT without a response is presumed lost.
-    pub(crate) resend_interval: Duration,
 }
 
 /// Applies a [`FlushPolicy`] to running estimates of the load and of the bucket's behaviour.
 #[derive(Debug)]
-pub(crate) struct Pacer {
+pub(crate) struct FlushSchedule {
     policy: FlushPolicy,
+    pub(crate) copy_gain: CopyGain,
     last_flush_time: Duration,
     next_flush_time: Duration,
     /// Exponentially decaying count of records, with a time constant of one second.
@@ -96,12 +114,14 @@ pub(crate) struct Pacer {
     median_latency_seconds: f64,
     latency_sample_count: u32,
     throttle_ratio: f64,
+    upload_window_bytes: u64,
 }
 
-impl Pacer {
+impl FlushSchedule {
     pub(crate) fn new(policy: FlushPolicy) -> Self {
         Self {
             policy,
+            copy_gain: CopyGain::default(),
             last_flush_time: Duration::ZERO,
             next_flush_time: Duration::ZERO,
             record_rate: 0.0,
@@ -109,12 +129,14 @@ impl Pacer {
             median_latency_seconds: INITIAL_MEDIAN_LATENCY,
             latency_sample_count: 0,
             throttle_ratio: 0.0,
+            upload_window_bytes: u64::MAX,
         }
     }
 
-    /// Sets the recent fraction of this process's writes that the bucket throttled.
-    pub(crate) fn set_throttle_ratio(&mut self, throttle_ratio: f64) {
-        self.throttle_ratio = throttle_ratio;
+    /// Adopts the bucket's current estimates of throttling and of the link.
+    pub(crate) fn observe_bucket(&mut self, bucket: &Bucket) {
+        self.throttle_ratio = bucket.get_health().write_throttle_ratio;
+        self.upload_window_bytes = bucket.get_upload_window_bytes();
     }
 
     fn is_overloaded(&self) -> bool {
@@ -127,7 +149,8 @@ impl Pacer {
     }
 
     pub(crate) fn get_max_segment_bytes(&self) -> u64 {
-        self.policy.max_segment_bytes * if self.is_overloaded() { 8 } else { 1 }
+        let max_bytes = self.policy.max_segment_bytes * if self.is_overloaded() { 8 } else { 1 };
+        max_bytes.min((self.upload_window_bytes / SEGMENTS_PER_WINDOW).max(MIN_SEGMENT_LIMIT_BYTES))
     }
 
     /// Returns the earliest time for a segment that is not full. After an idle period it is in
@@ -159,19 +182,14 @@ impl Pacer {
         self.next_flush_time = self.next_flush_time.clamp(earliest_time, now) + interval;
 
         let scale = |factor: &f64| Duration::from_secs_f64(factor * self.median_latency_seconds);
-        let resend_interval = scale(&6.0).max(Duration::from_millis(300));
         if self.is_overloaded() {
-            return UploadPlan { resend_interval, ..UploadPlan::default() };
+            return UploadPlan::default();
         }
-        let hedge_delays = self.policy.hedge_delays.iter();
         UploadPlan {
-            hedge_delays: hedge_delays
-                .filter(|delay| !is_over_budget || **delay > 1.0)
-                .map(scale)
-                .collect(),
+            sends_copy: !is_over_budget && self.copy_gain.decide_copy(self.policy.segment_copies),
+            hedge_delays: self.policy.hedge_delays.iter().map(scale).collect(),
             probe_delays: self.policy.probe_delays.iter().map(scale).collect(),
             retries_immediately: self.policy.retries_immediately,
-            resend_interval,
         }
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct TenantQueue {
     progress: Arc<TenantProgress>,
     pub(crate) is_closing: bool,
     pub(crate) unconfirmed_bytes: u64,
+    /// The part of `unconfirmed_bytes` that is in segments.
+    in_flight_bytes: u64,
     /// Records that may go into a segment, from `first_queued_position` on.
     ready: VecDeque<StoredRecord>,
     /// The records after `ready`. The first is a blob that is still being uploaded, as `None`.
@@ -78,7 +80,8 @@ impl TenantQueue {
     }
 
     fn confirm_batch(&mut self, last_position: Position, bytes: u64) {
-        self.unconfirmed_bytes = self.unconfirmed_bytes.saturating_sub(bytes);
+        self.unconfirmed_bytes -= bytes;
+        self.in_flight_bytes -= bytes;
         if !self.progress.deposed.is_cancelled() {
             self.progress.confirmed_position.fetch_max(last_position.0, Ordering::Release);
         }
@@ -104,7 +107,8 @@ struct TailSegment {
 pub(crate) struct StreamQueue {
     tenants: BTreeMap<QueueId, TenantQueue>,
     next_queue_id: QueueId,
-    /// The tenants with ready records, in the order in which segments serve them.
+    /// The tenants with ready records, in the order in which segments serve them. A deposed
+    /// tenant stays until its turn.
     ready_tenants: VecDeque<QueueId>,
     /// The encoded length of all ready records.
     pub(crate) ready_bytes: u64,
@@ -137,6 +141,7 @@ impl StreamQueue {
             progress,
             is_closing: false,
             unconfirmed_bytes: 0,
+            in_flight_bytes: 0,
             ready: VecDeque::new(),
             blocked: VecDeque::new(),
             waiters: VecDeque::new(),
@@ -195,7 +200,10 @@ impl StreamQueue {
         while encoded_bytes < max_bytes
             && let Some(id) = self.ready_tenants.pop_front()
         {
-            let Some(queue) = self.tenants.get_mut(&id) else { continue };
+            let Some(queue) = self.tenants.get_mut(&id).filter(|queue| !queue.ready.is_empty())
+            else {
+                continue;
+            };
             let mut records = Vec::new();
             while encoded_bytes < max_bytes
                 && let Some(record) = queue.ready.pop_front()
@@ -211,6 +219,7 @@ impl StreamQueue {
             let last_position = Position(queue.first_queued_position - 1);
             let bytes = records.iter().map(StoredRecord::get_length).sum();
             self.flushed_bytes += bytes;
+            queue.in_flight_bytes += bytes;
             queue.uncovered_batches.push_back((slot, last_position));
             unconfirmed_batches.push((id, last_position, bytes));
             let (tenant, epoch) = (queue.progress.tenant.clone(), queue.progress.epoch);
@@ -309,11 +318,8 @@ impl StreamQueue {
         queue.waiters.clear();
         queue.blocked.clear();
         self.ready_bytes -= queue.ready.drain(..).map(|r| r.get_encoded_length()).sum::<u64>();
-        self.ready_tenants.retain(|other| *other != id);
-        let in_flight = self.segments.iter().flat_map(|segment| &segment.unconfirmed_batches);
-        let sent_bytes: u64 = in_flight.filter(|batch| batch.0 == id).map(|batch| batch.2).sum();
-        self.unconfirmed_bytes -= queue.unconfirmed_bytes - sent_bytes;
-        queue.unconfirmed_bytes = sent_bytes;
+        self.unconfirmed_bytes -= queue.unconfirmed_bytes - queue.in_flight_bytes;
+        queue.unconfirmed_bytes = queue.in_flight_bytes;
         self.cover_batches(id, |_| false);
     }
 

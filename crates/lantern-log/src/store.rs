@@ -162,8 +162,13 @@ impl Store {
     }
 
     /// Reads at most `length` bytes from the start of an object, which may be empty.
-    async fn read_prefix(&self, key: &str, length: u64) -> Result<Option<Bytes>, LogError> {
-        match self.bucket.get_range(key, 0..length, Priority::Log).await {
+    async fn read_prefix(
+        &self,
+        key: &str,
+        length: u64,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, LogError> {
+        match self.bucket.get_range(key, 0..length, priority).await {
             Err(error) if error.get_kind() == ErrorKind::InvalidRange => Ok(Some(Bytes::new())),
             result => Ok(result?.map(|object| object.bytes)),
         }
@@ -176,7 +181,7 @@ impl Store {
         slot: Slot,
     ) -> Result<Option<SlotHeader>, LogError> {
         let key = stream.get_slot_key(slot);
-        let Some(bytes) = self.read_prefix(&key, HEADER_BYTES as u64).await? else {
+        let Some(bytes) = self.read_prefix(&key, HEADER_BYTES as u64, Priority::Log).await? else {
             return Ok(None);
         };
         let header = SlotHeader::decode(stream, slot, &bytes);
@@ -189,7 +194,7 @@ impl Store {
         slot: Slot,
     ) -> Result<Option<SlotObject>, LogError> {
         let key = stream.get_slot_key(slot);
-        let object = self.bucket.get(&key, Priority::Log).await?;
+        let object = self.bucket.get(&key, Priority::Segment).await?;
         let decoded = object.map(|object| SlotObject::decode(stream, slot, &object.bytes));
         decoded.transpose().map_err(|error| LogError::from_decode_error(key, error))
     }
@@ -216,7 +221,7 @@ impl Store {
     }
 
     pub(crate) async fn create_blob(&self, key: &str, body: &[Bytes]) -> Result<(), LogError> {
-        Ok(self.bucket.create_unique(key, body.to_vec(), Priority::Log).await?)
+        Ok(self.bucket.create_unique(key, body.to_vec(), Priority::Blob).await?)
     }
 
     pub(crate) async fn read_blob(
@@ -225,7 +230,8 @@ impl Store {
         reference: BlobReference,
     ) -> Result<Bytes, LogError> {
         // A range tells the bucket the size, which scales its hedge delay. It ends past the object.
-        let bytes = self.read_prefix(key, reference.length.saturating_add(HEADER_BYTES as u64));
+        let length = reference.length.saturating_add(HEADER_BYTES as u64);
+        let bytes = self.read_prefix(key, length, Priority::Blob);
         let bytes = bytes.await?.ok_or(LogError::new_corruption(key, "it is missing"))?;
         format::decode_blob(reference, &bytes)
             .map_err(|error| LogError::from_decode_error(key, error))

@@ -12,7 +12,7 @@ use crate::{
     barrier::ProofDemand,
     collect::SWEEP_DELAY,
     format::encode_segment,
-    policy::Pacer,
+    policy::FlushSchedule,
     queue::{QueueId, StreamQueue},
     store::{Backoff, TrimVersion},
     upload::{UploadOutcome, upload_segment},
@@ -38,8 +38,9 @@ impl Stream {
             if id.is_dedicated() { &options.dedicated_policy } else { &options.shared_policy };
         let state = WriterState {
             queue: StreamQueue::default(),
-            pacer: Pacer::new(policy.clone()),
+            schedule: FlushSchedule::new(policy.clone()),
             demand: ProofDemand::default(),
+            is_upload_queued: false,
             idle_trimmer: Some(Trimmer::default()),
             next_sweep_time: Duration::ZERO,
         };
@@ -87,8 +88,10 @@ impl Stream {
 
 pub(crate) struct WriterState {
     pub(crate) queue: StreamQueue,
-    pub(crate) pacer: Pacer,
+    pub(crate) schedule: FlushSchedule,
     pub(crate) demand: ProofDemand,
+    /// The newest segment waits for the bucket scheduler, so later records stay in `queue`.
+    is_upload_queued: bool,
     /// `None` while a task is trimming.
     idle_trimmer: Option<Trimmer>,
     next_sweep_time: Duration,
@@ -120,8 +123,11 @@ impl StreamWriter {
 
     pub(crate) fn stop(&self) {
         let mut state = self.state.lock();
-        self.stopped.cancel();
-        state.queue.depose_all();
+        // Each abandoned tenant calls this. One that is added later is deposed on arrival.
+        if !self.stopped.is_cancelled() {
+            self.stopped.cancel();
+            state.queue.depose_all();
+        }
     }
 
     pub(crate) fn depose_tenant(&self, id: QueueId) {
@@ -147,25 +153,28 @@ impl StreamWriter {
 
     /// Starts a segment if one is due. Returns when to check again, or `None` to await a wakeup.
     fn flush_if_due(self: &Arc<Self>) -> Option<Duration> {
-        let throttle_ratio = self.log.0.store.bucket.get_health().write_throttle_ratio;
         let mut state = self.state.lock();
-        let WriterState { queue, pacer, demand, .. } = &mut *state;
+        let WriterState { queue, schedule, demand, is_upload_queued, .. } = &mut *state;
         let (slot, first_unconfirmed_slot) = (queue.get_next_slot(), queue.first_unconfirmed_slot);
-        pacer.set_throttle_ratio(throttle_ratio);
-        let max_bytes = pacer.get_max_segment_bytes();
+        schedule.observe_bucket(&self.log.0.store.bucket);
+        let max_bytes = schedule.get_max_segment_bytes();
         let has_work = queue.ready_bytes > 0 || demand.needs_segment;
-        if !has_work || slot >= first_unconfirmed_slot + pacer.get_max_pipeline_depth() {
+        if !has_work
+            || *is_upload_queued
+            || slot >= first_unconfirmed_slot + schedule.get_max_pipeline_depth()
+        {
             return None;
         }
         let now = self.log.0.runtime.now();
-        let delay = pacer.get_next_flush_time().saturating_sub(now);
+        let delay = schedule.get_next_flush_time().saturating_sub(now);
         if !delay.is_zero() && queue.ready_bytes < max_bytes {
             return Some(delay);
         }
+        *is_upload_queued = true;
         let batches = queue.start_segment(now, max_bytes);
         let record_count = batches.iter().map(|batch| batch.records.len() as u64).sum();
         demand.record_segment(now, record_count);
-        let plan = pacer.start_segment(now, record_count);
+        let plan = schedule.start_segment(now, record_count);
         drop(state);
 
         let writer = self.clone();
@@ -180,6 +189,12 @@ impl StreamWriter {
             upload_segment(&writer, slot, body, plan).await;
         });
         Some(Duration::ZERO)
+    }
+
+    /// Records that the first PUT of the newest segment has been admitted.
+    pub(crate) fn record_upload_start(&self) {
+        self.state.lock().is_upload_queued = false;
+        self.wakeup.notify_one();
     }
 
     pub(crate) fn finish_upload(self: &Arc<Self>, slot: Slot, outcome: UploadOutcome) {

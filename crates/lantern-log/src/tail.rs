@@ -16,10 +16,7 @@ use futures::{
 };
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::sleep,
-};
+use tokio::time::sleep;
 
 use crate::{
     LogError, Slot, StreamId,
@@ -38,54 +35,18 @@ const MAX_READ_AHEAD: u64 = 2048;
 /// How many unused streams keep their end, which saves a later recovery the lease wait.
 const MAX_IDLE_STREAM_COUNT: usize = 1024;
 
-/// A read counts once for each this many bytes. With all of a large tail in flight, the seal's
-/// requests would queue behind it on a slow link, and every read would be hedged.
-const READ_PERMIT_BYTES: u64 = 80 << 10;
-const INITIAL_SEGMENT_BYTES: u64 = 4 * READ_PERMIT_BYTES;
-
-/// Bounds the segment reads in flight, by their number and by their expected size.
-struct ReadWindow {
-    permits: Semaphore,
-    permit_count: u64,
-    /// A moving average of the sizes of the segments read.
-    segment_bytes: AtomicU64,
-    /// Held by the next read, so that its size is estimated as late as possible.
-    turn: tokio::sync::Mutex<()>,
-}
-
-impl ReadWindow {
-    async fn acquire_permits(&self) -> Option<SemaphorePermit<'_>> {
-        let _turn = self.turn.lock().await;
-        let count = self.segment_bytes.load(Ordering::Relaxed).div_ceil(READ_PERMIT_BYTES);
-        self.permits.acquire_many(count.clamp(1, self.permit_count) as u32).await.ok()
-    }
-
-    fn record_segment(&self, segment: &Segment) {
-        let size: u64 = segment.batches.iter().map(|batch| u64::from(batch.payload_length)).sum();
-        let average = self.segment_bytes.load(Ordering::Relaxed);
-        self.segment_bytes.store((average * 7 + size) / 8, Ordering::Relaxed);
-    }
-}
-
 pub(crate) type SharedResult<T> = Shared<BoxFuture<'static, Result<T, LogError>>>;
 
 /// The streams that this process has sealed or read.
 pub(crate) struct TailCache {
     store: Store,
     runtime: Runtime,
-    read_window: Arc<ReadWindow>,
     streams: Mutex<BTreeMap<StreamId, Arc<SealedStream>>>,
 }
 
 impl TailCache {
-    pub(crate) fn new(store: Store, runtime: Runtime, max_read_count: usize) -> Self {
-        let read_window = Arc::new(ReadWindow {
-            permits: Semaphore::new(max_read_count.max(1)),
-            permit_count: max_read_count.max(1) as u64,
-            segment_bytes: INITIAL_SEGMENT_BYTES.into(),
-            turn: Default::default(),
-        });
-        Self { store, runtime, read_window, streams: Mutex::default() }
+    pub(crate) fn new(store: Store, runtime: Runtime) -> Self {
+        Self { store, runtime, streams: Mutex::default() }
     }
 
     pub(crate) fn get_stream(&self, id: StreamId) -> Arc<SealedStream> {
@@ -97,7 +58,6 @@ impl TailCache {
             id,
             store: self.store.clone(),
             runtime: self.runtime.clone(),
-            read_window: self.read_window.clone(),
             pending_read_count: AtomicU64::new(0),
             known_trim: AtomicU64::new(0),
             end: Mutex::default(),
@@ -112,7 +72,6 @@ pub(crate) struct SealedStream {
     pub(crate) id: StreamId,
     pub(crate) store: Store,
     pub(crate) runtime: Runtime,
-    read_window: Arc<ReadWindow>,
     pending_read_count: AtomicU64,
     known_trim: AtomicU64,
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
@@ -177,12 +136,8 @@ impl SealedStream {
     }
 
     async fn download_segment(&self, slot: Slot) -> Result<Option<Arc<Segment>>, LogError> {
-        let _permits = self.read_window.acquire_permits().await;
         match self.store.read_slot(self.id, slot).await? {
-            Some(SlotObject::Segment(segment)) => {
-                self.read_window.record_segment(&segment);
-                Ok(Some(Arc::new(segment)))
-            }
+            Some(SlotObject::Segment(segment)) => Ok(Some(Arc::new(segment))),
             Some(SlotObject::Seal) | None => Ok(None),
         }
     }

@@ -1,14 +1,19 @@
 //! The upload of one segment: resends the same bytes until the slot's content is known.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use lantern_bucket::{BucketError, CreateOutcome, ErrorKind, Payload, Priority};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
+use lantern_bucket::{BucketError, CreateOutcome, ErrorKind, Payload, Permit, Priority};
 use tokio::time::sleep;
 
 use crate::{
     LogError, Slot,
+    copies::PutResponse,
     format::{HEADER_BYTES, SlotHeader},
     policy::{UploadCost, UploadPlan},
     stream::StreamWriter,
@@ -17,8 +22,11 @@ use crate::{
 /// What one S3 connection carries. No probe or hedge is useful before the body has been sent.
 const UPLOAD_BYTES_PER_SECOND: f64 = 90e6;
 
+/// While a resend waits for the link, the slot is probed this often: an earlier PUT may have landed.
+const QUEUED_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Bounds how long a segment stays stuck after the bucket becomes reachable again.
-const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_RESEND_BACKOFF: Duration = Duration::from_secs(2);
 
 const MAX_IMMEDIATE_RETRY_COUNT: u32 = 4;
 
@@ -29,14 +37,25 @@ pub(crate) enum UploadOutcome {
     Damaged(LogError),
 }
 
-/// Numbers the first PUT and each hedge. A retry belongs to the copy whose attempt it replaces.
-type CopyIndex = u64;
+/// Numbers the PUTs of a segment from 0.
+type PutIndex = usize;
 
 enum Event {
-    PutReturned(CopyIndex, Result<CreateOutcome, BucketError>),
-    /// `Ok(None)` is a 404. The index is present if a 412 for that copy caused the probe.
-    ProbeReturned(Option<CopyIndex>, Result<Option<Bytes>, BucketError>),
-    RetryDue(CopyIndex),
+    PutReturned {
+        index: PutIndex,
+        latency: Duration,
+        result: Result<CreateOutcome, BucketError>,
+    },
+    /// `header` is `None` after a 404 or an error. `follows_rejection` if a 412 caused the probe.
+    ProbeReturned {
+        header: Option<Bytes>,
+        follows_rejection: bool,
+    },
+    /// `replaces_failure` is false if the earlier PUTs are overdue instead.
+    ResendAdmitted {
+        permit: Permit,
+        replaces_failure: bool,
+    },
 }
 
 struct Upload<'a> {
@@ -47,7 +66,16 @@ struct Upload<'a> {
     transfer_time: Duration,
     plan: UploadPlan,
     events: FuturesUnordered<BoxFuture<'a, Event>>,
+    put_count: usize,
+    /// When each PUT in flight becomes overdue.
+    overdue_times: BTreeMap<PutIndex, Duration>,
+    /// Waits for a backoff and for a permit. There is at most one, so resends never multiply.
+    pending_resend: Option<BoxFuture<'a, Event>>,
+    /// The responses to the first two PUTs, if they started together.
+    paired_responses: Option<[Option<PutResponse>; 2]>,
     failure_count: u32,
+    /// How often all PUTs in flight were overdue.
+    overdue_count: u32,
     /// The PUTs that are in flight, or ended without a response that rules out a late effect.
     unresolved_put_count: u32,
     cost: UploadCost,
@@ -69,13 +97,19 @@ pub(crate) async fn upload_segment(
         payload,
         plan,
         events: FuturesUnordered::new(),
+        put_count: 0,
+        overdue_times: BTreeMap::new(),
+        pending_resend: None,
+        paired_responses: None,
         failure_count: 0,
+        overdue_count: 0,
         unresolved_put_count: 0,
         cost: UploadCost::default(),
     };
     let outcome = upload.find_outcome().await;
+    upload.pending_resend = None;
     writer.finish_upload(slot, outcome);
-    writer.state.lock().pacer.record_cost(upload.cost);
+    writer.state.lock().schedule.record_cost(upload.cost);
     {
         let mut counters = writer.log.0.counters.lock();
         counters.hedge_count += upload.cost.hedge_count;
@@ -85,7 +119,7 @@ pub(crate) async fn upload_segment(
     }
     // Dropping a request would close its connection, and lose the slow latency samples.
     while let Some(event) = upload.events.next().await {
-        upload.record_resolution(&event);
+        upload.record_response(&event);
     }
 }
 
@@ -101,77 +135,120 @@ impl Drop for Upload<'_> {
 
 impl Upload<'_> {
     async fn find_outcome(&mut self) -> UploadOutcome {
-        let runtime = &self.writer.log.0.runtime;
+        let (bucket, runtime) = (&self.writer.log.0.store.bucket, &self.writer.log.0.runtime);
+        self.send_put(
+            bucket.acquire_upload_permit(self.payload.get_size(), Priority::Segment).await,
+        );
+        if self.plan.sends_copy && self.try_send_hedge() {
+            self.paired_responses = Some([None; 2]);
+        }
+        self.writer.record_upload_start();
         let sent_time = runtime.now() + self.transfer_time;
-        let mut hedge_delays = std::mem::take(&mut self.plan.hedge_delays).into_iter();
-        let mut probe_delays = std::mem::take(&mut self.plan.probe_delays).into_iter();
-        let mut resend_interval = self.plan.resend_interval;
-        let mut hedge_time = sent_time + hedge_delays.next().unwrap_or(resend_interval);
-        let mut probe_time = probe_delays.next().map(|delay| sent_time + delay);
-        self.send_put(0);
+        let mut hedge_delays = std::mem::take(&mut self.plan.hedge_delays).into_iter().peekable();
+        let mut probe_delays = std::mem::take(&mut self.plan.probe_delays).into_iter().peekable();
+        let mut last_check_time = sent_time;
         loop {
-            let due_time = probe_time.map_or(hedge_time, |probe_time| probe_time.min(hedge_time));
-            let delay = due_time.saturating_sub(runtime.now());
+            let probe_time = probe_delays.peek().map(|delay| sent_time + *delay);
+            let hedge_time = hedge_delays.peek().map(|delay| sent_time + *delay);
+            let check_time = match self.pending_resend {
+                Some(_) => last_check_time + QUEUED_PROBE_INTERVAL,
+                None => self.overdue_times.values().copied().max().unwrap_or_default(),
+            };
+            let due_time =
+                [probe_time, hedge_time].into_iter().flatten().fold(check_time, Ord::min);
             let event = tokio::select! {
                 biased;
                 Some(event) = self.events.next() => Some(event),
-                () = sleep(delay) => None,
+                Some(event) = OptionFuture::from(self.pending_resend.as_mut()) => Some(event),
+                () = sleep(due_time.saturating_sub(runtime.now())) => None,
             };
             if let Some(event) = event {
                 if let Some(outcome) = self.handle_event(event) {
                     return outcome;
                 }
-            } else if due_time < hedge_time {
-                self.send_probe(None);
-                probe_time = probe_delays.next().map(|delay| sent_time + delay);
+            } else if probe_time == Some(due_time) {
+                probe_delays.next();
+                self.send_probe(false);
+            } else if hedge_time == Some(due_time) {
+                hedge_delays.next();
+                self.try_send_hedge();
             } else {
-                self.cost.hedge_count += 1;
-                self.send_put(self.cost.hedge_count);
-                let planned_time = hedge_delays.next().map(|delay| sent_time + delay);
-                hedge_time = planned_time.unwrap_or_else(|| {
-                    let interval = resend_interval;
-                    resend_interval = (interval * 2).min(MAX_RESEND_INTERVAL).max(interval);
-                    runtime.now() + self.transfer_time + interval
-                });
+                // If only the responses were lost, the probe saves the resend.
+                self.send_probe(false);
+                last_check_time = runtime.now();
+                if self.pending_resend.is_none() {
+                    self.schedule_resend(None, false);
+                }
             }
         }
     }
 
-    fn record_resolution(&mut self, event: &Event) {
-        if let Event::PutReturned(_, result) = event {
-            let kind = result.as_ref().err().map(BucketError::get_kind);
-            let is_ambiguous = matches!(kind, Some(ErrorKind::Timeout | ErrorKind::Unavailable));
-            self.unresolved_put_count -= u32::from(!is_ambiguous);
+    fn record_response(&mut self, event: &Event) {
+        let &Event::PutReturned { index, latency, ref result } = event else { return };
+        let error = result.as_ref().err().map(BucketError::get_kind);
+        let is_ambiguous = matches!(error, Some(ErrorKind::Timeout | ErrorKind::Unavailable));
+        self.unresolved_put_count -= u32::from(!is_ambiguous);
+        let schedule = &mut self.writer.state.lock().schedule;
+        if matches!(error, None | Some(ErrorKind::Conflict)) {
+            schedule.record_latency(latency.saturating_sub(self.transfer_time));
+        }
+        if let Some(responses) = self.paired_responses.as_mut().filter(|_| index < 2) {
+            responses[index] = Some(PutResponse { latency, error });
+            if let [Some(first), Some(copy)] = *responses {
+                schedule.copy_gain.record_pair(first, copy);
+            }
         }
     }
 
     fn handle_event(&mut self, event: Event) -> Option<UploadOutcome> {
-        self.record_resolution(&event);
+        self.record_response(&event);
         match event {
-            Event::PutReturned(_, Ok(CreateOutcome::Created(_))) => {
+            Event::PutReturned { result: Ok(CreateOutcome::Created(_)), .. } => {
                 return Some(UploadOutcome::Stored);
             }
-            // The object may be a seal or our own other attempt.
-            Event::PutReturned(copy, Ok(CreateOutcome::Exists)) => self.send_probe(Some(copy)),
-            Event::PutReturned(copy, Err(error)) => {
+            // The object may be a seal or our own other attempt. The PUT's overdue time stays, and
+            // covers a probe that hangs.
+            Event::PutReturned { result: Ok(CreateOutcome::Exists), .. } => self.send_probe(true),
+            Event::PutReturned { index, result: Err(error), .. } => {
                 tracing::debug!(%error, "a segment PUT failed");
-                if error.get_kind() == ErrorKind::Conflict {
-                    // A race with our own other attempt is no sign of overload.
-                    self.failure_count = self.failure_count.min(MAX_IMMEDIATE_RETRY_COUNT);
-                }
-                self.schedule_retry(copy);
+                self.overdue_times.remove(&index);
+                self.handle_failure(index, error.get_kind());
             }
-            Event::ProbeReturned(_, Ok(Some(header))) => {
+            Event::ProbeReturned { header: Some(header), .. } => {
                 return Some(self.classify_header(&header));
             }
-            Event::ProbeReturned(Some(copy), _) => self.schedule_retry(copy),
-            Event::ProbeReturned(None, _) => {}
-            Event::RetryDue(copy) => {
-                self.cost.retry_count += 1;
-                self.send_put(copy);
+            Event::ProbeReturned { follows_rejection: true, .. } => self.schedule_retry(),
+            Event::ProbeReturned { .. } => {}
+            Event::ResendAdmitted { permit, replaces_failure } => {
+                self.pending_resend = None;
+                self.cost.retry_count += u64::from(replaces_failure);
+                self.cost.hedge_count += u64::from(!replaces_failure);
+                self.overdue_count += u32::from(!replaces_failure);
+                self.send_put(permit);
             }
         }
         None
+    }
+
+    /// Replaces a failed PUT, unless enough others can still succeed in time.
+    fn handle_failure(&mut self, index: PutIndex, error: ErrorKind) {
+        let now = self.writer.log.0.runtime.now();
+        let count_active_from = |first_index: PutIndex| {
+            self.overdue_times.range(first_index..).filter(|(_, time)| now < **time).count()
+        };
+        let copy_count = 1 + usize::from(self.paired_responses.is_some());
+        let needs_retry = if error == ErrorKind::Conflict {
+            // A race with our own other attempt is no sign of overload.
+            self.failure_count = self.failure_count.min(MAX_IMMEDIATE_RETRY_COUNT);
+            // A store may reject all of the PUTs that overlap. Only the newest is replaced, so that
+            // one is alone in the end.
+            count_active_from(copy_count.max(index)) == 0
+        } else {
+            count_active_from(0) < copy_count || count_active_from(copy_count.max(index)) == 0
+        };
+        if needs_retry {
+            self.schedule_retry();
+        }
     }
 
     /// The header names the stream and the slot and has a checksum over all batches, so it is
@@ -189,49 +266,67 @@ impl Upload<'_> {
         }
     }
 
-    /// Replaces a failed attempt of one of the two newest copies, so that retries never multiply.
-    fn schedule_retry(&mut self, copy: CopyIndex) {
-        if copy + 2 <= self.cost.hedge_count {
-            return;
+    fn schedule_retry(&mut self) {
+        if self.pending_resend.is_none() {
+            let backoff_count = match self.plan.retries_immediately {
+                true => self.failure_count.checked_sub(MAX_IMMEDIATE_RETRY_COUNT),
+                false => Some(self.failure_count + 2),
+            };
+            self.failure_count += 1;
+            self.schedule_resend(backoff_count, true);
         }
-        let (bucket, failure_count) = (&self.writer.log.0.store.bucket, self.failure_count);
-        let backoff_count = match self.plan.retries_immediately {
-            true => failure_count.checked_sub(MAX_IMMEDIATE_RETRY_COUNT),
-            false => Some(failure_count + 2),
-        };
-        self.failure_count += 1;
-        let retry = async move {
-            if let Some(backoff_count) = backoff_count {
-                bucket.back_off(Priority::Log, backoff_count).await;
-            }
-            Event::RetryDue(copy)
-        };
-        self.events.push(retry.boxed());
     }
 
-    fn send_put(&mut self, copy: CopyIndex) {
-        let (writer, key, payload) = (self.writer, self.key, self.payload.clone());
-        let transfer_time = self.transfer_time;
-        self.unresolved_put_count += 1;
-        let put = async move {
-            let (bucket, runtime) = (&writer.log.0.store.bucket, &writer.log.0.runtime);
-            let sent_time = runtime.now() + transfer_time;
-            let result = bucket.try_create(key, payload, Priority::Log).await;
-            if result.is_ok() {
-                writer.state.lock().pacer.record_latency(runtime.now().saturating_sub(sent_time));
+    fn schedule_resend(&mut self, backoff_count: Option<u32>, replaces_failure: bool) {
+        let (bucket, size) = (&self.writer.log.0.store.bucket, self.payload.get_size());
+        let resend = async move {
+            if let Some(backoff_count) = backoff_count {
+                bucket.back_off(Priority::Segment, backoff_count).await;
             }
-            Event::PutReturned(copy, result)
+            let permit = bucket.acquire_upload_permit(size, Priority::Segment).await;
+            Event::ResendAdmitted { permit, replaces_failure }
+        };
+        self.pending_resend = Some(resend.boxed());
+    }
+
+    /// Sends another PUT if the link has capacity to spare, and returns whether it did.
+    fn try_send_hedge(&mut self) -> bool {
+        let (bucket, size) = (&self.writer.log.0.store.bucket, self.payload.get_size());
+        let Some(permit) = bucket.try_acquire_spare_upload_permit(size, Priority::Segment) else {
+            return false;
+        };
+        self.cost.hedge_count += 1;
+        self.send_put(permit);
+        true
+    }
+
+    fn send_put(&mut self, mut permit: Permit) {
+        let (runtime, key, payload) = (&self.writer.log.0.runtime, self.key, self.payload.clone());
+        let (index, start_time) = (self.put_count, runtime.now());
+        self.put_count += 1;
+        self.unresolved_put_count += 1;
+        if index > 0 {
+            permit.mark_as_duplicate();
+        }
+        let delay = permit.get_overdue_delay();
+        // Each overdue PUT suggests a slower link, which matters in proportion to the size.
+        let backoff =
+            (self.transfer_time * 8u32.pow(self.overdue_count.min(8))).min(MAX_RESEND_BACKOFF);
+        self.overdue_times.insert(index, start_time + delay.max(backoff));
+        let put = async move {
+            let result = permit.try_create(key, payload).await;
+            Event::PutReturned { index, latency: runtime.now().saturating_sub(start_time), result }
         };
         self.events.push(put.boxed());
     }
 
-    fn send_probe(&mut self, rejected_copy: Option<CopyIndex>) {
+    fn send_probe(&mut self, follows_rejection: bool) {
         let (bucket, key) = (&self.writer.log.0.store.bucket, self.key);
         self.cost.probe_count += 1;
         let probe = async move {
             let result = bucket.try_get_range(key, 0..HEADER_BYTES as u64, Priority::Log).await;
-            let header = result.map(|object| object.map(|object| object.bytes));
-            Event::ProbeReturned(rejected_copy, header)
+            let header = result.ok().flatten().map(|object| object.bytes);
+            Event::ProbeReturned { header, follows_rejection }
         };
         self.events.push(probe.boxed());
     }

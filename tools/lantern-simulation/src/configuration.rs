@@ -110,7 +110,15 @@ fn draw_bucket_profile(random: &Recorder) -> FaultProfile {
     let (standard, hostile) = (FaultProfile::STANDARD, FaultProfile::HOSTILE);
     let profiles =
         [standard, FaultProfile::SLOW, hostile, hostile, late_writes, late_writes, erratic];
-    random.choose(&profiles)
+    let mut profile = random.choose(&profiles);
+    match random.draw(0..10) {
+        0 => profile.mutual_conflict_probability = random.choose(&[0.5, 1.0]),
+        1 => profile.key_write_interval_ms = 1000.0,
+        2 => profile.latency_correlation = random.draw(0.5..1.0),
+        3 => profile.link_bytes_per_second = random.draw(100e3..2e6),
+        _ => {}
+    }
+    profile
 }
 
 /// Each threshold is either its production value or a low one.
@@ -154,7 +162,6 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
             &mut options.log.max_stream_unconfirmed_bytes,
             random.draw(16..32) << 10,
         );
-        lower_setting(random, &mut options.log.max_tail_read_count, random.draw(8..32));
     }
     let tenant = &mut options.tenant;
     lower_setting(random, &mut tenant.checkpoint_bytes, random.draw(1..20) << 10);

@@ -237,10 +237,11 @@ impl SimulatedCluster {
 
     fn draw_brown_out(&self) -> FaultProfile {
         let (random, mut profile) = (&self.recorder, self.configuration.bucket_profile);
-        match random.draw(0..4) {
+        match random.draw(0..5) {
             0 => profile.throttle_probability = random.choose(&[0.5, 0.9, 1.0]),
             1 => profile.max_writes_per_second = random.draw(1.0..20.0),
             2 => profile.lost_response_probability = random.choose(&[0.5, 1.0]),
+            3 => profile.shared_link_bytes_per_second = random.draw(5e3..200e3),
             _ => {
                 let median_ms = random.draw(500.0..8000.0);
                 for latency in [&mut profile.write_latency, &mut profile.read_latency] {

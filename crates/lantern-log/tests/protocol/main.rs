@@ -2,6 +2,7 @@
 
 mod append;
 mod collection;
+mod congestion;
 mod corruption;
 mod erasure;
 mod format;

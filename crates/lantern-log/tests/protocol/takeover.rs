@@ -207,15 +207,15 @@ async fn failed_tail_reads_neither_fail_nor_slow_the_next_recovery() {
 #[tokio::test(start_paused = true)]
 async fn tail_that_takes_longer_than_its_retention_is_read_once() {
     let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
-    let old = TestNode::start(&bucket, 1, LogOptions::default());
-    let options = LogOptions { max_tail_read_count: 1, ..LogOptions::default() };
-    let new = TestNode::start(&bucket, 2, options);
+    let [old, new] = start_nodes(&bucket);
     let log = old.create_tenant("t").await;
     while old.stream.get_tail().segment_count < 600 {
-        append_text(&log, "record");
+        append_text(&log, &"record".repeat(200));
         sleep(Duration::from_millis(5)).await;
     }
     old.process.kill();
+    let link_bytes_per_second = old.stream.get_tail().bytes as f64 / 30.0;
+    bucket.set_profile(FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD });
     let takeover = tokio::time::timeout(Duration::from_secs(60), new.take_over("t"));
     let (new_log, _) = takeover.await.unwrap();
     assert!(new_log.get_last_position() >= log.get_confirmed_position());
@@ -265,4 +265,22 @@ async fn second_creation_is_superseded_and_a_stopped_stream_is_refused() {
     assert!(matches!(create_tenant().await, Err(LogError::Superseded { .. })));
     second.stream.abandon();
     assert!(matches!(create_tenant().await, Err(LogError::StreamStopped { .. })));
+}
+
+/// Quadratic work would take this many tenants hours.
+#[tokio::test(start_paused = true)]
+async fn every_tenant_of_a_large_stream_can_be_abandoned() {
+    let [node] = start_nodes(&MemoryBucket::default());
+    let mut logs = Vec::new();
+    for index in 0..20_000 {
+        logs.push(node.create_tenant(&format!("t{index}")).await);
+    }
+    node.hold_slot(0);
+    let positions: Vec<_> = logs.iter().map(|log| append_text(log, "a")).collect();
+    wait_until_settled().await;
+    for (log, position) in logs.iter().zip(positions) {
+        log.abandon();
+        assert_deposed(log.wait_confirmed(position).await);
+    }
+    assert!(node.stream.is_stopped());
 }

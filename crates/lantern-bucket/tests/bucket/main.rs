@@ -1,5 +1,7 @@
 //! Retries, hedges, priorities and conditional writes against the simulated store.
 
+mod scheduling;
+
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;

@@ -1,0 +1,165 @@
+//! The life cycle of one attempt: it waits for the scheduler, runs, and reports what it observed.
+
+use std::time::Duration;
+
+use tokio::{sync::oneshot, time::timeout};
+
+use crate::{
+    BackendError, Bucket, ErrorKind, Priority, RequestKind,
+    congestion::{RoundTrip, SMALL_TRANSFER_BYTES, TransferSample},
+    scheduler::{Demand, Grant, Scheduler},
+};
+
+impl Bucket {
+    /// Returns how many bytes of uploads the link is estimated to carry without a long queue.
+    pub fn get_upload_window_bytes(&self) -> u64 {
+        self.0.scheduler.lock().get_budget(RequestKind::Put).window.get_byte_limit()
+    }
+
+    /// Waits until a PUT of `size` bytes may be sent.
+    pub async fn acquire_upload_permit(&self, size: u64, priority: Priority) -> Permit {
+        self.acquire_permit(Demand::new(RequestKind::Put, priority, Some(size))).await
+    }
+
+    /// Returns a permit for an optional PUT of `size` bytes, if the link has capacity to spare.
+    pub fn try_acquire_spare_upload_permit(&self, size: u64, priority: Priority) -> Option<Permit> {
+        let (demand, now) =
+            (Demand::new(RequestKind::Put, priority, Some(size)), self.0.runtime.now());
+        let grant = self.0.scheduler.lock().get_channel(demand.kind).admit_optional(demand, now)?;
+        Some(self.create_permit(grant))
+    }
+
+    pub(crate) async fn acquire_permit(&self, demand: Demand) -> Permit {
+        let (sender, receiver) = oneshot::channel();
+        self.update_scheduler(demand.kind, |scheduler| {
+            scheduler.get_channel(demand.kind).add_waiter(demand, sender);
+        });
+        receiver.await.expect("a waiter is dropped only after its receiver")
+    }
+
+    fn create_permit(&self, grant: Grant) -> Permit {
+        Permit {
+            bucket: self.clone(),
+            grant,
+            is_released: false,
+            is_duplicate: false,
+            spans_outage: false,
+        }
+    }
+
+    /// Applies `update`, and then admits the waiters for `kind` that fit.
+    pub(crate) fn update_scheduler(&self, kind: RequestKind, update: impl FnOnce(&mut Scheduler)) {
+        let now = self.0.runtime.now();
+        let mut scheduler = self.0.scheduler.lock();
+        update(&mut scheduler);
+        let grants = scheduler.get_channel(kind).admit_waiters(now);
+        // A permit whose receiver is gone takes the lock when it is dropped.
+        drop(scheduler);
+        for (sender, grant) in grants {
+            let _ = sender.send(self.create_permit(grant));
+        }
+    }
+}
+
+/// The right to send one attempt now. Dropping it returns its share of the budget.
+pub struct Permit {
+    pub(crate) bucket: Bucket,
+    grant: Grant,
+    is_released: bool,
+    is_duplicate: bool,
+    spans_outage: bool,
+}
+
+impl Permit {
+    /// Returns the time after which the attempt is presumed lost, and may be repeated.
+    pub fn get_overdue_delay(&self) -> Duration {
+        self.grant.overdue_delay
+    }
+
+    /// Says that the attempt repeats another, so that one stuck key does not stall the whole link.
+    pub fn mark_as_duplicate(&mut self) {
+        self.is_duplicate = true;
+    }
+
+    /// Runs `attempt` for at least `min_timeout`, and longer if it is large or the link is slow.
+    pub(crate) async fn run_attempt<T>(
+        mut self,
+        min_timeout: Duration,
+        mut attempt: impl Future<Output = Result<T, BackendError>> + Unpin,
+    ) -> Result<T, BackendError> {
+        let overdue_delay = self.grant.overdue_delay;
+        let result = 'attempt: {
+            if let Ok(result) = timeout(overdue_delay, &mut attempt).await {
+                break 'attempt result;
+            }
+            self.record_overdue();
+            let remaining_time = min_timeout.saturating_sub(overdue_delay).max(overdue_delay);
+            timeout(remaining_time, attempt).await.unwrap_or_else(|_| {
+                let (kind, now) = (self.grant.demand.kind, self.bucket.0.runtime.now());
+                self.bucket.0.monitor.lock().record_end(kind, Some(ErrorKind::Timeout), now, now);
+                Err(ErrorKind::Timeout.into())
+            })
+        };
+        let kind = self.grant.demand.kind;
+        match result.as_ref().err().map(|error| error.kind) {
+            None | Some(ErrorKind::Conflict) => self.record_response(),
+            Some(ErrorKind::Throttled) => self.release_with(|scheduler| {
+                scheduler.get_budget(kind).record_response(true);
+            }),
+            Some(_) => {}
+        }
+        result
+    }
+
+    fn record_overdue(&mut self) {
+        let Grant { demand, size, start_time, .. } = self.grant;
+        let (is_duplicate, mut is_store_responding) = (self.is_duplicate, false);
+        self.release_with(|scheduler| {
+            let window = &mut scheduler.get_budget(demand.kind).window;
+            is_store_responding = window.has_round_trip_since(start_time);
+            if demand.priority != Priority::Log {
+                window.record_overdue(size, is_store_responding, is_duplicate);
+            }
+        });
+        self.spans_outage = !is_store_responding;
+    }
+
+    fn record_response(&mut self) {
+        let Grant { demand, size, start_time, concurrent_bytes, .. } = self.grant;
+        let now = self.bucket.0.runtime.now();
+        let sample = TransferSample {
+            size,
+            latency: now.saturating_sub(start_time),
+            concurrent_bytes,
+            spans_outage: self.spans_outage,
+        };
+        self.release_with(|scheduler| {
+            if size <= SMALL_TRANSFER_BYTES && demand.service_time.is_zero() {
+                scheduler.record_round_trip(RoundTrip { start_time, latency: sample.latency });
+            }
+            scheduler.get_budget(demand.kind).record_response(false);
+            if demand.priority != Priority::Log && demand.service_time.is_zero() {
+                scheduler.get_budget(demand.kind).window.record_transfer(&sample);
+            }
+        });
+    }
+
+    /// Returns this permit's share of the budget, if it still holds it, and applies `update`.
+    fn release_with(&mut self, update: impl FnOnce(&mut Scheduler)) {
+        let (grant, was_released) = (self.grant, std::mem::replace(&mut self.is_released, true));
+        self.bucket.update_scheduler(grant.demand.kind, |scheduler| {
+            if !was_released {
+                scheduler.get_budget(grant.demand.kind).release(&grant);
+            }
+            update(scheduler);
+        });
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if !self.is_released {
+            self.release_with(|_| {});
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The priorities of requests, and the limits of each.
+
+use std::time::Duration;
+
+use lantern_scheduler::Class;
+
+/// The urgency of a request, highest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The small requests of fencing: manifests, seals, header probes and membership. They never
+    /// wait for bandwidth or because the store throttles.
+    Log,
+    /// Uploads of segments, and their downloads during a recovery.
+    Segment,
+    /// Large records, which must not delay the segments of other tenants.
+    Blob,
+    /// Reads that a client waits for.
+    Query,
+    /// Checkpoints.
+    Checkpoint,
+    /// Downloads that fill a cache for later reads.
+    Warming,
+    /// Compaction and garbage collection.
+    Background,
+}
+
+/// How the requests of one [`Priority`] are limited, separately for reads and for writes.
+pub(crate) struct Policy {
+    /// The number of concurrent attempts that throttling never reduces.
+    pub(crate) min_concurrency: usize,
+    pub(crate) max_concurrency: usize,
+    /// An overdue attempt gets a hedge, but not before this delay.
+    pub(crate) min_hedge_delay: Duration,
+    /// The range of the exponential backoff between attempts.
+    pub(crate) min_backoff: Duration,
+    pub(crate) max_backoff: Duration,
+}
+
+impl Priority {
+    pub(crate) const COUNT: usize = Self::Background as usize + 1;
+
+    pub(crate) fn get_class(self) -> Class {
+        match self {
+            Self::Log | Self::Segment => Class::Log,
+            Self::Blob => Class::Commit,
+            Self::Query => Class::Query,
+            Self::Checkpoint => Class::Checkpoint,
+            Self::Warming => Class::Warming,
+            Self::Background => Class::Merge,
+        }
+    }
+
+    pub(crate) fn get_policy(self) -> Policy {
+        let ([min_concurrency, max_concurrency], delays_ms) = match self {
+            Self::Log => ([2048, 2048], [0, 10, 500]),
+            // At 50 ms each, a tail of 1,200 segments takes four rounds.
+            Self::Segment => ([320, 320], [0, 10, 500]),
+            Self::Blob => ([16, 256], [0, 10, 500]),
+            Self::Query => ([4, 256], [0, 10, 500]),
+            Self::Checkpoint => ([4, 48], [1000, 50, 1000]),
+            Self::Warming => ([1, 48], [1000, 50, 1000]),
+            Self::Background => ([2, 24], [2000, 200, 4000]),
+        };
+        let [min_hedge_delay, min_backoff, max_backoff] = delays_ms.map(Duration::from_millis);
+        Policy { min_concurrency, max_concurrency, min_hedge_delay, min_backoff, max_backoff }
+    }
+}

@@ -1,0 +1,220 @@
+//! Decides which attempt is sent next. First attempts, retries, hedges and copies all wait here, so
+//! they share one budget of requests and of bytes in each direction.
+//!
+//! The [`FairQueue`] orders the attempts by class and tenant. Three signals set the budget:
+//!
+//! | Signal | Limits | Floor |
+//! |---|---|---|
+//! | Latency | The bytes in flight | One transfer for each priority |
+//! | 503 responses | The requests in flight below the log | A few for each priority |
+//! | Starved I/O threads | The byte rate of warming and merges | What keeps up with the log |
+
+use std::time::Duration;
+
+use lantern_scheduler::{Class, Eligibility, FairQueue, TenantKey, WorkContext};
+use tokio::sync::oneshot;
+
+use crate::{
+    Permit, Priority, RequestKind,
+    allowance::BulkAllowance,
+    congestion::{CongestionWindow, MAX_CHARGED_BYTES, RoundTrip, get_charged_bytes},
+    request_limit::RequestLimit,
+};
+
+/// A request is charged like this many bytes. After a takeover, the bucket's read limit and the
+/// successors' links are equally scarce at about this ratio.
+const REQUEST_COST_BYTES: u64 = 128 << 10;
+
+/// What an attempt asks of the store.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    pub(crate) kind: RequestKind,
+    pub(crate) priority: Priority,
+    /// The bytes to transfer. `None` assumes the size of the priority's recent whole-object reads.
+    pub(crate) size: Option<u64>,
+    /// The time that the store may need in addition to its usual latency.
+    pub(crate) service_time: Duration,
+}
+
+impl Demand {
+    pub(crate) fn new(kind: RequestKind, priority: Priority, size: Option<u64>) -> Self {
+        Self { kind, priority, size, service_time: Duration::ZERO }
+    }
+
+    /// Returns the bytes that count against the [`BulkAllowance`].
+    fn get_bulk_bytes(&self) -> u64 {
+        self.size.filter(|_| self.priority >= Priority::Warming).unwrap_or(0)
+    }
+}
+
+/// The terms on which an attempt was admitted.
+#[derive(Clone, Copy)]
+pub(crate) struct Grant {
+    pub(crate) demand: Demand,
+    pub(crate) size: u64,
+    pub(crate) start_time: Duration,
+    pub(crate) overdue_delay: Duration,
+    pub(crate) concurrent_bytes: u64,
+}
+
+struct Waiter {
+    demand: Demand,
+    sender: oneshot::Sender<Permit>,
+}
+
+/// The limits of one channel, and their use by the attempts that are in flight and not overdue.
+#[derive(Default)]
+pub(crate) struct Budget {
+    pub(crate) window: CongestionWindow,
+    request_limit: RequestLimit,
+    pub(crate) bulk_allowance: BulkAllowance,
+    /// The bytes of segments and blobs since the last CPU sample.
+    log_bytes: u64,
+    request_counts: [usize; Priority::COUNT],
+    charged_bytes: [u64; Priority::COUNT],
+    /// A moving average of the sizes of whole-object reads, which follows an increase at once.
+    object_sizes: [Option<u64>; Priority::COUNT],
+}
+
+impl Budget {
+    pub(crate) fn record_response(&mut self, is_throttled: bool) {
+        self.request_limit.record_response(is_throttled, self.request_counts.iter().sum());
+    }
+
+    pub(crate) fn take_log_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.log_bytes)
+    }
+
+    pub(crate) fn record_object_size(&mut self, priority: Priority, size: u64) {
+        let estimate = &mut self.object_sizes[priority as usize];
+        *estimate = Some(size.max((estimate.unwrap_or(size) * 7 + size) / 8));
+    }
+
+    fn estimate_size(&self, demand: Demand) -> u64 {
+        let initial_size = if demand.priority == Priority::Segment { MAX_CHARGED_BYTES } else { 0 };
+        demand.size.or(self.object_sizes[demand.priority as usize]).unwrap_or(initial_size)
+    }
+
+    /// Sums the bytes of the priorities from [`Priority::Segment`] down to `lowest_priority`.
+    fn sum_charged_bytes(&self, lowest_priority: Priority) -> u64 {
+        self.charged_bytes[Priority::Segment as usize..=lowest_priority as usize].iter().sum()
+    }
+
+    fn can_admit(&self, demand: Demand) -> bool {
+        let (priority, policy) = (demand.priority, demand.priority.get_policy());
+        let own_count = self.request_counts[priority as usize];
+        let total_bytes = self.sum_charged_bytes(Priority::Background);
+        let competing_bytes = match priority {
+            Priority::Log => return own_count < policy.max_concurrency,
+            Priority::Segment | Priority::Blob => self.sum_charged_bytes(priority),
+            // One transfer of a lower priority can exceed the window, and must not block this one.
+            _ => {
+                total_bytes.min(self.sum_charged_bytes(priority) + self.window.get_byte_limit() / 2)
+            }
+        };
+        let bytes = competing_bytes + get_charged_bytes(self.estimate_size(demand));
+        own_count < policy.max_concurrency
+            && (demand.get_bulk_bytes() == 0 || !self.bulk_allowance.is_exhausted())
+            && (own_count == 0 || bytes <= self.window.get_byte_limit())
+            && (own_count < policy.min_concurrency
+                || self.request_counts.iter().sum::<usize>() < self.request_limit.get_count())
+    }
+
+    fn admit(&mut self, demand: Demand, now: Duration) -> Grant {
+        let size = self.estimate_size(demand);
+        self.request_counts[demand.priority as usize] += 1;
+        self.charged_bytes[demand.priority as usize] += get_charged_bytes(size);
+        self.bulk_allowance.spend_bytes(demand.get_bulk_bytes());
+        if matches!(demand.priority, Priority::Segment | Priority::Blob) {
+            self.log_bytes += size;
+        }
+        let mut overdue_delay = self.window.get_overdue_delay(size) + demand.service_time;
+        if demand.priority != Priority::Log {
+            self.window.record_start(now);
+            overdue_delay = overdue_delay.max(self.window.get_min_attempt_interval());
+        }
+        let concurrent_bytes = self.sum_charged_bytes(Priority::Background);
+        Grant { demand, size, start_time: now, overdue_delay, concurrent_bytes }
+    }
+
+    pub(crate) fn release(&mut self, grant: &Grant) {
+        self.request_counts[grant.demand.priority as usize] -= 1;
+        self.charged_bytes[grant.demand.priority as usize] -= get_charged_bytes(grant.size);
+    }
+}
+
+/// Reads or writes. The store limits them separately, and they load opposite directions of the link.
+#[derive(Default)]
+pub(crate) struct Channel {
+    pub(crate) budget: Budget,
+    waiters: FairQueue<Waiter>,
+}
+
+impl Channel {
+    /// Queues an attempt for the tenant of the calling task, earliest deadline first.
+    pub(crate) fn add_waiter(&mut self, demand: Demand, sender: oneshot::Sender<Permit>) {
+        let WorkContext { tenant, deadline, .. } = WorkContext::get_current();
+        let (tenant, deadline) = match demand.priority {
+            Priority::Log => (TenantKey::NODE, None),
+            // Segments serve all tenants. Their own key keeps fencing from waiting behind them.
+            Priority::Segment => (TenantKey::from_name("/segments"), None),
+            _ => (tenant, deadline),
+        };
+        let rank = deadline.map_or(0, |deadline| deadline.as_micros() as u64);
+        self.waiters.push_ranked(
+            demand.priority.get_class(),
+            tenant,
+            rank,
+            Waiter { demand, sender },
+        );
+    }
+
+    /// Admits an optional attempt if the link has capacity to spare.
+    pub(crate) fn admit_optional(&mut self, demand: Demand, now: Duration) -> Option<Grant> {
+        let has_spare_capacity = !self.budget.window.is_congested(now)
+            && self.waiters.count_items(demand.priority.get_class()) == 0
+            && self.budget.can_admit(demand);
+        has_spare_capacity.then(|| self.budget.admit(demand, now))
+    }
+
+    pub(crate) fn admit_waiters(&mut self, now: Duration) -> Vec<(oneshot::Sender<Permit>, Grant)> {
+        let mut grants = Vec::new();
+        while let Some((key, waiter)) = self.waiters.pop_eligible(|key, waiter| {
+            match (waiter.sender.is_closed() || self.budget.can_admit(waiter.demand), key.class) {
+                (true, _) => Eligibility::Ready,
+                (false, Class::Log) => Eligibility::SkipTenant,
+                (false, _) => Eligibility::SkipClass,
+            }
+        }) {
+            if !waiter.sender.is_closed() {
+                let grant = self.budget.admit(waiter.demand, now);
+                self.waiters.charge(key.class, key.tenant, REQUEST_COST_BYTES + grant.size);
+                grants.push((waiter.sender, grant));
+            }
+        }
+        grants
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    /// Indexed by [`RequestKind::is_write`].
+    channels: [Channel; 2],
+}
+
+impl Scheduler {
+    /// A request in either direction crosses the link in both.
+    pub(crate) fn record_round_trip(&mut self, round_trip: RoundTrip) {
+        for channel in &mut self.channels {
+            channel.budget.window.record_round_trip(round_trip);
+        }
+    }
+
+    pub(crate) fn get_channel(&mut self, kind: RequestKind) -> &mut Channel {
+        &mut self.channels[usize::from(kind.is_write())]
+    }
+
+    pub(crate) fn get_budget(&mut self, kind: RequestKind) -> &mut Budget {
+        &mut self.get_channel(kind).budget
+    }
+}

@@ -1,0 +1,225 @@
+//! How priorities, tenants and nodes share the store's request limit, the link and the CPU.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::future::join_all;
+use lantern_bucket::{Bucket, FaultProfile, MemoryBucket, Priority};
+use lantern_runtime::Runtime;
+use lantern_scheduler::{Class, TenantKey, WorkContext};
+use tokio::time::{Instant, sleep};
+
+const LOAD_DURATION: Duration = Duration::from_secs(20);
+const OBJECT_BYTES: u64 = 8 << 20;
+const PAGE_BYTES: u64 = 64 << 10;
+
+const LIMITED_READS: FaultProfile =
+    FaultProfile { max_reads_per_second: 1500.0, ..FaultProfile::STANDARD };
+const SLOW_LINK: FaultProfile =
+    FaultProfile { link_bytes_per_second: 12.5e6, ..FaultProfile::STANDARD };
+
+fn open_nodes<const N: usize>(profile: FaultProfile) -> (MemoryBucket, [Bucket; N]) {
+    let store = MemoryBucket::new(profile, 1);
+    store.overwrite_object("object", Some(vec![0; OBJECT_BYTES as usize].into()));
+    let buckets = std::array::from_fn(|index| {
+        store.create_client(&index.to_string()).open_bucket(&Runtime::new_simulated(index as u64))
+    });
+    (store, buckets)
+}
+
+#[derive(Debug)]
+struct ReadRates {
+    reads_per_second: f64,
+    bytes_per_second: f64,
+    p99_latency_ms: u128,
+}
+
+/// Keeps `concurrency` reads of `size` bytes pending for [`LOAD_DURATION`].
+async fn run_readers(
+    bucket: &Bucket,
+    priority: Priority,
+    tenant: &str,
+    concurrency: usize,
+    size: u64,
+) -> ReadRates {
+    let deadline = Instant::now() + LOAD_DURATION;
+    let run_reader = |_| {
+        let bucket = bucket.clone();
+        let context = WorkContext::new(Class::Query, TenantKey::from_name(tenant));
+        Runtime::new_simulated(0).spawn(context.attach_to(async move {
+            let mut latencies = Vec::new();
+            loop {
+                let (start_time, read) =
+                    (Instant::now(), bucket.get_range("object", 0..size, priority));
+                let Ok(result) = tokio::time::timeout_at(deadline, read).await else {
+                    return latencies;
+                };
+                assert_eq!(result.unwrap().unwrap().bytes.len() as u64, size);
+                latencies.push(start_time.elapsed().as_millis());
+            }
+        }))
+    };
+    let mut latencies = join_all((0..concurrency).map(run_reader)).await.concat();
+    latencies.sort();
+    let reads_per_second = latencies.len() as f64 / LOAD_DURATION.as_secs_f64();
+    let rates = ReadRates {
+        reads_per_second,
+        bytes_per_second: reads_per_second * size as f64,
+        p99_latency_ms: latencies[latencies.len() * 99 / 100],
+    };
+    println!("{priority:?} of {tenant}: {rates:?}");
+    rates
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_and_warming_of_other_nodes_leave_requests_for_a_recovery() {
+    let (store, [successor, others @ ..]) = open_nodes::<4>(LIMITED_READS);
+    let run_on_others = |priority| {
+        join_all(others.iter().map(move |node| run_readers(node, priority, "t", 500, PAGE_BYTES)))
+    };
+    let (fencing, tail, queries, warming) = tokio::join!(
+        run_readers(&successor, Priority::Log, "t", 4, 100),
+        run_readers(&successor, Priority::Segment, "t", 32, PAGE_BYTES),
+        run_on_others(Priority::Query),
+        run_on_others(Priority::Warming),
+    );
+    // Alone, each reader completes 19 reads a second.
+    assert!(fencing.reads_per_second > 4.0 * 15.0 && fencing.p99_latency_ms < 300);
+    assert!(tail.reads_per_second > 32.0 * 15.0);
+    assert!(queries.iter().all(|rates| rates.reads_per_second > 200.0));
+    assert!(warming.iter().all(|rates| rates.reads_per_second > 15.0));
+    let statistics = store.get_statistics();
+    assert!(statistics.throttled < statistics.requests.get / 5, "{statistics:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_priority_keeps_a_floor_under_a_backlog_of_queries() {
+    for profile in [LIMITED_READS, SLOW_LINK] {
+        let (_, [bucket]) = open_nodes(profile);
+        let priorities = [Priority::Checkpoint, Priority::Warming, Priority::Background];
+        let (queries, fencing, others) = tokio::join!(
+            run_readers(&bucket, Priority::Query, "t", 1000, PAGE_BYTES),
+            run_readers(&bucket, Priority::Log, "t", 4, 100),
+            join_all(
+                priorities.map(|priority| run_readers(&bucket, priority, "t", 100, PAGE_BYTES))
+            ),
+        );
+        assert!(fencing.p99_latency_ms < 300);
+        for rates in others {
+            let share = rates.reads_per_second / queries.reads_per_second;
+            assert!((0.05..0.3).contains(&share), "{share}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn misses_of_one_tenant_take_only_its_fair_share() {
+    for (profile, capacity) in [(LIMITED_READS, 1500.0), (SLOW_LINK, 12.5e6 / PAGE_BYTES as f64)] {
+        let (_, [bucket]) = open_nodes(profile);
+        let (heavy, busy, light) = tokio::join!(
+            run_readers(&bucket, Priority::Query, "heavy", 2000, PAGE_BYTES),
+            run_readers(&bucket, Priority::Query, "busy", 200, PAGE_BYTES),
+            run_readers(&bucket, Priority::Query, "light", 1, PAGE_BYTES),
+        );
+        assert!(heavy.reads_per_second < 1.1 * busy.reads_per_second);
+        assert!(heavy.reads_per_second + busy.reads_per_second > 0.85 * capacity);
+        assert!(light.p99_latency_ms < 500);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_one_tenant_are_sent_in_the_order_of_their_deadlines() {
+    let (_, [bucket]) = open_nodes(SLOW_LINK);
+    let run_query = |deadline_seconds| {
+        let deadline = Some(Duration::from_secs(deadline_seconds));
+        let reads = (0..500).map(|_| bucket.get_range("object", 0..PAGE_BYTES, Priority::Query));
+        WorkContext { deadline, ..WorkContext::NODE }.attach_to(async {
+            assert!(join_all(reads).await.iter().all(Result::is_ok));
+            Instant::now()
+        })
+    };
+    let (late_end_time, early_end_time) = tokio::join!(run_query(20), run_query(10));
+    assert!(early_end_time + Duration::from_secs(1) < late_end_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_reads_fill_a_link_without_duplicates_or_a_long_queue() {
+    for link_bytes_per_second in [2e6, 100e6, 1.25e9] {
+        let (store, [bucket]) = open_nodes(FaultProfile { link_bytes_per_second, ..SLOW_LINK });
+        let (bulk, fencing) = tokio::join!(
+            run_readers(&bucket, Priority::Query, "t", 500, 4 << 20),
+            run_readers(&bucket, Priority::Log, "t", 1, PAGE_BYTES),
+        );
+        assert!(bulk.bytes_per_second + fencing.bytes_per_second > 0.85 * link_bytes_per_second);
+        assert!(fencing.p99_latency_ms < 400);
+        let capacity = link_bytes_per_second * LOAD_DURATION.as_secs_f64();
+        let sent_bytes = store.get_statistics().bytes_out - (4 << 20);
+        assert!((sent_bytes as f64) < 1.02 * capacity, "{sent_bytes} of {capacity}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_object_reads_are_not_hedged_before_their_transfer_can_have_ended() {
+    let (_, [bucket]) =
+        open_nodes(FaultProfile { bytes_per_second: 15e6, ..FaultProfile::STANDARD });
+    for _ in 0..20 {
+        let object = bucket.get("object", Priority::Segment).await.unwrap().unwrap();
+        assert_eq!(object.size, OBJECT_BYTES);
+    }
+    assert_eq!(bucket.get_metrics().hedge_count, 0);
+}
+
+/// Offers unlimited merge reads for 60 s to a node that is starved above `capacity`, and returns
+/// their rate and the share of starved samples in the second half.
+async fn measure_merge_reads(capacity: f64, log_rate: f64) -> (f64, f64) {
+    let ((_, [bucket]), bytes) = (open_nodes(FaultProfile::NONE), Cell::new(0));
+    let download = async {
+        loop {
+            bucket.get_range("object", 0..1 << 20, Priority::Background).await.unwrap();
+            bytes.set(bytes.get() + (1u64 << 20));
+        }
+    };
+    let interval = Duration::from_millis(50);
+    let sample = async {
+        let mut rates = Vec::new();
+        for _ in 0..1200 {
+            let size = (log_rate * interval.as_secs_f64()) as u64;
+            drop(bucket.acquire_upload_permit(size, Priority::Segment).await);
+            sleep(interval).await;
+            rates.push(bytes.take() as f64 / interval.as_secs_f64());
+            bucket.record_cpu_sample(interval, rates[rates.len() - 1] > capacity);
+        }
+        rates.split_off(600)
+    };
+    bucket.record_cpu_sample(interval, false);
+    let rates = tokio::select! { rates = sample => rates, () = download => unreachable!() };
+    let starved_count = rates.iter().filter(|rate| **rate > capacity).count();
+    (rates.iter().sum::<f64>() / 600.0, starved_count as f64 / 600.0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_reads_converge_below_the_rate_that_starves_the_cpu() {
+    for capacity in [100e6, 400e6] {
+        let (rate, starved_share) = measure_merge_reads(capacity, 0.0).await;
+        assert!(rate > 0.6 * capacity && starved_share < 0.05, "{rate} {starved_share}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_keep_up_with_the_log_under_lasting_starvation() {
+    let (rate, _) = measure_merge_reads(0.0, 40e6).await;
+    assert!((90e6..110e6).contains(&rate), "{rate}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sporadic_503_responses_do_not_slow_queries() {
+    for (profile, min_reads_per_second) in
+        [(FaultProfile::STANDARD, 4500.0), (FaultProfile::HOSTILE, 2000.0)]
+    {
+        let (_, [bucket]) = open_nodes(profile);
+        for _ in 0..9 {
+            run_readers(&bucket, Priority::Log, "t", 2, 100).await;
+        }
+        let rates = run_readers(&bucket, Priority::Query, "t", 250, PAGE_BYTES).await;
+        assert!(rates.reads_per_second > min_reads_per_second);
+    }
+}

@@ -1,0 +1,175 @@
+//! Slow links, and stores on which concurrent PUTs of one key interfere.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use lantern_bucket::simulated::{Connectivity, FaultProfile, MemoryBucket};
+use lantern_log::{LogOptions, TenantLog};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::harness::*;
+
+const RECORDS_PER_SECOND: u64 = 100;
+
+const MUTUAL_CONFLICTS: FaultProfile =
+    FaultProfile { mutual_conflict_probability: 1.0, ..FaultProfile::STANDARD };
+const KEY_WRITE_LIMIT: FaultProfile =
+    FaultProfile { key_write_interval_ms: 1000.0, ..FaultProfile::STANDARD };
+
+/// Appends to each log for `seconds`, and returns the confirmed records as a share of the appended.
+async fn measure_goodput(logs: &[TenantLog], record_bytes: usize, seconds: u64) -> f64 {
+    let count_confirmed = || logs.iter().map(|log| log.get_confirmed_position().0).sum::<u64>();
+    let (record, initial_count) = (Bytes::from(vec![0; record_bytes]), count_confirmed());
+    for _ in 0..seconds * RECORDS_PER_SECOND {
+        for log in logs {
+            log.append(record.clone()).unwrap();
+        }
+        sleep(Duration::from_millis(1000 / RECORDS_PER_SECOND)).await;
+    }
+    let appended_count = seconds * RECORDS_PER_SECOND * logs.len() as u64;
+    (count_confirmed() - initial_count) as f64 / appended_count as f64
+}
+
+/// Returns the goodput, and the PUTs for each segment.
+async fn measure_puts(node: &TestNode, log: &TenantLog, seconds: u64) -> (f64, f64) {
+    let count_requests =
+        || (node.bucket.get_metrics().requests.put, node.log.get_counters().segment_count);
+    let before = count_requests();
+    let goodput = measure_goodput(std::slice::from_ref(log), 100, seconds).await;
+    let after = count_requests();
+    (goodput, (after.0 - before.0) as f64 / (after.1 - before.1) as f64)
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_drains_through_a_link_of_twice_the_commit_rate() {
+    for (record_bytes, outage_seconds) in [(1000, 5), (20_000, 5), (20_000, 0)] {
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+        let nodes: [TestNode; 3] = start_nodes(&bucket);
+        let creations =
+            nodes.iter().zip(["t", "u", "v"]).map(|(node, name)| node.create_tenant(name));
+        let logs = join_all(creations).await;
+        let set_connectivity = |connectivity| {
+            nodes.iter().for_each(|node| node.backend.bucket.set_connectivity(connectivity));
+        };
+        measure_goodput(&logs, record_bytes, 2).await;
+        if outage_seconds > 0 {
+            set_connectivity(Connectivity::Unreachable);
+            measure_goodput(&logs, record_bytes, outage_seconds).await;
+        }
+        let bandwidth = (2 * 3 * RECORDS_PER_SECOND * record_bytes as u64) as f64;
+        bucket.set_profile(FaultProfile {
+            shared_link_bytes_per_second: bandwidth,
+            ..FaultProfile::STANDARD
+        });
+        set_connectivity(Connectivity::Connected);
+
+        let initial_bytes = bucket.get_statistics().bytes_in;
+        let goodput = measure_goodput(&logs, record_bytes, 10).await;
+        let offered_rate = (bucket.get_statistics().bytes_in - initial_bytes) as f64 / 10.0;
+        let case = format!(
+            "{record_bytes} bytes, {outage_seconds} s: goodput {goodput}, offered {offered_rate} of {bandwidth}"
+        );
+        println!("{case}");
+        assert!(goodput >= 0.8 && offered_rate < 1.1 * bandwidth, "{case}");
+        measure_goodput(&logs, record_bytes, 5).await;
+        for log in &logs {
+            let backlog = log.get_last_position().0 - log.get_confirmed_position().0;
+            assert!(backlog < RECORDS_PER_SECOND, "{case}: {backlog} records are unconfirmed");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn link_that_is_slower_than_the_commits_carries_records_and_few_duplicates() {
+    for capacity in [0.5, 0.05] {
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+        let options =
+            LogOptions { max_tenant_unconfirmed_bytes: u64::MAX, ..LogOptions::default() };
+        let node = TestNode::start(&bucket, 1, options);
+        let logs = [node.create_tenant("t").await];
+        measure_goodput(&logs, 20_000, 2).await;
+        let link_bytes_per_second = capacity * 20_000.0 * RECORDS_PER_SECOND as f64;
+        bucket.set_profile(FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD });
+        // The copies that are sent before the first late response occupy the slower link for 10 s.
+        let goodput = measure_goodput(&logs, 20_000, 90).await;
+        println!("goodput {goodput} of {capacity}");
+        assert!(goodput >= 0.8 * capacity, "goodput {goodput} of {capacity}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_on_a_slow_link_downloads_the_tail_once() {
+    let (link_bytes_per_second, tail_bytes) = (12.5e6, 96 << 20);
+    for segment_bytes in [256 << 10, 8 << 20] {
+        let bucket = MemoryBucket::default();
+        let mut options = LogOptions::default();
+        options.shared_policy.max_segment_bytes = segment_bytes;
+        let [old, new] = [1, 2].map(|id| TestNode::start(&bucket, id, options.clone()));
+        let (log, record) = (old.create_tenant("t").await, Bytes::from(vec![0; 256 << 10]));
+        for _ in 0..tail_bytes / record.len() {
+            log.append(record.clone()).unwrap();
+        }
+        log.wait_confirmed(log.get_last_position()).await.unwrap();
+        old.process.kill();
+        bucket.set_profile(FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD });
+
+        let start_time = Instant::now();
+        let recovered = new.claim("t").await.recover().await.unwrap();
+        assert_eq!(recovered.records.len(), tail_bytes / record.len());
+        let slowdown =
+            start_time.elapsed().as_secs_f64() * link_bytes_per_second / tail_bytes as f64;
+        let amplification = bucket.get_statistics().bytes_out as f64 / tail_bytes as f64;
+        println!("{segment_bytes}: {amplification} {slowdown}");
+        assert!(
+            amplification < 1.1 && slowdown < 1.25,
+            "{segment_bytes}: {amplification} {slowdown}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_copy_is_sent_only_while_it_lowers_the_latency() {
+    let correlated = FaultProfile { latency_correlation: 0.98, ..FaultProfile::STANDARD };
+    for profile in [MUTUAL_CONFLICTS, KEY_WRITE_LIMIT, correlated] {
+        let bucket = MemoryBucket::new(profile, 1);
+        let [node] = start_nodes(&bucket);
+        let log = node.create_tenant("t").await;
+        assert!(measure_puts(&node, &log, 10).await.0 > 0.95, "{profile:?}");
+        let (goodput, put_count) = measure_puts(&node, &log, 20).await;
+        println!("{goodput} {put_count}");
+        assert!(goodput > 0.95 && put_count < 1.2, "{goodput} {put_count} {profile:?}");
+
+        bucket.set_profile(FaultProfile::STANDARD);
+        measure_puts(&node, &log, 120).await;
+        let (_, put_count) = measure_puts(&node, &log, 20).await;
+        assert!(put_count > 1.9, "{put_count} after {profile:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_successors_seal_a_stream_although_their_puts_interfere() {
+    let mut slow_conflicts = MUTUAL_CONFLICTS;
+    (slow_conflicts.write_latency.median_ms, slow_conflicts.write_latency.max_ms) =
+        (1500.0, 4000.0);
+    for (profile, timeout_seconds) in
+        [(MUTUAL_CONFLICTS, 5), (KEY_WRITE_LIMIT, 5), (slow_conflicts, 90)]
+    {
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+        let [old, successors @ ..]: [TestNode; 7] = start_nodes(&bucket);
+        let (names, mut logs) = (["a", "b", "c", "d", "e", "f"], Vec::new());
+        for name in names {
+            logs.push(old.create_tenant(name).await);
+            commit_text(&logs[logs.len() - 1], name).await.unwrap();
+        }
+        old.process.kill();
+        bucket.set_profile(profile);
+        let takeovers = successors.iter().zip(names).map(async |(successor, name)| {
+            let (log, texts) = successor.take_over(name).await;
+            assert_eq!(texts, [name]);
+            commit_text(&log, "next").await.unwrap();
+        });
+        let result = timeout(Duration::from_secs(timeout_seconds), join_all(takeovers)).await;
+        assert!(result.is_ok(), "{profile:?}");
+    }
+}
