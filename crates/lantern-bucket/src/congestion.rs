@@ -45,7 +45,19 @@ const STALL_OVERDUE_COUNT: u32 = 3;
 
 /// The shortest time between two attempts of one priority on a stalled link.
 const STALLED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(30);
+
+/// Whatever was measured, a small attempt is overdue after this long. It bounds how long a request
+/// stays stuck after a fault has ended. A large one adds its transfer time on a very slow link.
+const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(2);
+const SLOWEST_BYTES_PER_SECOND: f64 = 32e3;
+const MAX_SLOW_TRANSFER_TIME: Duration = Duration::from_secs(30);
+
+/// Returns the overdue delay for `size` bytes if their expected latency is `latency`.
+pub(crate) fn compute_overdue_delay(size: u64, latency: Duration) -> Duration {
+    let slow_transfer_time = Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_SECOND);
+    (2 * latency).min(MAX_OVERDUE_DELAY + slow_transfer_time.min(MAX_SLOW_TRANSFER_TIME))
+        + Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND)
+}
 
 /// Returns how much of the window a transfer of `size` bytes occupies.
 pub(crate) fn get_charged_bytes(size: u64) -> u64 {
@@ -130,16 +142,12 @@ impl CongestionWindow {
     pub(crate) fn get_overdue_delay(&self, size: u64) -> Duration {
         let window_count = (get_charged_bytes(size) as f64 / self.window_bytes).max(1.0);
         let latency = self.get_target_latency().mul_f64(window_count).max(self.mean_latency);
-        (2 * latency).min(MAX_OVERDUE_DELAY)
-            + Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND)
-    }
-
-    /// Returns the lower bound on the overdue delay of an attempt that occupies the window.
-    pub(crate) fn get_min_attempt_interval(&self) -> Duration {
-        if !self.is_stalled() {
-            return Duration::ZERO;
-        }
-        (4 * self.newest_round_trip.latency).clamp(STALLED_ATTEMPT_INTERVAL, MAX_OVERDUE_DELAY)
+        let stalled_latency =
+            (2 * self.newest_round_trip.latency).max(STALLED_ATTEMPT_INTERVAL / 2);
+        compute_overdue_delay(
+            size,
+            if self.is_stalled() { latency.max(stalled_latency) } else { latency },
+        )
     }
 
     pub(crate) fn record_round_trip(&mut self, round_trip: RoundTrip) {

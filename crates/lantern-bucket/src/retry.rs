@@ -18,8 +18,8 @@ pub(crate) const SINGLE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The backoff after a 409 grows to this many latencies, which separates about as many writers.
 const MAX_CONFLICT_BACKOFF_FACTOR: u32 = 16;
 
-/// The latency of an attempt that ended with a 409 counts as at most this.
-const MAX_CONFLICT_LATENCY: Duration = Duration::from_secs(2);
+/// Bounds that backoff, and the delay of the next hedge.
+const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(3);
 
 impl Bucket {
     /// Makes one attempt.
@@ -69,10 +69,11 @@ impl Bucket {
             if cause.kind == ErrorKind::Conflict {
                 // A store may reject all of the writes that overlap. The next attempt must be alone
                 // for a whole latency: without a hedge, and between those of other nodes.
-                let latency = runtime.now().saturating_sub(start_time).min(MAX_CONFLICT_LATENCY);
-                min_hedge_delay = min_hedge_delay.max(4 * latency);
+                let latency = runtime.now().saturating_sub(start_time);
+                min_hedge_delay = min_hedge_delay.max(MAX_CONFLICT_DELAY.min(4 * latency));
                 let factor = (2 * (failure_count + 1)).min(MAX_CONFLICT_BACKOFF_FACTOR);
-                sleep((latency * factor).mul_f64(runtime.random_fraction())).await;
+                sleep(MAX_CONFLICT_DELAY.min(latency * factor).mul_f64(runtime.random_fraction()))
+                    .await;
             }
             self.back_off(demand.priority, failure_count).await;
             failure_count += 1;

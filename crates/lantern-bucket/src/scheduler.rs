@@ -17,13 +17,18 @@ use tokio::sync::oneshot;
 use crate::{
     Permit, Priority, RequestKind,
     allowance::BulkAllowance,
-    congestion::{CongestionWindow, MAX_CHARGED_BYTES, RoundTrip, get_charged_bytes},
+    congestion::{
+        CongestionWindow, MAX_CHARGED_BYTES, RoundTrip, compute_overdue_delay, get_charged_bytes,
+    },
     request_limit::RequestLimit,
 };
 
 /// A request is charged like this many bytes. After a takeover, the bucket's read limit and the
 /// successors' links are equally scarce at about this ratio.
 const REQUEST_COST_BYTES: u64 = 128 << 10;
+
+/// The requests of fencing are small and urgent, so their hedges ignore the measured latencies.
+const FENCING_LATENCY: Duration = Duration::from_millis(150);
 
 /// What an attempt asks of the store.
 #[derive(Clone, Copy)]
@@ -132,11 +137,13 @@ impl Budget {
         if matches!(demand.priority, Priority::Segment | Priority::Blob) {
             self.log_bytes += size;
         }
-        let mut overdue_delay = self.window.get_overdue_delay(size) + demand.service_time;
-        if demand.priority != Priority::Log {
-            self.window.record_start(now);
-            overdue_delay = overdue_delay.max(self.window.get_min_attempt_interval());
-        }
+        let overdue_delay = demand.service_time
+            + if demand.priority == Priority::Log {
+                compute_overdue_delay(size, FENCING_LATENCY)
+            } else {
+                self.window.record_start(now);
+                self.window.get_overdue_delay(size)
+            };
         let concurrent_bytes = self.sum_charged_bytes(Priority::Background);
         Grant { demand, size, start_time: now, overdue_delay, concurrent_bytes }
     }

@@ -72,6 +72,7 @@ impl Configuration {
             FaultKind::UnawareOwner,
             FaultKind::TrappedTakeover,
         ]));
+        let retry_timeout = Duration::from_millis(random.choose(&[400, 3000, 30_000, 30_000]));
         let max_jitter = random.draw_duration(2..1000);
         Self {
             node_count: random.choose(&[1, 2, 3, 3, 3, 3, 4, 5]),
@@ -83,12 +84,10 @@ impl Configuration {
             has_recreated_tenant: random.draw_flag(0.4),
             mirrored_client_count: random.choose(&[0, 0, 2, 6]),
             has_disk_caches: random.draw_flag(0.2),
-            bucket_profile: draw_bucket_profile(random),
+            bucket_profile: draw_bucket_profile(random, retry_timeout),
             scheduling_jitter: (random.choose(&[0.0, 0.01, 0.05]), max_jitter),
             node_options: draw_node_options(random),
-            bucket_options: BucketOptions {
-                retry_timeout: Duration::from_millis(random.choose(&[400, 3000, 30_000, 30_000])),
-            },
+            bucket_options: BucketOptions { retry_timeout },
             fault_kinds,
             fault_duration: random.draw_duration(8000..45_000),
             max_fault_interval: random.draw_duration(2000..12_000),
@@ -96,7 +95,7 @@ impl Configuration {
     }
 }
 
-fn draw_bucket_profile(random: &Recorder) -> FaultProfile {
+fn draw_bucket_profile(random: &Recorder, retry_timeout: Duration) -> FaultProfile {
     let late_writes = FaultProfile {
         held_write_probability: 0.05,
         max_hold_ms: random.choose(&[2000.0, 20_000.0, 300_000.0]),
@@ -113,7 +112,8 @@ fn draw_bucket_profile(random: &Recorder) -> FaultProfile {
     let mut profile = random.choose(&profiles);
     match random.draw(0..10) {
         0 => profile.mutual_conflict_probability = random.choose(&[0.5, 1.0]),
-        1 => profile.key_write_interval_ms = 1000.0,
+        // A node writes one key twice at start-up, so it must retry for longer than the interval.
+        1 if retry_timeout.as_secs() > 1 => profile.key_write_interval_ms = 1000.0,
         2 => profile.latency_correlation = random.draw(0.5..1.0),
         3 => profile.link_bytes_per_second = random.draw(100e3..2e6),
         _ => {}
