@@ -70,17 +70,10 @@ impl Bucket {
         let log_bytes = self.0.scheduler.lock().get_budget(RequestKind::Put).take_log_bytes();
         for kind in [RequestKind::Get, RequestKind::Put] {
             self.update_scheduler(kind, |scheduler| {
-                let pause = &mut scheduler.get_budget(kind).merge_pause;
-                *pause = pause.saturating_sub(duration);
                 let allowance = &mut scheduler.get_budget(kind).bulk_allowance;
                 allowance.record_cpu_sample(duration, is_starved, log_bytes);
             });
         }
-    }
-
-    /// Holds back the downloads of merges until the CPU samples add up to `duration`.
-    pub fn pause_merges(&self, duration: Duration) {
-        self.0.scheduler.lock().get_budget(RequestKind::Get).merge_pause = duration;
     }
 
     /// Reads a whole object; `None` means that the key does not exist.

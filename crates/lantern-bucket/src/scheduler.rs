@@ -75,7 +75,6 @@ pub(crate) struct Budget {
     pub(crate) bulk_allowance: BulkAllowance,
     /// The bytes of segments and blobs since the last CPU sample.
     log_bytes: u64,
-    pub(crate) merge_pause: Duration,
     request_counts: [usize; Priority::COUNT],
     charged_bytes: [u64; Priority::COUNT],
     /// A moving average of the sizes of whole-object reads, which follows an increase at once.
@@ -113,9 +112,6 @@ impl Budget {
         let competing_bytes = match priority {
             Priority::Log => return own_count < policy.max_concurrency,
             Priority::Segment | Priority::Blob => self.sum_charged_bytes(priority),
-            Priority::Background if demand.get_bulk_bytes() > 0 && !self.merge_pause.is_zero() => {
-                return false;
-            }
             // One transfer of a lower priority can exceed the window, and must not block this one.
             _ => {
                 total_bytes.min(self.sum_charged_bytes(priority) + self.window.get_byte_limit() / 2)

@@ -30,9 +30,6 @@ const MAX_ATTEMPT_DELAY: Duration = Duration::from_secs(60);
 /// A tenant that failed to open with `corruption` is not claimed again for this long.
 const CORRUPTION_RETRY_DELAY: Duration = Duration::from_secs(10);
 
-/// A successor leaves its link and its CPU to the tail and the first queries for this long.
-const MERGE_PAUSE: Duration = Duration::from_secs(6);
-
 const SETTLE_CONCURRENCY: usize = 32;
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -151,7 +148,6 @@ impl Node {
     /// Seals the shared stream of `failed` before any manifest is read, and takes this node's part
     /// of the tenants in its tail while that is in memory.
     async fn take_over_tail(self, failed: Peer, stream: StreamId) {
-        self.0.cache.get_bucket().pause_merges(MERGE_PAUSE);
         let mut tenants = match self.0.log.seal_stream(stream).await {
             Ok(tenants) => tenants,
             Err(error) => return tracing::warn!(%stream, %error, "cannot seal a stream"),
