@@ -16,6 +16,12 @@ impl Bucket {
         self.0.scheduler.lock().get_budget(RequestKind::Put).window.get_byte_limit()
     }
 
+    /// Returns whether optional requests would take bandwidth from necessary uploads.
+    pub fn is_upload_congested(&self) -> bool {
+        let now = self.0.runtime.now();
+        self.0.scheduler.lock().get_budget(RequestKind::Put).window.is_congested(now)
+    }
+
     /// Waits until a PUT of `size` bytes may be sent.
     pub async fn acquire_upload_permit(&self, size: u64, priority: Priority) -> Permit {
         self.acquire_permit(Demand::new(RequestKind::Put, priority, Some(size))).await

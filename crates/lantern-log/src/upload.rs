@@ -143,6 +143,9 @@ impl Upload<'_> {
             self.paired_responses = Some([None; 2]);
         }
         self.writer.record_upload_start();
+        if bucket.is_upload_congested() {
+            self.plan.probe_delays.clear();
+        }
         let sent_time = runtime.now() + self.transfer_time;
         let mut hedge_delays = std::mem::take(&mut self.plan.hedge_delays).into_iter().peekable();
         let mut probe_delays = std::mem::take(&mut self.plan.probe_delays).into_iter().peekable();

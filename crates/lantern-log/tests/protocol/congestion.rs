@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lantern_bucket::simulated::{Connectivity, FaultProfile, MemoryBucket};
-use lantern_log::{LogOptions, TenantLog};
+use lantern_log::{LogOptions, SegmentCopies, TenantLog};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -171,5 +171,22 @@ async fn concurrent_successors_seal_a_stream_although_their_puts_interfere() {
         });
         let result = timeout(Duration::from_secs(timeout_seconds), join_all(takeovers)).await;
         assert!(result.is_ok(), "{profile:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fixed_number_of_copies_is_kept_and_commits_on_any_store() {
+    for (segment_copies, profile, expected_put_counts) in [
+        (SegmentCopies::One, FaultProfile::STANDARD, 1.0..1.1),
+        (SegmentCopies::Two, MUTUAL_CONFLICTS, 3.0..5.0),
+    ] {
+        let mut options = LogOptions::default();
+        options.shared_policy.segment_copies = segment_copies;
+        let node = TestNode::start(&MemoryBucket::new(profile, 1), 1, options);
+        let (goodput, put_count) = measure_puts(&node, &node.create_tenant("t").await, 30).await;
+        assert!(
+            goodput > 0.95 && expected_put_counts.contains(&put_count),
+            "{goodput} {put_count}"
+        );
     }
 }
