@@ -335,15 +335,26 @@ impl SimulatedCluster {
         body: &[u8],
         client_timeout: Duration,
     ) -> Result<NodeReply, SendError> {
+        let request =
+            NodeRequest::new(tenant.clone(), operation.clone(), Bytes::copy_from_slice(body));
+        self.send_node_request(node, request, client_timeout).await
+    }
+
+    /// Like [`Self::send_request`], for a request that may have conditions.
+    pub(crate) async fn send_node_request(
+        &self,
+        node: usize,
+        request: NodeRequest,
+        client_timeout: Duration,
+    ) -> Result<NodeReply, SendError> {
+        let NodeRequest { tenant, operation, body, .. } = request.clone();
         let trace_id = self.recorder.draw(0..1_000_000);
         let body_prefix = String::from_utf8_lossy(&body[..body.len().min(60)]);
         self.recorder.record_event(format_args!(
             "request {trace_id} to node{node}: {tenant} {operation:?} {body_prefix}"
         ));
         let instance = self.get_instance(node).ok_or(SendError::ConnectionRefused)?;
-        let (tenant, body) = (tenant.clone(), Bytes::copy_from_slice(body));
-        let request =
-            NodeRequest { trace_id, ..NodeRequest::new(tenant.clone(), operation.clone(), body) };
+        let request = NodeRequest { trace_id, ..request };
         let (sender, receiver) = oneshot::channel();
         let task = instance.process.get_runtime().spawn(async move {
             let node = instance.wait_for_node().await;

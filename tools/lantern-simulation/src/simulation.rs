@@ -13,9 +13,14 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Configuration, DiskState, Fault, Report, SimulatedCluster, clients::TenantClient,
-    lifecycle::LifecycleClient, maintenance::MaintenanceClient, mirrored::MirroredClient,
-    recorder::Recorder, schedule::BUCKET_PARTITIONS,
+    Configuration, DiskState, Fault, Report, SimulatedCluster,
+    clients::TenantClient,
+    lifecycle::LifecycleClient,
+    maintenance::MaintenanceClient,
+    mirrored::MirroredClient,
+    recorder::Recorder,
+    resending::{ResendingClient, ResendingOptions},
+    schedule::BUCKET_PARTITIONS,
 };
 
 /// The longest time for which a tenant may refuse writes while the bucket is healthy.
@@ -26,7 +31,13 @@ const MAX_RUN_DURATION: Duration = Duration::from_secs(3600);
 
 /// Runs the random configuration and faults of `seed`, and all checks.
 pub fn run_seed(seed: u64) -> Report {
-    run_on_virtual_time(seed, Configuration::draw, async |simulation| {
+    let draw_configuration = |random: &Recorder| {
+        let configuration = Configuration::draw(random);
+        // A draw would change the runs of all seeds that regression tests name.
+        let resending = (configuration.client_count != 2).then_some(ResendingOptions::SDK);
+        (configuration, resending)
+    };
+    run_on_virtual_time(seed, draw_configuration, async |simulation| {
         simulation.cluster.run_random_faults().await;
         simulation.cluster.heal();
         simulation.check_liveness("the end of the faults", &simulation.cluster.list_nodes()).await;
@@ -45,9 +56,20 @@ pub fn run_scenario(
     configuration: Configuration,
     scenario: impl AsyncFnOnce(&Simulation),
 ) -> Report {
+    run_resending_scenario(seed, configuration, None, scenario)
+}
+
+/// Like [`run_scenario`]. `resending` replaces the concurrent clients of the recreated tenant by
+/// one whose requests are resent.
+pub fn run_resending_scenario(
+    seed: u64,
+    configuration: Configuration,
+    resending: Option<ResendingOptions>,
+    scenario: impl AsyncFnOnce(&Simulation),
+) -> Report {
     run_on_virtual_time(
         seed,
-        |_| configuration,
+        |_| (configuration, resending),
         async |simulation| {
             sleep(Duration::from_secs(3)).await;
             scenario(simulation).await;
@@ -61,18 +83,18 @@ pub fn run_scenario(
 
 fn run_on_virtual_time(
     seed: u64,
-    create_configuration: impl FnOnce(&Recorder) -> Configuration,
+    create_configuration: impl FnOnce(&Recorder) -> (Configuration, Option<ResendingOptions>),
     scenario: impl AsyncFnOnce(&Simulation),
 ) -> Report {
     let mut builder = Builder::new_current_thread();
     builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
     builder.build().expect("cannot create a Tokio runtime").block_on(async {
         let recorder = Recorder::new(seed);
-        let configuration = create_configuration(&recorder);
+        let (configuration, resending) = create_configuration(&recorder);
         tracing::info!(target: "simulation", "{configuration:?}");
         let cluster = SimulatedCluster::new(configuration, recorder.clone());
         let run = async {
-            let simulation = Simulation::start(cluster.clone()).await;
+            let simulation = Simulation::start(cluster.clone(), resending).await;
             scenario(&simulation).await;
             simulation.finish().await;
         };
@@ -98,7 +120,7 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    async fn start(cluster: SimulatedCluster) -> Self {
+    async fn start(cluster: SimulatedCluster, resending: Option<ResendingOptions>) -> Self {
         let (configuration, runtime) = (&cluster.configuration, &cluster.runtime);
         (0..configuration.node_count).for_each(|_| _ = cluster.add_node());
         // Some runs create their tenants while the nodes are still finding each other.
@@ -125,8 +147,12 @@ impl Simulation {
         }
         let lifecycle_client =
             configuration.has_recreated_tenant.then(|| LifecycleClient::new(&cluster));
-        for client in lifecycle_client.iter().chain(&lifecycle_client) {
-            runtime.spawn(client.clone().run_calls(stop.clone()));
+        if let (Some(client), Some(options)) = (&lifecycle_client, resending) {
+            ResendingClient::start(&cluster, client.name.clone(), options, stop.clone());
+        } else {
+            for client in lifecycle_client.iter().chain(&lifecycle_client) {
+                runtime.spawn(client.clone().run_calls(stop.clone()));
+            }
         }
         let (mut mirrored_client, mut mirrored_tasks) = (None, Vec::new());
         if configuration.mirrored_client_count > 0 {

@@ -2,6 +2,7 @@
 
 mod partial_failures;
 mod regressions;
+mod resending;
 mod scenarios;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,198 @@
+//! One client behind a load balancer that abandons and resends requests.
+//!
+//! It deletes, recreates and changes one tenant, and starts a call only when the one before has a
+//! final reply. So it knows the tenant's exact state, and any effect of a late copy is a failure.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use lantern_api::{
+    ClockEcho, ErrorResponse, RequestConditions, TenantGeneration, TenantName, TenantOperation,
+};
+use lantern_node::{NodeReply, NodeRequest};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    SimulatedCluster,
+    clients::{LONG_TIMEOUT, RETRY_DELAY},
+};
+
+/// What the client and its load balancer do.
+#[derive(Clone, Copy, Debug)]
+pub struct ResendingOptions {
+    /// Whether changes name their generation, as those of the SDKs do.
+    pub sends_generations: bool,
+    /// Whether queries echo the nodes' clocks, as those of the SDKs do.
+    pub echoes_clocks: bool,
+    /// The probability that a further copy of a change arrives up to a minute later.
+    pub copy_probability: f64,
+}
+
+impl ResendingOptions {
+    /// An SDK, whose calls take effect once whatever happens to their requests.
+    pub const SDK: Self =
+        Self { sends_generations: true, echoes_clocks: true, copy_probability: 0.5 };
+}
+
+#[derive(Clone)]
+pub(crate) struct ResendingClient {
+    cluster: SimulatedCluster,
+    name: TenantName,
+    options: ResendingOptions,
+    stop: CancellationToken,
+    /// By node id: its sample, and when the request for it was sent.
+    clock_samples: Arc<Mutex<BTreeMap<u64, (u64, Duration)>>>,
+}
+
+impl ResendingClient {
+    pub(crate) fn start(
+        cluster: &SimulatedCluster,
+        name: TenantName,
+        options: ResendingOptions,
+        stop: CancellationToken,
+    ) {
+        let clock_samples = Arc::default();
+        let client = Self { cluster: cluster.clone(), name, options, stop, clock_samples };
+        client.spawn_task(client.clone().run_calls());
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.cluster.runtime.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    async fn run_calls(self) {
+        use TenantOperation::*;
+        let random = &self.cluster.recorder;
+        // The fields of each row, or `None` while the tenant is deleted.
+        let mut expected_rows: Option<BTreeMap<String, Value>> = None;
+        let mut incarnation = None;
+        for call_index in 0.. {
+            let (operation, body) = match (&mut expected_rows, random.draw(0..8)) {
+                (None, _) => {
+                    expected_rows = Some(BTreeMap::new());
+                    (PutSchema, json!({}))
+                }
+                (Some(_), 0) => {
+                    expected_rows = None;
+                    (Delete, json!({}))
+                }
+                (Some(rows), 1) => {
+                    rows.values_mut().for_each(|fields| *fields = json!({}));
+                    (DropField { name: "value".into() }, json!({}))
+                }
+                (Some(rows), _) => {
+                    let (id, fields) = (format!("row{call_index}"), json!({"value": call_index}));
+                    let upsert = json!({"op": "upsert", "id": id, "fields": fields});
+                    rows.insert(id.clone(), fields);
+                    (Commit, json!({"request_id": id, "operations": [upsert]}))
+                }
+            };
+            let mut change = self.create_request(operation, &body);
+            if change.operation == Commit {
+                change.conditions.incarnation = incarnation;
+            } else if self.options.sends_generations {
+                change.conditions = self.look_up_generation().await;
+                incarnation = change.conditions.incarnation;
+            }
+            self.schedule_copy(change.clone());
+            let reply = self.complete_request(&change).await;
+            let Some(position) = parse_body(&reply)["position"].as_u64() else {
+                return self.record_failure(format!("{:?} failed: {reply:?}", change.operation));
+            };
+            for node in self.cluster.list_nodes() {
+                self.spawn_task(self.clone().check_leased_read(node, position));
+            }
+            sleep(random.draw_duration(20..500)).await;
+            let rows = self.read_rows().await;
+            if rows != expected_rows {
+                let message = format!("a copy took effect: {rows:?}, expected {expected_rows:?}");
+                return self.record_failure(message);
+            }
+        }
+    }
+
+    fn create_request(&self, operation: TenantOperation, body: &Value) -> NodeRequest {
+        NodeRequest::new(self.name.clone(), operation, body.to_string().into())
+    }
+
+    /// Sends `request` to one node after another. An abandoned copy may still run.
+    async fn complete_request(&self, request: &NodeRequest) -> NodeReply {
+        let cluster = &self.cluster;
+        loop {
+            let timeout = cluster.recorder.draw_duration(1500..4000);
+            match cluster.send_node_request(cluster.choose_node(), request.clone(), timeout).await {
+                Ok(reply) if reply.status < 429 => return reply,
+                _ => cluster.recorder.add_count("resent requests", 1),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    fn schedule_copy(&self, request: NodeRequest) {
+        let (cluster, random) = (self.cluster.clone(), &self.cluster.recorder);
+        if random.draw_flag(self.options.copy_probability) {
+            let delay = random.draw_duration(1..60_000);
+            self.spawn_task(async move {
+                sleep(delay).await;
+                cluster.recorder.add_count("late copies", 1);
+                let _ =
+                    cluster.send_node_request(cluster.choose_node(), request, LONG_TIMEOUT).await;
+            });
+        }
+    }
+
+    async fn look_up_generation(&self) -> RequestConditions {
+        let request = self.create_request(TenantOperation::GetGeneration, &json!({}));
+        let body = self.complete_request(&request).await.body;
+        let generation: Option<TenantGeneration> = match serde_json::from_slice(&body) {
+            Ok(ErrorResponse { error }) => error.find_next_generation(),
+            Err(_) => serde_json::from_slice(&body).ok(),
+        };
+        generation.unwrap_or_else(|| panic!("a generation lookup returned {body:?}")).into()
+    }
+
+    async fn read_rows(&self) -> Option<BTreeMap<String, Value>> {
+        let body = json!({"queries": [{"type": "scan"}]});
+        let reply =
+            self.complete_request(&self.create_request(TenantOperation::Query, &body)).await;
+        let reply = parse_body(&reply);
+        let rows = reply["results"][0]["rows"].as_array()?.iter();
+        rows.map(|row| Some((row["id"].as_str()?.to_owned(), row["fields"].clone()))).collect()
+    }
+
+    /// Reads as another client would, which has not seen `acknowledged_position`.
+    async fn check_leased_read(self, node: usize, acknowledged_position: u64) {
+        let body = json!({"min_position": 0, "queries": [{"type": "count"}]});
+        let mut request = self.create_request(TenantOperation::Query, &body);
+        let send_time = self.cluster.recorder.now();
+        let create_echo = |(&node_id, &(sample_ms, sample_time)): (&u64, &(u64, Duration))| {
+            let elapsed_ms = (send_time - sample_time).as_millis() as u64;
+            ClockEcho { node_id, sample_ms, elapsed_ms }
+        };
+        request.conditions.clock_echoes = (self.options.echoes_clocks)
+            .then(|| self.clock_samples.lock().iter().map(create_echo).collect());
+        let Ok(reply) = self.cluster.send_node_request(node, request, LONG_TIMEOUT).await else {
+            return;
+        };
+        if let Some(clock) = reply.clock
+            && let Some(sample_ms) = clock.sample_ms
+        {
+            self.clock_samples.lock().insert(clock.node_id, (sample_ms, send_time));
+        }
+        if let Some(position) = parse_body(&reply)["position"].as_u64()
+            && position < acknowledged_position
+        {
+            self.record_failure(format!("a stale read at {position} < {acknowledged_position}"));
+        }
+    }
+
+    fn record_failure(&self, message: String) {
+        self.cluster.recorder.record_failure(format!("history of {}: {message}", self.name));
+    }
+}
+
+fn parse_body(reply: &NodeReply) -> Value {
+    serde_json::from_slice(&reply.body).unwrap_or_default()
+}
