@@ -6,14 +6,15 @@ use futures::future::{join_all, try_join_all};
 use lantern_api::{ApiError, Epoch, TenantName};
 use lantern_bucket::{ListRequest, Priority};
 use lantern_log::{LogError, ManifestState, StoredManifest, StreamId, get_blob_prefix};
-use lantern_tenant::format_object_prefix;
+use lantern_tenant::{TenantError, format_object_prefix};
 use tokio::time::timeout;
 
 use crate::{
     Node, NodeRequest,
-    acquisition::{Acquisition, Intent, handle_log_error},
+    acquisition::{Acquisition, Intent, convert_log_error, handle_log_error},
     fencing::{answer_absent_tenant, create_incarnation_error},
     message::{Message, Step},
+    table::OpenTenant,
 };
 
 impl Node {
@@ -33,8 +34,8 @@ impl Node {
         }
     }
 
-    /// Writes the tombstone of `incarnation` without opening the tenant. A damaged manifest has no
-    /// incarnation to compare.
+    /// Writes the tombstone of `incarnation` without opening the tenant. A damaged manifest has
+    /// incarnation 0, so a late copy of an earlier deletion leaves it for a repair.
     pub(crate) async fn erase_tenant(
         &self,
         tenant: &TenantName,
@@ -48,7 +49,7 @@ impl Node {
                 self.0.log.erase_tenant(manifest).await
             }
             Ok(_) => return Ok(Acquisition::Changed),
-            Err(LogError::Corruption { .. }) => {
+            Err(LogError::Corruption { .. }) if incarnation == Epoch(0) => {
                 self.erase_without_manifest(tenant, incarnation).await
             }
             Err(error) => Err(error),
@@ -89,13 +90,21 @@ impl Node {
     /// Stops serving `tenant` if its manifest is damaged. Returns whether it is not served here.
     pub(crate) async fn stop_damaged_tenant(&self, tenant: &TenantName) -> bool {
         let Some(open) = self.0.table.find_open(tenant) else { return true };
-        let is_damaged =
-            matches!(self.0.log.read_manifest(tenant).await, Err(LogError::Corruption { .. }));
-        if is_damaged {
-            let _transition = self.0.table.begin_closing(&open);
-            self.abandon_tenant(&open, "its manifest is damaged");
+        matches!(self.verify_manifest(&open).await, Err(TenantError::NotOwner))
+    }
+
+    /// Stops serving `open` if its manifest is damaged or missing. A generation lookup then returns
+    /// the incarnation that a deletion needs.
+    pub(crate) async fn verify_manifest(&self, open: &Arc<OpenTenant>) -> Result<(), TenantError> {
+        match self.0.log.read_manifest(&open.name).await {
+            Ok(Some(_)) => Ok(()),
+            Ok(None) | Err(LogError::Corruption { .. }) => {
+                let _transition = self.0.table.begin_closing(open);
+                self.abandon_tenant(open, "its manifest is damaged");
+                Err(TenantError::NotOwner)
+            }
+            Err(error) => Err(convert_log_error(error).into()),
         }
-        is_damaged
     }
 
     /// Returns whether `tenant`, which had no manifest, has runs or blobs. It then has one now.

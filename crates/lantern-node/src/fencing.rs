@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{FutureExt, future::try_join};
 use lantern_api::{
     ApiError, ClockSample, DEFAULT_TIMEOUT_MS, Epoch, ErrorCode, ErrorResponse, Outcome,
     PositionResponse, RequestConditions, TenantGeneration, TenantName, TenantOperation,
@@ -64,7 +65,7 @@ impl Node {
     }
 
     /// Runs `execution` if the conditions of `request` hold. `clock` gets the reply's header.
-    pub(crate) async fn run_conditionally<F: Future<Output = Result<Bytes, TenantError>>>(
+    pub(crate) async fn run_conditionally<F: Future<Output = Result<Bytes, TenantError>> + Send>(
         &self,
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
@@ -81,6 +82,10 @@ impl Node {
                 .with_detail("incarnation", log.get_incarnation().0)
                 .with_detail("age_ms", age.as_millis() as u64);
             return Err(error.into());
+        }
+        if request.operation == TenantOperation::GetGeneration {
+            let lookup = try_join(self.verify_manifest(open), execute()).boxed();
+            return Ok(lookup.await?.1);
         }
         let echoes = clock_echoes.as_ref().filter(|_| request.operation == TenantOperation::Query);
         let barrier = echoes.and_then(|echoes| {
