@@ -42,3 +42,6 @@ a starved I/O thread into an outage; only a commit without an incarnation, to a 
 
 All 16 cases of `clients/python/tests/test_duplicates.py` fail with 0.1's Python client. Each scenario in the simulation's
 `resending.rs` runs twice, and must report the old fault when its protection is off.
+
+The late copies then found a new fault in 2 of 2,000 seeds: any incarnation matched an unreadable manifest, so an old deletion erased
+a damaged successor. Only incarnation 0 matches one now, and an owner reads the manifest beside each generation lookup.
