@@ -75,6 +75,10 @@ impl Node {
         let RequestConditions { incarnation, clock_echoes, .. } = &request.conditions;
         let log = open.tenant.get_log();
         if let Some(expected) = incarnation.filter(|expected| *expected != log.get_incarnation()) {
+            // Incarnation 0 comes from a lookup on another node, which found the manifest damaged.
+            if expected == Epoch(0) && Box::pin(self.stop_damaged_tenant(&request.tenant)).await {
+                return Err(TenantError::NotOwner);
+            }
             // A deposed owner may be the one with the old incarnation.
             Box::pin(log.take_barrier()).await?;
             let age = self.0.runtime.now().saturating_sub(open.activity.lock().open_time);

@@ -93,7 +93,8 @@ async fn damaged_segment_stays_while_a_neighbour_needs_it() {
     assert!(new.log.collect_stream(old.stream.get_id()).await.is_err());
     sleep(COLLECTION_TIME).await;
     bucket.overwrite_object(&key, original);
-    assert_eq!(new.take_over("u").await.1, ["kept"]);
+    let third = TestNode::start(&bucket, 3, Default::default());
+    assert_eq!(third.take_over("u").await.1, ["kept"]);
 }
 
 #[tokio::test(start_paused = true)]

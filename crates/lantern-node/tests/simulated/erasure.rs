@@ -1,7 +1,7 @@
 //! A damaged tenant can be deleted and recreated, and one in a newer format cannot.
 
 use bytes::Bytes;
-use lantern_api::TenantOperation::*;
+use lantern_api::{TenantGeneration, TenantOperation::*};
 use lantern_log::format::{HEADER_BYTES, decode_manifest, encode_manifest};
 use lantern_node::Layout;
 use serde_json::json;
@@ -132,6 +132,18 @@ async fn running_owner_stops_when_its_damaged_manifest_is_erased() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_accepts_a_deletion_that_was_looked_up_in_the_damaged_manifest() {
+    let cluster = start_cluster(Layout::Shared).await;
+    cluster.start_nodes([1]).await;
+    cluster.store.overwrite_object(MANIFEST_KEY, Some(Bytes::new()));
+    let lookup = cluster.call_operation(1, "lab", GetGeneration).await;
+    let conditions = serde_json::from_value::<TenantGeneration>(lookup.body).unwrap().into();
+    let deletion = cluster.send_conditional_request(0, "lab", Delete, &json!({}), conditions).await;
+    assert_eq!(deletion.unwrap().status, 200);
+    assert_eq!(commit_secret(&cluster, "late", 1).await.status, 404);
 }
 
 #[tokio::test(start_paused = true)]
