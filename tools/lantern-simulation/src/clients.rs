@@ -128,6 +128,12 @@ impl TenantClient {
             parse_error_code(reply) == Some(ErrorCode::RequestExpired) && self.may_be_expired(call)
         });
         cluster.recorder.add_count("expired requests", is_expired.into());
+        let names_cpu = |reply: &NodeReply| {
+            reply.status == 429 && String::from_utf8_lossy(&reply.body).contains("CPU")
+        };
+        cluster
+            .recorder
+            .add_count("refusals for CPU time", result.as_ref().is_ok_and(names_cpu).into());
         let delivery = match &result {
             Ok(reply) if !is_expired => {
                 Delivery::Response { status: reply.status, body: &reply.body }

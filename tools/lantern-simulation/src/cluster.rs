@@ -145,6 +145,7 @@ impl SimulatedCluster {
         if !self.is_healed() {
             let (probability, max_delay) = self.configuration.scheduling_jitter;
             process.set_scheduling_jitter(probability, max_delay);
+            process.set_poll_time(self.configuration.poll_time);
         }
         let (sender, receiver) = watch::channel(None);
         let instance = Instance { process: process.clone(), node: receiver };

@@ -29,6 +29,8 @@ pub struct Configuration {
     pub bucket_profile: FaultProfile,
     /// The probability that a poll of a node's task is delayed, and the longest delay.
     pub scheduling_jitter: (f64, Duration),
+    /// The CPU time of each poll of a scheduled task, until the faults end.
+    pub poll_time: Duration,
     pub node_options: NodeOptions,
     /// A low retry timeout makes bucket operations fail, which their callers must handle.
     pub bucket_options: BucketOptions,
@@ -53,11 +55,22 @@ impl Configuration {
             has_disk_caches: false,
             bucket_profile: FaultProfile::STANDARD,
             scheduling_jitter: (0.0, Duration::ZERO),
+            poll_time: Duration::ZERO,
             node_options: NodeOptions { layout, memory_limit: 256 << 20, ..NodeOptions::default() },
             bucket_options: BucketOptions::default(),
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             max_fault_interval: Duration::MAX,
+        }
+    }
+
+    /// Like [`Self::draw`], but the first tenant wants more CPU time than a node has.
+    pub(crate) fn draw_overload(random: &Recorder) -> Self {
+        Self {
+            poll_time: random.draw_duration(2..40),
+            first_tenant_client_count: 24,
+            max_call_interval: random.draw_duration(150..600),
+            ..Self::draw(random)
         }
     }
 
@@ -86,6 +99,7 @@ impl Configuration {
             has_disk_caches: random.draw_flag(0.2),
             bucket_profile: draw_bucket_profile(random, retry_timeout),
             scheduling_jitter: (random.choose(&[0.0, 0.01, 0.05]), max_jitter),
+            poll_time: Duration::ZERO,
             node_options: draw_node_options(random),
             bucket_options: BucketOptions { retry_timeout },
             fault_kinds,

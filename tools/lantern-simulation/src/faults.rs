@@ -96,6 +96,7 @@ impl SimulatedCluster {
         self.apply_conditions();
         for instance in self.list_nodes().into_iter().filter_map(|node| self.get_instance(node)) {
             instance.process.set_scheduling_jitter(0.0, Duration::ZERO);
+            instance.process.set_poll_time(Duration::ZERO);
         }
     }
 

@@ -29,10 +29,14 @@ pub const MAX_OUTAGE: Duration = Duration::from_secs(10);
 /// No run needs this much virtual time; one that does is stuck.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(3600);
 
-/// Runs the random configuration and faults of `seed`, and all checks.
+/// Runs the random configuration and faults of `seed`, and all checks. Every tenth seed overloads.
 pub fn run_seed(seed: u64) -> Report {
     let draw_configuration = |random: &Recorder| {
-        let configuration = Configuration::draw(random);
+        let configuration = if seed % 10 == 9 {
+            Configuration::draw_overload(random)
+        } else {
+            Configuration::draw(random)
+        };
         // A draw would change the runs of all seeds that regression tests name.
         let resending = (configuration.client_count != 2).then_some(ResendingOptions::SDK);
         (configuration, resending)

@@ -43,6 +43,14 @@ fn seeds_40_to_59_pass() {
     check_seeds(40..60);
 }
 
+#[test]
+fn overloading_seeds_are_refused_cpu_time_and_repeat_exactly() {
+    let reports = [69, 79, 89].map(run_seed);
+    assert!(reports.iter().all(|report| report.failures.is_empty()), "{reports:#?}");
+    assert!(reports.iter().any(|report| report.counts["refusals for CPU time"] > 0));
+    assert_eq!(reports[0], run_seed(69));
+}
+
 /// A tombstone lands although its write fails, so no manifest names the tenant's dedicated stream.
 #[test]
 fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
