@@ -62,8 +62,14 @@ where
             }
             Filter::Or(members) => {
                 let _reservation = execution.budget.reserve(members.len() * OPERAND_BYTES)?;
-                let evaluate = |member| evaluate_filter(execution, member, visibility);
-                let operands = members.iter().map(evaluate).collect();
+                let disjunction = Disjunction::from_members(members);
+                let mut operands = Vec::new();
+                for (path, values) in disjunction.equalities {
+                    operands.push(evaluate_membership(execution, path, values).boxed());
+                }
+                for member in disjunction.other_members {
+                    operands.push(evaluate_filter(execution, member, visibility));
+                }
                 combine_operands(operands, FixedBitSet::union_with)
                     .await?
                     .map_or_else(create_empty, Ok)
@@ -120,6 +126,48 @@ impl<'a> Conjunction<'a> {
         }
         conjunction
     }
+}
+
+/// The members of nested `$or`s, with the operands of `$eq` and `$in` on each path together, so that
+/// rows that the index cannot decide are read once instead of once for each operand.
+#[derive(Default)]
+struct Disjunction<'a> {
+    equalities: BTreeMap<&'a str, Vec<&'a [Value]>>,
+    other_members: Vec<&'a Filter>,
+}
+
+impl<'a> Disjunction<'a> {
+    fn from_members(members: &'a [Filter]) -> Self {
+        use lantern_api::Condition::{Equal, In};
+        let mut disjunction = Self::default();
+        let mut pending: Vec<_> = members.iter().collect();
+        while let Some(member) = pending.pop() {
+            match member {
+                Filter::Or(members) => pending.extend(members),
+                Filter::And(members) if members.len() == 1 => pending.extend(members),
+                Filter::Field { path, condition: Equal(value) } if path != ID_FIELD => {
+                    disjunction
+                        .equalities
+                        .entry(path)
+                        .or_default()
+                        .push(std::slice::from_ref(value));
+                }
+                Filter::Field { path, condition: In(values) } if path != ID_FIELD => {
+                    disjunction.equalities.entry(path).or_default().push(values);
+                }
+                _ => disjunction.other_members.push(member),
+            }
+        }
+        disjunction
+    }
+}
+
+async fn evaluate_membership<'a>(
+    execution: &'a Execution<'_>,
+    path: &str,
+    values: Vec<&[Value]>,
+) -> Result<RowSet<'a>, ApiError> {
+    evaluate_conditions(execution, path, vec![&lantern_api::Condition::In(values.concat())]).await
 }
 
 async fn combine_operands<'a>(

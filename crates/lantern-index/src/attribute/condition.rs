@@ -6,8 +6,8 @@ use serde_json::{Map, Value};
 
 use super::timestamp::Timestamp;
 use super::value::{
-    END, STRING_PREFIX_BYTES, encode_exact_value, encode_indexed_value, get_order_prefix, tag,
-    write_timestamp_text,
+    END, STRING_PREFIX_BYTES, encode_exact_value, encode_indexed_value, get_order_prefix,
+    is_timestamp_value, tag, write_timestamp_text,
 };
 
 /// A half-open range of byte strings.
@@ -137,7 +137,7 @@ impl Condition {
         composites.sort_unstable();
         Self {
             certain: cover_scalars(encode_indexed_value),
-            uncertain: KeyRanges::new((!composites.is_empty()).then(KeyRange::cover_presence)),
+            uncertain: KeyRanges::new(values.iter().filter(is_composite).map(cover_candidates)),
             exact: cover_scalars(encode_exact_value),
             composites,
             compares_instants: (values.iter().filter_map(Value::as_str))
@@ -241,6 +241,14 @@ impl Condition {
                 }
             }
     }
+}
+
+/// Returns a range in which every row that holds the array or object `value` has a key. An element
+/// has the path of its array. Timestamps are skipped, because format version 1 has no instants.
+fn cover_candidates(value: &Value) -> KeyRange {
+    let elements = value.as_array().into_iter().flatten();
+    (elements.filter_map(encode_indexed_value).find(|encoded| !is_timestamp_value(encoded)))
+        .map_or_else(KeyRange::cover_presence, KeyRange::cover_value)
 }
 
 fn encode_composite(value: &Value) -> Vec<u8> {

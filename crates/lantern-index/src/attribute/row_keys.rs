@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use foldhash::{HashMap, HashSet};
 use lantern_api::VERSION_FIELD;
 use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value};
@@ -13,6 +14,9 @@ use crate::codec::DecodeError;
 /// Longer paths are not indexed, and conditions on them scan the rows. Without this bound, a long
 /// name above many short ones would make the keys of a row quadratic in its size.
 pub const MAX_PATH_BYTES: usize = 160;
+
+/// A row whose arrays have more elements than this is worth a pass that removes duplicate keys.
+const MIN_DEDUPLICATED_ELEMENT_COUNT: usize = 128;
 
 /// The key prefix of the rows' versions. It is not UTF-8, so no JSON path equals it.
 const VERSION_PATH: [u8; 3] = [HASH_MARKER, b'v', END];
@@ -46,7 +50,7 @@ struct Entry {
 }
 
 /// The index keys of one row, in document order and possibly with duplicates.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RowKeys {
     bytes: Vec<u8>,
     entries: Vec<Entry>,
@@ -66,12 +70,15 @@ impl RowKeys {
             entries: Vec::with_capacity(24),
             has_dotted_name: false,
         };
-        let mut extractor = Extractor { keys, path: Vec::with_capacity(64) };
+        let mut extractor = Extractor { keys, path: Vec::with_capacity(64), element_count: 0 };
         let root = ValueSeed { extractor: &mut extractor, stored_path: None, is_repeated: false };
         serde_json::Deserializer::from_slice(fields)
             .deserialize_map(root)
             .map_err(|_| DecodeError("row fields are not a JSON object"))?;
         let mut keys = extractor.keys;
+        if extractor.element_count > MIN_DEDUPLICATED_ELEMENT_COUNT {
+            keys = keys.select_distinct_keys(|_| true);
+        }
         let version_path = keys.store_path(&[&VERSION_PATH]);
         keys.push(version_path, |output| value::write_integer(version.into(), output));
         for field_id in vector_field_ids {
@@ -117,6 +124,24 @@ impl RowKeys {
         self.has_dotted_name
     }
 
+    /// Returns the size of the allocations.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
+    }
+
+    /// Returns the keys whose encoded path `is_selected`, with one copy of each key and each path.
+    pub fn select_distinct_keys(&self, is_selected: impl Fn(&[u8]) -> bool) -> Self {
+        let mut keys = Self { has_dotted_name: self.has_dotted_name, ..Self::default() };
+        let (mut stored_paths, mut seen_keys) = (HashMap::default(), HashSet::default());
+        for (path, value) in self.iter().filter(|(path, _)| is_selected(path)) {
+            let stored_path = *stored_paths.entry(path).or_insert_with(|| keys.store_path(&[path]));
+            if seen_keys.insert((stored_path.start, value)) {
+                keys.push(stored_path, |output| output.extend_from_slice(value));
+            }
+        }
+        keys
+    }
+
     fn store_path(&mut self, pieces: &[&[u8]]) -> StoredPath {
         let start = self.bytes.len();
         pieces.iter().for_each(|piece| self.bytes.extend_from_slice(piece));
@@ -153,6 +178,7 @@ struct Extractor {
     keys: RowKeys,
     /// The dotted path of the value being visited.
     path: Vec<u8>,
+    element_count: usize,
 }
 
 /// Appends an object key to the current path, and yields whether the key contains a dot.
@@ -246,7 +272,9 @@ impl<'de> Visitor<'de> for ValueSeed<'_> {
         while elements
             .next_element_seed(ValueSeed { extractor, stored_path, is_repeated: true })?
             .is_some()
-        {}
+        {
+            extractor.element_count += 1;
+        }
         Ok(())
     }
 

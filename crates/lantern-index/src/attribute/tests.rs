@@ -191,3 +191,20 @@ fn fields_that_are_no_object_are_an_error() {
     assert!(RowKeys::extract(b"[1]", 1, []).is_err());
     assert!(RowKeys::extract(b"{\"a\":", 1, []).is_err());
 }
+
+#[test]
+fn objects_in_a_long_array_share_their_path_and_their_equal_keys() {
+    let elements: Vec<_> = (0..2500).map(|index| json!({"a": index % 2})).collect();
+    let row = serde_json::to_vec(&json!({"k".repeat(150): elements})).unwrap();
+    let keys = RowKeys::extract(&row, 1, []).unwrap();
+    // The presence marker, 0 and 1.
+    assert_eq!(keys.get_values(&encode_path(&format!("{}.a", "k".repeat(150)))).count(), 3);
+    assert!(keys.get_memory_bytes() < 1024, "{}", keys.get_memory_bytes());
+}
+
+#[test]
+fn array_operand_verifies_only_rows_that_have_its_first_scalar() {
+    let condition = Condition::for_values(&[json!([[1], "2024-03-04", 7, 8])]);
+    let expected = KeyRange::cover_value(encode_indexed_value(&json!(7)).unwrap());
+    assert_eq!(condition.uncertain.as_slice(), [expected]);
+}

@@ -9,6 +9,7 @@ use lantern_index::attribute::{
     Block, BlockCursor, BlockWriter, DictionaryBuilder, is_under_field,
 };
 use lantern_index::codec::DecodeError;
+use lantern_scheduler::yield_if_due;
 
 use super::Directory;
 use crate::{
@@ -18,6 +19,10 @@ use crate::{
 
 /// Bounds the rows in memory when a run has to be indexed again from its rows.
 const REINDEX_BATCH_ROWS: usize = 4096;
+
+/// Keys are inverted in batches of this size, which take about four times as much while they are
+/// sorted. The keys of 12,000 typical rows are one batch.
+const MAX_BATCH_KEY_BYTES: usize = 8 << 20;
 
 /// Writes the section's blocks and returns its header.
 pub(crate) async fn build_section(
@@ -39,29 +44,38 @@ pub(crate) async fn build_section(
             }
         }
     }
-    let blocks = invert_rows(context, memory_rows, &mut output.directory)?;
-    if sources.is_empty() {
-        output.write_blocks(blocks).await?;
+    let mut batches = invert_rows(context, memory_rows, &mut output.directory).await?;
+    if sources.is_empty() && batches.len() <= 1 {
+        output.write_blocks(batches.pop().unwrap_or_default()).await?;
     } else {
-        sources.push(Source::from_blocks(blocks));
+        sources.extend(batches.into_iter().map(Source::from_blocks));
         merge_sources(context, sources, &mut output).await?;
     }
     Ok(output.directory.encode())
 }
 
-/// Indexes each row under its new ordinal.
-fn invert_rows<'a>(
-    context: &BuildContext,
-    rows: impl IntoIterator<Item = (u32, &'a Arc<Row>)>,
+/// Indexes each row under its new ordinal, and returns the dictionary of each batch.
+async fn invert_rows(
+    context: &BuildContext<'_>,
+    mut rows: Vec<(u32, &Arc<Row>)>,
     directory: &mut Directory,
-) -> Result<Vec<Block>, RunError> {
-    let mut builder = DictionaryBuilder::default();
-    for (ordinal, row) in rows.into_iter().filter(|(ordinal, _)| *ordinal != DEAD_ORDINAL) {
+) -> Result<Vec<Vec<Block>>, RunError> {
+    rows.retain(|(ordinal, _)| *ordinal != DEAD_ORDINAL);
+    let (mut dictionaries, mut batch, mut key_bytes) = (Vec::new(), Vec::new(), 0);
+    for (index, &(ordinal, row)) in rows.iter().enumerate() {
         let keys = row.get_attribute_keys()?;
         directory.has_dotted_names |= keys.has_dotted_name();
-        builder.add_row(ordinal, keys);
+        key_bytes += keys.get_memory_bytes();
+        batch.push((ordinal, keys));
+        if key_bytes >= MAX_BATCH_KEY_BYTES || index + 1 == rows.len() {
+            let mut builder = DictionaryBuilder::default();
+            batch.iter().for_each(|(ordinal, keys)| builder.add_row(*ordinal, keys));
+            dictionaries.push(builder.finish(context.get_row_count() as usize));
+            (batch, key_bytes) = (Vec::new(), 0);
+        }
+        yield_if_due().await;
     }
-    Ok(builder.finish(context.get_row_count() as usize))
+    Ok(dictionaries)
 }
 
 async fn open_run<'a>(
@@ -89,8 +103,9 @@ async fn open_run<'a>(
     let mut sources = Vec::new();
     for batch in ordinals.chunks(REINDEX_BATCH_ROWS) {
         let rows = data.get_rows(context.schema, batch, &vector_fields, options).await?;
-        let rows = batch.iter().map(|&ordinal| row_map[ordinal as usize]).zip(&rows);
-        sources.push(Source::from_blocks(invert_rows(context, rows, output_directory)?));
+        let rows = batch.iter().map(|&ordinal| row_map[ordinal as usize]).zip(&rows).collect();
+        let batches = invert_rows(context, rows, output_directory).await?;
+        sources.extend(batches.into_iter().map(Source::from_blocks));
     }
     Ok(sources)
 }

@@ -1,5 +1,6 @@
 //! Dictionaries of single paths, built in memory for parts that have no stored one.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -42,10 +43,16 @@ impl MemoryPart {
         if let Some(dictionary) = cache.lock().get(path) {
             return Ok(dictionary.clone());
         }
+        let mut row_keys = Vec::with_capacity(self.get_rows().len());
+        for row in self.get_rows() {
+            row_keys.push(match row.get_attribute_keys()? {
+                Cow::Owned(keys) => Cow::Owned(keys.select_distinct_keys(|other| other == path)),
+                cached_keys => cached_keys,
+            });
+        }
         let mut builder = DictionaryBuilder::default();
-        for (ordinal, row) in (0..).zip(self.get_rows()) {
-            let values = row.get_attribute_keys()?.get_values(path);
-            values.for_each(|value| builder.add_value(ordinal, &[], value));
+        for (ordinal, keys) in (0..).zip(&row_keys) {
+            keys.get_values(path).for_each(|value| builder.add_value(ordinal, &[], value));
         }
         let dictionary = PathDictionary::new(builder, self.get_rows().len());
         let mut cache = cache.lock();

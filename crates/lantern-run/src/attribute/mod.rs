@@ -11,6 +11,7 @@ mod memory;
 mod path_index;
 mod version_1;
 
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -28,15 +29,28 @@ use crate::{BlockList, Row, RunError, Section};
 
 /// What this section derives from a row in memory, computed on first use.
 #[derive(Debug, Default)]
-pub struct RowCache(OnceLock<Result<RowKeys, DecodeError>>);
+pub struct RowCache(OnceLock<RowKeys>);
+
+/// Returns the size up to which a row with `field_bytes` of JSON keeps its keys. Every key repeats
+/// its path, so the keys of a row can be 25 times its size.
+pub fn get_max_cached_key_bytes(field_bytes: usize) -> usize {
+    4096 + field_bytes / 2
+}
 
 impl Row {
-    /// Returns the row's index keys. Filters on the memtable and the first build share them.
-    pub fn get_attribute_keys(&self) -> Result<&RowKeys, RunError> {
+    /// Returns the row's index keys. Filters on the memtable and the first build share small ones.
+    pub fn get_attribute_keys(&self) -> Result<Cow<'_, RowKeys>, RunError> {
+        let cache = &self.attribute_cache.0;
+        if let Some(keys) = cache.get() {
+            return Ok(Cow::Borrowed(keys));
+        }
         let vector_field_ids = self.vectors.iter().map(|(id, _)| id.0);
-        let extract = || RowKeys::extract(&self.fields, self.version.0, vector_field_ids);
-        let keys = self.attribute_cache.0.get_or_init(extract).as_ref();
-        keys.map_err(|cause| RunError::from_memory_corruption(*cause))
+        let keys = RowKeys::extract(&self.fields, self.version.0, vector_field_ids)
+            .map_err(RunError::from_memory_corruption)?;
+        Ok(match keys.get_memory_bytes() <= get_max_cached_key_bytes(self.fields.len()) {
+            true => Cow::Borrowed(cache.get_or_init(|| keys)),
+            false => Cow::Owned(keys),
+        })
     }
 
     /// Returns what the index keys are made from: the stored fields and [`VERSION_FIELD`].
