@@ -45,8 +45,8 @@ pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
         + 64 * count_bytes(body, |byte| (byte == b',') | (byte == b':'))
 }
 
-/// Sums in 8-bit lanes, which the compiler vectorizes.
-fn count_bytes(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> usize {
+/// Counts the bytes that satisfy `predicate`, in 8-bit lanes, which the compiler vectorizes.
+pub fn count_bytes(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> usize {
     let count_chunk =
         |chunk: &[u8]| chunk.iter().map(|&byte| u8::from(predicate(byte))).sum::<u8>();
     bytes.chunks(128).map(|chunk| usize::from(count_chunk(chunk))).sum()

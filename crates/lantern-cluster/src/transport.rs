@@ -26,6 +26,9 @@ pub enum TransportError {
         "{address} cannot decode a message of protocol version {version}; it supports {supported}"
     )]
     Unsupported { address: String, version: u8, supported: VersionRange },
+    /// The peer had no memory for the message or, if it `is_processed`, this node none for the reply.
+    #[error("{reason}")]
+    MemoryRefused { reason: String, is_processed: bool },
     /// The peer may have processed the message, or may process it later.
     #[error("the reply was lost: {0}")]
     Unknown(String),

@@ -11,16 +11,18 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
-    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantIncarnation, TenantOperation,
-    Validate, check_request_id, estimate_parsed_bytes, parse_request,
+    PositionResponse, QueryRequest, QueryResponse, ResolveRequest, Schema, TenantIncarnation,
+    TenantOperation, Validate, check_request_id, estimate_parsed_bytes, parse_request,
 };
 use lantern_runtime::AbortOnDrop;
-use lantern_scheduler::{Class, TaskSize, TenantKey, WorkContext};
+use lantern_scheduler::{
+    Class, MemoryAccount, Reservation, ReservedBuffer, TaskSize, TenantKey, WorkContext,
+};
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Node, NodeReply, NodeRequest, Reservation,
+    Node, NodeReply, NodeRequest,
     admission::{MAX_INLINE_BODY_BYTES, classify_body},
     message::Step,
     table::OpenTenant,
@@ -165,7 +167,7 @@ impl Node {
             };
         self.0.has_leased_read.fetch_or(query.min_position.is_some(), Relaxed);
         let deadline = Some(arrival_time.saturating_add(query.get_timeout()));
-        let execution = tenant.query_and_encode(query, |response| encode_response(&response));
+        let execution = tenant.query_and_encode(query, encode_query_response);
         let result =
             WorkContext { deadline, ..WorkContext::get_current() }.attach_to(execution).await;
         open.activity.lock().last_query_time = Some(self.0.runtime.now());
@@ -181,7 +183,7 @@ impl Node {
         self.0
             .tenant_context
             .get_cpu_scheduler()
-            .spawn(context, size, Box::pin(future))
+            .spawn(context, size, Box::pin(MemoryAccount::get_current().attach_to(future)))
             .abort_on_drop()
     }
 
@@ -256,7 +258,8 @@ impl Node {
             PutSchema | PinSnapshot | CreatePin { .. } | RenewPin { .. }
         );
         let body = if is_optional && request.body.is_empty() { b"{}" } else { &request.body[..] };
-        let reservation = self.reserve_memory(&request.tenant, estimate_parsed_bytes(body))?;
+        let reservation =
+            MemoryAccount::get_current().reserve_bytes(estimate_parsed_bytes(body))?;
         Ok((parse_request(body)?, reservation))
     }
 
@@ -316,9 +319,20 @@ fn mark_outcome_unknown(error: TenantError) -> ApiError {
 }
 
 fn encode_response(response: &impl Serialize) -> Result<Bytes, TenantError> {
-    serde_json::to_vec(response).map(Bytes::from).map_err(|error| {
-        ApiError::new(ErrorCode::Internal, format!("cannot encode the response: {error}")).into()
-    })
+    Ok(serde_json::to_vec(response).map_err(report_encoding_error)?.into())
+}
+
+/// Unlike other responses, this one grows with the data, so its memory can be refused.
+fn encode_query_response(response: QueryResponse) -> Result<Bytes, TenantError> {
+    let mut buffer = ReservedBuffer::new(&MemoryAccount::get_current(), None);
+    serde_json::to_writer(&mut buffer, &response).map_err(|error| {
+        std::io::Error::from(error).downcast::<ApiError>().unwrap_or_else(report_encoding_error)
+    })?;
+    Ok(buffer.transfer_to_account())
+}
+
+fn report_encoding_error(error: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::Internal, format!("cannot encode the response: {error}"))
 }
 
 fn encode_position(position: Position) -> Result<Bytes, TenantError> {

@@ -17,6 +17,9 @@
 //! No decision on placement affects safety: a wrong one costs a redirect or a needless takeover,
 //! and the log decides who owns a tenant.
 
+// The `Send` check of a task descends through every future down to the bucket.
+#![recursion_limit = "256"]
+
 mod acquisition;
 mod activity;
 mod admission;
@@ -51,7 +54,6 @@ pub use lantern_cluster::{
 };
 pub use lantern_log::LogOptions;
 pub use lantern_tenant::TenantOptions;
-pub use memory::Reservation;
 pub use metrics::{NodeMetrics, RunMetrics};
 pub use node::Node;
 pub use options::{Layout, NodeOptions};

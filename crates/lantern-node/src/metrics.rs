@@ -123,7 +123,8 @@ impl Node {
         let (tail_bytes, tail_segment_count) =
             tails.fold((0, 0), |sums, tail| (sums.0 + tail.bytes, sums.1 + tail.segment_count));
         let cache = self.0.cache.get_metrics();
-        let request_memory_bytes = self.0.memory.get_reserved_bytes();
+        let request_memory_bytes =
+            self.get_ledger().get_bytes(lantern_scheduler::MemoryUse::Request);
         NodeMetrics {
             commits_total: counters.commits.get_value(),
             queries_total: counters.queries.get_value(),
@@ -142,9 +143,7 @@ impl Node {
             tail_segment_count,
             runs: self.collect_run_metrics(),
             request_memory_bytes,
-            memory_bytes: request_memory_bytes
-                + cache.memory_bytes
-                + self.0.tenant_context.get_memory_bytes(),
+            memory_bytes: self.get_ledger().get_total_bytes() + cache.memory_bytes,
             memory_limit_bytes: self.0.options.memory_limit,
             scheduling_delay: self.0.admission.get_scheduling_delay(),
             bucket_stall: self.0.cluster.get_bucket_stall(),

@@ -24,7 +24,7 @@ use crate::{
     admission::Admission,
     collection::UnsettledTenants,
     handover::IncomingTenants,
-    memory::MemoryBudget,
+    memory::MemoryLimit,
     metrics::Counters,
     pauses::PauseDetector,
     table::{BoundedMap, Route, TenantTable},
@@ -59,7 +59,7 @@ pub(crate) struct Shared {
     pub incoming: IncomingTenants,
     /// Wakes the warming task when a tenant has arrived, whose newest run is never cached.
     pub warming_request: tokio::sync::Notify,
-    pub memory: MemoryBudget,
+    pub memory: MemoryLimit,
     pub admission: Admission,
     /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
     pub has_leased_read: AtomicBool,
@@ -79,7 +79,7 @@ impl Node {
         transport: Arc<dyn PeerTransport>,
     ) -> Result<Self, ClusterError> {
         bucket.probe_conditional_writes().await?;
-        let memory = MemoryBudget::new(options.memory_limit);
+        let memory = MemoryLimit(options.memory_limit);
         let cache_options = CacheOptions {
             memory_limit: memory.get_cache_limit(),
             directory: options.cache_directory.clone(),

@@ -7,6 +7,7 @@ use lantern_api::{
     ApiError, Epoch, ErrorCode, ErrorResponse, Outcome, TenantName, TenantOperation,
 };
 use lantern_cluster::{ClusterView, Health, Peer, TransportError};
+use lantern_scheduler::MemoryAccount;
 use tokio::time::timeout;
 
 use crate::{
@@ -206,6 +207,11 @@ impl Node {
         request: &NodeRequest,
         directive: Directive,
     ) -> Step {
+        // The message holds a copy of the body.
+        let _reservation = match MemoryAccount::get_current().reserve_bytes(request.body.len()) {
+            Ok(reservation) => reservation,
+            Err(error) => return Step::Reply(error.into()),
+        };
         self.0.counters.forwards.increment();
         let message = Message::Serve {
             tenant: request.tenant.clone(),
@@ -223,6 +229,12 @@ impl Node {
             // An attempt that only asks for the fence's value has no effect, whatever happened to it.
             Ok(Err(TransportError::Unknown(reason))) if !directive.fence.admits_nothing() => {
                 Step::Interrupted { reason }
+            }
+            Ok(Err(TransportError::MemoryRefused { reason, is_processed })) => {
+                match is_processed && has_effect(&request.operation) {
+                    true => Step::Interrupted { reason },
+                    false => Step::Reply(ApiError::new(ErrorCode::Overloaded, reason).into()),
+                }
             }
             Ok(Err(error)) => Step::Retry { reason: error.to_string() },
             Err(_elapsed) => {

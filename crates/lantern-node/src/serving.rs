@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use lantern_api::{ErrorCode, Schema, TenantOperation};
 use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
@@ -35,12 +36,16 @@ impl Node {
         };
         match header {
             Message::Serve { tenant, operation, conditions, trace_id, directive } => {
-                let step = match self.reserve_request(&tenant, body.len()) {
-                    Ok(_reservation) => {
-                        let request = NodeRequest { tenant, operation, body, conditions, trace_id };
+                let request = NodeRequest { tenant, operation, body, conditions, trace_id };
+                let step = match self.reserve_request(&request.tenant, request.body.len()) {
+                    Ok(account) => {
                         // The sender has fenced a commit already.
                         match self.refuse_late_copy(&request, None, self.0.runtime.now()) {
-                            Ok(()) => self.serve_request(&request, directive).await,
+                            Ok(()) => {
+                                account
+                                    .attach_to(self.serve_request(&request, directive).boxed())
+                                    .await
+                            }
                             Err(error) => Step::Retry { reason: error.message },
                         }
                     }

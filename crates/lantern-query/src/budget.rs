@@ -1,13 +1,20 @@
 //! The memory limit of one request.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lantern_api::ApiError;
+use lantern_scheduler::MemoryAccount;
+
+/// The node's ledger is shared by all threads, so a budget draws from it in steps of this size.
+const LEDGER_STEP_BYTES: usize = 64 << 10;
 
 /// Counts the allocations that grow with the data or the request. Small fixed costs are ignored.
 pub(crate) struct MemoryBudget {
     limit: usize,
     used_bytes: AtomicUsize,
+    /// The peak of `used_bytes`, in the account of the request.
+    ledger_reservation: Mutex<lantern_scheduler::Reservation>,
 }
 
 /// A share of a [`MemoryBudget`], returned when it is dropped.
@@ -18,7 +25,8 @@ pub(crate) struct Reservation<'a> {
 
 impl MemoryBudget {
     pub fn new(limit: usize) -> Self {
-        Self { limit, used_bytes: AtomicUsize::new(0) }
+        let ledger_reservation = MemoryAccount::get_current().record_bytes(0).into();
+        Self { limit, used_bytes: AtomicUsize::new(0), ledger_reservation }
     }
 
     pub fn get_limit(&self) -> usize {
@@ -27,20 +35,31 @@ impl MemoryBudget {
 
     /// Takes `byte_count` until the end of the request.
     pub fn consume(&self, byte_count: usize) -> Result<(), ApiError> {
-        if self.used_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count > self.limit {
+        let used_bytes = self.used_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        if used_bytes > self.limit {
             return Err(ApiError::limit_exceeded(format!(
                 "the request needs more than {} bytes of memory; use fewer queries, smaller \
                  limits or narrower traversal steps",
                 self.limit
             )));
         }
-        Ok(())
+        let mut reservation = self.ledger_reservation.lock().expect("reserving does not panic");
+        reservation.grow_to(used_bytes.next_multiple_of(LEDGER_STEP_BYTES))
     }
 
     pub fn reserve(&self, byte_count: usize) -> Result<Reservation<'_>, ApiError> {
         let mut reservation = Reservation { budget: self, byte_count: 0 };
         reservation.grow(byte_count)?;
         Ok(reservation)
+    }
+}
+
+/// What was consumed belongs to the results, which live until the reply is encoded.
+impl Drop for MemoryBudget {
+    fn drop(&mut self) {
+        if let Ok(reservation) = self.ledger_reservation.get_mut() {
+            reservation.transfer_to_account(*self.used_bytes.get_mut());
+        }
     }
 }
 

@@ -20,6 +20,9 @@ pub enum RunError {
     TooLarge(DecodeError),
     #[error(transparent)]
     Bucket(#[from] BucketError),
+    /// The node's ledger has refused the memory for a read of the current request.
+    #[error(transparent)]
+    MemoryRefused(Box<ApiError>),
     /// A caller broke the contract of a function.
     #[error("invalid argument: {0}")]
     InvalidArgument(&'static str),
@@ -50,6 +53,7 @@ impl From<RunError> for ApiError {
         let code = match error {
             RunError::NotFound { .. } | RunError::Corrupt { .. } => ErrorCode::Corruption,
             RunError::NewerFormat { .. } => ErrorCode::NewerFormat,
+            RunError::MemoryRefused(error) => return *error,
             RunError::Bucket(_) => ErrorCode::Unavailable,
             RunError::TooLarge(_) | RunError::InvalidArgument(_) => ErrorCode::Internal,
         };

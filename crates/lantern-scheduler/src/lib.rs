@@ -17,6 +17,7 @@ pub use context::{Class, TenantKey, WorkContext};
 pub use cpu::{CpuScheduler, TaskSize};
 pub use memory::{
     BuildReservation, MemoryAccount, MemoryLedger, MemoryUse, Reservation, ReservedBuffer,
+    attach_guard,
 };
 pub use queue::{ClassWeights, DEFAULT_WEIGHTS, Eligibility, FairQueue, QueueKey};
 pub use time_slice::{CriticalSection, yield_if_due};

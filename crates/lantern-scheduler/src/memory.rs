@@ -23,7 +23,7 @@ use std::{
 };
 
 pub use account::{MemoryAccount, Reservation};
-pub use buffer::ReservedBuffer;
+pub use buffer::{ReservedBuffer, attach_guard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::TenantKey;
@@ -97,7 +97,9 @@ impl MemoryLedger {
         let mut acquisition = pin!(overcommit.clone().acquire_owned());
         while reservation.grow(byte_count as usize).is_err() {
             if let Ok(permit) = tokio::time::timeout(BUILD_POLL_INTERVAL, &mut acquisition).await {
-                reservation.set_bytes(byte_count);
+                // The excess is outside the capacity, or else every tenant's requests would be refused.
+                let free_bytes = self.0.capacity.saturating_sub(self.get_total_bytes());
+                reservation.set_bytes(byte_count.min(free_bytes / 4 * 3));
                 return BuildReservation {
                     _reservation: reservation,
                     _overcommit_permit: permit.ok(),

@@ -18,9 +18,10 @@ use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
+use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-use crate::{credentials::Credentials, tls};
+use crate::{body::STALL_TIMEOUT, credentials::Credentials, tls};
 
 /// One connection can carry 20,000 commits/s that each wait for up to 0.8 s.
 const MAX_CONCURRENT_STREAM_COUNT: u32 = 16_384;
@@ -140,6 +141,8 @@ async fn serve_connection(
         .max_frame_size(256 << 10)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(STALL_TIMEOUT));
     let service = TowerToHyperService::new(router);
-    watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await
+    watcher.watch(builder.serve_connection(TokioIo::new(Box::pin(stream)), service)).await
 }

@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use axum::{
+    body::Body,
     extract::{Request, State},
     http::{HeaderMap, HeaderValue},
     response::Response,
@@ -15,11 +16,12 @@ use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, limits::MAX_REQUEST_BYTES};
 use lantern_bucket::{Bucket, Priority};
 use lantern_node::{PeerTransport, TransportError};
+use lantern_scheduler::{MemoryAccount, MemoryUse, ReservedBuffer};
 use subtle::ConstantTimeEq;
 
 use crate::{
     ServerError, ServerState,
-    body::read_body,
+    body::{attach_body, discard_body, read_body},
     credentials::Credentials,
     listener::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     reply::{convert_error, create_response, format_error_chain},
@@ -29,6 +31,10 @@ use crate::{
 pub(crate) const PEER_PATH: &str = "/internal/peer";
 const SECRET_KEY: &str = "cluster/peer-secret";
 const SECRET_HEADER: &str = "lantern-peer-secret";
+/// The key of the tenant whose request a message carries, so that its memory is reserved as it arrives.
+const TENANT_KEY_HEADER: &str = "lantern-tenant-key";
+/// A reply up to this size is never dropped, so a forwarder does not lose the outcome of a commit.
+const MAX_UNRESERVED_REPLY_BYTES: u64 = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
 /// Each size class has its own connection, so that a probe never queues behind forwarded commits,
 /// nor a commit behind a 32 MiB one.
@@ -65,12 +71,20 @@ pub(crate) async fn handle_peer_request(
         let message = "only nodes of this cluster may use this route";
         return convert_error(ApiError::new(ErrorCode::Unauthenticated, message));
     }
-    match read_body(&mut request.into_body(), MAX_MESSAGE_BYTES, |_| Ok(())).await {
-        Ok((message, _)) => create_response(
-            "application/octet-stream",
-            state.node.handle_peer_message(message).await,
-        ),
-        Err(error) => convert_error(error),
+    let (request, mut body) = request.into_parts();
+    let account = (request.headers.get(TENANT_KEY_HEADER))
+        .and_then(|value| value.to_str().ok()?.parse::<u64>().ok())
+        .map(|key| state.node.get_ledger().open_account(key.into(), MemoryUse::Request))
+        .unwrap_or_default();
+    match read_body(&mut body, MAX_MESSAGE_BYTES, &account).await {
+        Ok(message) => {
+            let reply = state.node.handle_peer_message(message).await;
+            attach_body(create_response("application/octet-stream", Body::empty()), reply, account)
+        }
+        Err(error) => {
+            discard_body(&request, body).await;
+            convert_error(error)
+        }
     }
 }
 
@@ -120,10 +134,32 @@ impl PeerTransport for HttpTransport {
             false => TransportError::Unknown(format_error_chain(&error)),
         };
         let size_class = SIZE_CLASS_LIMITS.partition_point(|&limit| limit < message.len());
-        let request = self.clients[size_class].post([address, PEER_PATH].concat()).body(message);
-        let response = request.send().await.map_err(convert_error)?;
+        let mut request =
+            self.clients[size_class].post([address, PEER_PATH].concat()).body(message);
+        let account = MemoryAccount::get_current();
+        if let Some(tenant) = account.get_tenant() {
+            request = request.header(TENANT_KEY_HEADER, u64::from(tenant));
+        }
+        let mut response = request.send().await.map_err(convert_error)?;
+        let length = response.content_length();
         match response.status().as_u16() {
-            200 => response.bytes().await.map_err(convert_error),
+            200 if length.is_some_and(|length| length <= MAX_UNRESERVED_REPLY_BYTES) => {
+                response.bytes().await.map_err(convert_error)
+            }
+            200 => {
+                let mut buffer = ReservedBuffer::new(&account, length);
+                while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+                    buffer.append_bytes(&chunk).map_err(|error| TransportError::MemoryRefused {
+                        reason: error.message,
+                        is_processed: true,
+                    })?;
+                }
+                Ok(buffer.transfer_to_account())
+            }
+            429 => Err(TransportError::MemoryRefused {
+                reason: format!("the tenant has used up its share of the memory of {address}"),
+                is_processed: false,
+            }),
             401 => Err(TransportError::NotSent(format!("{address} belongs to another cluster"))),
             status => {
                 Err(TransportError::Unknown(format!("{address} replied with status {status}")))

@@ -25,7 +25,7 @@ use serde::Deserialize;
 use crate::{
     ServerState,
     access::authenticate,
-    body::{discard_body, read_body},
+    body::{attach_body, discard_body, read_body},
     console::{CONSOLE_FILES, ConsoleFile, request_password},
     metrics,
     peer::{PEER_PATH, handle_peer_request},
@@ -157,10 +157,13 @@ async fn execute_route(
             let operation = (route.create_operation)(values.next().unwrap_or_default())?;
             let find_header = |name| Some(request.headers.get(name)?.to_str().unwrap_or_default());
             let conditions = RequestConditions::parse_headers(find_header)?;
-            let reserve = |byte_count| state.node.reserve_request(&tenant, byte_count);
-            let (body, _reservations) = read_body(body, MAX_REQUEST_BYTES, reserve).await?;
+            let account = state.node.open_request_account(&tenant);
+            let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
+            let execution_account = state.node.reserve_request(&tenant, body.len())?;
             let request = NodeRequest { tenant, operation, body, conditions, trace_id };
-            Ok(convert_reply(state.node.handle_request(request).await))
+            let mut reply = execution_account.attach_to(state.node.handle_request(request)).await;
+            let body = std::mem::take(&mut reply.body);
+            Ok(attach_body(convert_reply(reply), body, account))
         }
         Route::TenantList => {
             let Query(page) = Query::try_from_uri(&request.uri).map_err(|rejection| {

@@ -295,8 +295,8 @@ impl Engine {
 
         let run_count = checkpoint.view.snapshot.get_part_statistics().len();
         let mut state = self.state.lock();
-        let memtable_bytes = state.record_bytes - checkpoint.view.record_bytes;
-        state.memtable.set_bytes(memtable_bytes);
+        let record_count = state.recent.get_head_position().0 - checkpoint.view.get_position().0;
+        state.memtable.retain_newest_records(record_count);
         (state.pins, state.run_count, state.failure) = (pins, run_count, None);
     }
 

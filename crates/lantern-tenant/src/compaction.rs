@@ -8,13 +8,14 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use lantern_api::{ApiError, ErrorCode, Position};
 use lantern_bucket::Priority;
 use lantern_run::{BuildOptions, Destination};
-use lantern_scheduler::Class;
+use lantern_scheduler::{Class, MemoryUse};
 use lantern_snapshot::{MergeOutput, PartId, PartKind, PartStatistics, Reservation};
 
 use crate::{
     checkpoint::Checkpoint,
     engine::{Engine, Job, View},
     error::Result,
+    memory::estimate_build_memory,
     policy::RunSize,
 };
 
@@ -44,6 +45,12 @@ impl Engine {
             Destination::Bucket { priority: Priority::Background, .. } => Class::Merge,
             _ => Class::Checkpoint,
         };
+        let mut parts = view.snapshot.get_part_statistics();
+        parts.retain(|part| part_ids.contains(&part.id));
+        let memory_use =
+            if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
+        let _memory =
+            self.context.ledger.reserve_build(memory_use, estimate_build_memory(&parts)).await;
         let (options, view) = (BuildOptions { destination, drop_requests_before_ms }, view.clone());
         let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
         let result = self.spawn_task(class, build).abort_on_drop().await;

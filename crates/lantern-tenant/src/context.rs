@@ -9,13 +9,14 @@ use lantern_api::{ApiError, Position};
 use lantern_cache::Cache;
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
-use lantern_scheduler::CpuScheduler;
+use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse};
 use lantern_snapshot::Snapshot;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
     TenantOptions,
     checkpoint_state::CheckpointState,
+    memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
 };
 
@@ -46,41 +47,7 @@ pub(crate) struct Counters {
     pub failed_maintenance_count: AtomicU64,
     pub written_run_bytes: AtomicU64,
     pub deleted_object_count: AtomicU64,
-    pub memtable_bytes: Arc<AtomicU64>,
-    pub cursor_bytes: Arc<AtomicU64>,
-    pub index_bytes: Arc<AtomicU64>,
     pub run_bytes: Arc<AtomicU64>,
-}
-
-/// One tenant's share of a node-wide total. Dropping it removes the share.
-pub(crate) struct MemoryCharge {
-    total_bytes: Arc<AtomicU64>,
-    bytes: u64,
-}
-
-impl MemoryCharge {
-    pub fn new(total_bytes: &Arc<AtomicU64>) -> Self {
-        Self { total_bytes: total_bytes.clone(), bytes: 0 }
-    }
-
-    pub fn get_bytes(&self) -> u64 {
-        self.bytes
-    }
-
-    pub fn get_total_bytes(&self) -> u64 {
-        self.total_bytes.load(Relaxed)
-    }
-
-    pub fn set_bytes(&mut self, bytes: u64) {
-        self.total_bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
-        self.bytes = bytes;
-    }
-}
-
-impl Drop for MemoryCharge {
-    fn drop(&mut self) {
-        self.set_bytes(0);
-    }
 }
 
 /// What the tenants of one node share. Clones are cheap.
@@ -88,6 +55,7 @@ impl Drop for MemoryCharge {
 pub struct TenantContext {
     pub(crate) store: RunStore,
     pub(crate) cpu: CpuScheduler,
+    pub(crate) ledger: MemoryLedger,
     pub(crate) options: Arc<TenantOptions>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) deletion_queue: DeletionQueue,
@@ -118,6 +86,7 @@ impl TenantContext {
         Self {
             cpu: CpuScheduler::new(store.runtime.clone()),
             store,
+            ledger: MemoryLedger::new(options.ledger_capacity_bytes),
             options: Arc::new(options),
             counters,
             deletion_queue,
@@ -137,11 +106,8 @@ impl TenantContext {
         let _ = completion.await;
     }
 
-    /// Returns an estimate of the memory that all tenants hold outside the cache.
-    pub fn get_memory_bytes(&self) -> u64 {
-        let metrics = self.get_metrics();
-        // Analyzed terms, vector codes and key tables add about a half to the records.
-        metrics.memtable_bytes * 3 / 2 + metrics.cursor_bytes + metrics.index_bytes
+    pub fn get_ledger(&self) -> &MemoryLedger {
+        &self.ledger
     }
 
     pub fn get_metrics(&self) -> TenantMetrics {
@@ -153,9 +119,9 @@ impl TenantContext {
             failed_maintenance_count: counters.failed_maintenance_count.load(Relaxed),
             written_run_bytes: counters.written_run_bytes.load(Relaxed),
             deleted_object_count: counters.deleted_object_count.load(Relaxed),
-            memtable_bytes: counters.memtable_bytes.load(Relaxed),
-            cursor_bytes: counters.cursor_bytes.load(Relaxed),
-            index_bytes: counters.index_bytes.load(Relaxed),
+            memtable_bytes: self.ledger.get_bytes(MemoryUse::Memtable) / MEMTABLE_MEMORY_FACTOR,
+            cursor_bytes: self.ledger.get_bytes(MemoryUse::Cursor),
+            index_bytes: self.ledger.get_bytes(MemoryUse::Index),
         }
     }
 

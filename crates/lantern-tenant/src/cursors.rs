@@ -1,19 +1,16 @@
 //! Keeps the snapshots that cursors continue on.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
 use lantern_snapshot::MemoryUsage;
 
 use crate::{
     TenantOptions,
-    context::MemoryCharge,
     engine::{Engine, View},
     error::Result,
+    memory::open_reservation,
 };
 
 struct CursorSnapshot {
@@ -26,12 +23,17 @@ struct CursorSnapshot {
 
 pub(crate) struct CursorSnapshots {
     snapshots: BTreeMap<Position, CursorSnapshot>,
-    charge: MemoryCharge,
+    ledger: MemoryLedger,
+    reservation: Reservation,
 }
 
 impl CursorSnapshots {
-    pub fn new(total_bytes: &Arc<AtomicU64>) -> Self {
-        Self { snapshots: BTreeMap::new(), charge: MemoryCharge::new(total_bytes) }
+    pub fn new(ledger: &MemoryLedger) -> Self {
+        Self {
+            snapshots: BTreeMap::new(),
+            ledger: ledger.clone(),
+            reservation: open_reservation(ledger, MemoryUse::Cursor),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -52,8 +54,9 @@ impl CursorSnapshots {
             let oldest = self.snapshots.iter().min_by_key(|(_, snapshot)| snapshot.last_use_time);
             let Some((&position, snapshot)) = oldest else { return removed_views };
             // A tenant with a small share does not pay for the others, and keeps its last cursor.
-            let exceeds_memory = self.charge.get_total_bytes() > options.max_cursor_memory_bytes
-                && self.charge.get_bytes() > options.max_cursor_memory_bytes / 64
+            let exceeds_memory = self.ledger.get_bytes(MemoryUse::Cursor)
+                > options.max_cursor_memory_bytes
+                && self.reservation.get_bytes() > options.max_cursor_memory_bytes / 64
                 && self.snapshots.len() > 1;
             if now.saturating_sub(snapshot.last_use_time) <= options.cursor_retention
                 && self.snapshots.len() <= options.max_cursor_snapshot_count
@@ -72,7 +75,7 @@ impl CursorSnapshots {
         let memtable_bytes = groups
             .filter_map(|group| group.iter().map(|snapshot| snapshot.usage.memtable_bytes).max());
         let mark_bytes = snapshots.iter().map(|snapshot| snapshot.usage.mark_bytes);
-        self.charge.set_bytes(memtable_bytes.chain(mark_bytes).sum());
+        self.reservation.set_bytes(memtable_bytes.chain(mark_bytes).sum());
     }
 }
 

@@ -15,7 +15,7 @@ use lantern_index::codec::DecodeError;
 use lantern_log::TenantLog;
 use lantern_run::{RequestKey, TenantSchema};
 use lantern_runtime::Runtime;
-use lantern_scheduler::{Class, TenantKey};
+use lantern_scheduler::{Class, Reservation, TenantKey};
 use lantern_snapshot::Snapshot;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -23,10 +23,10 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     TenantContext, TenantError,
     checkpoint::Checkpoint,
-    context::MemoryCharge,
     cursors::CursorSnapshots,
     error::Result,
     fingerprint::VectorFieldHistory,
+    memory::MemtableSize,
     objects::{ObjectRegistry, ObjectSet},
     pins::Pin,
     recent::RecentRecords,
@@ -95,8 +95,8 @@ pub(crate) struct State {
     pub record_count: u64,
     pub record_bytes: u64,
     pub query_count: u64,
-    pub memtable: MemoryCharge,
-    pub indexes: MemoryCharge,
+    pub memtable: MemtableSize,
+    pub indexes: Reservation,
     pub needs_orphan_collection: bool,
     pub is_job_running: [bool; 5],
 }
@@ -128,7 +128,7 @@ impl State {
         }
         self.record_count += 1;
         self.record_bytes += record.len() as u64;
-        self.memtable.set_bytes(self.memtable.get_bytes() + record.len() as u64);
+        self.memtable.add_record(&record);
         self.recent.push_record(record, request_key);
         Ok(())
     }
@@ -155,16 +155,18 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub fn new(log: TenantLog, restored: RestoredState) -> Result<Self, ApiError> {
-        let RestoredState { context, objects, checkpoint, state } = restored;
+        let RestoredState { context, objects, checkpoint, mut state } = restored;
         let (head_position, last_position) =
             (state.recent.get_head_position(), log.get_last_position());
         if head_position != last_position {
             let message = format!("records end at position {head_position}, not {last_position}");
             return Err(ApiError::new(ErrorCode::Internal, message));
         }
+        let tenant_key = TenantKey::from_name(log.get_tenant().as_str());
+        state.memtable.assign_to_tenant(&context.ledger, tenant_key);
         Ok(Self {
             context,
-            tenant_key: TenantKey::from_name(log.get_tenant().as_str()),
+            tenant_key,
             log,
             objects,
             cancellation: CancellationToken::new(),

@@ -4,22 +4,34 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use futures::FutureExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{
-    ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Position,
-    Precondition, check_limit,
+    ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Patch,
+    Position, Precondition, check_limit,
     limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES},
 };
 use lantern_query::find_matching_rows;
 use lantern_run::{DecodeError, Row, RunError, TenantSchema, VectorField};
 use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{MemoryAccount, Reservation};
 use lantern_snapshot::{Change, Effect, Snapshot};
 use serde::Serialize;
 use serde_json::{Value, value::RawValue};
 
-use crate::{engine::View, record::RecordWriter};
+use crate::{
+    engine::View,
+    patches::{CombinedPatch, find_deferrable_patches},
+    record::RecordWriter,
+};
 
 /// The rows of `patch_where` are read in chunks, so that the limit on effects bounds memory too.
 const PATCH_CHUNK_ROW_COUNT: usize = 256;
+
+/// Effects up to this size are covered by the fixed reservation of a request and its parsed form.
+const MAX_UNRESERVED_EFFECT_BYTES: usize = 8 << 10;
+
+/// The filters of one transaction whose blocks are downloaded at once.
+const MAX_CONCURRENT_PREFETCH_COUNT: usize = 256;
 
 /// What a transaction has read, as of one position of the log.
 pub(crate) struct ReadSet<'a> {
@@ -67,23 +79,68 @@ pub(crate) async fn evaluate_request(
     reads: &mut ReadSet<'_>,
     writer: &mut RecordWriter,
 ) -> Result<Vec<u64>, ApiError> {
-    let mut evaluation =
-        Evaluation { reads, writer, applied_effect_bytes: 0, affected: Vec::new() };
+    let mut evaluation = Evaluation {
+        reads,
+        writer,
+        memory: MemoryAccount::get_current().record_bytes(0),
+        deferred_patches: HashMap::default(),
+        applied_effect_bytes: 0,
+        affected: Vec::new(),
+    };
+    let deferrable_indexes = find_deferrable_patches(&request.operations);
     for (index, precondition) in request.preconditions.iter().enumerate() {
         (evaluation.check_precondition(precondition))
             .map_err(|error| classify_error(error, "preconditions", index))?;
     }
     for (index, operation) in request.operations.iter().enumerate() {
-        (evaluation.apply_operation(operation).await)
+        (evaluation.apply_operation(operation, deferrable_indexes.contains(&index)).await)
             .map_err(|error| classify_error(error, "operations", index))?;
         yield_if_due().await;
     }
+    // The log keeps a copy of the record in its segment until that is confirmed.
+    evaluation.memory.transfer_to_account(evaluation.writer.get_effect_bytes());
     Ok(evaluation.affected)
+}
+
+/// Loads the blocks that the filters of `request` and their rows need into the cache, concurrently.
+/// Evaluation is sequential, so on a cold cache it would take several round trips for each filter.
+/// Errors are left to the evaluation.
+pub(crate) async fn prefetch_filtered_rows(request: &CommitRequest, snapshot: &Snapshot) {
+    let vector_fields = &collect_vector_fields(snapshot.get_schema());
+    let selections = request.operations.iter().filter_map(|operation| match operation {
+        Operation::PatchWhere(patch) => Some((&patch.filter, patch.max_rows, true)),
+        Operation::DeleteWhere(delete) => Some((&delete.filter, delete.max_rows, false)),
+        _ => None,
+    });
+    let selections = &selections.collect::<Vec<_>>();
+    let prefetch = |index: usize| async move {
+        let (filter, max_rows, needs_rows) = selections[index];
+        let ids = find_matching_rows(snapshot, filter, max_rows).await?;
+        if needs_rows && ids.len() <= PATCH_CHUNK_ROW_COUNT {
+            let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
+            snapshot.get_rows(&ids, vector_fields).await?;
+        }
+        Ok::<_, ApiError>(())
+    };
+    if selections.len() > 1 {
+        let indexes = stream::iter(0..selections.len()).map(Ok);
+        let _ = indexes.try_for_each_concurrent(MAX_CONCURRENT_PREFETCH_COUNT, prefetch).await;
+    }
 }
 
 fn check_text_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiError> {
     let mut values = schema.text.keys().filter_map(|name| fields.get_key_value(name));
     values.try_for_each(|(name, value)| lantern_api::check_text_value(name, value))
+}
+
+fn check_declared_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiError> {
+    check_text_values(schema, fields)?;
+    for (name, field) in &schema.vectors {
+        if let Some(value) = fields.get(name) {
+            field.get_declaration().decode_vector(name, value)?;
+        }
+    }
+    Ok(())
 }
 
 fn classify_error(error: ApiError, key: &str, index: usize) -> ApiError {
@@ -136,6 +193,10 @@ struct Evaluation<'a, 'b> {
     /// Kept up to date with the transaction's own writes; the view only when a filter runs.
     reads: &'a mut ReadSet<'b>,
     writer: &'a mut RecordWriter,
+    /// Covers the effects in `writer`, and their copy when its buffer grows or the record is finished.
+    memory: Reservation,
+    /// By row id, the patches that a later one will write.
+    deferred_patches: HashMap<String, CombinedPatch>,
     /// The size of the effects that `reads.view` includes.
     applied_effect_bytes: usize,
     affected: Vec<u64>,
@@ -166,16 +227,14 @@ impl Evaluation<'_, '_> {
         Ok(())
     }
 
-    async fn apply_operation(&mut self, operation: &Operation) -> Result<(), ApiError> {
+    async fn apply_operation(
+        &mut self,
+        operation: &Operation,
+        is_deferrable: bool,
+    ) -> Result<(), ApiError> {
         match operation {
             Operation::Upsert(upsert) => self.put_row(&upsert.id, None, &upsert.fields, &[])?,
-            Operation::Patch(patch) => {
-                let old_row = self.reads.rows[patch.id.as_str()].clone();
-                if old_row.is_none() && !patch.create {
-                    return Err(report_version_mismatch(&patch.id, None, "present"));
-                }
-                self.put_row(&patch.id, old_row.as_deref(), &patch.set, &patch.unset)?;
-            }
+            Operation::Patch(patch) => self.patch_row(patch, is_deferrable)?,
             Operation::Delete(delete) => self.delete_row(&delete.id, delete.edges),
             Operation::PatchWhere(patch) => self.patch_matching_rows(patch).boxed().await?,
             Operation::DeleteWhere(delete) => {
@@ -194,9 +253,31 @@ impl Evaluation<'_, '_> {
         self.check_effect_size()
     }
 
-    fn check_effect_size(&self) -> Result<(), ApiError> {
+    /// Checks the size of the effects against their limit, and reserves their memory.
+    fn check_effect_size(&mut self) -> Result<(), ApiError> {
         let size = self.writer.get_effect_bytes();
-        check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)
+        check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)?;
+        self.memory.grow_to(2 * size.saturating_sub(MAX_UNRESERVED_EFFECT_BYTES))
+    }
+
+    fn patch_row(&mut self, patch: &Patch, is_deferrable: bool) -> Result<(), ApiError> {
+        let old_row = self.reads.rows[patch.id.as_str()].clone();
+        let combined = self.deferred_patches.remove(&patch.id);
+        if old_row.is_none() && combined.is_none() && !patch.create {
+            return Err(report_version_mismatch(&patch.id, None, "present"));
+        }
+        if combined.is_none() && !is_deferrable {
+            return self.put_row(&patch.id, old_row.as_deref(), &patch.set, &patch.unset);
+        }
+        // An invalid value fails the transaction even if a later patch replaces it.
+        check_declared_values(&self.reads.schema, &patch.set)?;
+        let mut combined = combined.unwrap_or_default();
+        combined.add_patch(patch);
+        if is_deferrable {
+            self.deferred_patches.insert(patch.id.clone(), combined);
+            return Ok(());
+        }
+        self.put_row(&patch.id, old_row.as_deref(), &combined.set, &Vec::from_iter(combined.unset))
     }
 
     /// Writes `old_row`, or an empty row, with the fields `set` and without the fields `unset`.
@@ -263,12 +344,7 @@ impl Evaluation<'_, '_> {
         patch: &lantern_api::PatchWhere,
     ) -> Result<(), ApiError> {
         // An invalid value fails the transaction even if no row matches.
-        check_text_values(&self.reads.schema, &patch.set)?;
-        for (name, field) in &self.reads.schema.vectors {
-            if let Some(value) = patch.set.get(name) {
-                field.get_declaration().decode_vector(name, value)?;
-            }
-        }
+        check_declared_values(&self.reads.schema, &patch.set)?;
         let (snapshot, ids) = self.select_rows(&patch.filter, patch.max_rows).await?;
         let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
         let vector_fields = collect_vector_fields(&self.reads.schema);

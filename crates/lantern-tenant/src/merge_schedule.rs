@@ -1,7 +1,13 @@
 //! When a tenant merges: not just after it is opened, sparingly while it is being written, and down
 //! to the settled dead fraction once it is idle.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use lantern_scheduler::Class;
 
@@ -9,7 +15,6 @@ use crate::{
     CompactionPolicy, TenantContext,
     checkpoint::Checkpoint,
     cleaning_threshold::TenantConditions,
-    context::MemoryCharge,
     engine::{Engine, View},
     error::Result,
     policy::RunSize,
@@ -23,7 +28,15 @@ pub(crate) struct MergeSchedule {
     /// Without `is_idle` and `cache_fill`, which are computed on use.
     conditions: TenantConditions,
     /// The size of the checkpoint's runs, as a share of the node's total.
-    run_bytes: MemoryCharge,
+    /// This tenant's part of `node_run_bytes`.
+    run_bytes: u64,
+    node_run_bytes: Arc<AtomicU64>,
+}
+
+impl Drop for MergeSchedule {
+    fn drop(&mut self) {
+        self.node_run_bytes.fetch_sub(self.run_bytes, Relaxed);
+    }
 }
 
 impl MergeSchedule {
@@ -36,7 +49,8 @@ impl MergeSchedule {
             start_time: runtime.now() + delay,
             idle_record_count: None,
             conditions: TenantConditions { jitter, ..Default::default() },
-            run_bytes: MemoryCharge::new(&context.counters.run_bytes),
+            run_bytes: 0,
+            node_run_bytes: context.counters.run_bytes.clone(),
         };
         schedule.record_runs(view);
         schedule
@@ -46,7 +60,8 @@ impl MergeSchedule {
     pub fn record_runs(&mut self, view: &View) {
         let parts = view.snapshot.get_part_statistics();
         let sizes = parts.iter().map(|part| part.summary.byte_count);
-        self.run_bytes.set_bytes(sizes.fold(0, u64::saturating_add));
+        let old_bytes = std::mem::replace(&mut self.run_bytes, sizes.fold(0, u64::saturating_add));
+        self.node_run_bytes.fetch_add(self.run_bytes.wrapping_sub(old_bytes), Relaxed);
         let live_sizes = parts.iter().map(|part| RunSize::estimate(part, 0).get_live_data_bytes());
         self.conditions.live_bytes = live_sizes.fold(0, u64::saturating_add);
     }
@@ -77,7 +92,7 @@ impl Engine {
         let (options, schedule) = (&self.context.options, &checkpoint.schedule);
         options.compaction.apply_conditions(TenantConditions {
             is_idle: self.is_idle(checkpoint),
-            cache_fill: schedule.run_bytes.get_total_bytes() as f64
+            cache_fill: schedule.node_run_bytes.load(Relaxed) as f64
                 / options.cache_capacity_bytes.max(1) as f64,
             ..schedule.conditions
         })

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use crate::CompactionPolicy;
 
-/// Limits and thresholds of a tenant. Memtable sizes are in bytes of log records.
+/// Limits and thresholds of a tenant. Memtable sizes are in bytes of log records, of which one
+/// with many small rows, values or terms counts as half of its memory.
 #[derive(Clone, Debug)]
 pub struct TenantOptions {
+    /// The capacity of the memory ledger, which the node sets.
+    pub ledger_capacity_bytes: u64,
     /// A memtable of this size is checkpointed without being asked.
     pub checkpoint_bytes: u64,
     /// Commits are refused while the memtable, including the part being checkpointed, exceeds
@@ -62,6 +65,7 @@ pub struct TenantOptions {
 impl Default for TenantOptions {
     fn default() -> Self {
         Self {
+            ledger_capacity_bytes: u64::MAX,
             checkpoint_bytes: 64 << 20,
             max_memtable_bytes: 352 << 20,
             checkpoint_run_bytes: 16 << 20,

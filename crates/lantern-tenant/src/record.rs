@@ -255,6 +255,40 @@ pub(crate) fn report_corrupt_record(position: Position, cause: DecodeError) -> A
     ApiError::new(ErrorCode::Corruption, message)
 }
 
+/// Calls `visit` for each effect of `record`, with its fields if it is a row. It allocates nothing.
+pub(crate) fn visit_effect_fields(
+    record: &[u8],
+    mut visit: impl FnMut(Option<&[u8]>),
+) -> Result<(), DecodeError> {
+    let reader = &mut Reader::new(record);
+    if reader.read_u8()? != REQUEST_RECORD {
+        return Ok(());
+    }
+    reader.read_bytes()?;
+    reader.read_slice(size_of::<Fingerprint>())?;
+    loop {
+        let effect_type = reader.read_u8()?;
+        let text_count = match effect_type {
+            PUT_ROW | DELETE_ROW => 1,
+            PUT_EDGE => 3,
+            DELETE_EDGES => reader.read_u8()?.count_ones(),
+            _ => return Ok(()),
+        };
+        (0..text_count).try_for_each(|_| reader.read_bytes().map(drop))?;
+        while effect_type == PUT_ROW && reader.read_varint()? != 0 {
+            read_blob_slice(reader)?;
+        }
+        let has_fields = matches!(effect_type, PUT_ROW | PUT_EDGE);
+        let fields = has_fields.then(|| read_blob_slice(reader)).transpose()?;
+        visit(fields.filter(|_| effect_type == PUT_ROW));
+    }
+}
+
+fn read_blob_slice<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    let size = u32::from_le_bytes(reader.read_array()?);
+    reader.read_slice(size as usize)
+}
+
 /// `reader` reads a part of `record`.
 fn decode_effects(
     reader: &mut Reader,
@@ -262,8 +296,7 @@ fn decode_effects(
     position: Position,
 ) -> Result<Vec<Effect>, DecodeError> {
     let read_blob = |reader: &mut Reader| {
-        let size = u32::from_le_bytes(reader.read_array()?);
-        Ok(match reader.read_slice(size as usize)? {
+        Ok(match read_blob_slice(reader)? {
             b"{}" => Bytes::from_static(b"{}"),
             blob => record.slice_ref(blob),
         })

@@ -12,6 +12,7 @@ use lantern_log::TenantLog;
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
 use lantern_run::PartData;
 use lantern_runtime::{AbortOnDrop, Task};
+use lantern_scheduler::MemoryUse;
 use lantern_scheduler::{Class, CpuScheduler, TaskSize, WorkContext, yield_if_due};
 use lantern_snapshot::Snapshot;
 
@@ -19,10 +20,10 @@ use crate::{
     TenantContext,
     checkpoint::Checkpoint,
     checkpoint_state::CheckpointState,
-    context::MemoryCharge,
     cursors::CursorSnapshots,
     engine::{Engine, State, View},
     error::Result,
+    memory::{MemtableSize, open_reservation},
     objects::ObjectRegistry,
     pins::Pin,
     recent::RecentRecords,
@@ -173,14 +174,14 @@ impl RestoredState {
             vector_history: stored.vector_history,
             last_write_position: stored.last_write_position,
             pins,
-            cursors: CursorSnapshots::new(&context.counters.cursor_bytes),
+            cursors: CursorSnapshots::new(&context.ledger),
             failure: None,
             run_count: view.snapshot.get_part_statistics().len(),
             record_count: 0,
             record_bytes: 0,
             query_count: 0,
-            memtable: MemoryCharge::new(&context.counters.memtable_bytes),
-            indexes: MemoryCharge::new(&context.counters.index_bytes),
+            memtable: MemtableSize::new(&context.ledger),
+            indexes: open_reservation(&context.ledger, MemoryUse::Index),
             needs_orphan_collection: false,
             is_job_running: Default::default(),
             view,

@@ -20,7 +20,10 @@ use lantern_snapshot::Snapshot;
 use crate::{
     engine::{Engine, Job, State, View},
     error::{Result, report_unknown_outcome},
-    evaluation::{ReadSet, collect_read_ids, collect_vector_fields, evaluate_request, has_filter},
+    evaluation::{
+        ReadSet, collect_read_ids, collect_vector_fields, evaluate_request, has_filter,
+        prefetch_filtered_rows,
+    },
     fingerprint::{Fingerprint, compute_fingerprint},
     recent::RetentionGuard,
     record::{RecordWriter, RequestOutcome, decode_record, report_corrupt_record},
@@ -277,6 +280,9 @@ impl Engine {
         base: &Base,
         conflict_count: u32,
     ) -> Result<ReadSet<'a>> {
+        if conflict_count == 0 && has_filter(request) {
+            Box::pin(prefetch_filtered_rows(request, &base.view.snapshot)).await;
+        }
         let ids = collect_read_ids(request);
         if conflict_count == 0
             && ids.is_empty()

@@ -8,7 +8,7 @@ use std::panic::AssertUnwindSafe;
 use futures::FutureExt;
 use lantern_api::{ApiError, ErrorCode};
 use lantern_runtime::{AbortOnDrop, Task};
-use lantern_scheduler::{Class, TaskSize, WorkContext};
+use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
 
 use crate::{TenantError, engine::Engine, error::Result};
 
@@ -23,7 +23,7 @@ impl Engine {
         Err(ApiError::new(ErrorCode::Overloaded, message).into())
     }
 
-    /// Runs `future` as a part of the current request, whose deadline it inherits.
+    /// Runs `future` as a part of the current request, whose deadline and memory account it inherits.
     pub fn spawn_request_task<T: Send + 'static>(
         &self,
         class: Class,
@@ -31,6 +31,7 @@ impl Engine {
         future: impl Future<Output = Result<T>> + Send + 'static,
     ) -> AbortOnDrop<Result<T>> {
         let context = WorkContext { class, tenant: self.tenant_key, ..WorkContext::get_current() };
+        let future = MemoryAccount::get_current().attach_to(future);
         self.spawn_with_context(context, size, future).abort_on_drop()
     }
 

@@ -6,7 +6,8 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::ptr;
+use std::time::Duration;
+use std::{io, ptr, thread};
 
 use mimalloc::MiMalloc;
 
@@ -25,6 +26,24 @@ pub fn set_purge_delay() {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
+}
+
+/// At 2 GB/s of page faults, resident memory grows by 20 MB in this interval.
+const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Starts a thread that returns free memory to the kernel without the purge delay while the resident
+/// memory is above nine tenths of `memory_limit`. The node's ledger counts only live memory.
+#[allow(clippy::disallowed_methods)]
+pub fn start_purge_thread(memory_limit: u64) -> io::Result<()> {
+    let purge_periodically = move || {
+        while let Some(statistics) = memory_stats::memory_stats() {
+            if statistics.physical_mem as u64 > memory_limit / 10 * 9 {
+                mimalloc::collect(true);
+            }
+            thread::sleep(RESIDENT_CHECK_INTERVAL);
+        }
+    };
+    thread::Builder::new().name("purge".to_owned()).spawn(purge_periodically).map(drop)
 }
 
 /// Size classes are those of mimalloc, so rounding wastes nothing: multiples of 16 bytes up to 128,

@@ -14,7 +14,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::process::{listen_for_interrupt, listen_for_termination};
 
-/// Below this, one request of the largest size does not fit beside the memtables and the cache.
+/// Below this, the buffers of one build do not fit beside the memtables and the cache.
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(128);
 
 #[derive(Args)]
@@ -33,9 +33,9 @@ pub struct ServeArguments {
     /// The size of the disk cache
     #[arg(long, env = "LANTERN_CACHE_LIMIT", value_name = "SIZE", default_value = "10GiB")]
     cache_limit: ByteSize,
-    /// The memory that requests, memtables and the memory cache share
-    #[arg(long, env = "LANTERN_MEMORY_LIMIT", value_name = "SIZE", default_value = "4GiB")]
-    memory_limit: ByteSize,
+    /// The memory that the node stays within [default: 70% of the cgroup's limit, or else 4GiB]
+    #[arg(long, env = "LANTERN_MEMORY_LIMIT", value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
     /// Require tokens signed by a key in this file, which is reloaded when it changes
     #[arg(long, env = "LANTERN_AUTH_KEYS", value_name = "FILE")]
     auth_keys: Option<PathBuf>,
@@ -113,12 +113,25 @@ fn resolve_address(text: &str) -> Result<SocketAddr> {
     addresses.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
 }
 
+/// Returns 70% of the cgroup's limit. The rest is for peaks, socket buffers and the page cache.
+fn find_cgroup_memory_limit() -> Option<ByteSize> {
+    let mut system = sysinfo::System::new().ok()?;
+    system.refresh_memory();
+    let process_id = sysinfo::Pid::from_u32(std::process::id());
+    system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&[process_id]), false);
+    let limits = (system.process(process_id).and_then(sysinfo::Process::cgroup_limits))
+        .filter(|limits| limits.total_memory < system.total_memory());
+    limits.map(|limits| ByteSize(limits.total_memory / 10 * 7))
+}
+
 pub fn run_node(arguments: ServeArguments) -> Result<()> {
+    let memory_limit =
+        arguments.memory_limit.or_else(find_cgroup_memory_limit).unwrap_or(ByteSize::gib(4));
     ensure!(
-        arguments.memory_limit >= MIN_MEMORY_LIMIT,
-        "--memory-limit is {}; it must be at least {MIN_MEMORY_LIMIT}",
-        arguments.memory_limit
+        memory_limit >= MIN_MEMORY_LIMIT,
+        "--memory-limit is {memory_limit}; it must be at least {MIN_MEMORY_LIMIT}"
     );
+    crate::allocator::start_purge_thread(memory_limit.as_u64())?;
     ensure!(
         !(arguments.no_auth && arguments.auth_keys.is_some()),
         "--no-auth and --auth-keys exclude each other"
@@ -140,7 +153,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         node_options: NodeOptions {
             cache_directory: Some(arguments.cache_dir),
             cache_limit: arguments.cache_limit.as_u64(),
-            memory_limit: arguments.memory_limit.as_u64(),
+            memory_limit: memory_limit.as_u64(),
             layout: match arguments.layout {
                 LayoutName::Shared => Layout::Shared,
                 LayoutName::Dedicated => Layout::Dedicated,

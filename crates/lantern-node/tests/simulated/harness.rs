@@ -166,7 +166,7 @@ impl TestCluster {
         let (sender, receiver) = oneshot::channel();
         let _task = process.get_runtime().spawn(async move {
             sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
-                Ok(_reservation) => node.handle_request(request).await,
+                Ok(account) => account.attach_to(node.handle_request(request)).await,
                 Err(error) => error.into(),
             })
         });

@@ -9,6 +9,7 @@ use lantern_bucket::Priority;
 use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions};
 use lantern_index::codec::DecodeError;
 use lantern_runtime::Runtime;
+use lantern_scheduler::{MemoryAccount, Reservation};
 use parking_lot::RwLock;
 
 use super::header::{RunHeader, SectionLocation};
@@ -188,6 +189,16 @@ impl Run {
         addresses: &[BlockAddress],
         options: ReadOptions,
     ) -> Result<Vec<Bytes>, RunError> {
+        Ok(self.read_reserved_blocks(addresses, options).await?.0)
+    }
+
+    /// Also returns the current request's reservation for the blocks that were not in memory.
+    pub(crate) async fn read_reserved_blocks(
+        &self,
+        addresses: &[BlockAddress],
+        options: ReadOptions,
+    ) -> Result<(Vec<Bytes>, Reservation), RunError> {
+        let mut reservation = Reservation::default();
         let mut payloads = Vec::with_capacity(addresses.len());
         let mut misses = Vec::new();
         for (payload_index, &address) in addresses.iter().enumerate() {
@@ -206,9 +217,12 @@ impl Run {
         if let Objects::Bucket { cache, handles } = &self.0.objects
             && !misses.is_empty()
         {
+            let miss_bytes = misses.iter().map(|miss| miss.range.length as usize).sum();
+            reservation = (MemoryAccount::get_current().reserve_bytes(miss_bytes))
+                .map_err(|error| RunError::MemoryRefused(error.into()))?;
             Box::pin(read_misses(cache, handles, misses, &mut payloads, options)).await?;
         }
-        Ok(payloads)
+        Ok((payloads, reservation))
     }
 
     /// Downloads every object of the run into the cache.

@@ -8,12 +8,16 @@ use lantern_cache::ReadOptions;
 use lantern_index::bloom::may_contain;
 use lantern_index::codec::DecodeError;
 use lantern_index::table::BlockCursor;
+use lantern_scheduler::{Reservation, attach_guard};
 
 use super::directory::TableDirectory;
 use crate::{BlockAddress, BlockList, Run, RunError, SectionId};
 
 /// A batch holds at most this many blocks at once: 32 MiB of keys or 64 MiB of edges.
 const MAX_BLOCKS_PER_READ: usize = 8192;
+
+/// A smaller read is not worth an allocation for each block to track its memory.
+const MIN_TRACKED_READ_BYTES: u64 = 256 << 10;
 
 /// Which Bloom filters a lookup consults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,7 +147,9 @@ impl<'a> TableReader<'a> {
         let blocks = match &self.0 {
             Storage::Block { block, .. } => vec![(*block).clone(); block_indexes.len()],
             Storage::Run { run, directory, options } => {
-                run.read_blocks(&select_blocks(&directory.blocks, block_indexes), *options).await?
+                let addresses = select_blocks(&directory.blocks, block_indexes);
+                let (blocks, reservation) = run.read_reserved_blocks(&addresses, *options).await?;
+                attach_reservation(blocks, reservation)
             }
         };
         let open_block = |(block, &block_index)| {
@@ -264,6 +270,15 @@ impl<'a> TableReader<'a> {
         }
         Ok(())
     }
+}
+
+/// Rows are slices of their blocks, so the reservation of a large read must last as long as those.
+fn attach_reservation(blocks: Vec<Bytes>, reservation: Reservation) -> Vec<Bytes> {
+    if reservation.get_bytes() < MIN_TRACKED_READ_BYTES {
+        return blocks;
+    }
+    let reservation = Arc::new(reservation);
+    blocks.into_iter().map(|block| attach_guard(block, reservation.clone())).collect()
 }
 
 fn select_blocks(blocks: &BlockList, indexes: &[usize]) -> Vec<BlockAddress> {

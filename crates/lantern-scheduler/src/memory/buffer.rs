@@ -1,12 +1,24 @@
-//! A byte buffer that reserves its capacity before it allocates it.
+//! Byte buffers that hold a reservation.
 
 use std::io;
 
+use bytes::Bytes;
 use lantern_api::ApiError;
 
 use super::{MemoryAccount, Reservation};
 
 const MIN_CAPACITY: usize = 4 << 10;
+
+/// Returns `bytes`, which keep `guard` alive until their last clone or slice is dropped.
+pub fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct GuardedBytes<G>(Bytes, G);
+    impl<G> AsRef<[u8]> for GuardedBytes<G> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(GuardedBytes(bytes, guard))
+}
 
 /// A buffer whose capacity is the next power of two, so only bytes that exist cause a reservation.
 pub struct ReservedBuffer {
@@ -45,8 +57,15 @@ impl ReservedBuffer {
         Ok(())
     }
 
-    pub fn into_parts(self) -> (Vec<u8>, Reservation) {
-        (self.bytes, self.reservation)
+    /// Returns the contents, which stay reserved for as long as the account exists.
+    pub fn transfer_to_account(mut self) -> Bytes {
+        self.reservation.transfer_to_account(self.bytes.capacity());
+        self.bytes.into()
+    }
+
+    /// Returns the contents, and releases their reservation.
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes.into()
     }
 }
 

@@ -84,5 +84,5 @@ async fn one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memo
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut third).await.is_err());
     drop(replies);
     let _third = third.await;
-    assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 2000);
+    assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 1000);
 }

@@ -12,6 +12,7 @@ mod reads;
 mod recall;
 mod relevance;
 mod request_ids;
+mod resources;
 mod schema;
 mod support;
 mod transactions;

@@ -1,0 +1,106 @@
+//! Estimates of the memory that memtables and builds take, for the node's ledger.
+
+use std::collections::VecDeque;
+
+use lantern_run::{Row, attribute::get_max_cached_key_bytes};
+use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation, TenantKey};
+use lantern_snapshot::{PartKind, PartStatistics};
+
+use crate::record::visit_effect_fields;
+
+/// The bytes of memory for each byte of a memtable's size. Analyzed terms, vector codes and key
+/// tables add about a half to typical records.
+pub(crate) const MEMTABLE_MEMORY_FACTOR: u64 = 2;
+
+/// The table entries and marks of one request id, deletion, edge or row.
+const ENTRY_BYTES: usize = 128;
+/// A value's index keys, for each comma and colon of a row.
+const KEY_BYTES: usize = 32;
+/// An analyzed term, for each space of a row.
+const TERM_BYTES: usize = 10;
+
+/// The object that a build fills and four that it uploads.
+const MAX_OUTPUT_BUFFER_BYTES: u64 = 80 << 20;
+/// The read windows of one input run.
+const MAX_INPUT_BUFFER_BYTES: u64 = 8 << 20;
+/// The ordinal map, source, text length and vector list entry of one row.
+const BUILD_ROW_BYTES: u64 = 32;
+/// The ordinal maps of one edge.
+const BUILD_EDGE_BYTES: u64 = 8;
+/// Unsorted keys and postings, for each byte of an unindexed part.
+const INVERSION_FACTOR: u64 = 2;
+
+/// The size of the records that no checkpoint covers, and the reservation of their memory.
+pub(crate) struct MemtableSize {
+    record_sizes: VecDeque<u64>,
+    reservation: Reservation,
+}
+
+impl MemtableSize {
+    pub fn new(ledger: &MemoryLedger) -> Self {
+        let reservation = open_reservation(ledger, MemoryUse::Memtable);
+        Self { record_sizes: VecDeque::new(), reservation }
+    }
+
+    /// Makes the memory count towards the share of `tenant`.
+    pub fn assign_to_tenant(&mut self, ledger: &MemoryLedger, tenant: TenantKey) {
+        let account = ledger.open_account(tenant, MemoryUse::Memtable);
+        self.reservation = account.record_bytes(self.reservation.get_bytes() as usize);
+    }
+
+    pub fn get_bytes(&self) -> u64 {
+        self.reservation.get_bytes() / MEMTABLE_MEMORY_FACTOR
+    }
+
+    /// A record counts with its length, or with more if it has many small rows, values or terms.
+    pub fn add_record(&mut self, record: &[u8]) {
+        let size =
+            (estimate_record_memory(record) / MEMTABLE_MEMORY_FACTOR).max(record.len() as u64);
+        self.record_sizes.push_back(size);
+        self.reservation.set_bytes(self.reservation.get_bytes() + size * MEMTABLE_MEMORY_FACTOR);
+    }
+
+    pub fn retain_newest_records(&mut self, record_count: u64) {
+        self.record_sizes =
+            self.record_sizes.split_off(self.record_sizes.len() - record_count as usize);
+        self.reservation.set_bytes(self.record_sizes.iter().sum::<u64>() * MEMTABLE_MEMORY_FACTOR);
+    }
+}
+
+/// Returns an empty reservation that counts towards no tenant's share.
+pub(crate) fn open_reservation(ledger: &MemoryLedger, memory_use: MemoryUse) -> Reservation {
+    ledger.open_account(TenantKey::NODE, memory_use).record_bytes(0)
+}
+
+fn estimate_record_memory(record: &[u8]) -> u64 {
+    let mut byte_count = record.len() + ENTRY_BYTES;
+    // Applying a corrupt record reports the error.
+    let _ = visit_effect_fields(record, |row_fields| {
+        byte_count += ENTRY_BYTES + row_fields.map_or(0, estimate_derived_bytes);
+    });
+    byte_count as u64
+}
+
+fn estimate_derived_bytes(fields: &[u8]) -> usize {
+    let separator_count = lantern_api::count_bytes(fields, |byte| (byte == b',') | (byte == b':'));
+    size_of::<Row>()
+        + (KEY_BYTES * separator_count).min(get_max_cached_key_bytes(fields.len()))
+        + TERM_BYTES * lantern_api::count_bytes(fields, |byte| byte == b' ')
+}
+
+/// Returns the memory that building one run from `parts` takes.
+pub(crate) fn estimate_build_memory(parts: &[PartStatistics]) -> u64 {
+    let estimate_input = |part: &PartStatistics| {
+        let summary = &part.summary;
+        let buffer_bytes = match part.kind {
+            PartKind::Memory => INVERSION_FACTOR * summary.byte_count,
+            _ => summary.byte_count.min(MAX_INPUT_BUFFER_BYTES),
+        };
+        buffer_bytes
+            + BUILD_ROW_BYTES * u64::from(summary.row_count)
+            + BUILD_EDGE_BYTES * u64::from(summary.edge_count)
+    };
+    let output_bytes =
+        parts.iter().map(|part| part.summary.byte_count).fold(0, u64::saturating_add);
+    output_bytes.min(MAX_OUTPUT_BUFFER_BYTES) + parts.iter().map(estimate_input).sum::<u64>()
+}

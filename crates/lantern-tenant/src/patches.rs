@@ -1,0 +1,41 @@
+//! Combines the patches that one transaction makes to a row, so that it is parsed and encoded once.
+
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
+use lantern_api::{Fields, Operation, Patch};
+
+/// The net effect of successive patches. No name is in both `set` and `unset`.
+#[derive(Default)]
+pub(crate) struct CombinedPatch {
+    pub set: Fields,
+    pub unset: BTreeSet<String>,
+}
+
+impl CombinedPatch {
+    pub fn add_patch(&mut self, patch: &Patch) {
+        for (name, value) in &patch.set {
+            self.unset.remove(name);
+            self.set.insert(name.clone(), value.clone());
+        }
+        for name in &patch.unset {
+            self.set.remove(name);
+            self.unset.insert(name.clone());
+        }
+    }
+}
+
+/// Returns the indexes of the patches whose row is patched again before anything else can use it.
+pub(crate) fn find_deferrable_patches(operations: &[Operation]) -> HashSet<usize> {
+    let (mut indexes, mut last_patch_indexes) = (HashSet::default(), HashMap::default());
+    for (index, operation) in operations.iter().enumerate() {
+        match operation {
+            Operation::Patch(patch) => indexes.extend(last_patch_indexes.insert(&patch.id, index)),
+            Operation::Upsert(upsert) => drop(last_patch_indexes.remove(&upsert.id)),
+            Operation::Delete(delete) => drop(last_patch_indexes.remove(&delete.id)),
+            Operation::PatchWhere(_) | Operation::DeleteWhere(_) => last_patch_indexes.clear(),
+            Operation::UpsertEdge(_) | Operation::DeleteEdges(_) => {}
+        }
+    }
+    indexes
+}

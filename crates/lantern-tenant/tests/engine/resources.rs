@@ -1,0 +1,128 @@
+//! The memory, log space and bucket round trips that requests take.
+
+use lantern_api::{ErrorCode, Outcome};
+use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, TenantKey};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::support::{Owner, get_api_error, upsert};
+
+fn open_account(ledger: &MemoryLedger) -> MemoryAccount {
+    ledger.open_account(TenantKey::from_name("lab"), MemoryUse::Request)
+}
+
+fn create_patch(id: &str, set: Value, unset: &[&str]) -> Value {
+    json!({"op": "patch", "id": id, "set": set, "unset": unset})
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_whose_results_or_blocks_can_never_fit_exceeds_the_limit() {
+    let (owner, ledger) = (Owner::create().await, MemoryLedger::new(1 << 20));
+    owner.write_rows(1000, 1).await;
+    let scan = json!({"queries": [{"type": "scan", "limit": 1000}]});
+    let error = get_api_error(open_account(&ledger).attach_to(owner.query(scan)).await);
+    assert_eq!(error.code, ErrorCode::LimitExceeded);
+
+    let runtime = owner.get_runtime();
+    let padding: String = (0..60_000).map(|_| format!("{:016x}", runtime.random_u64())).collect();
+    let fields = json!({"n": 1, "padding": padding});
+    owner.commit(json!([upsert("a", fields.clone()), upsert("b", fields)])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let owner = owner.take_over().await;
+    let get = json!({"queries": [{"type": "get", "ids": ["a", "b"], "select": ["n"]}]});
+    let error = get_api_error(open_account(&ledger).attach_to(owner.query(get)).await);
+    assert_eq!((error.code, ledger.get_total_bytes()), (ErrorCode::LimitExceeded, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_without_memory_for_its_effects_is_refused_and_can_be_retried() {
+    let (owner, ledger) = (Owner::create().await, MemoryLedger::new(20 << 20));
+    owner.write_rows(1000, 1).await;
+    let patch =
+        json!({"op": "patch_where", "filter": {"revision": 1}, "set": {"n": 1}, "max_rows": 1000});
+    let request = json!({"request_id": "patch", "operations": [patch]});
+    let send_commit = || open_account(&ledger).attach_to(owner.send(request.clone()));
+    let replies = open_account(&ledger).record_bytes(9 << 20);
+    let error = get_api_error(send_commit().await);
+    assert_eq!((error.code, error.outcome), (ErrorCode::Overloaded, Outcome::Refused));
+    assert_eq!(owner.count_rows(json!({"n": 1})).await, 0);
+    drop(replies);
+    assert_eq!(send_commit().await.unwrap().affected, [1000]);
+    assert_eq!(ledger.get_total_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn memtable_of_small_rows_is_reserved_after_replay_and_until_its_checkpoint() {
+    let owner = Owner::create().await;
+    owner.commit((0..5000).map(|index| upsert(&index.to_string(), json!({}))).collect()).await;
+    let reserved_bytes = owner.context.get_ledger().get_bytes(MemoryUse::Memtable);
+    assert!(reserved_bytes as usize > 5000 * size_of::<lantern_run::Row>(), "{reserved_bytes}");
+    let successor = owner.take_over().await;
+    let ledger = successor.context.get_ledger();
+    assert_eq!(ledger.get_bytes(MemoryUse::Memtable), reserved_bytes);
+    successor.tenant.checkpoint().await.unwrap();
+    assert_eq!(ledger.get_total_bytes(), ledger.get_bytes(MemoryUse::Index));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_patches_of_a_row_log_it_once() {
+    let owner = Owner::create().await;
+    let fields = json!({"padding": "x".repeat(100_000)});
+    owner.commit(json!([upsert("a", fields.clone()), upsert("b", fields)])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let patches =
+        (0..64).map(|index| create_patch(["a", "b"][index % 2], json!({"n": index}), &[]));
+    owner.commit(patches.collect()).await;
+    assert!(owner.tenant.get_statistics().memtable_bytes < 210_000);
+    assert_eq!(owner.count_rows(json!({"n": {"$gte": 62}})).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_patches_apply_in_order_and_are_each_validated() {
+    let owner = Owner::create().await;
+    let operations = json!([
+        {"op": "patch", "id": "a", "set": {"x": 1, "y": 1, "embedding": [1, 0]}, "create": true},
+        create_patch("a", json!({"z": 1}), &["x", "y", "embedding"]),
+        create_patch("a", json!({"x": 2}), &[]),
+        {"op": "patch_where", "filter": {"x": 2}, "set": {"matched": true}, "max_rows": 1},
+        create_patch("a", json!({"x": 3}), &[]),
+    ]);
+    owner.commit(operations).await;
+    assert_eq!(owner.read_rows().await, json!({"a": {"x": 3, "z": 1, "matched": true}}));
+
+    let patches = [json!([1]), json!([1, 0])]
+        .map(|vector| create_patch("a", json!({"embedding": vector}), &[]));
+    let error = get_api_error(owner.send(json!({"operations": patches})).await);
+    assert!(error.message.contains("operations[0]"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn filters_of_one_commit_read_a_cold_tenant_concurrently() {
+    let owner = Owner::create().await;
+    let runtime = owner.get_runtime();
+    let create_row = |index: usize| {
+        let padding: String = (0..6000).map(|_| format!("{:016x}", runtime.random_u64())).collect();
+        upsert(&format!("{index:03}"), json!({"index": index, "padding": padding}))
+    };
+    owner.commit((0..150).map(create_row).collect()).await;
+    owner.tenant.compact().await.unwrap();
+    let owner = owner.take_over().await;
+    let create_operation = |index| json!({"op": "patch_where", "filter": {"index": index}, "unset": ["padding"], "max_rows": 1});
+    let start_time = Instant::now();
+    assert_eq!(owner.commit((0..150).map(create_operation).collect()).await.affected, [1; 150]);
+    assert!(start_time.elapsed().as_millis() < 1000, "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_that_are_far_larger_than_their_rows_are_found_before_and_after_a_checkpoint() {
+    let (owner, name) = (Owner::create().await, "k".repeat(150));
+    let create_row = |index: usize| {
+        let members: Value = (0..2500).map(|member| (format!("m{member}"), index % 4)).collect();
+        upsert(&index.to_string(), json!({&name: members}))
+    };
+    owner.commit((0..40).map(create_row).collect()).await;
+    let filter = json!({format!("{name}.m2499"): 3});
+    assert_eq!(owner.count_rows(filter.clone()).await, 10);
+    owner.tenant.checkpoint().await.unwrap();
+    assert_eq!(owner.count_rows(filter).await, 10);
+}
