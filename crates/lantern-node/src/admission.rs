@@ -97,12 +97,12 @@ impl Admission {
         self.free_log_bytes.store(free_bytes, Relaxed);
     }
 
-    /// A tenant may commit while it holds less of the log than what is free. So `n` busy tenants
-    /// get `1 / (n + 1)` of it each, and a quiet one finds space.
+    /// A tenant may commit while it holds less of the log than twice what is free. So a lone tenant
+    /// can reach its own `max_memtable_bytes`, busy ones get equal parts, and a quiet one finds space.
     pub fn check_log_space(&self, tenant: &Tenant) -> Result<(), ApiError> {
         let (held_bytes, free_bytes) =
             (tenant.get_memtable_bytes(), self.free_log_bytes.load(Relaxed));
-        if held_bytes < free_bytes {
+        if held_bytes / 2 < free_bytes {
             return Ok(());
         }
         tenant.request_checkpoint();
