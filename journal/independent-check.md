@@ -5,8 +5,13 @@ assumptions. This check was written afterwards, from the requirements and the ma
 wrote none of the product and did not read `lantern-check` or `lantern-bench`.
 
 ```sh
-LANTERN_EXECUTABLE=target/release/lantern python3 -m tests.audit --seed 1 --duration 600 [--layout dedicated] [--large-tenants]
+export LANTERN_EXECUTABLE=target/release/lantern PATH="$PWD/.tools/python/bin:$PATH"
+python3 -m tests.audit --seed 1 --duration 600 [--layout dedicated] [--large-tenants]
+LANTERN_TEST_S3_SERVER=minio scripts/with-external-s3 python3 -m tests.audit --external-store
 ```
+
+The audit imports the Python SDK, which `scripts/test-clients.sh` installs into `.tools/python`. With `--external-store`
+it skips the six faults that need the simulator, and the erasure check.
 
 It prints a verdict for each promise and exits with 1 on a violation, leaving the record, the logs and the
 bucket in a directory that it names. `--record FILE` checks a saved record again. The seed fixes the order
@@ -34,12 +39,19 @@ memory for each minute of load, and several times that with `--large-tenants`.
 | `erasure` | A deleted tenant's bytes leave the bucket and live caches within 15 minutes | The files are searched for a marker string of each. A live tenant's marker must be found |
 | `sigterm` | No commit fails in a drain, which ends within 30 s | Clients stop choosing the node when `/readyz` fails, as a load balancer would |
 | `moves` | No commit fails in a planned move | With `--large-tenants`: every commit from 10 to 60 s after a node was replaced, while tenants move for the caches |
+| `once-sdk`, `once-headers` | A call through the SDK, or with the conditional headers, takes effect at most once and in one incarnation | The calls on each tenant are [linearizable](#resent-requests) with one effect each |
+| `paused-copy` | A plain request that waited on a paused node undoes nothing | The same, but each copy that was abandoned on a running node may also take effect |
+| `P5-unknown` | The SDK never reports `refused` after `unknown` | A transaction with an unknown outcome is committed again |
+| `pins` | Each holder has its own pin, which ends with the tenant | A pinned read returns the rows at the pin's creation, in the same order of calls |
+| `filter-score` | Hidden rows count in no BM25 statistic | A search under a permission filter has the scores of the rows that a scan in the same request returns |
 | `errors` | No crash, `internal` or `corruption`; commit errors have an outcome | Every reply |
 
 Checked by hand, once: every route, key, default, limit, error code and scope of the API reference, the
 flags and variables of `dev`, `serve` and `s3sim`, a cursor after 590 s, and erasure after `/compact`.
 Not checked here: recall, performance, TLS, wrong clocks, partitions between nodes, the 24-hour retention of
-request ids, damaged objects in the bucket, and a takeover of 200 tenants at once.
+request ids, damaged objects in the bucket, and a takeover of 200 tenants at once. Nor are the clock echo under a stopped
+clock, a late `PUT` after a declared field's drop, `retained_by`, `newer_format`, timestamps, the analyzer, the order of hybrid
+searches, `load`, and the other SDKs.
 
 ## Method
 
@@ -58,6 +70,27 @@ with them. The cost is linear, and every byte of a reply is checked.
 `tests/audit/test_audit.py` takes the record of a short run and falsifies it in 25 ways, at least one for
 each verdict; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
 enforces neither of the two verdicts that depend on the machine's speed.
+
+### Resent requests
+
+The audit of 0.1 sent each request itself, and gave a tenant's name up after a change without a reply. So it never saw a second
+copy arrive after a recreation. Now 24 more clients work in groups of three on one name each. They delete and recreate it, drop a
+field, commit, pin and read, and the record holds each *call* as its client saw it, whatever was resent below.
+
+| Client | Path | Copies |
+|---|---|---|
+| `sdk-direct` | The Python SDK with every node's URL | Its own retries |
+| `sdk-balanced`, `http-conditional` | The SDK, or HTTP with the conditional headers, behind `load_balancer.py` | The balancer resends after 1.5 s without a reply. For 45% of changes it also sends a copy or discards the reply, 1.5 to 4 s later |
+| `http-plain` | HTTP without the headers, behind the balancer | Only the resend after 1.5 s. The balancer ignores readiness, so paused nodes get their full share |
+
+A second effect has no reply and so no position. `call_checks.py` therefore searches for a linearization of each tenant's calls,
+including a last read from empty caches. `test_call_checks.py` has 16 histories, each with an allowed and a forbidden ending.
+
+The first balancer closed each connection that it abandoned, and 0.1 passed `paused-copy` with 95 copies on paused nodes. With 80% of
+those connections left open, and more pauses, 0.1 fails it.
+
+A call that ends `refused` counts as unknown if the balancer abandoned a copy of it: the refusal describes the last copy, and the
+client cannot know of the others.
 
 ### Large tenants
 

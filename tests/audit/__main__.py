@@ -11,9 +11,10 @@ from collections import Counter
 from pathlib import Path
 
 from .checks import check_record
-from .faults import FAULT_KINDS
+from .faults import FAULT_KINDS, SIMULATOR_FAULT_KINDS
 from .placement import PLACEMENT_FAULT_KINDS
 from .record import Record
+from .resending import CLIENT_KINDS, STEP_WEIGHTS
 from .scenario import Options, run_scenario
 
 
@@ -29,10 +30,24 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--erasure-timeout", type=float, default=900, help="seconds to wait for deleted bytes to leave; 0 skips this"
     )
+    parser.add_argument("--resending-clients", nargs="*", choices=CLIENT_KINDS, default=CLIENT_KINDS)
+    parser.add_argument("--resending-steps", nargs="+", choices=list(STEP_WEIGHTS), default=list(STEP_WEIGHTS))
+    parser.add_argument(
+        "--external-store",
+        action="store_true",
+        help="use the S3 server of scripts/with-external-s3, without bucket faults and the erasure check",
+    )
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket of a clean run too")
     parser.add_argument("--record", type=Path, help="check this record.json instead of starting a cluster")
     arguments = parser.parse_args()
     fault_kinds = FAULT_KINDS + PLACEMENT_FAULT_KINDS if arguments.large_tenants else FAULT_KINDS
+    if arguments.external_store:
+        if "LANTERN_TEST_S3_ENDPOINT" not in os.environ:
+            parser.error("--external-store requires LANTERN_TEST_S3_ENDPOINT, which scripts/with-external-s3 sets")
+        if simulator_kinds := SIMULATOR_FAULT_KINDS.intersection(arguments.faults or []):
+            parser.error(f"--faults {' '.join(sorted(simulator_kinds))} cannot be used with --external-store")
+        fault_kinds = [kind for kind in fault_kinds if kind not in SIMULATOR_FAULT_KINDS]
+        arguments.erasure_timeout = 0
     arguments.faults = arguments.faults or fault_kinds
     if unsupported_kinds := set(arguments.faults) - set(fault_kinds):
         parser.error(f"--faults {' '.join(sorted(unsupported_kinds))} requires --large-tenants")
@@ -60,7 +75,12 @@ def main() -> int:
             arguments.faults,
             arguments.erasure_timeout,
             arguments.large_tenants,
+            resending_clients=arguments.resending_clients,
+            resending_steps=arguments.resending_steps,
         )
+        if arguments.external_store:
+            endpoint = os.environ["LANTERN_TEST_S3_ENDPOINT"]
+            options.store_flags = ["--store-endpoint", endpoint, "--store-bucket", f"s3://lantern/{directory.name}"]
         record = run_scenario(options)
         record.save(directory / "record.json")
     report = check_record(record)
@@ -71,6 +91,9 @@ def main() -> int:
     )
     outcomes["unanswered"] = outcomes.pop(None, 0)
     print(f"{len(record.exchanges)} exchanges, {len(record.faults)} faults; commit attempts: {dict(outcomes)}")
+    call_outcomes = Counter(call.outcomes[-1] for call in record.calls)
+    copy_counts = Counter(node_state for call in record.calls for node_state in call.abandoned_copies)
+    print(f"{len(record.calls)} calls: {dict(call_outcomes)}; abandoned copies by node state: {dict(copy_counts)}")
     print(f"Longest time without a commit, in seconds: {report.longest_gaps}")
     if record.large_tenants:
         print(f"Observed moves, by placement rule: {record.move_counts}")

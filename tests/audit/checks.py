@@ -10,6 +10,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, replace
 
+from .call_checks import check_calls
 from .lifecycle import check_lifecycles
 from .model import Abort, Model
 from .record import NOT_DELIVERED, Exchange, Json, Record, Report
@@ -278,5 +279,6 @@ def check_record(record: Record) -> Report:
         if tenant in record.tenants:
             check_availability(record, exchanges, report)
     check_lifecycles(record, report)
+    check_calls(record, report)
     check_errors(record, report)
     return report

@@ -33,7 +33,12 @@ def wait_until_readable(descriptor: int, timeout: float) -> bool:
 
 
 def send_request(
-    connection: http.client.HTTPConnection, method: str, path: str, body: Json, timeout: float
+    connection: http.client.HTTPConnection,
+    method: str,
+    path: str,
+    body: Json,
+    timeout: float,
+    headers: Json | None = None,
 ) -> tuple[int, Json]:
     """Returns the status and body of the reply, and closes `connection` if there is none."""
     try:
@@ -46,7 +51,7 @@ def send_request(
         assert connection.sock is not None
         connection.sock.settimeout(timeout)
         payload = json.dumps(body).encode() if method in ("POST", "PUT") else None
-        connection.request(method, path, payload, {"Content-Type": "application/json"})
+        connection.request(method, path, payload, {"Content-Type": "application/json"} | (headers or {}))
         response = connection.getresponse()
         content = response.read()
     except (OSError, http.client.HTTPException) as error:
@@ -55,9 +60,11 @@ def send_request(
     return response.status, json.loads(content) if content.startswith(b"{") else {}
 
 
-def send_single_request(url: str, method: str, path: str, body: Json, timeout: float = 30) -> tuple[int, Json]:
+def send_single_request(
+    url: str, method: str, path: str, body: Json, timeout: float = 30, headers: Json | None = None
+) -> tuple[int, Json]:
     with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"))) as connection:
-        return send_request(connection, method, path, body, timeout)
+        return send_request(connection, method, path, body, timeout, headers)
 
 
 @dataclass
@@ -76,10 +83,16 @@ class Node:
     def has_exited(self) -> bool:
         if self.process:
             return self.process.poll() is not None
+        return self.read_process_state() in ("Z", None)
+
+    def is_paused(self) -> bool:
+        return self.read_process_state() == "T"
+
+    def read_process_state(self) -> str | None:
         try:
-            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2].startswith("Z")
+            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2][:1]
         except (FileNotFoundError, ProcessLookupError):
-            return True
+            return None
 
     def send_signal(self, signal_number: int) -> None:
         if not self.has_exited():
@@ -87,9 +100,15 @@ class Node:
 
 
 class Cluster:
-    """`lantern dev` with one node, and more nodes from `lantern serve`, each with its own access key."""
+    """`lantern dev` with one node, and more nodes from `lantern serve`.
 
-    def __init__(self, executable: str, directory: Path, layout: str, cache_limit: int | None) -> None:
+    On the simulator, each node has its own access key. `store_flags` select another S3 server.
+    """
+
+    def __init__(
+        self, executable: str, directory: Path, layout: str, cache_limit: int | None, store_flags: list[str]
+    ) -> None:
+        self.has_external_store = bool(store_flags)
         self.executable = executable
         self.directory = directory
         self.serve_flags = ["--layout", layout, "--cores", "2", "--memory-limit", "1GiB"]
@@ -97,7 +116,8 @@ class Cluster:
             self.serve_flags += ["--cache-limit", str(cache_limit)]
         self.nodes: list[Node] = []
         self.bucket: Json = {}
-        arguments = ["dev", "--nodes", "1", "--port", "0", "--data-dir", str(directory), "--", *self.serve_flags]
+        arguments = ["dev", "--nodes", "1", "--port", "0", "--data-dir", str(directory), *store_flags]
+        arguments += ["--", *self.serve_flags]
         self.dev_process = subprocess.Popen([executable, *arguments], stdout=subprocess.DEVNULL)
 
     def start_nodes(self, node_count: int) -> None:
@@ -112,7 +132,7 @@ class Cluster:
     def start_node(self, index: int, address: str) -> Node:
         cache_directory = self.nodes[index].cache_directory if index < len(self.nodes) else None
         cache_directory = cache_directory or self.directory / f"audit-node-{index}"
-        access_key = f"audit-{index}"
+        access_key = self.bucket["access_key_id"] if self.has_external_store else f"audit-{index}"
         environment = {
             "AWS_ACCESS_KEY_ID": access_key,
             "AWS_SECRET_ACCESS_KEY": self.bucket["secret_access_key"],

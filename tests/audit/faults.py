@@ -29,6 +29,15 @@ FAULT_KINDS = [
     "kill_in_outage",
     "deletion_in_drain",
 ]
+# These change the simulator's profile, so they cannot run on another S3 server.
+SIMULATOR_FAULT_KINDS = {
+    "bucket_partition",
+    "lost_responses",
+    "hostile",
+    "bucket_outage",
+    "failed_uploads",
+    "kill_in_outage",
+}
 PAUSE_SECONDS = 30
 
 

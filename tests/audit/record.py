@@ -44,6 +44,40 @@ class Exchange:
 
 
 @dataclass
+class Call:
+    """One call as its client saw it. The SDK or a load balancer may have sent it several times."""
+
+    tenant: str
+    client_kind: str
+    kind: str
+    arguments: Json
+    start_time: float
+    end_time: float = 0.0
+    # "succeeded" or the outcome of the error; one entry for each time that the same transaction was committed.
+    outcomes: list[str] = field(default_factory=list)
+    reply: Json = field(default_factory=dict)
+    # For each copy that the load balancer abandoned, the state of its node: "running" or "paused".
+    abandoned_copies: list[str] = field(default_factory=list)
+    # The pin that the call creates, reads or removes.
+    pin_id: str = ""
+
+    def get_error(self, key: str) -> Any:
+        return self.reply.get("error", {}).get(key)
+
+    def has_succeeded(self) -> bool:
+        return self.outcomes[-1] == "succeeded"
+
+    def is_tenant_missing(self) -> bool:
+        return bool(self.get_error("code") == "tenant_not_found")
+
+    def format_summary(self) -> str:
+        return (
+            f"[{self.start_time:.2f}-{self.end_time:.2f} s] {self.kind} {self.tenant} "
+            f"{self.arguments.get('id', self.pin_id)} -> {self.outcomes} {json.dumps(self.reply)[:240]}"
+        )
+
+
+@dataclass
 class Fault:
     kind: str
     start_time: float
@@ -64,6 +98,7 @@ class Record:
     # The planned moves that the nodes' metrics showed, by the placement rule that caused them.
     move_counts: dict[str, int] = field(default_factory=dict)
     exchanges: list[Exchange] = field(default_factory=list)
+    calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     load_start_time: float = 0.0
     load_end_time: float = 0.0
@@ -78,10 +113,12 @@ class Record:
     def load(path: Path) -> "Record":
         record = Record(**json.loads(path.read_text()))
         exchanges: list[Any] = record.exchanges
+        calls: list[Any] = record.calls
         faults: list[Any] = record.faults
         return dataclasses.replace(
             record,
             exchanges=[Exchange(**exchange) for exchange in exchanges],
+            calls=[Call(**call) for call in calls],
             faults=[Fault(**fault) for fault in faults],
         )
 
@@ -100,6 +137,7 @@ PROMISES = {
     "P4-lease": "a read with min_position sees that position and every earlier acknowledgement",
     "P5": "all attempts, lookups and resolves of a request id agree on one outcome",
     "P5-refused": "a request whose attempts were all refused is not saved",
+    "P5-unknown": "the SDK never reports a transaction as refused after it reported it as unknown",
     "P5-10s": "no tenant is unable to commit for more than 10 s",
     "resolve": "an id never commits after resolve aborted it, and a settled id is never not_seen",
     "reuse": "an id with other content gets request_id_reused",
@@ -111,6 +149,11 @@ PROMISES = {
     "snapshot": "a pinned snapshot stays readable and unchanged across takeovers",
     "schema": "declared and dropped fields take effect, and dropped values never return",
     "deletion": "a deleted tenant is gone at once, and is empty at later positions when recreated",
+    "once-sdk": "an SDK call takes effect at most once, through retries, a load balancer and recreation",
+    "once-headers": "an HTTP call with the conditional headers takes effect at most once",
+    "paused-copy": "a plain HTTP request that was abandoned on a paused node undoes no later change",
+    "pins": "a pin keeps its rows readable until its holder removes it or the tenant is deleted",
+    "filter-score": "scores under a permission filter are those of a tenant with only the visible rows",
     "erasure": "a deleted tenant's bytes leave the bucket and the caches",
     "sigterm": "no commit fails during a drain, and the node exits within 30 s",
     "moves": "no commit fails while tenants move for the sake of the caches",
@@ -125,7 +168,7 @@ class Report:
         self.verdicts = {promise: Verdict() for promise in PROMISES}
         self.longest_gaps: dict[str, float] = {}
 
-    def check(self, promise: str, holds: bool, message: str, exchange: Exchange | None = None) -> None:
+    def check(self, promise: str, holds: bool, message: str, exchange: Exchange | Call | None = None) -> None:
         verdict = self.verdicts[promise]
         verdict.check_count += 1
         if not holds:

@@ -7,7 +7,7 @@ import re
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from .checks import get_outcome
@@ -18,6 +18,7 @@ from .large_workload import PASSAGE_SCAN, PASSAGE_SCHEMA, LargeWorkload
 from .lifecycle import MARKER_PATTERN, Lifecycle
 from .placement import CACHE_LIMIT_BYTES, PlacementInjector
 from .record import Record
+from .resending import CLIENT_KINDS, STEP_WEIGHTS, read_final_rows, run_tenant_clients
 from .workload import RECEIPT_SCAN, Workload
 
 INITIAL_NODE_COUNT = 4
@@ -41,11 +42,16 @@ class Options:
     erasure_timeout: float
     # Adds tenants that together exceed the caches, which are then limited to `CACHE_LIMIT_BYTES`.
     has_large_tenants: bool = False
+    # The flags of `lantern dev` that select an S3 server; none for the simulator.
+    store_flags: list[str] = field(default_factory=list)
+    resending_clients: list[str] = field(default_factory=lambda: list(CLIENT_KINDS))
+    resending_steps: list[str] = field(default_factory=lambda: list(STEP_WEIGHTS))
 
 
-def build_client_loops(state: SharedState, seed: int) -> list[tuple[Callable[[], None], float]]:
+def build_client_loops(state: SharedState, options: Options) -> list[tuple[Callable[[], None], float]]:
     """Returns each client's iteration and the mean interval between iterations in seconds."""
     loops: list[tuple[Callable[[], None], float]] = []
+    seed = options.seed
     for method, client_count, interval in [
         (Workload.run_writer, 16, 0.04),
         (Workload.run_bulk_writer, 1, 1.0),
@@ -60,6 +66,9 @@ def build_client_loops(state: SharedState, seed: int) -> list[tuple[Callable[[],
             loops.append((functools.partial(method, client), interval))
     for index in range(4):
         loops.append((Lifecycle(state, f"{seed}-lifecycle-{index}").run_lifecycle, 0.1))
+    for index, kind in enumerate(2 * options.resending_clients):
+        generator = random.Random(f"{seed}-resending-{index}")
+        loops.append((functools.partial(run_tenant_clients, state, kind, options.resending_steps, generator), 0.1))
     record = state.recorder.record
     for tenant in record.tenants:
         client = Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT)
@@ -82,7 +91,7 @@ def run_client_loop(state: SharedState, run_iteration: Callable[[], None], inter
 
 
 def apply_load_and_faults(state: SharedState, injector: Injector, options: Options) -> None:
-    recorder, loops = state.recorder, build_client_loops(state, options.seed)
+    recorder, loops = state.recorder, build_client_loops(state, options)
     schedule_random = random.Random(options.seed)
     recorder.record.load_start_time = recorder.get_time()
     with ThreadPoolExecutor(len(loops)) as executor:
@@ -145,6 +154,8 @@ def read_final_state(state: SharedState, client: Workload) -> None:
             executor.submit(client.send_until_answered, tenant, "POST", "/resolve", {"request_id": request_id})
             for tenant, request_id in [*(all_ids - settled_ids), *sample]
         ]
+        client_kinds = {call.tenant: call.client_kind for call in record.calls}
+        futures += [executor.submit(read_final_rows, state, tenant, kind) for tenant, kind in client_kinds.items()]
     for future in futures:
         future.result()
     for tenant in record.tenants + record.sparse_tenants:
@@ -174,7 +185,8 @@ def run_scenario(options: Options) -> Record:
     record = Record(tenants=[f"tenant-{index}" for index in range(TENANT_COUNT)])
     record.sparse_tenants = [f"sparse-{index}" for index in range(TENANT_COUNT)]
     cache_limit = CACHE_LIMIT_BYTES if options.has_large_tenants else None
-    with contextlib.closing(Cluster(options.executable, options.directory, options.layout, cache_limit)) as cluster:
+    cluster = Cluster(options.executable, options.directory, options.layout, cache_limit, options.store_flags)
+    with contextlib.closing(cluster):
         cluster.start_nodes(INITIAL_NODE_COUNT)
         state = SharedState(cluster, Recorder(record))
         injector = Injector(state, f"{options.seed}-injector", LONG_TIMEOUT)

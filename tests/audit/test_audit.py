@@ -8,7 +8,8 @@ from collections.abc import Callable
 import pytest
 
 from .checks import check_record
-from .record import PROMISES, Exchange, Fault, Json, Record
+from .corpus import compute_bm25_score
+from .record import PROMISES, Call, Exchange, Fault, Json, Record
 from .scenario import Options, run_scenario
 from .workload import RECEIPT_SCAN
 
@@ -193,6 +194,51 @@ def fail_internally(record: Record) -> None:
     append_failure(record, edit_read(record), 500, {"code": "internal"}, {})
 
 
+def edit_call(record: Record, predicate: Callable[[Call], object]) -> Call:
+    """Replaces the last successful call that matches with a deep copy, and returns the copy."""
+    index = max(index for index, call in enumerate(record.calls) if call.has_succeeded() and predicate(call))
+    record.calls = [*record.calls[:index], copy.deepcopy(record.calls[index]), *record.calls[index + 1 :]]
+    return record.calls[index]
+
+
+def append_repeated_deletion(record: Record, client_kind: str) -> None:
+    """Appends the calls on a tenant that is missing after it was deleted and created again."""
+    calls = [
+        Call("recreated", client_kind, kind, {}, index, index + 0.5, ["succeeded"], abandoned_copies=["paused"])
+        for index, kind in enumerate(["create", "delete", "create", "read"])
+    ]
+    calls[-1].outcomes, calls[-1].reply = ["refused"], {"error": {"code": "tenant_not_found", "retryable": False}}
+    record.calls = record.calls + calls
+
+
+def repeat_sdk_deletion(record: Record) -> None:
+    append_repeated_deletion(record, "sdk-direct")
+
+
+def repeat_conditional_deletion(record: Record) -> None:
+    append_repeated_deletion(record, "http-conditional")
+
+
+def run_deletion_after_pause(record: Record) -> None:
+    append_repeated_deletion(record, "http-plain")
+
+
+def refuse_unknown_commit(record: Record) -> None:
+    edit_call(record, lambda call: call.kind == "commit").outcomes = ["unknown", "refused"]
+
+
+def add_row_to_pinned_snapshot(record: Record) -> None:
+    read = edit_call(record, lambda call: "at_position" in call.arguments)
+    read.reply["results"][0]["rows"].append({"id": "later", "fields": {}})
+
+
+def count_hidden_row_in_score(record: Record) -> None:
+    read = edit_call(record, lambda call: "filter" in call.arguments)
+    row = {"id": "visible", "fields": {"body": read.arguments["queries"][1]["text"]["query"].split()[0]}}
+    score = compute_bm25_score(frequency=1, length=1, average_length=1, match_count=2, row_count=2)
+    read.reply["results"] = [{"rows": [row]}, {"rows": [row | {"score": score}]}]
+
+
 FALSIFICATIONS: dict[Callable[[Record], None], str] = {
     lose_commit: "P1",
     expose_uncommitted_write: "P2",
@@ -219,6 +265,12 @@ FALSIFICATIONS: dict[Callable[[Record], None], str] = {
     fail_commit_during_drain: "sigterm",
     fail_commit_during_moves: "moves",
     fail_internally: "errors",
+    repeat_sdk_deletion: "once-sdk",
+    repeat_conditional_deletion: "once-headers",
+    run_deletion_after_pause: "paused-copy",
+    refuse_unknown_commit: "P5-unknown",
+    add_row_to_pinned_snapshot: "pins",
+    count_hidden_row_in_score: "filter-score",
 }
 
 
