@@ -10,10 +10,18 @@ use crate::{Epoch, TenantName};
 pub struct ClusterStatus {
     /// The URL of the node that answered.
     pub reporter: String,
+    /// The reporter's Unix time, in milliseconds.
+    pub reported_at_ms: u64,
+    pub verdict: Verdict,
+    pub traffic: TrafficStatus,
     /// The protocol version that all nodes write. It rises 10 minutes after all support a higher one.
     pub write_version: u8,
     /// The members, ordered by URL.
     pub nodes: Vec<NodeStatus>,
+    /// The nodes of `failures` at whose URL there is no member.
+    pub evicted_nodes: Vec<EvictedNode>,
+    /// Up to 20 failures of the last 24 hours that running nodes remember, newest first.
+    pub failures: Vec<FailureStatus>,
     /// The open tenants with the highest load, busiest first.
     pub busiest_tenants: Vec<TenantStatus>,
     pub unavailable_tenants: Vec<UnavailableTenant>,
@@ -21,6 +29,79 @@ pub struct ClusterStatus {
     pub recent_takeovers: Vec<TakeoverStatus>,
     /// The number of streams without a writer whose tails have not been collected yet.
     pub orphaned_stream_count: u64,
+}
+
+/// Whether the cluster works.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Verdict {
+    pub level: VerdictLevel,
+    /// The most serious finding, as a sentence for an operator.
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VerdictLevel {
+    #[default]
+    Healthy,
+    /// A node or a tenant has a fault, or at least 1% of the commits or queries get an error.
+    Degraded,
+    /// No node reaches the bucket, or at least half of the commits or queries fail.
+    Down,
+}
+
+/// The requests that clients have sent to any node that answered the reporter.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TrafficStatus {
+    /// The figures cover the requests that ended in this many of the latest seconds.
+    pub window_seconds: u64,
+    pub commits: RequestStatistics,
+    pub queries: RequestStatistics,
+}
+
+/// One kind of request. Replies with a 4xx status other than 429 are in no figure.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RequestStatistics {
+    pub successes_per_second: f64,
+    /// Replies with a 5xx status, and requests that their client abandoned after a second or more.
+    pub errors_per_second: f64,
+    /// Replies with the status 429.
+    pub overloaded_per_second: f64,
+    /// The latency of the successes, forwarding included, and at most 4% too high.
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+/// A node that has failed and has not returned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvictedNode {
+    pub url: String,
+    /// A Unix time in milliseconds.
+    pub failed_at_ms: u64,
+}
+
+/// One failure of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FailureStatus {
+    /// The URL of the node.
+    pub node: String,
+    pub node_id: String,
+    pub cause: FailureCause,
+    /// The Unix time, in milliseconds, at which the node was last known to work.
+    pub started_at_ms: u64,
+    pub detected_at_ms: u64,
+    /// The tenants that have been taken over from it, longest outage first.
+    pub takeovers: Vec<TakeoverStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureCause {
+    /// It crashed, was paused or was cut off from the other nodes.
+    Unresponsive,
+    BucketUnreachable,
+    /// No running node saw the failure begin, so its times are those of the first takeover.
+    Unknown,
 }
 
 /// The state of a member.
@@ -50,7 +131,7 @@ pub struct NodeStatus {
     pub details: Option<NodeDetails>,
 }
 
-/// What a node reports about itself. Counts are totals since its start; rates are recent averages.
+/// What a node reports about itself. Counts are totals since its start; rates cover the last second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeDetails {
     pub version: String,
@@ -75,6 +156,8 @@ pub struct NodeDetails {
     pub bucket_write_count: u64,
     /// GET and HEAD requests, which share a price.
     pub bucket_read_count: u64,
+    /// How long it has been unable to use the bucket, if that is 2 s or more.
+    pub bucket_stall_ms: Option<u64>,
 }
 
 /// An open tenant.
@@ -123,4 +206,7 @@ pub struct TakeoverStatus {
     /// Binding the new epoch and starting to serve.
     pub open_ms: u64,
     pub total_ms: u64,
+    /// The longest that a client can have waited: from the start of the failure to the end of the
+    /// takeover. For a tenant that was first requested long after the failure, from that request.
+    pub outage_ms: u64,
 }

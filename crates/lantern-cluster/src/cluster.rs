@@ -369,6 +369,9 @@ impl Cluster {
         }
         let Some(peer) = state.peers.get_mut(&id) else { return };
         peer.has_replied |= is_reachable;
+        if is_reachable {
+            peer.observation.last_reply_time = Some(now);
+        }
         if peer.observation.is_unreachable == is_reachable {
             peer.observation.is_unreachable = !is_reachable;
             peer.outage = outage;
@@ -390,6 +393,7 @@ impl Cluster {
             Some(peer) => peer.observation.clone(),
             None => Observation {
                 is_unreachable: false,
+                last_reply_time: None,
                 was_deposed: self.0.runtime.now() < state.deposition_expiry,
                 report: self.create_local_report(state),
             },

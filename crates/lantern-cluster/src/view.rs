@@ -40,6 +40,8 @@ pub struct MemberView {
     pub health: Health,
     /// Whether this node's own probes succeed.
     pub is_reachable: bool,
+    /// When it last answered one of them.
+    pub last_reply_time: Option<Duration>,
     pub stream: Option<String>,
     pub versions: VersionRange,
     pub report: PeerReport,
@@ -56,6 +58,7 @@ impl MemberView {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Observation {
     pub is_unreachable: bool,
+    pub last_reply_time: Option<Duration>,
     /// Whether another node has recently taken a tenant from it. Known only about this node.
     pub was_deposed: bool,
     pub report: PeerReport,
@@ -114,6 +117,7 @@ impl ClusterView {
                 peer: member.peer.clone(),
                 health,
                 is_reachable: !observation.is_unreachable,
+                last_reply_time: observation.last_reply_time,
                 stream: member.stream.clone(),
                 versions: member.versions,
                 report: observation.report.clone(),
@@ -144,6 +148,20 @@ impl ClusterView {
     /// this view was made: refresh the member list before a takeover from it.
     pub fn get_health(&self, id: NodeId) -> Health {
         self.find_member(id).map_or(Health::Failed, |member| member.health)
+    }
+
+    /// Iterates over the members that have failed since `previous`, each in its latest state. One
+    /// that has left after a complete drain has not failed.
+    pub fn iterate_new_failures<'a>(
+        &'a self,
+        previous: &'a Self,
+    ) -> impl Iterator<Item = &'a MemberView> {
+        (previous.members.iter().filter(|member| member.health != Health::Failed)).filter_map(
+            |member| match self.find_member(member.peer.id) {
+                Some(current) => (current.health == Health::Failed).then_some(current),
+                None => self.evicted_nodes.contains(&member.peer.id).then_some(member),
+            },
+        )
     }
 
     /// Returns whether neither this node nor any node that it reaches can reach `id`.

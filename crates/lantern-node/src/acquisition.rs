@@ -16,9 +16,6 @@ use crate::{
     table::{OpenTenant, Opening},
 };
 
-/// The takeovers that a node remembers for the cluster status.
-const MAX_RECORDED_TAKEOVER_COUNT: usize = 256;
-
 /// What a transition found or did.
 #[derive(Clone)]
 pub(crate) enum Acquisition {
@@ -76,8 +73,10 @@ impl Node {
                 let (node, waiter) = (self.clone(), transition.create_waiter());
                 let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
                 self.0.runtime.spawn(async move {
+                    let start_time = node.0.runtime.now();
                     let result =
                         context.attach_to(node.acquire_tenant(&transition.name, intent)).await;
+                    node.0.failures.record_attempt(&transition.name, start_time, result.is_err());
                     transition.finish(result.unwrap_or_else(Acquisition::Failed));
                 });
                 (Ok(waiter), true)
@@ -217,7 +216,7 @@ impl Node {
             let [claim_end, recovery_end, lease_end, open_end] =
                 [claim_time, recovery_time, recovery_time + lease_wait, runtime.now()]
                     .map(get_offset);
-            self.record_takeover(TakeoverStatus {
+            let takeover = TakeoverStatus {
                 tenant: tenant.clone(),
                 from: previous_owner.address.to_string(),
                 to: self.get_local().address.to_string(),
@@ -229,7 +228,9 @@ impl Node {
                 lease_wait_ms: lease_end - recovery_end,
                 open_ms: open_end.saturating_sub(lease_end),
                 total_ms: open_end,
-            });
+                outage_ms: open_end,
+            };
+            self.record_takeover(previous_owner.id, takeover);
         }
         let started = recovery.and_then(|recovery| Tenant::start(log.clone(), recovery));
         Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?, previous_owner))
@@ -309,13 +310,11 @@ impl Node {
         }
     }
 
-    fn record_takeover(&self, takeover: TakeoverStatus) {
+    fn record_takeover(&self, previous_owner: NodeId, takeover: TakeoverStatus) {
         let TakeoverStatus { tenant, from, epoch, total_ms, .. } = &takeover;
         tracing::info!(%tenant, from, %epoch, total_ms, "took over a tenant");
         self.0.counters.takeovers.increment();
-        let mut takeovers = self.0.takeovers.lock();
-        takeovers.truncate(MAX_RECORDED_TAKEOVER_COUNT - 1);
-        takeovers.push_front(takeover);
+        self.0.failures.record_takeover(previous_owner, takeover);
     }
 }
 

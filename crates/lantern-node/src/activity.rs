@@ -44,8 +44,10 @@ pub(crate) struct Activity {
     pub last_query_time: Option<Duration>,
     /// In commits of one chunk a second.
     pub load: f64,
-    pub commit_rate: f64,
     pub query_rate: f64,
+    /// The rates of the latest sample alone, which the cluster status shows.
+    pub latest_commit_rate: f64,
+    pub latest_query_rate: f64,
     pub run_bytes: u64,
     pub uncached_bytes: u64,
     /// The tenant's query count when its runs were last downloaded, or `None` if it had queries on
@@ -132,8 +134,8 @@ impl Activity {
         self.sample_count = (self.sample_count + 1).min(AVERAGED_SAMPLE_COUNT);
         let weight = 1.0 / f64::from(self.sample_count);
         self.load += (load - self.load) * weight;
-        self.commit_rate += (commit_rate - self.commit_rate) * weight;
         self.query_rate += (query_rate - self.query_rate) * weight;
+        (self.latest_commit_rate, self.latest_query_rate) = (commit_rate, query_rate);
         (self.totals, self.sample_time) = (totals, now);
     }
 }

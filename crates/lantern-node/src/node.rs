@@ -1,7 +1,6 @@
 //! The node handle and the state that its modules share.
 
 use std::{
-    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -9,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{Epoch, TakeoverStatus};
+use lantern_api::Epoch;
 use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{Cluster, ClusterError, Health, NodeId, Peer, PeerTransport};
@@ -27,6 +26,7 @@ use crate::{
     memory::MemoryLimit,
     metrics::Counters,
     pauses::PauseDetector,
+    status::{FailureLog, TrafficMeter},
     table::{BoundedMap, Route, TenantTable},
 };
 
@@ -64,7 +64,8 @@ pub(crate) struct Shared {
     /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
     pub has_leased_read: AtomicBool,
     pub counters: Counters,
-    pub takeovers: Mutex<VecDeque<TakeoverStatus>>,
+    pub failures: Arc<FailureLog>,
+    pub traffic: TrafficMeter,
     pub is_draining: AtomicBool,
     pub start_time: Duration,
 }
@@ -121,7 +122,8 @@ impl Node {
             memory,
             has_leased_read: AtomicBool::new(false),
             counters: Counters::default(),
-            takeovers: Mutex::default(),
+            failures: FailureLog::new(runtime.clone()),
+            traffic: TrafficMeter::new(runtime.clone()),
             is_draining: AtomicBool::new(false),
             start_time: runtime.now(),
             runtime: runtime.clone(),
@@ -130,6 +132,10 @@ impl Node {
         runtime.spawn_critical(Pool::Io, node.0.pauses.clone().run_sampling());
         runtime.spawn_critical(Pool::Io, node.clone().run_maintenance());
         runtime.spawn_critical(Pool::Io, node.clone().run_failure_watcher());
+        runtime.spawn_critical(
+            Pool::Io,
+            node.0.failures.clone().watch_members(node.0.cluster.clone()),
+        );
         runtime.spawn_critical(Pool::Io, node.clone().run_collection());
         runtime.spawn_critical(Pool::Io, node.clone().run_manifest_sweeps());
         if node.0.options.is_rebalancing_enabled {

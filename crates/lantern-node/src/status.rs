@@ -1,21 +1,34 @@
 //! Assembles the cluster status from the reports of all members.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+mod failures;
+mod traffic;
+mod verdict;
+
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use lantern_api::{
-    ClusterStatus, NodeDetails, NodeState, NodeStatus, TakeoverStatus, TenantStatus,
-    UnavailableTenant,
+    ClusterStatus, EvictedNode, FailureCause, NodeDetails, NodeState, NodeStatus, TenantOperation,
+    TenantStatus, UnavailableTenant,
 };
 use lantern_cluster::{Health, MemberView};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub(crate) use self::{failures::FailureLog, traffic::TrafficMeter};
+use self::{
+    failures::FailureRecords,
+    traffic::{RequestTimer, TrafficCounts},
+    verdict::compute_verdict,
+};
 use crate::{Node, message::Message, table::OpenTenant};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BUSIEST_TENANT_COUNT: usize = 20;
 const MAX_UNAVAILABLE_TENANT_COUNT: usize = 1000;
+
+/// A shorter stall may be a few slow requests.
+const MIN_BUCKET_STALL: Duration = Duration::from_secs(2);
 
 /// Enough for all tenants of one failed node at the usual size.
 const MAX_TAKEOVER_COUNT: usize = 256;
@@ -26,25 +39,34 @@ pub(crate) struct NodeReport {
     details: NodeDetails,
     busiest_tenants: Vec<TenantStatus>,
     unavailable_tenants: Vec<UnavailableTenant>,
-    recent_takeovers: Vec<TakeoverStatus>,
+    failures: FailureRecords,
+    traffic: TrafficCounts,
 }
 
 impl Node {
+    /// Starts to measure a client's request for the cluster status, if it is a commit or a query.
+    pub fn start_request_timer(&self, operation: &TenantOperation) -> Option<RequestTimer<'_>> {
+        self.0.traffic.start_timer(operation)
+    }
+
     /// Asks every healthy member for its state, and waits at most 1 s for the answers.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
         let view = self.0.cluster.get_view();
         let reports = join_all(view.members.iter().map(|member| self.fetch_report(member))).await;
         let mut status = ClusterStatus {
             reporter: self.get_local().address.to_string(),
+            reported_at_ms: self.0.runtime.get_unix_time().as_millis() as u64,
             write_version: view.write_version,
             orphaned_stream_count: view.orphaned_streams.len() as u64,
             ..ClusterStatus::default()
         };
+        let (mut failures, mut traffic) = (FailureRecords::default(), TrafficCounts::default());
         for (member, report) in view.members.iter().zip(reports) {
             let details = report.map(|report| {
                 status.busiest_tenants.extend(report.busiest_tenants);
                 status.unavailable_tenants.extend(report.unavailable_tenants);
-                status.recent_takeovers.extend(report.recent_takeovers);
+                failures.add_records(report.failures);
+                traffic.add_counts(&report.traffic);
                 report.details
             });
             let state = match member.health {
@@ -66,8 +88,14 @@ impl Node {
         status.nodes.sort_by(|left, right| left.url.cmp(&right.url));
         keep_busiest_tenants(&mut status.busiest_tenants);
         status.unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
+        status.traffic = traffic.compute_status();
+        status.failures = failures.join_records();
+        status.evicted_nodes = list_evicted_nodes(&status);
+        status.recent_takeovers =
+            status.failures.iter().flat_map(|failure| failure.takeovers.clone()).collect();
         status.recent_takeovers.sort_by_key(|takeover| Reverse(takeover.finished_at_ms));
         status.recent_takeovers.truncate(MAX_TAKEOVER_COUNT);
+        status.verdict = compute_verdict(&status);
         status
     }
 
@@ -87,8 +115,8 @@ impl Node {
                 owner: self.get_local().address.to_string(),
                 epoch: open.tenant.get_log().get_epoch(),
                 load: activity.load,
-                commits_per_second: activity.commit_rate,
-                queries_per_second: activity.query_rate,
+                commits_per_second: activity.latest_commit_rate,
+                queries_per_second: activity.latest_query_rate,
                 memtable_bytes: open.tenant.get_statistics().memtable_bytes,
             }
         };
@@ -114,6 +142,8 @@ impl Node {
             memory_limit_bytes: metrics.memory_limit_bytes,
             bucket_write_count: requests.put + requests.list,
             bucket_read_count: requests.get + requests.head,
+            bucket_stall_ms: (metrics.bucket_stall >= MIN_BUCKET_STALL)
+                .then_some(metrics.bucket_stall.as_millis() as u64),
         };
         keep_busiest_tenants(&mut tenants);
         let mut unavailable_tenants = self.list_unavailable_tenants();
@@ -122,7 +152,8 @@ impl Node {
             details,
             busiest_tenants: tenants,
             unavailable_tenants,
-            recent_takeovers: self.0.takeovers.lock().iter().cloned().collect(),
+            failures: self.0.failures.get_records(),
+            traffic: self.0.traffic.sum_window(),
         }
     }
 
@@ -139,6 +170,19 @@ impl Node {
             })
             .collect()
     }
+}
+
+fn list_evicted_nodes(status: &ClusterStatus) -> Vec<EvictedNode> {
+    let mut listed_urls: BTreeSet<_> = status.nodes.iter().map(|node| &node.url).collect();
+    (status.failures.iter())
+        .filter(|failure| {
+            failure.cause != FailureCause::Unknown && listed_urls.insert(&failure.node)
+        })
+        .map(|failure| EvictedNode {
+            url: failure.node.clone(),
+            failed_at_ms: failure.started_at_ms,
+        })
+        .collect()
 }
 
 fn keep_busiest_tenants(tenants: &mut Vec<TenantStatus>) {

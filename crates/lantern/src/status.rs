@@ -8,7 +8,10 @@ use std::{
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use lantern_api::{ClusterStatus, NodeStatus, TakeoverStatus, TenantStatus};
+use lantern_api::{
+    ClusterStatus, FailureCause, FailureStatus, NodeStatus, RequestStatistics, TakeoverStatus,
+    TenantStatus,
+};
 
 use crate::{
     connection::ConnectionArguments,
@@ -32,6 +35,16 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     if arguments.json {
         return Ok(print_json(&status)?);
     }
+    writeln!(io::stdout(), "{:?}: {}\n", status.verdict.level, status.verdict.reason)?;
+    print_table(
+        ["requests", "succeeded/s", "failed/s", "overloaded/s", "p50 ms", "p99 ms"],
+        [("commits", &status.traffic.commits), ("queries", &status.traffic.queries)]
+            .into_iter()
+            .map(format_requests),
+    )?;
+    writeln!(io::stdout())?;
+    let evicted_rows =
+        status.evicted_nodes.iter().map(|node| vec![node.url.clone(), "failed".to_owned()]);
     print_table(
         [
             "node",
@@ -44,7 +57,7 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
             "tail",
             "memory",
         ],
-        status.nodes.iter().map(format_node),
+        status.nodes.iter().map(format_node).chain(evicted_rows),
     )?;
     writeln!(io::stdout(), "\nWrite version: {}", status.write_version)?;
     print_section(
@@ -59,9 +72,18 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
         &status.busiest_tenants,
         format_tenant,
     )?;
+    print_section(
+        "Failures",
+        &["started", "node", "cause", "tenants", "longest outage (ms)"],
+        &status.failures,
+        format_failure,
+    )?;
     Ok(print_section(
         "Recent takeovers (ms)",
-        &["finished", "tenant", "from", "to", "claim", "recover", "lease", "open", "total"],
+        &[
+            "finished", "tenant", "from", "to", "claim", "recover", "lease", "open", "total",
+            "outage",
+        ],
         &status.recent_takeovers,
         format_takeover,
     )?)
@@ -80,10 +102,23 @@ fn print_section<T>(
     print_table(header, items.iter().take(MAX_ROW_COUNT).map(format_item))
 }
 
+fn format_requests((kind, requests): (&str, &RequestStatistics)) -> Vec<String> {
+    let rates =
+        [requests.successes_per_second, requests.errors_per_second, requests.overloaded_per_second];
+    let values = rates.map(Some).into_iter().chain([requests.p50_ms, requests.p99_ms]);
+    let mut cells = vec![kind.to_owned()];
+    cells.extend(values.map(|value| value.map_or("-".to_owned(), |value| format!("{value:.1}"))));
+    cells
+}
+
 fn format_node(node: &NodeStatus) -> Vec<String> {
+    let state = match node.details.as_ref().and_then(|details| details.bucket_stall_ms) {
+        Some(_) => "no bucket".to_owned(),
+        None => format!("{:?}", node.state).to_lowercase(),
+    };
     let mut cells = vec![
         node.url.clone(),
-        format!("{:?}", node.state).to_lowercase(),
+        state,
         format!("{} to {}", node.min_protocol_version, node.max_protocol_version),
     ];
     if let Some(details) = &node.details {
@@ -114,15 +149,37 @@ fn format_tenant(tenant: &TenantStatus) -> Vec<String> {
     ]
 }
 
+fn format_failure(failure: &FailureStatus) -> Vec<String> {
+    let cause = match failure.cause {
+        FailureCause::Unresponsive => "unresponsive",
+        FailureCause::BucketUnreachable => "no bucket",
+        FailureCause::Unknown => "unknown",
+    };
+    vec![
+        format_unix_time(failure.started_at_ms),
+        failure.node.clone(),
+        cause.to_owned(),
+        failure.takeovers.len().to_string(),
+        failure.takeovers.first().map_or(0, |takeover| takeover.outage_ms).to_string(),
+    ]
+}
+
 fn format_takeover(takeover: &TakeoverStatus) -> Vec<String> {
-    let TakeoverStatus { claim_ms, recover_ms, lease_wait_ms, open_ms, total_ms, .. } = takeover;
-    let finish_time = UNIX_EPOCH + Duration::from_millis(takeover.finished_at_ms);
+    let TakeoverStatus {
+        claim_ms, recover_ms, lease_wait_ms, open_ms, total_ms, outage_ms, ..
+    } = takeover;
     let mut cells = vec![
-        humantime::format_rfc3339_seconds(finish_time).to_string(),
+        format_unix_time(takeover.finished_at_ms),
         takeover.tenant.to_string(),
         takeover.from.clone(),
         takeover.to.clone(),
     ];
-    cells.extend([claim_ms, recover_ms, lease_wait_ms, open_ms, total_ms].map(u64::to_string));
+    cells.extend(
+        [claim_ms, recover_ms, lease_wait_ms, open_ms, total_ms, outage_ms].map(u64::to_string),
+    );
     cells
+}
+
+fn format_unix_time(milliseconds: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(milliseconds)).to_string()
 }

@@ -1,0 +1,186 @@
+//! What one node remembers about failures and takeovers, and how the records of all are joined.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use lantern_api::{FailureCause, FailureStatus, TakeoverStatus, TenantName};
+use lantern_cluster::{Cluster, Health, MemberView, NodeId};
+use lantern_runtime::Runtime;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::MIN_BUCKET_STALL;
+
+const RETENTION_MS: u64 = 24 * 3600 * 1000;
+const MAX_FAILURE_COUNT: usize = 20;
+
+/// Enough for one node to take over every tenant of a cluster of the design size.
+const MAX_TAKEOVER_COUNT: usize = 4096;
+
+/// Keeps the reply times recent, for a member that is evicted before this node suspects it.
+const VIEW_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Two nodes' records of one failure overlap, if their clocks differ by no more than this.
+const MAX_CLOCK_SKEW_MS: u64 = 1000;
+
+/// A waiting client starts a takeover within this time of the detection. A tenant whose takeover
+/// started later had no client until then.
+const MAX_RETRY_DELAY_MS: u64 = 5000;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct TakeoverRecord {
+    previous_owner: NodeId,
+    /// Its `outage_ms` counts from the first attempt, until [`FailureRecords::join_records`].
+    takeover: TakeoverStatus,
+}
+
+/// The failures that nodes have observed and the takeovers that they have made.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FailureRecords {
+    failures: VecDeque<FailureStatus>,
+    takeovers: VecDeque<TakeoverRecord>,
+}
+
+impl FailureRecords {
+    pub fn add_records(&mut self, other: Self) {
+        self.failures.extend(other.failures);
+        self.takeovers.extend(other.takeovers);
+    }
+
+    /// Returns each failure once, newest first, with its takeovers and their outages.
+    pub fn join_records(mut self) -> Vec<FailureStatus> {
+        let mut failures = Vec::<FailureStatus>::new();
+        self.failures.make_contiguous().sort_by_key(|failure| failure.detected_at_ms);
+        for observed in self.failures {
+            match failures.iter_mut().find(|failure| {
+                failure.node_id == observed.node_id
+                    && observed.started_at_ms <= failure.detected_at_ms + MAX_CLOCK_SKEW_MS
+            }) {
+                Some(failure) => {
+                    failure.started_at_ms =
+                        observed.started_at_ms.clamp(failure.started_at_ms, failure.detected_at_ms);
+                }
+                None => failures.push(observed),
+            }
+        }
+        let get_start =
+            |takeover: &TakeoverStatus| takeover.finished_at_ms.saturating_sub(takeover.outage_ms);
+        self.takeovers.make_contiguous().sort_by_key(|record| get_start(&record.takeover));
+        for TakeoverRecord { previous_owner, mut takeover } in self.takeovers {
+            let (node_id, start_ms) = (previous_owner.to_string(), get_start(&takeover));
+            let index = failures.iter().rposition(|failure| {
+                failure.node_id == node_id && failure.started_at_ms <= takeover.finished_at_ms
+            });
+            let index = index.unwrap_or_else(|| {
+                failures.push(FailureStatus {
+                    node: takeover.from.clone(),
+                    node_id,
+                    cause: FailureCause::Unknown,
+                    started_at_ms: start_ms,
+                    detected_at_ms: start_ms,
+                    takeovers: Vec::new(),
+                });
+                failures.len() - 1
+            });
+            let failure = &mut failures[index];
+            if start_ms <= failure.detected_at_ms + MAX_RETRY_DELAY_MS {
+                takeover.outage_ms = takeover.finished_at_ms - failure.started_at_ms.min(start_ms);
+            }
+            failure.takeovers.push(takeover);
+        }
+        failures.sort_by_key(|failure| Reverse(failure.started_at_ms));
+        failures.truncate(MAX_FAILURE_COUNT);
+        for failure in &mut failures {
+            failure.takeovers.sort_by_key(|takeover| Reverse(takeover.outage_ms));
+        }
+        failures
+    }
+}
+
+/// One node's records, newest first. They are in memory only.
+pub(crate) struct FailureLog {
+    runtime: Runtime,
+    records: Mutex<FailureRecords>,
+    /// For each tenant whose latest acquisitions have all failed, the start of the first.
+    first_attempt_times: Mutex<BTreeMap<TenantName, Duration>>,
+}
+
+impl FailureLog {
+    pub fn new(runtime: Runtime) -> Arc<Self> {
+        Arc::new(Self { runtime, records: Mutex::default(), first_attempt_times: Mutex::default() })
+    }
+
+    /// Records every other member that fails.
+    pub async fn watch_members(self: Arc<Self>, cluster: Cluster) {
+        let mut views = cluster.subscribe_view();
+        let mut previous = views.borrow_and_update().clone();
+        loop {
+            let _ = timeout(VIEW_SAMPLE_INTERVAL, views.changed()).await;
+            let view = views.borrow_and_update().clone();
+            (view.iterate_new_failures(&previous))
+                .filter(|member| member.peer != *cluster.get_local())
+                // A node that has itself failed has an outdated view of the others.
+                .filter(|_| view.get_health(cluster.get_local().id) != Health::Failed)
+                .for_each(|member| self.record_failure(member));
+            previous = view;
+        }
+    }
+
+    fn record_failure(&self, member: &MemberView) {
+        let now = self.runtime.now();
+        let (cause, duration) = if member.is_reachable
+            && member.report.bucket_stall >= MIN_BUCKET_STALL
+        {
+            (FailureCause::BucketUnreachable, member.report.bucket_stall)
+        } else {
+            (FailureCause::Unresponsive, now.saturating_sub(member.last_reply_time.unwrap_or(now)))
+        };
+        let detected_at_ms = self.get_unix_time_ms();
+        let failures = &mut self.records.lock().failures;
+        failures.truncate(MAX_FAILURE_COUNT - 1);
+        failures.push_front(FailureStatus {
+            node: member.peer.address.to_string(),
+            node_id: member.peer.id.to_string(),
+            cause,
+            started_at_ms: detected_at_ms.saturating_sub(duration.as_millis() as u64),
+            detected_at_ms,
+            takeovers: Vec::new(),
+        });
+    }
+
+    /// Notes the result of an acquisition, so that an outage includes the attempts that failed.
+    pub fn record_attempt(&self, tenant: &TenantName, start_time: Duration, has_failed: bool) {
+        let mut times = self.first_attempt_times.lock();
+        if !has_failed {
+            times.remove(tenant);
+        } else if times.len() < MAX_TAKEOVER_COUNT {
+            times.entry(tenant.clone()).or_insert(start_time);
+        }
+    }
+
+    pub fn record_takeover(&self, previous_owner: NodeId, mut takeover: TakeoverStatus) {
+        if let Some(time) = self.first_attempt_times.lock().get(&takeover.tenant) {
+            takeover.outage_ms = self.runtime.now().saturating_sub(*time).as_millis() as u64;
+        }
+        let takeovers = &mut self.records.lock().takeovers;
+        takeovers.truncate(MAX_TAKEOVER_COUNT - 1);
+        takeovers.push_front(TakeoverRecord { previous_owner, takeover });
+    }
+
+    pub fn get_records(&self) -> FailureRecords {
+        let min_time_ms = self.get_unix_time_ms().saturating_sub(RETENTION_MS);
+        let mut records = self.records.lock();
+        records.failures.retain(|failure| failure.detected_at_ms >= min_time_ms);
+        records.takeovers.retain(|record| record.takeover.finished_at_ms >= min_time_ms);
+        records.clone()
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        self.runtime.get_unix_time().as_millis() as u64
+    }
+}

@@ -1,0 +1,145 @@
+//! Reduces the cluster status to one verdict: the most serious finding, causes before symptoms.
+
+use lantern_api::{ClusterStatus, NodeState, RequestStatistics, Verdict, VerdictLevel};
+
+/// The percentages of failed requests for each level.
+const MIN_DEGRADED_PERCENT: f64 = 1.0;
+const MIN_DOWN_PERCENT: f64 = 50.0;
+
+/// Keeps a few timeouts in an idle cluster from counting as an outage.
+const MIN_DOWN_ERRORS_PER_SECOND: f64 = 3.0;
+
+/// A replacement may have another URL, so an evicted node affects the verdict only for this long.
+const EVICTION_RELEVANCE_MS: u64 = 10 * 60 * 1000;
+
+pub(crate) fn compute_verdict(status: &ClusterStatus) -> Verdict {
+    if let Some(reason) = find_outage(status) {
+        return Verdict { level: VerdictLevel::Down, reason };
+    }
+    if let Some(reason) = find_degradation(status) {
+        return Verdict { level: VerdictLevel::Degraded, reason };
+    }
+    let reason = "Every node answers and reaches the bucket.".to_owned();
+    Verdict { level: VerdictLevel::Healthy, reason }
+}
+
+fn find_outage(status: &ClusterStatus) -> Option<String> {
+    let stalls =
+        status.nodes.iter().filter_map(|node| Some(node.details.as_ref()?.bucket_stall_ms));
+    if let Some(stall_ms) = stalls.min().flatten() {
+        let seconds = stall_ms / 1000;
+        return Some(format!(
+            "No node has reached the bucket for {seconds} s, so commits cannot succeed."
+        ));
+    }
+    let get_rate = |requests: &RequestStatistics| {
+        Some(requests.errors_per_second).filter(|rate| *rate >= MIN_DOWN_ERRORS_PER_SECOND)
+    };
+    describe_share(status, MIN_DOWN_PERCENT, get_rate, "fail")
+}
+
+fn find_degradation(status: &ClusterStatus) -> Option<String> {
+    let find_unavailable_tenant = || {
+        let tenant = status.unavailable_tenants.first()?;
+        Some(format!("Tenant {} is unavailable: {}", tenant.name, tenant.reason))
+    };
+    let find_errors = || {
+        describe_share(
+            status,
+            MIN_DEGRADED_PERCENT,
+            |requests| Some(requests.errors_per_second),
+            "fail",
+        )
+    };
+    let find_overload = || {
+        let result = "are refused for overload or a quota";
+        describe_share(
+            status,
+            MIN_DEGRADED_PERCENT,
+            |requests| Some(requests.overloaded_per_second),
+            result,
+        )
+    };
+    let find_eviction = || {
+        let node = (status.evicted_nodes.iter())
+            .find(|node| status.reported_at_ms < node.failed_at_ms + EVICTION_RELEVANCE_MS)?;
+        Some(format!(
+            "Node {} has failed and has not returned. The other nodes serve its tenants.",
+            node.url
+        ))
+    };
+    (find_faulty_member(status).or_else(find_unavailable_tenant))
+        .or_else(find_errors)
+        .or_else(find_overload)
+        .or_else(find_eviction)
+}
+
+fn find_faulty_member(status: &ClusterStatus) -> Option<String> {
+    if status.nodes.iter().all(|node| node.url != status.reporter) {
+        return Some(format!("Node {}, which reports this, is not a member.", status.reporter));
+    }
+    status.nodes.iter().find_map(|node| {
+        let fault = match (node.state, node.details.as_ref().map(|details| details.bucket_stall_ms))
+        {
+            (_, Some(Some(_))) => "cannot reach the bucket",
+            (NodeState::Failed, _) => "has failed",
+            (NodeState::Unreachable, _) | (_, None) => "does not answer",
+            _ => return None,
+        };
+        Some(format!("Node {} {fault}.", node.url))
+    })
+}
+
+/// Describes the kind of request of which `get_rate` is at least `min_percent`.
+fn describe_share(
+    status: &ClusterStatus,
+    min_percent: f64,
+    get_rate: impl Fn(&RequestStatistics) -> Option<f64>,
+    result: &str,
+) -> Option<String> {
+    let kinds = [("commits", &status.traffic.commits), ("queries", &status.traffic.queries)];
+    kinds.into_iter().find_map(|(kind, requests)| {
+        let total_rate = requests.successes_per_second
+            + requests.errors_per_second
+            + requests.overloaded_per_second;
+        let percent = 100.0 * get_rate(requests)? / total_rate;
+        (percent >= min_percent).then(|| format!("{percent:.0}% of {kind} {result}."))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_api::{NodeDetails, NodeStatus};
+
+    use super::*;
+
+    #[test]
+    fn level_follows_the_share_of_failed_requests() {
+        let node = NodeStatus {
+            url: String::new(),
+            id: String::new(),
+            state: NodeState::Healthy,
+            min_protocol_version: 2,
+            max_protocol_version: 2,
+            details: Some(NodeDetails::default()),
+        };
+        let mut status = ClusterStatus { nodes: vec![node], ..ClusterStatus::default() };
+        for (rates, level, reason) in [
+            ([0.0, 0.0, 0.0], VerdictLevel::Healthy, "Every node"),
+            ([999.0, 1.0, 0.0], VerdictLevel::Healthy, "Every node"),
+            ([95.0, 5.0, 0.0], VerdictLevel::Degraded, "5% of queries fail"),
+            ([20.0, 0.0, 80.0], VerdictLevel::Degraded, "80% of queries are refused"),
+            ([0.0, 1.0, 0.0], VerdictLevel::Degraded, "100% of queries fail"),
+            ([40.0, 60.0, 0.0], VerdictLevel::Down, "60% of queries fail"),
+        ] {
+            let queries = &mut status.traffic.queries;
+            [
+                queries.successes_per_second,
+                queries.errors_per_second,
+                queries.overloaded_per_second,
+            ] = rates;
+            let verdict = compute_verdict(&status);
+            assert!(verdict.level == level && verdict.reason.starts_with(reason), "{verdict:?}");
+        }
+    }
+}

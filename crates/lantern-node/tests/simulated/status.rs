@@ -1,0 +1,132 @@
+//! What the cluster status reports during faults, compared with what clients see. Times are virtual.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use lantern_api::{ClusterStatus, FailureCause, TenantOperation, VerdictLevel};
+use lantern_bucket::Connectivity;
+use lantern_node::Layout;
+use tokio::time::sleep;
+
+use crate::{
+    failures::start_loaded_cluster,
+    harness::{TestCluster, create_options, get_address, sleep_seconds},
+};
+
+async fn get_status(cluster: &TestCluster) -> ClusterStatus {
+    cluster.get_node(1).node.get_cluster_status().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn failure_lists_every_tenant_with_the_outage_that_its_client_saw() {
+    let faults: [(fn(&TestCluster), _); 3] = [
+        (|cluster| cluster.kill_node(0), FailureCause::Unresponsive),
+        (|cluster| cluster.get_node(0).process.pause(), FailureCause::Unresponsive),
+        (
+            |cluster| cluster.get_node(0).store.set_connectivity(Connectivity::Unreachable),
+            FailureCause::BucketUnreachable,
+        ),
+    ];
+    for (inject_fault, expected_cause) in faults {
+        let (cluster, traffic) = start_loaded_cluster(5, 1, Layout::Shared).await;
+        assert_eq!(get_status(&cluster).await.verdict.level, VerdictLevel::Healthy);
+        inject_fault(&cluster);
+        sleep_seconds(30).await;
+        let (status, summary) = (get_status(&cluster).await, traffic.finish().await);
+        assert_eq!(status.verdict.level, VerdictLevel::Degraded);
+        assert!(status.verdict.reason.contains(&get_address(0)), "{:?}", status.verdict);
+        let [failure] = &status.failures[..] else { panic!("{:?}", status.failures) };
+        assert_eq!((&failure.node, failure.cause), (&get_address(0), expected_cause));
+        let clients = summary.0.iter().filter(|record| record.owners[0] == 0);
+        assert_eq!(
+            BTreeSet::from_iter(failure.takeovers.iter().map(|takeover| takeover.tenant.as_str())),
+            BTreeSet::from_iter(clients.clone().map(|record| record.name.as_str())),
+        );
+        let longest_wait = clients.map(|record| record.max_latency).max().unwrap();
+        let longest_outage = Duration::from_millis(failure.takeovers[0].outage_ms);
+        println!(
+            "reported {longest_outage:?}, waited {longest_wait:?}, {:?}",
+            failure.takeovers[0]
+        );
+        // The start is known to one probe interval, and a client also waits for its own commit.
+        assert!(longest_outage.abs_diff(longest_wait) < Duration::from_millis(500));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_an_idle_tenant_starts_with_its_first_request() {
+    let cluster = TestCluster::start(1, create_options(Layout::Dedicated)).await;
+    cluster.create_tenant(0, "idle").await;
+    cluster.start_nodes(1..3).await;
+    sleep_seconds(2).await;
+    cluster.kill_node(0);
+    sleep_seconds(30).await;
+    let start_time = cluster.runtime.now();
+    assert_eq!(cluster.commit_row(1, "idle", "a").await.status, 200);
+    let wait = cluster.runtime.now() - start_time;
+    let status = get_status(&cluster).await;
+    assert!(Duration::from_millis(status.failures[0].takeovers[0].outage_ms) <= wait, "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_node_is_listed_until_it_returns_and_a_drained_one_is_not() {
+    let cluster = TestCluster::start(4, create_options(Layout::Shared)).await;
+    cluster.drain_and_stop_node(3).await;
+    cluster.kill_node(0);
+    sleep_seconds(60).await;
+    let status = get_status(&cluster).await;
+    assert_eq!(
+        Vec::from_iter(status.evicted_nodes.iter().map(|node| &node.url)),
+        [&get_address(0)]
+    );
+    cluster.start_nodes([0]).await;
+    sleep_seconds(5).await;
+    let status = cluster.get_node(0).node.get_cluster_status().await;
+    assert_eq!((status.evicted_nodes.len(), status.failures.len()), (0, 1));
+    assert_eq!(status.verdict.level, VerdictLevel::Healthy);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_is_down_while_no_node_reaches_the_bucket() {
+    let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
+    for (connectivity, expected_level) in [
+        (Connectivity::Unreachable, VerdictLevel::Down),
+        (Connectivity::Connected, VerdictLevel::Healthy),
+    ] {
+        (0..3).for_each(|index| cluster.get_node(index).store.set_connectivity(connectivity));
+        sleep_seconds(15).await;
+        let verdict = get_status(&cluster).await.verdict;
+        assert!(
+            verdict.level == expected_level && verdict.reason.contains("bucket"),
+            "{verdict:?}"
+        );
+    }
+    traffic.finish().await;
+    sleep_seconds(3).await;
+    let tenants = get_status(&cluster).await.busiest_tenants;
+    assert_eq!(tenants.iter().map(|tenant| tenant.commits_per_second).reduce(f64::max), Some(0.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn traffic_covers_all_nodes_and_only_the_latest_seconds() {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    let nodes = [0, 1, 2].map(|index| cluster.get_node(index).node);
+    let start_timers =
+        |operation| nodes.each_ref().map(|node| node.start_request_timer(&operation).unwrap());
+    let (commits, abandoned_queries) =
+        (start_timers(TenantOperation::Commit), start_timers(TenantOperation::Query));
+    // A request that its client cancels at once is no error.
+    drop(start_timers(TenantOperation::Commit));
+    sleep(Duration::from_secs(2)).await;
+    commits.into_iter().for_each(|timer| timer.record_reply(200));
+    drop(abandoned_queries);
+    sleep_seconds(1).await;
+    let traffic = get_status(&cluster).await.traffic;
+    assert_eq!(
+        (traffic.commits.successes_per_second, traffic.commits.errors_per_second),
+        (1.0, 0.0)
+    );
+    assert!((2000.0..=2080.0).contains(&traffic.commits.p99_ms.unwrap()));
+    assert_eq!((traffic.queries.errors_per_second, traffic.queries.p50_ms), (1.0, None));
+    sleep_seconds(3).await;
+    assert_eq!(get_status(&cluster).await.traffic.commits, Default::default());
+}
