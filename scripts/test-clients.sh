@@ -14,15 +14,19 @@ if ! cmp -s scripts/requirements.txt .tools/python/requirements.txt; then
   pip install --quiet --no-deps --no-build-isolation --editable clients/python
   cp scripts/requirements.txt .tools/python
 fi
-if ! cmp -s package-lock.json node_modules/installed-lock.json; then
-  npm ci --no-audit --no-fund
-  cp package-lock.json node_modules/installed-lock.json
-fi
+for package in . console; do
+  if ! cmp -s $package/package-lock.json $package/node_modules/installed-lock.json; then
+    (cd $package && npm ci --no-audit --no-fund)
+    cp $package/package-lock.json $package/node_modules/installed-lock.json
+  fi
+done
 
 ruff check
 ruff format --check clients examples tests
 mypy
 eslint --max-warnings 0
+npm run --silent --prefix console lint
+npm run --silent --prefix console check-bundle
 npm run --silent --workspace clients/typescript build
 npm run --silent --workspace clients/typescript test
 pytest

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import urllib.request
 import uuid
 from pathlib import Path
 
@@ -24,8 +25,9 @@ def run_lantern(*arguments):
 
 class LocalCluster:
     def __init__(self, directory):
-        nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
-        self.pids = {node["url"]: node["pid"] for node in nodes}
+        description = json.loads((directory / "cluster.json").read_text())
+        self.bucket_url = description["bucket"]["url"]
+        self.pids = {node["url"]: node["pid"] for node in description["nodes"]}
         self.urls = list(self.pids)
         self.paused_pids = []
 
@@ -35,6 +37,12 @@ class LocalCluster:
     def pause_node(self, url):
         self.paused_pids.append(self.pids[url])
         os.kill(self.pids[url], signal.SIGSTOP)
+
+    def set_bucket_profile(self, **settings):
+        request = urllib.request.Request(
+            f"{self.bucket_url}/_admin/profile", json.dumps(settings).encode(), method="PUT"
+        )
+        urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS).close()
 
 
 @contextlib.contextmanager

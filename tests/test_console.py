@@ -1,17 +1,21 @@
 """Drives the web console in Chromium, which is LANTERN_CHROMIUM or `chromium` on PATH."""
 
+import concurrent.futures
+import contextlib
 import os
 import re
+import threading
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from lantern_client import Client, Transaction
-from local_cluster import TIMEOUT_SECONDS, create_credentials, start_cluster
+from lantern_client import Client, LanternError, Transaction
+from local_cluster import TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
 from programs import find_program
 
 BROWSER_FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 MARKUP = "<img src=x onerror=\"document.title='injected'\"><b>bold</b>"
+POSITIVE_NUMBER = re.compile("[1-9]")
 
 expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
 
@@ -23,17 +27,21 @@ def browser():
         yield playwright.chromium.launch(executable_path=executable, args=BROWSER_FLAGS)
 
 
+def has_own_origin(request):
+    return request.is_navigation_request() or request.url.split("/")[2] == request.frame.url.split("/")[2]
+
+
 @pytest.fixture
 def open_console(browser):
     """Opens a console, and finally checks that it raised no exception and sent no request to another origin."""
     problems = []
 
-    def open_console(url, fragment="", **options):
-        page = browser.new_page(**options)
+    def open_console(url, fragment=""):
+        page = browser.new_page()
         page.set_default_timeout(1000 * TIMEOUT_SECONDS)
         page.on("pageerror", lambda error: problems.append(error))
         page.on("console", lambda message: "Content Security Policy" in message.text and problems.append(message.text))
-        page.on("request", lambda request: request.url.startswith(f"{url}/") or problems.append(request.url))
+        page.on("request", lambda request: has_own_origin(request) or problems.append(request.url))
         page.goto(f"{url}/console{fragment}")
         return page
 
@@ -43,82 +51,290 @@ def open_console(browser):
     assert problems == []
 
 
-def run_query(page, tenant_name, request):
-    page.get_by_label("Tenant").fill(tenant_name)
-    page.get_by_label("Request").fill(request)
-    page.get_by_role("button", name="Run").click()
+@pytest.fixture
+def papers(tenant):
+    tenant.put_schema(
+        {"vectors": {"embedding": {"dimensions": 2, "metric": "euclidean"}}, "text": {"body": {"language": "english"}}}
+    )
+    transaction = Transaction()
+    transaction.upsert("a", {"body": "🔥 Fencing a paused writer", "year": 1955, "embedding": [0, 0]})
+    transaction.upsert("b", {"body": "Writers and readers", "year": "1955", "embedding": [9, 9]})
+    transaction.upsert("c", {"body": "Leases", "year": 2**53 + 1, "embedding": [1, 0]})
+    transaction.upsert("d/../?&#", {"year": 2**53})
+    transaction.upsert_edge("a", "cites", "b").upsert_edge("b", "extends", "d/../?&#")
+    tenant.commit(transaction)
+    return tenant
 
 
-def test_cluster_page_plots_load_and_lists_a_takeover(open_console, private_cluster):
+@pytest.fixture(scope="module")
+def secured_cluster(tmp_path_factory):
+    """Returns the URL of a node with two tenants, its key file, and a token that may do everything."""
+    directory = tmp_path_factory.mktemp("secured")
+    key_path, token = create_credentials(directory)
+    with start_cluster(directory / "cluster", 1, ["--auth-keys", key_path]) as cluster:
+        with Client(cluster.urls, token=token, timeout=TIMEOUT_SECONDS) as client:
+            for name in ["notes", "other"]:
+                client.get_tenant(name).put_schema()
+        yield cluster.urls[0], key_path, token
+
+
+@contextlib.contextmanager
+def send_load(url, tenant_name, timeout=TIMEOUT_SECONDS):
+    """Commits and queries through `url`, and continues after errors."""
+    is_stopped = threading.Event()
+
+    def send_requests():
+        with Client(url, timeout=timeout) as client:
+            tenant = client.get_tenant(tenant_name)
+            for _ in range(50 * TIMEOUT_SECONDS):
+                with contextlib.suppress(LanternError):
+                    tenant.commit(Transaction().upsert("a", {}))
+                    tenant.query({"type": "count"})
+                if is_stopped.wait(0.02):
+                    return
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = executor.submit(send_requests)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+            future.result()
+
+
+def get_host(url):
+    return url.removeprefix("http://")
+
+
+def get_section(page, name):
+    return page.get_by_role("region", name=name, exact=True)
+
+
+def get_statistic(page, name):
+    return page.get_by_role("group", name=name, exact=True)
+
+
+def get_node_rows(page, text):
+    return get_section(page, "Nodes").locator("tbody tr", has_text=text)
+
+
+def sign_in(page, token):
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def test_rates_and_latencies_cover_other_nodes_and_return_to_zero(open_console, cluster, tenant):
+    owner = tenant.put_schema()["owner"]
+    page = open_console(next(url for url in cluster.urls if url != owner))
+    with send_load(owner, tenant.name):
+        for name in ["Commits/s", "Queries/s"]:
+            expect(get_statistic(page, name).locator("data")).to_have_text(POSITIVE_NUMBER)
+        for name in ["Commit latency", "Query latency"]:
+            expect(get_section(page, name)).to_contain_text(re.compile(r"p99[\d.]+ m?s"))
+    expect(get_statistic(page, "Commits/s").locator("data")).to_have_text("0")
+    expect(get_node_rows(page, get_host(owner)).get_by_role("cell").nth(4)).to_have_text("0")
+
+
+def test_bucket_outage_gives_a_verdict_and_an_error_rate(open_console, private_cluster):
+    url = private_cluster.urls[0]
+    with Client(url, timeout=TIMEOUT_SECONDS) as client:
+        client.get_tenant("notes").put_schema()
+    page = open_console(url)
+    with send_load(url, "notes", timeout=3):
+        expect(get_statistic(page, "Commits/s").locator("data")).to_have_text(POSITIVE_NUMBER)
+        private_cluster.set_bucket_profile(unreachable=True)
+        expect(get_section(page, "Verdict")).to_contain_text("DownNo node has reached the bucket")
+        expect(get_node_rows(page, "no bucket")).to_have_count(3)
+        expect(get_statistic(page, "Commit errors").locator("data")).to_have_text("100%")
+        assert run_lantern("status", "--url", url).startswith("Down: No node has reached the bucket")
+        private_cluster.set_bucket_profile(unreachable=False)
+    expect(get_section(page, "Verdict")).to_contain_text("Healthy")
+
+
+def test_failed_node_stays_listed_with_all_its_tenants(open_console, private_cluster):
     with Client(private_cluster.urls, timeout=TIMEOUT_SECONDS) as client:
-        owner = client.get_tenant("notes").put_schema()["owner"]
-    console_url = next(url for url in private_cluster.urls if url != owner)
-    page = open_console(console_url)
-    expect(page.locator("#nodes .healthy")).to_have_count(3)
-    expect(page.locator("#takeovers")).to_contain_text("No takeover")
-
-    with Client(console_url, timeout=TIMEOUT_SECONDS) as client:
-        tenant = client.get_tenant("notes")
-        pending_charts = {"rate-chart", "latency-chart", "bill-chart"}
-        for _ in range(10 * TIMEOUT_SECONDS):
-            tenant.commit(Transaction().upsert("a", {}))
-            page.wait_for_timeout(100)
-            pending_charts = {chart for chart in pending_charts if not has_positive_line(page, chart)}
-            if not pending_charts:
-                break
-        assert not pending_charts
-
-        private_cluster.kill_node(owner)
-        epoch = tenant.commit(Transaction().upsert("b", {}))["epoch"]
-        new_owner = tenant.describe()["owner"]
-    takeover_cells = page.locator("#takeovers tr", has_text="notes").last.locator("td")
-    expect(takeover_cells).to_contain_text(["notes", str(epoch), owner])
-    expect(page.locator("#nodes .healthy")).to_have_count(2)
-
-    page.get_by_role("link", name="Tenants").click()
-    expect(page.locator("#tenant-list td")).to_have_text(["notes", new_owner, str(epoch), re.compile(r"\d"), "2", ""])
+        owners = {name: client.get_tenant(name).put_schema()["owner"] for name in map("t{:02}".format, range(36))}
+        failed_url = max(private_cluster.urls, key=list(owners.values()).count)
+        names = [name for name, owner in owners.items() if owner == failed_url]
+        console_url = next(url for url in private_cluster.urls if url != failed_url)
+        page = open_console(console_url)
+        expect(get_node_rows(page, "healthy")).to_have_count(3)
+        private_cluster.kill_node(failed_url)
+        with concurrent.futures.ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(lambda name: client.get_tenant(name).commit(Transaction().upsert("a", {})), names))
+    # Only an evicted node has a duration after this state.
+    expect(get_node_rows(page, get_host(failed_url))).to_contain_text("failedfor")
+    expect(get_section(page, "Verdict")).to_contain_text(f"DegradedNode {failed_url} has failed")
+    assert re.search(rf"{failed_url} +failed", run_lantern("status", "--url", console_url))
+    failures = get_section(page, "Failures")
+    expect(failures.get_by_role("button")).to_contain_text(f"stopped answering{len(names)} tenantslongest outage")
+    assert sorted(failures.get_by_role("link").all_inner_texts()) == names
+    failures.get_by_role("link", name=names[0]).click()
+    expect(get_section(page, "History")).to_contain_text(f"{get_host(failed_url)} stopped answering. The outage of")
 
 
-def has_positive_line(page, chart_id):
-    if not page.locator(f"#{chart_id} path.series-0[d*=L]").count():
-        return False
-    return re.search(r"[1-9][\d,.]*$", page.locator(f"#{chart_id} .legend .series-0").inner_text())
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+def test_page_of_a_failed_node_is_marked_stale_and_leads_to_a_live_one(open_console, private_cluster, fault):
+    failed_url, live_url, _ = private_cluster.urls
+    page = open_console(failed_url)
+    expect(get_node_rows(page, "healthy")).to_have_count(3)
+    getattr(private_cluster, fault)(failed_url)
+    expect(get_section(page, "Verdict")).to_contain_text("This page is stale")
+    expect(get_node_rows(page, "unknown")).to_have_count(3)
+    expect(page.get_by_text("healthy")).to_have_count(0)
+    page.get_by_role("link", name=f"Continue on {get_host(live_url)}").click()
+    expect(get_node_rows(page, get_host(failed_url))).to_contain_text("failed")
 
 
-def test_query_page_shows_markup_as_text(open_console, cluster, tenant):
+def test_tenants_are_found_by_a_part_of_their_name(open_console, cluster, tenant):
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        for index in range(21):
+            client.get_tenant(f"lab-{tenant.name}-{index:02}").put_schema()
+    page = open_console(cluster.urls[0], "#/tenants")
+    page.get_by_label("Search tenants").fill(tenant.name.upper())
+    expect(page.get_by_text("21 tenants", exact=True)).to_be_visible()
+    page.get_by_role("button", name="2", exact=True).click()
+    page.reload()
+    expect(page.get_by_role("table").get_by_role("link")).to_have_text([f"lab-{tenant.name}-20"])
+    page.get_by_placeholder("Go to tenant").fill(f"{tenant.name}-07")
+    page.get_by_role("option").click()
+    expect(page.get_by_role("heading", level=1)).to_have_text(f"lab-{tenant.name}-07")
+
+
+def test_overview_shows_the_schema_and_history(open_console, cluster, papers):
+    position = papers.pin_snapshot()["position"]
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
+    expect(get_statistic(page, "Rows").locator("data")).to_have_text("4")
+    expect(get_section(page, "Schema").locator("tbody tr")).to_contain_text(
+        ['"dimensions": 2, "metric": "euclidean"', "english"]
+    )
+    expect(get_section(page, "History")).to_contain_text(f"Pinned at position {position}")
+    expect(get_section(page, "History")).to_contain_text("Created as incarnation 1")
+
+
+def test_search_highlights_matches_and_survives_a_reload(open_console, cluster, papers):
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/rows")
+    page.get_by_label("Search text").fill("writer")
+    page.get_by_label("Search text").press("Enter")
+    expect(page.locator("mark")).to_have_text(["Writers", "writer"])
+    page.get_by_role("button", name="Add filter").click()
+    page.get_by_placeholder("Field, or $id").fill("year")
+    page.get_by_label("Filter value").fill("1955")
+    for value_type, expected_id in [("text", "b"), ("number", "a")]:
+        page.get_by_label("Value type").select_option(value_type)
+        page.get_by_role("button", name="Search").click()
+        expect(page.locator(".row-id")).to_have_text([expected_id])
+    page.reload()
+    expect(page.locator(".row-id")).to_have_text(["a"])
+    expect(page.get_by_label("Filter value")).to_have_value("1955")
+    page.go_back()
+    expect(page.locator(".row-id")).to_have_text(["b"])
+
+
+def test_filter_keeps_64_bit_integers_and_refuses_other_text(open_console, cluster, papers):
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/rows?field=year&type=number&value={2**53 + 1}")
+    expect(page.locator(".row-id")).to_have_text(["c"])
+    page.get_by_label("Filter value").fill("1,955")
+    page.get_by_role("button", name="Search").click()
+    expect(page.get_by_text('The value "1,955" for year is not a number.')).to_be_visible()
+
+
+def test_similar_rows_are_ordered_by_distance(open_console, cluster, papers):
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/rows")
+    page.get_by_role("link", name="Similar rows").first.click()
+    expect(page.locator(".row-id")).to_have_text(["c", "b"])
+    expect(page.get_by_role("article").first).to_contain_text("distance 1.000")
+
+
+def test_graph_follows_edges_in_both_directions(open_console, cluster, papers):
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/graph")
+    graph = get_section(page, "Graph")
+    for neighbor, label in [("b", "extends"), ("d/../?&#", "extends"), ("b", "cites"), ("a", "cites")]:
+        graph.get_by_label(neighbor, exact=True).click()
+        expect(page.locator(".row-id")).to_have_text([neighbor])
+        expect(graph).to_contain_text(label)
+
+
+def test_values_are_whole_and_show_their_type_and_spaces(open_console, cluster, tenant):
     tenant.put_schema()
-    tenant.commit(Transaction().upsert(MARKUP, {MARKUP: MARKUP, "large": 2**64 - 1}))
-    page = open_console(cluster.urls[0], "#query")
-    run_query(page, tenant.name, '{"queries": [{"type": "scan"}]}')
-    expect(page.locator("#query-results th")).to_have_text(["id", "version", MARKUP, "large"])
-    expect(page.locator("#query-results td")).to_have_text([MARKUP, str(tenant.position), MARKUP, str(2**64 - 1)])
-    run_query(page, tenant.name, '{"queries": [{"type": "<b>bold</b>"}]}')
-    expect(page.get_by_role("alert")).to_contain_text("<b>bold</b>")
+    fields = {"a": 1955, "b": "1955", "c": "x" * 5000, "d": [2**64 - 1, -(2**63)], "e": {"__proto__": None}}
+    tenant.commit(Transaction().upsert(" a  b\u200b", fields))
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/rows")
+    expected_values = ["1955", '"1955"', f'"{fields["c"]}"', str(fields["d"]), '{"__proto__": null}']
+    expect(page.locator("dd")).to_have_text(expected_values)
+    expect(page.locator(".row-id")).to_have_accessible_name(re.compile(r"␣\s*a␣\s*␣\s*b\\u\{200b\}"))
+    assert page.locator(".row-id").text_content() == " a  b\u200b"
+
+
+def test_markup_stays_text(open_console, cluster, tenant):
+    tenant.put_schema({"text": {"body": {"language": "none"}}})
+    tenant.commit(Transaction().upsert(MARKUP, {MARKUP: 1, "body": MARKUP}).upsert_edge(MARKUP, MARKUP, MARKUP))
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/rows?text=bold")
+    expect(page.locator(".row-id, dt, dd")).to_have_text([MARKUP, MARKUP, "1", "body", f'"{MARKUP}"'])
+    assert page.locator("img, b").count() == 0
+    page.get_by_role("link", name="Edges").click()
+    expect(get_section(page, "Edges").locator("td")).to_have_text([MARKUP, MARKUP, MARKUP, "{}"])
+    assert page.locator("img, b").count() == 0
+    page.get_by_role("tab", name="JSON query").click()
+    page.get_by_label("Request body").fill('{"queries": [{"type": "<b>bold</b>"}]}')
+    page.get_by_role("button", name="Run").click()
+    expect(get_section(page, "Reply").get_by_role("alert")).to_contain_text("<b>bold</b>")
     assert page.locator("img, b").count() == 0
     assert page.title() == "Lantern"
 
 
-def test_tenants_page_continues_the_listing(open_console, private_cluster):
-    with Client(private_cluster.urls, timeout=TIMEOUT_SECONDS) as client:
-        for index in range(21):
-            client.get_tenant(f"tenant-{index:02}").put_schema()
-    page = open_console(private_cluster.urls[0], "#tenants")
-    names = page.locator("#tenant-list td:first-child")
-    expect(names).to_have_count(20)
-    page.get_by_role("button", name="Next page").click()
-    expect(names).to_have_text(["tenant-20"])
+def test_late_reply_never_appears_under_another_tenant(open_console, cluster, papers):
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        other = client.get_tenant(f"other-{papers.name}")
+        other.put_schema()
+        other.commit(Transaction().upsert("other-row", {}))
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
+    held_routes = []
+    page.route(f"**/tenants/{papers.name}/query", lambda route: held_routes.append(route))
+    with page.expect_request(lambda request: '"count"' in (request.post_data or "")):
+        page.get_by_role("tab", name="Rows").click()
+    page.goto(f"{cluster.urls[0]}/console#/tenants/{other.name}/rows")
+    expect(page.locator(".row-id")).to_have_text(["other-row"])
+    assert held_routes
+    for route in held_routes:
+        route.continue_()
+        route.request.response()
+    # The page has handled the late replies by the time of its next poll.
+    page.wait_for_event("response", lambda response: response.url.endswith("/v1/cluster"))
+    assert page.locator("h1, .row-id").all_inner_texts() == [other.name, "other-row"]
 
 
-def test_token_is_the_password(open_console, tmp_path):
-    key_path, token = create_credentials(tmp_path)
-    with start_cluster(tmp_path / "cluster", 1, ["--auth-keys", key_path]) as cluster:
-        [url] = cluster.urls
-        with Client(url, token=token, timeout=TIMEOUT_SECONDS) as client:
-            client.get_tenant("notes").put_schema()
-        page = open_console(url, http_credentials={"username": "", "password": "incorrect"})
-        expect(page.locator("body")).to_contain_text("unauthenticated")
-        page = open_console(url, http_credentials={"username": "", "password": token})
-        expect(page.locator("#nodes .healthy")).to_have_count(1)
-        page.get_by_role("link", name="Query").click()
-        run_query(page, "notes", '{"queries": [{"type": "count"}]}')
-        expect(page.locator("#query-results")).to_have_text("count: 0")
+def test_sign_in_gives_the_reason_of_a_refusal_and_sign_out_removes_the_token(open_console, secured_cluster):
+    url, _, token = secured_cluster
+    page = open_console(url, "#/tenants/notes")
+    sign_in(page, "incorrect ✓")
+    expect(page.get_by_role("alert")).to_contain_text("the token is not a JWT")
+    sign_in(page, token)
+    expect(page.get_by_role("heading", level=1)).to_have_text("notes")
+    page.reload()
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Token")).to_be_visible()
+    page.reload()
+    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_expiry_of_the_token_returns_to_the_sign_in_page(open_console, secured_cluster):
+    url, key_path, _ = secured_cluster
+    page = open_console(url)
+    sign_in(
+        page, run_lantern("token", "create", "--auth-keys", key_path, "--all-tenants", "--scopes=admin", "--ttl=3s")
+    )
+    expect(page.get_by_text("the token has expired")).to_be_visible()
+    expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_token_for_one_tenant_opens_that_tenant(open_console, secured_cluster):
+    url, key_path, _ = secured_cluster
+    page = open_console(url)
+    sign_in(page, run_lantern("token", "create", "--auth-keys", key_path, "--tenants=notes", "--scopes=read"))
+    expect(get_section(page, "History")).to_contain_text("Now at position")
+    expect(page.get_by_role("button", name="Refresh")).to_be_enabled()
+    expect(page.get_by_role("heading", level=1)).to_have_text("notes")
+    expect(page.get_by_role("alert")).to_have_count(0)
+    expect(page.get_by_role("link", name="Cluster")).to_have_count(0)

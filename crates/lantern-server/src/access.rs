@@ -26,19 +26,10 @@ pub(crate) fn authenticate(state: &ServerState, request: &Parts) -> Result<Arc<C
         .unwrap_or_default();
     let result = if scheme.eq_ignore_ascii_case("bearer") {
         verifier.verify_token(credential.trim(), unix_time)
-    } else if let Some(token) = decode_basic_password(scheme, credential) {
-        verifier.verify_token(&token, unix_time)
     } else {
         Err("the request needs the header `Authorization: Bearer TOKEN`".into())
     };
     result.map_err(|message| ApiError::new(ErrorCode::Unauthenticated, message))
-}
-
-/// A browser cannot add a bearer token when it opens the console, so it sends one as a password.
-fn decode_basic_password(scheme: &str, credential: &str) -> Option<String> {
-    scheme.eq_ignore_ascii_case("basic").then_some(())?;
-    let user_and_password = base64_simd::STANDARD.decode_to_vec(credential.trim()).ok()?;
-    Some(str::from_utf8(&user_and_password).ok()?.split_once(':')?.1.to_owned())
 }
 
 pub(crate) fn get_header(request: &Parts, name: HeaderName) -> Option<&str> {

@@ -1,4 +1,5 @@
-//! The files of the web console, compiled into the binary.
+//! The files of the web console, compiled into the binary. Their source is in `console/` at the
+//! root of the repository.
 
 use axum::{
     http::{HeaderValue, header},
@@ -10,7 +11,6 @@ use crate::reply::create_response;
 /// Allows only the console's own files, so that even injected markup could run no script.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 const HTML: &str = "text/html; charset=utf-8";
-const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 pub(crate) struct ConsoleFile {
     pub(crate) path: &'static str,
@@ -31,12 +31,9 @@ macro_rules! define_files {
 define_files! {
     "/" => "index.html", HTML;
     "/console" => "index.html", HTML;
-    "/console/style.css" => "style.css", "text/css; charset=utf-8";
-    "/console/chart.js" => "chart.js", JAVASCRIPT;
-    "/console/cluster.js" => "cluster.js", JAVASCRIPT;
-    "/console/main.js" => "main.js", JAVASCRIPT;
-    "/console/page.js" => "page.js", JAVASCRIPT;
-    "/console/tenants.js" => "tenants.js", JAVASCRIPT;
+    "/console/console.css" => "console.css", "text/css; charset=utf-8";
+    "/console/console.js" => "console.js", "text/javascript; charset=utf-8";
+    "/console/licenses.txt" => "licenses.txt", "text/plain; charset=utf-8";
 }
 
 impl ConsoleFile {
@@ -46,11 +43,4 @@ impl ConsoleFile {
         response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, policy);
         response
     }
-}
-
-/// Makes a browser ask for a password, which is the token.
-pub(crate) fn request_password(response: &mut Response) {
-    let challenge =
-        HeaderValue::from_static("Basic realm=\"Lantern: enter a token as the password\"");
-    response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
 }

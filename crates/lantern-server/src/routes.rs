@@ -16,8 +16,8 @@ use axum::{
 };
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lantern_api::{
-    ApiError, ErrorCode, RequestConditions, TenantList, TenantName, abbreviate_text,
-    limits::MAX_REQUEST_BYTES,
+    ApiError, ErrorCode, RequestConditions, TenantList, TenantName, TenantOperation,
+    abbreviate_text, limits::MAX_REQUEST_BYTES,
 };
 use lantern_node::NodeRequest;
 use serde::Deserialize;
@@ -26,7 +26,7 @@ use crate::{
     ServerState,
     access::authenticate,
     body::{attach_body, discard_body, read_body},
-    console::{CONSOLE_FILES, ConsoleFile, request_password},
+    console::{CONSOLE_FILES, ConsoleFile},
     metrics,
     peer::{PEER_PATH, handle_peer_request},
     reply::{convert_error, convert_reply, create_json_response, create_response},
@@ -36,7 +36,7 @@ use crate::{
 
 pub(crate) const MAX_TENANT_PAGE_SIZE: usize = 1000;
 
-/// A route that needs authentication.
+/// A route with metrics. All but the console need authentication.
 #[derive(Clone, Copy)]
 enum Route {
     Tenant(&'static TenantRoute),
@@ -50,6 +50,12 @@ enum Route {
 }
 
 impl Route {
+    /// Returns the operation of a tenant route that has no further parameter.
+    fn find_operation(self) -> Option<TenantOperation> {
+        let Self::Tenant(route) = self else { return None };
+        (route.create_operation)("").ok()
+    }
+
     fn get_name(self) -> &'static str {
         match self {
             Self::Tenant(route) => route.name,
@@ -107,10 +113,18 @@ async fn handle_request(state: Arc<ServerState>, route: Route, request: Request)
     let start_time = Instant::now();
     let trace_id: u128 = rand::random();
     let (mut request, mut body) = request.into_parts();
+    let timer =
+        route.find_operation().and_then(|operation| state.node.start_request_timer(&operation));
     let execution = execute_route(&state, route, &mut request, &mut body, trace_id);
     let result = AssertUnwindSafe(execution).catch_unwind().await.unwrap_or_else(|_| {
         Err(ApiError::new(ErrorCode::Internal, "the handler panicked; see the node's log"))
     });
+    if let Some(timer) = timer {
+        timer.record_reply(match &result {
+            Ok(response) => response.status().as_u16(),
+            Err(error) => error.code.get_http_status(),
+        });
+    }
     let mut response = match result {
         Ok(response) => response,
         Err(error) => {
@@ -118,9 +132,6 @@ async fn handle_request(state: Arc<ServerState>, route: Route, request: Request)
             convert_error(error)
         }
     };
-    if matches!(route, Route::Console(_)) && response.status() == 401 {
-        request_password(&mut response);
-    }
 
     let (route, status, duration) =
         (route.get_name(), response.status().as_u16(), start_time.elapsed());
@@ -145,6 +156,10 @@ async fn execute_route(
     body: &mut Body,
     trace_id: u128,
 ) -> Result<Response, ApiError> {
+    // The console's files hold no data, and its sign-in page has to load without a token.
+    if let Route::Console(file) = route {
+        return Ok(file.create_response());
+    }
     let claims = authenticate(state, request)?;
     let describe_request = || format!("{} {}", request.method, abbreviate_text(request.uri.path()));
     match route {
@@ -181,7 +196,7 @@ async fn execute_route(
             Ok(create_response(metrics::CONTENT_TYPE, text))
         }
         Route::OpenApi => Ok(create_json_response(&crate::create_openapi_document())),
-        Route::Console(file) => Ok(file.create_response()),
+        Route::Console(_) => unreachable!("it is served before authentication"),
         Route::UnknownPath => {
             Err(ApiError::new(ErrorCode::NotFound, format!("no route for {}", describe_request())))
         }

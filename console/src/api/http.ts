@@ -1,0 +1,50 @@
+import { endSession, getToken } from "../session/session";
+import { parseJson, stringifyJson } from "./json";
+import type { QueryResponse } from "./types";
+
+/** Longer than a takeover followed by a query with the default timeout. */
+const REQUEST_TIMEOUT_MS = 30_000;
+
+export class ApiError extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** Sends a GET, or a POST of `body`. A 401 ends the session, with the server's reason. */
+export async function fetchJson<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
+  const token = getToken();
+  let response, text;
+  try {
+    response = await fetch(path, {
+      method: body === undefined ? "GET" : "POST",
+      headers: token ? { Authorization: `Bearer ${encodeURIComponent(token)}` } : {},
+      body,
+      signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+    });
+    text = await response.text();
+  } catch (cause) {
+    throw new Error(`${location.host} does not answer.`, { cause });
+  }
+  if (response.ok) return parseJson(text) as T;
+  // A proxy's error page is not JSON.
+  const isJson = response.headers.get("Content-Type") === "application/json";
+  const message: string = (isJson && JSON.parse(text).error?.message) || `HTTP status ${response.status}`;
+  if (response.status === 401 && token === getToken()) endSession(token ? message : undefined);
+  throw new ApiError(response.status, message);
+}
+
+export function getTenantPath(tenant: string, suffix = ""): string {
+  return `/v1/tenants/${encodeURIComponent(tenant)}${suffix}`;
+}
+
+export function runQueries(tenant: string, queries: object[], signal: AbortSignal): Promise<QueryResponse> {
+  return fetchJson(getTenantPath(tenant, "/query"), signal, stringifyJson({ queries }));
+}
+
+export function isForbidden(error: unknown): boolean {
+  return error instanceof ApiError && error.status === 403;
+}

@@ -1,0 +1,108 @@
+import { Accordion, Badge, Group, Progress, Text } from "@mantine/core";
+import { memo, useState, type ReactNode } from "react";
+
+import type { Failure, Takeover } from "../api/types";
+import { DataTable, type Column } from "../components/DataTable";
+import { EmptyMessage } from "../components/Section";
+import { TenantLink } from "../components/TenantLink";
+import { formatCount, formatDuration, formatHost, formatTime } from "../format";
+
+const CAUSE_DESCRIPTIONS = {
+  unresponsive: "stopped answering",
+  bucket_unreachable: "lost the bucket",
+  unknown: "lost its tenants",
+};
+
+const PHASES: { label: string; color: string; getDurationMs: (takeover: Takeover) => number }[] = [
+  { label: "detect", color: "red.4", getDurationMs: (takeover) => takeover.outage_ms - takeover.total_ms },
+  { label: "claim", color: "yellow.5", getDurationMs: (takeover) => takeover.claim_ms },
+  { label: "recover", color: "blue.5", getDurationMs: (takeover) => takeover.recover_ms },
+  { label: "lease wait", color: "violet.3", getDurationMs: (takeover) => takeover.lease_wait_ms },
+  { label: "open", color: "teal.5", getDurationMs: (takeover) => takeover.open_ms },
+];
+
+export function describeFailure({ node, cause }: Failure): string {
+  return `${formatHost(node)} ${CAUSE_DESCRIPTIONS[cause]}`;
+}
+
+/** If no running node saw the failure begin, the outage is only a lower bound. */
+export function formatOutage({ cause }: Failure, { outage_ms }: Takeover): string {
+  return `${cause === "unknown" ? "at least " : ""}${formatDuration(outage_ms)}`;
+}
+
+function getFailureKey(failure: Failure): string {
+  return `${failure.node_id}-${failure.detected_at_ms}`;
+}
+
+export const FailureList = memo(function FailureList({ failures }: { failures: Failure[] }): ReactNode {
+  // The newest failure is expanded until the user selects another.
+  const [selectedKey, setSelectedKey] = useState<string | null>();
+  if (!failures[0]) return <EmptyMessage>No node has failed.</EmptyMessage>;
+  const expandedKey = selectedKey === undefined ? getFailureKey(failures[0]) : selectedKey;
+  return (
+    <Accordion variant="contained" value={expandedKey} onChange={setSelectedKey} transitionDuration={0}>
+      {failures.map((failure) => {
+        const [key, longest] = [getFailureKey(failure), failure.takeovers[0]];
+        return (
+          <Accordion.Item key={key} value={key} bg="transparent">
+            <Accordion.Control>
+              <Group gap="sm" pr="sm">
+                <Text size="sm" fw={600}>
+                  {describeFailure(failure)}
+                </Text>
+                <Badge variant="light" color="gray">
+                  {formatCount(failure.takeovers.length, "tenant")}
+                </Badge>
+                {longest && (
+                  <Badge variant="light" color="red">
+                    longest outage {formatOutage(failure, longest)}
+                  </Badge>
+                )}
+                <Text size="sm" c="dimmed" ml="auto">
+                  {formatTime(failure.started_at_ms)}
+                </Text>
+              </Group>
+            </Accordion.Control>
+            <Accordion.Panel>{key === expandedKey && <TakeoverTable failure={failure} />}</Accordion.Panel>
+          </Accordion.Item>
+        );
+      })}
+    </Accordion>
+  );
+});
+
+function TakeoverTable({ failure }: { failure: Failure }): ReactNode {
+  const [longest] = failure.takeovers;
+  if (!longest) return <EmptyMessage>No tenant has been taken over from it.</EmptyMessage>;
+  const renderPhases = (takeover: Takeover): ReactNode => (
+    <Progress.Root size="lg" miw={320} bg="transparent">
+      {PHASES.map(({ label, color, getDurationMs }) => (
+        <Progress.Section
+          key={label}
+          color={color}
+          value={(100 * getDurationMs(takeover)) / longest.outage_ms}
+          title={`${label}: ${formatDuration(getDurationMs(takeover))}`}
+        />
+      ))}
+    </Progress.Root>
+  );
+  const columns: Column<Takeover>[] = [
+    { title: "Tenant", renderCell: ({ tenant }) => <TenantLink name={tenant} /> },
+    { title: "New owner", renderCell: ({ to }) => formatHost(to) },
+    { title: "Epoch", isNumeric: true, renderCell: ({ epoch }) => epoch },
+    { title: "Outage", isNumeric: true, renderCell: (takeover) => formatOutage(failure, takeover) },
+    { title: "Phases", renderCell: renderPhases },
+  ];
+  return (
+    <>
+      <Group gap={4} justify="flex-end">
+        {PHASES.map(({ label, color }) => (
+          <Badge key={label} variant="dot" color={color} bd="none" fw={400}>
+            {label}
+          </Badge>
+        ))}
+      </Group>
+      <DataTable columns={columns} items={failure.takeovers} maxHeight={400} />
+    </>
+  );
+}

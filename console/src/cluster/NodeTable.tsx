@@ -1,0 +1,83 @@
+import { Badge, Group, Progress, Text } from "@mantine/core";
+import type { ReactNode } from "react";
+
+import type { NodeDetails, NodeStatus } from "../api/types";
+import { DataTable, type Column } from "../components/DataTable";
+import { formatBytes, formatDuration, formatHost, formatNumber, NO_VALUE } from "../format";
+import type { Cluster } from "./polling";
+
+const STATE_COLORS = {
+  healthy: "teal",
+  draining: "blue",
+  unreachable: "orange",
+  failed: "red",
+  "no bucket": "red",
+  unknown: "gray",
+};
+
+interface NodeRow {
+  url: string;
+  state: keyof typeof STATE_COLORS;
+  stateDurationMs?: number;
+  details: NodeDetails | null;
+}
+
+function createMemberRow({ url, state, details }: NodeStatus): NodeRow {
+  if (details?.bucket_stall_ms) return { url, details, state: "no bucket", stateDurationMs: details.bucket_stall_ms };
+  return { url, details, state: state === "healthy" && !details ? "unreachable" : state };
+}
+
+function defineColumn(
+  title: string,
+  renderDetails: (details: NodeDetails) => ReactNode,
+  isNumeric = true,
+): Column<NodeRow> {
+  return { title, isNumeric, renderCell: ({ details }) => (details ? renderDetails(details) : NO_VALUE) };
+}
+
+function renderState({ state, stateDurationMs }: NodeRow): ReactNode {
+  return (
+    <Group gap="xs" wrap="nowrap">
+      <Badge variant="light" miw="max-content" color={STATE_COLORS[state]}>
+        {state}
+      </Badge>
+      {stateDurationMs !== undefined && (
+        <Text size="xs" c="dimmed">
+          for {formatDuration(stateDurationMs)}
+        </Text>
+      )}
+    </Group>
+  );
+}
+
+export function NodeTable({ cluster: { status, isStale } }: { cluster: Cluster }): ReactNode {
+  const evictedRows = status.evicted_nodes.map(({ url, failed_at_ms }): NodeRow => ({
+    url,
+    state: "failed",
+    stateDurationMs: status.reported_at_ms - failed_at_ms,
+    details: null,
+  }));
+  const rows = [...status.nodes.map(createMemberRow), ...evictedRows]
+    .map((row): NodeRow => (isStale ? { url: row.url, details: row.details, state: "unknown" } : row))
+    .sort((left, right) => left.url.localeCompare(right.url, "en", { numeric: true }));
+  const maxLoad = Math.max(1, ...rows.map(({ details }) => details?.load ?? 0));
+  const columns: Column<NodeRow>[] = [
+    { title: "Node", renderCell: ({ url }) => formatHost(url) },
+    { title: "State", renderCell: renderState },
+    defineColumn(
+      "Relative load",
+      ({ load }) => <Progress aria-label="Relative load" value={(100 * load) / maxLoad} miw={100} />,
+      false,
+    ),
+    defineColumn("Tenants", (details) => formatNumber(details.tenant_count)),
+    defineColumn("Commits/s", (details) => formatNumber(details.commits_per_second)),
+    defineColumn("Queries/s", (details) => formatNumber(details.queries_per_second)),
+    defineColumn("Log tail", (details) => formatBytes(details.tail_bytes)),
+    defineColumn(
+      "Memory",
+      (details) => `${formatBytes(details.memory_bytes)} of ${formatBytes(details.memory_limit_bytes)}`,
+    ),
+    defineColumn("Version", (details) => details.version),
+  ];
+  return <DataTable columns={columns} items={rows} />;
+}

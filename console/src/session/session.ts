@@ -1,0 +1,48 @@
+// The token, which lasts as long as the browser tab, and the replies that were fetched with it.
+
+import { QueryClient } from "@tanstack/react-query";
+import { useSyncExternalStore } from "react";
+
+const TOKEN_KEY = "lantern-token";
+
+interface Session {
+  needsSignIn: boolean;
+  /** Why the server refused the last token. */
+  refusal?: string;
+}
+
+export const queryClient = new QueryClient({
+  defaultOptions: { queries: { retry: false, gcTime: 0, refetchOnWindowFocus: false, networkMode: "always" } },
+});
+
+let session: Session = { needsSignIn: false };
+const listeners = new Set<() => void>();
+
+function replaceSession(next: Session): void {
+  session = next;
+  queryClient.clear();
+  listeners.forEach((listener) => listener());
+}
+
+function subscribeToSession(listener: () => void): () => void {
+  listeners.add(listener);
+  return () => listeners.delete(listener);
+}
+
+export function useSession(): Session {
+  return useSyncExternalStore(subscribeToSession, () => session);
+}
+
+export function getToken(): string | null {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
+export function startSession(token: string): void {
+  sessionStorage.setItem(TOKEN_KEY, token);
+  replaceSession({ needsSignIn: false });
+}
+
+export function endSession(refusal?: string): void {
+  sessionStorage.removeItem(TOKEN_KEY);
+  replaceSession({ needsSignIn: true, refusal });
+}
