@@ -315,6 +315,47 @@ def patch_cold_rows_by_filter(experiment: Experiment) -> None:
         experiment.send_concurrently("commit", 1, lambda: create_commit(patches), 1)
 
 
+@register_load
+def send_long_filters(experiment: Experiment) -> None:
+    experiment.load_rows(10_000, 1000, lambda index: {"index": index})
+    experiment.send_until_accepted("heavy/compact")
+    body = create_scans(1, filter={"$or": [{"index": {"$in": list(range(2_000_000))}}]})
+    with experiment.measure_tenant():
+        experiment.send_concurrently("query", 8, lambda: body, 4)
+
+
+@register_load
+def scan_nested_objects(experiment: Experiment) -> None:
+    """A parsed row takes 90 times its size."""
+    experiment.load_rows(100, 1, lambda _: {"items": [{"": {"": 0}}] * 80_000})
+    with experiment.measure_tenant():
+        experiment.send_concurrently("query", 32, lambda: create_scans(1))
+        experiment.send_concurrently("query", 32, lambda: create_scans(1, filter={"items": []}), 1)
+
+
+@register_load
+def read_large_edges(experiment: Experiment) -> None:
+    for batch_index in range(30):
+        edge = {"op": "upsert_edge", "source": "hub", "label": "l", "fields": {"x": "x" * 100_000}}
+        edges = [{**edge, "target": f"{batch_index}-{index}"} for index in range(100)]
+        experiment.send_until_accepted("heavy/commit", create_commit(edges))
+    body = encode_json({"queries": [{"type": "edges", "limit": 10_000}] * 4})
+    with experiment.measure_tenant():
+        experiment.send_concurrently("query", 32, lambda: body)
+
+
+@register_load
+def load_and_scan_with_full_cache(experiment: Experiment) -> None:
+    """Scans open cursors and fill the cache while rows are rewritten, checkpointed and merged."""
+    experiment.load_rows(20_000, 250, lambda _: {"data": "x" * 30_000})
+    bounds = ({"$id": {"$gte": f"{index * 700 % 20_000:08}"}} for index in range(1200))
+    with experiment.measure_tenant(), ThreadPoolExecutor(1) as pool:
+        load = pool.submit(experiment.load_rows, 20_000, 250, lambda _: {"data": "y" * 30_000})
+        experiment.send_concurrently("query", 2, lambda: create_scans(1, filter=next(bounds)), 150)
+        load.result()
+        experiment.send_until_accepted("heavy/compact")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/lantern")
