@@ -319,7 +319,7 @@ def patch_cold_rows_by_filter(experiment: Experiment) -> None:
 def send_long_filters(experiment: Experiment) -> None:
     experiment.load_rows(10_000, 1000, lambda index: {"index": index})
     experiment.send_until_accepted("heavy/compact")
-    body = create_scans(1, filter={"$or": [{"index": {"$in": list(range(2_000_000))}}]})
+    body = create_scans(1, filter={"$or": [{"index": {"$in": list(range(400_000))}}]})
     with experiment.measure_tenant():
         experiment.send_concurrently("query", 8, lambda: body, 4)
 
@@ -339,7 +339,7 @@ def read_large_edges(experiment: Experiment) -> None:
         edge = {"op": "upsert_edge", "source": "hub", "label": "l", "fields": {"x": "x" * 100_000}}
         edges = [{**edge, "target": f"{batch_index}-{index}"} for index in range(100)]
         experiment.send_until_accepted("heavy/commit", create_commit(edges))
-    body = encode_json({"queries": [{"type": "edges", "limit": 10_000}] * 4})
+    body = encode_json({"queries": [{"type": "edges", "limit": 10_000}] * 2})
     with experiment.measure_tenant():
         experiment.send_concurrently("query", 32, lambda: body)
 

@@ -10,7 +10,7 @@ use lantern_api::{ApiError, Comparison, Filter, ID_FIELD, VERSION_FIELD};
 use lantern_index::attribute::{Condition, KeyRange};
 use lantern_run::attribute::{find_rows, find_rows_with_vector};
 use lantern_run::{PartData, RunError};
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{MemoryAccount, yield_if_due};
 use serde_json::Value;
 
 use crate::execution::Execution;
@@ -22,6 +22,8 @@ use lantern_run::QUERY_READ_OPTIONS;
 const MAX_CONCURRENT_MEMBERS: usize = 16;
 /// An estimate for the future of one member that waits for its turn.
 const OPERAND_BYTES: usize = 1024;
+/// The copy of one scalar of `$in`, and its two key ranges.
+const LIST_VALUE_BYTES: usize = 256;
 const ID_BATCH_SIZE: usize = 4096;
 
 /// The rows that a traversal in `$reachable` may use.
@@ -201,6 +203,12 @@ async fn evaluate_conditions<'a>(
     if is_vector_field && conditions != [&lantern_api::Condition::Exists] {
         return RowSet::create_empty(execution.parts, &execution.budget);
     }
+    let value_counts = conditions.iter().map(|condition| match condition {
+        lantern_api::Condition::In(values) => values.len(),
+        _ => 0,
+    });
+    let _reservation = MemoryAccount::get_current()
+        .reserve_bytes(value_counts.sum::<usize>() * LIST_VALUE_BYTES)?;
     let conditions: Vec<_> = conditions.into_iter().map(compile_condition).collect();
     find_rows_in_parts(execution, path, &conditions).await
 }

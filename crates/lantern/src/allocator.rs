@@ -28,8 +28,9 @@ pub fn set_purge_delay() {
     }
 }
 
-/// At 2 GB/s of page faults, resident memory grows by 20 MB in this interval.
-const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// More than the threads of a node can fault in, so a check comes before the threshold is passed.
+const MAX_GROWTH_BYTES_PER_MS: u64 = 10 << 20;
+const MIN_CHECK_INTERVAL_MS: u64 = 10;
 
 /// Starts a thread that returns free memory to the kernel without the purge delay while the resident
 /// memory is above nine tenths of `memory_limit`. The node's ledger counts only live memory.
@@ -37,10 +38,12 @@ const RESIDENT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 pub fn start_purge_thread(memory_limit: u64) -> io::Result<()> {
     let purge_periodically = move || {
         while let Some(statistics) = memory_stats::memory_stats() {
-            if statistics.physical_mem as u64 > memory_limit / 10 * 9 {
+            let free_bytes = (memory_limit / 10 * 9).saturating_sub(statistics.physical_mem as u64);
+            if free_bytes == 0 {
                 mimalloc::collect(true);
             }
-            thread::sleep(RESIDENT_CHECK_INTERVAL);
+            let interval_ms = (free_bytes / MAX_GROWTH_BYTES_PER_MS).max(MIN_CHECK_INTERVAL_MS);
+            thread::sleep(Duration::from_millis(interval_ms));
         }
     };
     thread::Builder::new().name("purge".to_owned()).spawn(purge_periodically).map(drop)

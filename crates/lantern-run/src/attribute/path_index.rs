@@ -12,7 +12,7 @@ use lantern_index::attribute::{
     find_blocks, is_under_field,
 };
 use lantern_index::codec::DecodeError;
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 
 use super::Directory;
 use super::memory::PathDictionary;
@@ -20,6 +20,10 @@ use crate::{PartData, ReadOptions, Row, Run, RunError, SectionId, TenantSchema};
 
 /// The blocks of one read: up to about 8 MiB.
 const MAX_WINDOW_BLOCKS: usize = 256;
+/// A key range of a short value, without its paths.
+const RANGE_BYTES: usize = 96;
+/// The fixed reservation of a request covers a smaller allocation.
+const MIN_RESERVED_BYTES: usize = 4 << 10;
 const ROW_BATCH_SIZE: usize = 256;
 /// Reading a row costs about as much as walking over this many dictionary entries.
 const ENTRIES_PER_ROW_READ: usize = 2000;
@@ -125,6 +129,8 @@ impl<'a> PathIndex<'a> {
 
     /// Returns the rows that have a value in one of the sorted, disjoint `value_ranges`.
     pub async fn find_rows(&self, value_ranges: &[KeyRange]) -> Result<FixedBitSet, RunError> {
+        let _reservation =
+            reserve_memory(value_ranges.len() * (RANGE_BYTES + 2 * self.path.len()))?;
         let ranges: Vec<_> =
             value_ranges.iter().map(|range| range.prepend_path(&self.path)).collect();
         // Each block to read, with the index of the first range that can touch it.
@@ -318,10 +324,17 @@ pub(super) async fn visit_fields(
     for batch in ordinals.chunks(ROW_BATCH_SIZE) {
         for (&ordinal, row) in batch.iter().zip(part.get_rows(schema, batch, &[], options).await?) {
             yield_if_due().await;
+            let _reservation = reserve_memory(lantern_api::estimate_parsed_bytes(&row.fields))?;
             visit(ordinal, &parse_fields(part, &row)?);
         }
     }
     Ok(())
+}
+
+fn reserve_memory(byte_count: usize) -> Result<Option<Reservation>, RunError> {
+    let reserve = || MemoryAccount::get_current().reserve_bytes(byte_count);
+    let reservation = (byte_count >= MIN_RESERVED_BYTES).then(reserve).transpose();
+    reservation.map_err(|error| RunError::MemoryRefused(error.into()))
 }
 
 fn parse_fields(part: &PartData, row: &Row) -> Result<Fields, RunError> {
