@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    CacheUsage, ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, TransportError,
+    ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, Plan, TransportError,
     VersionRange, bucket_health::BucketState, member_list::MemberList, partition::Outage,
     view::Observation,
 };
@@ -22,11 +22,6 @@ const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
 
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
-
-const CPU_AVERAGING_TIME: Duration = Duration::from_secs(20);
-
-/// A node that has shed load to end an overload is not given it back for this long.
-const OVERLOAD_RETENTION: Duration = Duration::from_secs(300);
 
 /// The timing of failure detection, and the versions that the node supports.
 #[derive(Clone, Debug)]
@@ -104,15 +99,11 @@ pub(crate) struct State {
     pub has_left: bool,
     deposition_expiry: Duration,
     congestion_expiry: Duration,
-    overload_expiry: Duration,
     /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
     suspicion_times: BTreeMap<NodeId, Duration>,
-    successors: Vec<NodeId>,
+    plan: Arc<Plan>,
     is_draining: bool,
     is_stopped: bool,
-    load: u64,
-    cache_usage: CacheUsage,
-    starved_share: f64,
     tasks: Vec<AbortOnDrop<()>>,
 }
 
@@ -242,26 +233,13 @@ impl Cluster {
         }
     }
 
-    /// Records that this node is past its capacity, so that others avoid it as a target.
-    pub fn record_overload(&self) {
-        self.0.state.lock().overload_expiry = self.0.runtime.now() + OVERLOAD_RETENTION;
-    }
-
-    /// Says whether this node lacked CPU time in the last `duration`.
-    pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
-        let weight = duration.div_duration_f64(CPU_AVERAGING_TIME).min(1.0);
-        let share = &mut self.0.state.lock().starved_share;
-        *share += (f64::from(u8::from(is_starved)) - *share) * weight;
-    }
-
-    /// Sets the load that this node reports. All nodes must use the same unit.
-    pub fn set_load(&self, load: u64) {
-        self.0.state.lock().load = load;
-    }
-
-    /// Sets the cache usage that this node reports.
-    pub fn set_cache_usage(&self, usage: CacheUsage) {
-        self.0.state.lock().cache_usage = usage;
+    /// Makes `plan` the one in this node's view.
+    pub fn set_plan(&self, plan: Arc<Plan>) {
+        let mut state = self.0.state.lock();
+        let previous_plan = std::mem::replace(&mut state.plan, plan);
+        self.publish_view(&state);
+        // Freeing a large plan must not delay probes.
+        drop((state, previous_plan));
     }
 
     /// Records that another node has sealed this node's stream or claimed one of its tenants.
@@ -269,6 +247,10 @@ impl Cluster {
         let mut state = self.0.state.lock();
         state.deposition_expiry = self.0.runtime.now() + DEPOSITION_RETENTION;
         self.publish_view(&state);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.0.state.lock().is_draining
     }
 
     /// Tells all members to place no more tenants on this node.
@@ -284,15 +266,10 @@ impl Cluster {
         PeerReport {
             sequence_number: state.report_count,
             suspects: suspects.map(|(id, _)| *id).collect(),
-            successors: state.successors.clone(),
             bucket_stall: self.measure_bucket_stall(state).min(state.bucket.counted_stall),
             transfer_test: self.find_transfer_test(),
             bucket_uptime: now.saturating_sub(state.bucket.last_trouble_time),
             is_draining: state.is_draining,
-            was_overloaded: now < state.overload_expiry,
-            load: state.load,
-            cache: state.cache_usage,
-            starved_percent: (state.starved_share * 100.0) as u64,
         }
     }
 
@@ -398,23 +375,19 @@ impl Cluster {
                 report: self.create_local_report(state),
             },
         };
-        let view = Arc::new(ClusterView::compute(&state.list, observe, &self.get_view()));
+        let view = Arc::new(ClusterView::compute(&state.list, observe, state.plan.clone()));
         self.0
             .view
             .send_if_modified(|current| !std::mem::replace(current, view).has_same_routes(current));
     }
 
-    /// Brings loads and bucket health into the view; other changes are published as they happen.
+    /// Brings bucket health into the view; other changes are published as they happen.
     async fn run_view_updates(self) {
-        const TICKS_PER_NOMINATION: u64 = 8;
-        for tick in 0u64.. {
+        loop {
             {
                 let mut state = self.0.state.lock();
                 self.sample_bucket_health(&mut state);
                 self.publish_view(&state);
-                if tick % TICKS_PER_NOMINATION == 0 {
-                    state.successors = self.get_view().nominate_successors(&self.0.local);
-                }
             }
             tokio::time::sleep(self.0.options.probe_interval).await;
         }

@@ -14,29 +14,30 @@
 //!   clears the challenge, and one that does not is evicted. So the survivors of a mass failure
 //!   continue, while an isolated node takes nothing from the others.
 //! - If all sides of such a **partition** are alive, the one that has clients evicts the others.
+//! - The **planner** turns the loads of all members into a [`Plan`] of their roles for each tenant.
 //! - Every message has a **protocol version**, and the list names the one that all members write.
 
 mod bucket_health;
-mod cache_placement;
 mod cluster;
 mod member_list;
 mod membership;
 mod memory_network;
 mod partition;
+mod plan;
+mod planner;
 mod probe;
 mod protocol;
-mod rebalance;
 mod transport;
 mod upgrade;
 mod view;
 
 pub use bucket_health::TransferTest;
-pub use cache_placement::{CachePlacement, CacheUsage, TenantSize};
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
 pub use member_list::{MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
+pub use plan::{Assignment, Plan, PlanUpdate};
+pub use planner::{Eligibility, NodeLoad, TenantLoad, compute_plan};
 pub use probe::PeerReport;
 pub use protocol::{Channel, Envelope, VersionRange};
-pub use rebalance::{get_max_target_load, get_mean_load, plan_drain, plan_rebalance};
 pub use transport::{PeerTransport, TransportError};
 pub use view::{ClusterView, Health, MemberView};

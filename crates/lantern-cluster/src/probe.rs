@@ -10,8 +10,7 @@ use tokio::{
 };
 
 use crate::{
-    CacheUsage, Channel, Cluster, Envelope, NodeId, Peer, TransferTest, TransportError,
-    partition::Outage,
+    Channel, Cluster, Envelope, NodeId, Peer, TransferTest, TransportError, partition::Outage,
 };
 
 /// A connection that is reset this many times in a row counts as unreachable.
@@ -31,8 +30,6 @@ pub struct PeerReport {
     pub sequence_number: u64,
     /// The members that it cannot reach.
     pub suspects: Vec<NodeId>,
-    /// The members that should take over from it.
-    pub successors: Vec<NodeId>,
     /// How long it has been unable to use the bucket.
     pub bucket_stall: Duration,
     /// What a witness of that stall must be able to do.
@@ -40,13 +37,6 @@ pub struct PeerReport {
     /// How long its bucket access has been working normally.
     pub bucket_uptime: Duration,
     pub is_draining: bool,
-    /// Whether it has recently been past its capacity, which its `load` does not show.
-    pub was_overloaded: bool,
-    /// The sum of its tenants' loads, in the unit given to [`Cluster::set_load`].
-    pub load: u64,
-    pub cache: CacheUsage,
-    /// The percentage of recent time in which it lacked CPU, which shows a slow machine.
-    pub starved_percent: u64,
 }
 
 impl PeerReport {

@@ -1,19 +1,14 @@
 //! One node's opinion of every member, and the placement decisions that follow from it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use lantern_api::TenantName;
 use twox_hash::XxHash3_64;
 
-use crate::{NodeId, Peer, PeerReport, VersionRange, member_list::MemberList};
+use crate::{NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList};
 
-/// Each successor reads the whole tail of the failed node, so there are few. But the first queries
-/// download about a tenth of its runs, so a node with more data than this for each has more.
-const MIN_SUCCESSOR_COUNT: usize = 3;
-const MAX_SUCCESSOR_COUNT: usize = 6;
-const RUN_BYTES_PER_SUCCESSOR: u64 = 2 << 30;
-
-/// As a successor, a node counts as this much busier for each percent of time that it lacked CPU.
-const STARVATION_PENALTY_PERCENT: u64 = 10;
+/// Each successor reads the whole tail of the failed node, so there are few.
+const SUCCESSOR_COUNT: usize = 3;
 
 /// A node has lost the bucket if its stall has lasted for the first time while the access of most
 /// others has worked for the second. Nodes leave a brown-out at different times, which must not
@@ -74,15 +69,15 @@ pub struct ClusterView {
     pub evicted_nodes: Vec<NodeId>,
     /// The protocol version that all members write.
     pub write_version: u8,
-    /// The successors that evicted members had chosen, so that their eviction changes no routes.
-    former_successors: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The latest plan that this node has received.
+    pub plan: Arc<Plan>,
 }
 
 impl ClusterView {
     pub(crate) fn compute(
         list: &MemberList,
         observe: impl Fn(NodeId) -> Observation,
-        previous: &ClusterView,
+        plan: Arc<Plan>,
     ) -> Self {
         let observations: Vec<_> =
             list.members.iter().map(|member| (member, observe(member.peer.id))).collect();
@@ -123,14 +118,12 @@ impl ClusterView {
                 report: observation.report.clone(),
             }
         });
-        let former_successors = (list.evicted_nodes.iter())
-            .filter_map(|id| Some((*id, previous.find_chosen_successors(*id)?.to_vec())));
         Self {
             members: members.collect(),
             orphaned_streams: list.orphaned_streams.clone(),
             evicted_nodes: list.evicted_nodes.clone(),
             write_version: list.write_version,
-            former_successors: former_successors.collect(),
+            plan,
         }
     }
 
@@ -195,7 +188,7 @@ impl ClusterView {
     }
 
     /// Returns the nodes that take over from `failed`: its restarted process, which may have a warm
-    /// disk cache, or else the ones that it had chosen, completed by rendezvous hashing.
+    /// disk cache, or else some chosen by rendezvous hashing.
     pub fn list_successors(&self, failed: &Peer) -> Vec<&Peer> {
         let mut candidates: Vec<&Peer> = (self.iterate_available())
             .map(|member| &member.peer)
@@ -204,35 +197,43 @@ impl ClusterView {
         if let Some(restarted) = candidates.iter().find(|peer| peer.address == failed.address) {
             return vec![restarted];
         }
-        let chosen = self.find_chosen_successors(failed.id).unwrap_or_default();
-        candidates.sort_by_cached_key(|peer| {
-            (!chosen.contains(&peer.id), rank_peer(&failed.address, peer))
-        });
-        candidates.truncate(chosen.len().max(MIN_SUCCESSOR_COUNT));
+        candidates.sort_by_cached_key(|peer| rank_peer(&failed.address, peer));
+        candidates.truncate(SUCCESSOR_COUNT);
         candidates
     }
 
-    /// Returns the nodes that should take over from `local`. Low load wins, perturbed for each pair
-    /// so that nodes which fail together do not all name the same successors.
-    pub(crate) fn nominate_successors(&self, local: &Peer) -> Vec<NodeId> {
-        let mut candidates: Vec<_> =
-            self.iterate_available().filter(|member| member.peer.id != local.id).collect();
-        candidates.sort_by_cached_key(|member| {
-            let percent = 100
-                + rank_peer(&local.address, &member.peer) % 50
-                + member.report.starved_percent * STARVATION_PENALTY_PERCENT;
-            (member.report.was_overloaded, (member.report.load + 1).saturating_mul(percent))
-        });
-        let run_bytes =
-            self.find_member(local.id).map_or(0, |member| member.report.cache.run_bytes);
-        let count = ((run_bytes / RUN_BYTES_PER_SUCCESSOR) as usize)
-            .clamp(MIN_SUCCESSOR_COUNT, MAX_SUCCESSOR_COUNT);
-        candidates.iter().take(count).map(|member| member.peer.id).collect()
+    /// Returns the node that runs the planner. One that only some members cannot reach keeps the job.
+    pub fn choose_planner(&self) -> Option<&Peer> {
+        let members = self.members.iter().filter(|member| member.health != Health::Failed);
+        choose_highest_rank("planner", members.map(|member| &member.peer))
     }
 
-    fn find_chosen_successors(&self, id: NodeId) -> Option<&[NodeId]> {
-        let chosen = self.find_member(id).map(|member| &member.report.successors);
-        chosen.or(self.former_successors.get(&id)).map(Vec::as_slice)
+    /// Returns the member `id` if it may be given tenants.
+    pub fn find_available(&self, id: NodeId) -> Option<&Peer> {
+        self.find_member(id).filter(|member| member.is_available()).map(|member| &member.peer)
+    }
+
+    /// Returns the standby of `tenant`, if it has an available one.
+    pub fn find_standby(&self, tenant: &TenantName) -> Option<&Peer> {
+        self.find_available(self.plan.find_assignment(tenant)?.standby?)
+    }
+
+    /// Iterates over the available readers of `tenant`.
+    pub fn iterate_readers(&self, tenant: &TenantName) -> impl Iterator<Item = &Peer> + use<'_> {
+        let assignment = self.plan.find_assignment(tenant).into_iter();
+        assignment
+            .flat_map(|assignment| &assignment.readers)
+            .filter_map(|id| self.find_available(*id))
+    }
+
+    /// Returns the node that caches the payload of `tenant` under `key`, if the tenant has cache
+    /// homes and that one is healthy.
+    pub fn choose_cache_home(&self, tenant: &TenantName, key: &str) -> Option<&Peer> {
+        let homes = &self.plan.find_assignment(tenant)?.cache_homes;
+        let id =
+            homes.iter().max_by_key(|id| XxHash3_64::oneshot_with_seed(id.0, key.as_bytes()))?;
+        let member = self.find_member(*id).filter(|member| member.health == Health::Healthy)?;
+        Some(&member.peer)
     }
 }
 
@@ -266,7 +267,7 @@ mod tests {
             edit(id.0, &mut observation);
             observation
         };
-        ClusterView::compute(&list, observe, &ClusterView::default())
+        ClusterView::compute(&list, observe, Arc::default())
     }
 
     #[test]
@@ -296,26 +297,12 @@ mod tests {
     }
 
     #[test]
-    fn node_with_much_data_has_more_successors() {
-        let nominees =
-            compute_view(15, |_, observation| observation.report.cache.run_bytes = 20 << 30)
-                .nominate_successors(&create_peer(0));
-        let view =
-            compute_view(15, |_, observation| observation.report.successors = nominees.clone());
-        assert_eq!(view.list_successors(&create_peer(0)).len(), MAX_SUCCESSOR_COUNT);
-        assert_eq!(view.nominate_successors(&create_peer(0)).len(), MIN_SUCCESSOR_COUNT);
-    }
-
-    #[test]
-    fn tenants_spread_over_the_three_chosen_successors() {
-        let view = compute_view(15, |id, observation| {
-            observation.report.successors = [3, 5, 7].map(NodeId).to_vec();
-            observation.report.is_draining = id == 7;
-        });
+    fn tenants_spread_over_three_successors_that_are_not_draining() {
+        let view = compute_view(15, |id, observation| observation.report.is_draining = id > 5);
         let successors: BTreeSet<u64> = (0..200)
             .map(|index| view.choose_successor(&create_peer(0), &format!("t{index}")).unwrap().id.0)
             .collect();
         assert_eq!(successors.len(), 3);
-        assert!(successors.contains(&3) && successors.contains(&5) && !successors.contains(&7));
+        assert!(successors.iter().all(|id| (1..=5).contains(id)));
     }
 }

@@ -5,15 +5,26 @@
 //! records that await a checkpoint is shared in the same spirit.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use lantern_api::{ApiError, ErrorCode};
-use lantern_runtime::{Pool, Runtime};
-use lantern_scheduler::{Class, CpuScheduler, TaskSize};
+use lantern_api::{
+    ApiError, ErrorCode, TenantName, TenantOperation, Validate, estimate_parsed_bytes,
+    parse_request,
+};
+use lantern_runtime::Pool;
+use lantern_scheduler::{
+    Class, CpuScheduler, MemoryAccount, MemoryLedger, MemoryUse, Reservation, TaskSize, TenantKey,
+};
 use lantern_tenant::{Tenant, TenantError};
+use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::{NodeRequest, context::NodeContext, memory::REQUEST_OVERHEAD_BYTES};
 
 /// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
 pub(crate) const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
@@ -25,9 +36,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// With a timer this late, the I/O threads wait for a core.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
-
-/// Refusals for this many samples (3 s) are an overload that placement should react to.
-const SUSTAINED_SAMPLE_COUNT: u64 = 60;
 
 /// Queries that wait for the bucket need no thread, but must leave request memory for commits.
 const MAX_PENDING_QUERY_COUNT: usize = 1024;
@@ -51,15 +59,13 @@ impl QueryPermits {
 }
 
 pub(crate) struct Admission {
-    runtime: Runtime,
+    context: Arc<NodeContext>,
     cpu: CpuScheduler,
     /// How many more bytes of records may await a checkpoint.
     free_log_bytes: AtomicU64,
-    log_refusal_count: AtomicU64,
     /// Whether even small bodies are parsed by the scheduler. Their backlog would otherwise be in
     /// the sockets, where it is neither fair nor visible.
     is_io_saturated: AtomicBool,
-    is_overloaded: AtomicBool,
     scheduling_delay_micros: AtomicU64,
 }
 
@@ -72,25 +78,18 @@ pub(crate) fn classify_body(body: &[u8]) -> TaskSize {
 }
 
 impl Admission {
-    pub fn new(runtime: Runtime, cpu: CpuScheduler) -> Self {
+    pub fn new(context: Arc<NodeContext>) -> Self {
         Self {
-            runtime,
-            cpu,
+            cpu: context.tenant_context.get_cpu_scheduler().clone(),
+            context,
             free_log_bytes: u64::MAX.into(),
-            log_refusal_count: 0.into(),
             is_io_saturated: false.into(),
-            is_overloaded: false.into(),
             scheduling_delay_micros: 0.into(),
         }
     }
 
     pub fn get_scheduling_delay(&self) -> Duration {
         Duration::from_micros(self.scheduling_delay_micros.load(Relaxed))
-    }
-
-    /// Returns whether commits or queries have been refused for several seconds.
-    pub fn is_overloaded(&self) -> bool {
-        self.is_overloaded.load(Relaxed)
     }
 
     pub fn set_free_log_bytes(&self, free_bytes: u64) {
@@ -106,7 +105,6 @@ impl Admission {
             return Ok(());
         }
         tenant.request_checkpoint();
-        self.log_refusal_count.fetch_add(1, Relaxed);
         let message = format!(
             "checkpoints lag behind commits: {held_bytes} bytes of the tenant await one, and the \
              node has space for {free_bytes} more"
@@ -129,33 +127,67 @@ impl Admission {
         tenant.admit_task(class, size).map(|()| Some(size))
     }
 
-    /// Samples the I/O threads and the refusals. `report_sample` gets the duration of each sample,
+    /// Samples the I/O threads. `report_sample` gets the duration of each sample,
     /// and whether the I/O threads lacked CPU time in it.
     pub async fn run_sampling(&self, report_sample: impl Fn(Duration, bool)) {
-        let (mut park_count, mut refusal_count, mut refusing_sample_count) = (None, 0, 0);
+        let mut park_count = None;
         loop {
-            let start_time = self.runtime.now();
+            let start_time = self.context.runtime.now();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
-            let duration = self.runtime.now().saturating_sub(start_time);
+            let duration = self.context.runtime.now().saturating_sub(start_time);
             let delay = duration.saturating_sub(SAMPLE_INTERVAL);
             self.scheduling_delay_micros.store(delay.as_micros() as u64, Relaxed);
 
             // Timer delays alone miss a backlog: a timer's task overtakes the requests in sockets.
             let previous_count =
-                std::mem::replace(&mut park_count, self.runtime.get_park_count(Pool::Io));
+                std::mem::replace(&mut park_count, self.context.runtime.get_park_count(Pool::Io));
             let is_busy = park_count.is_some() && park_count == previous_count;
             report_sample(duration, is_busy || delay > MAX_TIMER_DELAY);
             if is_busy || self.cpu.count_waiting_tasks(Class::Commit) == 0 {
                 self.is_io_saturated.store(is_busy, Relaxed);
             }
-
-            let total_count = self.cpu.get_refusal_count() + self.log_refusal_count.load(Relaxed);
-            refusing_sample_count =
-                match std::mem::replace(&mut refusal_count, total_count) < total_count {
-                    true => u64::min(refusing_sample_count + 1, 2 * SUSTAINED_SAMPLE_COUNT),
-                    false => refusing_sample_count.saturating_sub(1),
-                };
-            self.is_overloaded.store(refusing_sample_count >= SUSTAINED_SAMPLE_COUNT, Relaxed);
         }
+    }
+}
+
+impl Admission {
+    /// Reserves the memory that parsing the body takes, and parses it.
+    pub fn parse_body<T: DeserializeOwned + Validate>(
+        &self,
+        request: &NodeRequest,
+    ) -> Result<(T, Reservation), ApiError> {
+        use TenantOperation::*;
+        // These have a default for every key, so their body may be omitted.
+        let is_optional = matches!(
+            request.operation,
+            PutSchema | PinSnapshot | CreatePin { .. } | RenewPin { .. }
+        );
+        let body = if is_optional && request.body.is_empty() { b"{}" } else { &request.body[..] };
+        let reservation =
+            MemoryAccount::get_current().reserve_bytes(estimate_parsed_bytes(body))?;
+        Ok((parse_request(body)?, reservation))
+    }
+
+    pub fn get_ledger(&self) -> &MemoryLedger {
+        self.context.tenant_context.get_ledger()
+    }
+
+    /// Opens an empty account, such as for a body that is arriving or a reply that is being sent.
+    pub fn open_request_account(&self, tenant: &TenantName) -> MemoryAccount {
+        self.get_ledger().open_account(TenantKey::from_name(tenant.as_str()), MemoryUse::Request)
+    }
+
+    /// Opens the account to attach to a request, and reserves its body in it.
+    pub fn reserve_request(
+        &self,
+        tenant: &TenantName,
+        body_bytes: usize,
+    ) -> Result<MemoryAccount, ApiError> {
+        let account = self.open_request_account(tenant);
+        let byte_count = body_bytes + REQUEST_OVERHEAD_BYTES;
+        (account.reserve_bytes(byte_count))
+            .inspect_err(|_| self.context.counters.overloaded.increment())?
+            .transfer_to_account(byte_count);
+        Ok(account)
     }
 }

@@ -1,53 +1,36 @@
-//! One node of a cluster: tenant table, routing, takeovers, tail bound, memory budget, admission.
+//! One node of a cluster. [`Node`] composes these parts, each of which uses only those above it.
 //!
-//! `fencing` ties a change to one incarnation of its tenant, so that a second copy, or one that
-//! waited through one of the node's `pauses`, does nothing. A request then passes these modules:
-//!
-//! 1. `routing` picks the node that should serve it, and repeats that until one does. It is the only
-//!    loop between nodes, and it remembers whether any attempt has an unknown outcome.
-//! 2. `serving` runs on the picked node. It finds the tenant in the `table`, or has `acquisition`
-//!    read the manifest and open, take over or create the tenant, or names the real owner.
-//! 3. `execution` reserves `memory`, passes `admission` and calls the tenant.
-//!
-//! Background tasks bound the tail (`tail`), sample loads and release idle tenants (`maintenance`),
-//! move tenants (`rebalancing`, `spreading`, `handover`), download cold ones (`warming`),
-//! take over and collect what failed nodes leave (`collection`),
-//! and remove deleted data from the cache (`erasure`).
+//! | Part | Job |
+//! |---|---|
+//! | `Admission` | Accepts or refuses a request before it has cost much |
+//! | `Ownership` | Opens, takes over and releases tenants, and bounds the tail |
+//! | `Executor` | Runs a request on an open tenant |
+//! | `Router` | Takes a request to the tenant's owner, and keeps refused and unknown outcomes apart |
+//! | `Collector` | Cleans up after former members |
+//! | `Placement` | Reports the load to the planner, moves tenants and warms the cache |
 //!
 //! No decision on placement affects safety: a wrong one costs a redirect or a needless takeover,
 //! and the log decides who owns a tenant.
 
-// The `Send` check of a task descends through every future down to the bucket.
-#![recursion_limit = "256"]
-
-mod acquisition;
-mod activity;
 mod admission;
-mod clock_echo;
+mod backoff;
+mod bounded_map;
 mod collection;
-mod damaged_tenants;
-mod departure;
-mod erasure;
+mod context;
+mod errors;
 mod execution;
-mod fencing;
-mod handover;
+mod failure_log;
 mod listing;
-mod maintenance;
 mod memory;
 mod message;
 mod metrics;
 mod node;
 mod options;
-mod pauses;
-mod rebalancing;
+mod ownership;
+mod placement;
 mod request;
-mod routing;
-mod serving;
-mod spreading;
+mod router;
 mod status;
-mod table;
-mod tail;
-mod warming;
 
 pub use lantern_cluster::{
     ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions, PeerTransport, TransportError,

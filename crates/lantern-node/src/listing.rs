@@ -8,16 +8,15 @@ use lantern_log::{
 };
 
 use crate::{
-    Node,
-    acquisition::{convert_log_error, create_retryable_error},
+    context::NodeContext,
+    errors::{convert_log_error, create_retryable_error},
 };
 
 /// A full page takes 16 round trips, at about a quarter of the bucket's read limit.
 const LIST_READ_CONCURRENCY: usize = 64;
 
-impl Node {
-    /// Returns up to `limit` tenant names that start with `prefix` and follow `cursor`. A page that
-    /// contained deleted tenants is shorter.
+impl NodeContext {
+    /// Returns one page of names, without the deleted tenants.
     pub async fn list_tenants(
         &self,
         prefix: &str,
@@ -50,7 +49,7 @@ impl Node {
     }
 
     /// Lists the names that have a manifest, tombstones included.
-    pub(crate) async fn list_names(
+    pub async fn list_names(
         &self,
         prefix: &str,
         cursor: Option<&str>,
@@ -64,7 +63,7 @@ impl Node {
             ..ListRequest::new(format!("{MANIFEST_PREFIX}{prefix}"))
         };
         loop {
-            let page = self.0.cache.get_bucket().list_page(&request, priority).await?;
+            let page = self.cache.get_bucket().list_page(&request, priority).await?;
             let keys = page.objects.iter().map(|object| object.key.as_str());
             let tenants: Vec<TenantName> = keys.filter_map(parse_manifest_key).collect();
             request.page_token = page.next_page_token;
@@ -75,13 +74,13 @@ impl Node {
         }
     }
 
-    pub(crate) async fn read_manifests(
+    pub async fn read_manifests(
         &self,
         tenants: &[TenantName],
         concurrency: usize,
     ) -> Vec<Result<Option<StoredManifest>, ApiError>> {
         let read_manifest =
-            async |tenant| self.0.log.read_manifest(tenant).await.map_err(convert_log_error);
+            async |tenant| self.log.read_manifest(tenant).await.map_err(convert_log_error);
         let reads: Vec<_> = tenants.iter().map(&read_manifest).collect();
         stream::iter(reads).buffered(concurrency).collect().await
     }

@@ -1,13 +1,9 @@
 //! How the memory limit is divided, and the ledger account of each request.
 
-use lantern_api::{ApiError, TenantName};
-use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, TenantKey};
 use lantern_tenant::TenantOptions;
 
-use crate::Node;
-
 /// The task, the headers and the stream state of a request in progress.
-const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
+pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 
 /// The node's memory limit in bytes. The cache has 30% of it and the ledger 60%. The rest is for
 /// code, stacks, connections and the allocator.
@@ -50,30 +46,5 @@ impl MemoryLimit {
             max_cursor_memory_bytes: options.max_cursor_memory_bytes.min(self.get_share(3)),
             ..options
         }
-    }
-}
-
-impl Node {
-    pub fn get_ledger(&self) -> &MemoryLedger {
-        self.0.tenant_context.get_ledger()
-    }
-
-    /// Opens an empty account, such as for a body that is arriving or a reply that is being sent.
-    pub fn open_request_account(&self, tenant: &TenantName) -> MemoryAccount {
-        self.get_ledger().open_account(TenantKey::from_name(tenant.as_str()), MemoryUse::Request)
-    }
-
-    /// Opens the account to attach to a request, and reserves its body in it.
-    pub fn reserve_request(
-        &self,
-        tenant: &TenantName,
-        body_bytes: usize,
-    ) -> Result<MemoryAccount, ApiError> {
-        let account = self.open_request_account(tenant);
-        let byte_count = body_bytes + REQUEST_OVERHEAD_BYTES;
-        (account.reserve_bytes(byte_count))
-            .inspect_err(|_| self.0.counters.overloaded.increment())?
-            .transfer_to_account(byte_count);
-        Ok(account)
     }
 }

@@ -6,34 +6,54 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
-use lantern_cluster::{Channel, Envelope, NodeId, Peer, TransportError};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer};
+use serde::{Deserialize, Serialize};
 
-use crate::{Node, NodeReply, handover::MoveProposal};
+use crate::NodeReply;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Serve the request whose body follows. The reply is a [`Step`] and its body.
+    /// Serve the request whose body follows. The reply is an [`AttemptResult`] and its body.
     Serve {
         tenant: TenantName,
         operation: TenantOperation,
         conditions: RequestConditions,
         trace_id: u128,
-        directive: Directive,
+        routing: RoutingContext,
     },
-    /// Warm the cache for a tenant that is about to move. The reply says whether it is accepted.
-    PrepareMove(MoveProposal),
+    /// Warm the cache for a tenant that is about to move. The reply is a [`MoveReadiness`].
+    PrepareMove { tenant: TenantName, has_queries: bool, max_wait: Duration },
     /// Open a tenant that the sender has just released. The reply says whether it is open.
     FinishMove { tenant: TenantName },
     /// The reply is a [`NodeReport`](crate::status::NodeReport).
     GetStatus,
     /// Stop a tenant whose manifest is damaged. The reply says whether it is no longer served.
     StopDamagedTenant { tenant: TenantName },
+    /// The reply is a [`LoadReport`], or `None` just after the start.
+    GetLoad,
+    /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
+    UpdatePlan { planner: NodeId },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LoadReport {
+    pub load: NodeLoad,
+    /// Identifies the plan that the sender has.
+    pub plan_checksum: u64,
+}
+
+/// The state of the target of a move.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MoveReadiness {
+    Warm,
+    /// It can serve the tenant, but its warming has failed or not finished.
+    Cold,
+    Declined,
 }
 
 /// What the routing node knows that the serving node needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Directive {
+pub(crate) struct RoutingContext {
     /// The owner that the routing node cannot use. If it is still the owner and is healthy from the
     /// serving node, that node relays the request.
     pub unusable_owner: Option<NodeId>,
@@ -45,7 +65,7 @@ pub(crate) struct Directive {
 }
 
 /// Keeps a copy of a request that arrives late from taking effect. A fence without a value admits
-/// nothing, and the reply is [`Step::Fenced`] with the present one.
+/// nothing, and the reply is [`AttemptResult::Fenced`] with the present one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Fence {
     #[default]
@@ -74,10 +94,10 @@ impl Fence {
     }
 }
 
-/// The result of one attempt to have a request served. Only [`Step::Reply`] and
-/// [`Step::Interrupted`] can have had an effect.
+/// The result of one attempt to have a request served. Only [`AttemptResult::Reply`] and
+/// [`AttemptResult::Interrupted`] can have had an effect.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Step {
+pub(crate) enum AttemptResult {
     Reply(#[serde(with = "ReplyHeader")] NodeReply),
     /// This node owns the tenant.
     Redirect(Peer),
@@ -105,7 +125,7 @@ struct ReplyHeader {
     clock: Option<ClockSample>,
 }
 
-impl Step {
+impl AttemptResult {
     pub fn encode(&self, envelope: Envelope) -> Bytes {
         match self {
             Self::Reply(reply) => envelope.encode_message(self, &reply.body),
@@ -116,37 +136,14 @@ impl Step {
     pub fn attach_body(self, body: Bytes) -> Self {
         match self {
             Self::Reply(reply) => Self::Reply(NodeReply { body, ..reply }),
-            step => step,
+            attempt => attempt,
         }
-    }
-}
-
-impl Node {
-    /// Sends a message and waits for the reply, until `peer` stops being healthy.
-    pub(crate) async fn call_peer<T: DeserializeOwned>(
-        &self,
-        peer: &Peer,
-        header: &Message,
-        body: &[u8],
-    ) -> Result<(T, Bytes), TransportError> {
-        let cluster = &self.0.cluster;
-        let reply = tokio::select! {
-            biased;
-            reply = cluster.send_message(&peer.address, Channel::Node, header, body) => reply,
-            () = cluster.wait_unhealthy(peer.id) => {
-                Err(TransportError::Unknown(format!("{} stopped responding", peer.address)))
-            }
-        };
-        match &reply {
-            Ok(_) => cluster.record_reply(peer.id),
-            Err(_) => cluster.request_probe(peer.id),
-        }
-        reply
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use lantern_cluster::Channel;
     use proptest::prelude::*;
 
     use super::*;
@@ -165,15 +162,15 @@ mod tests {
                 operation: TenantOperation::GetRequest { request_id },
                 conditions: RequestConditions { incarnation: Some(Epoch(3)), ..Default::default() },
                 trace_id,
-                directive: Directive { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3) },
+                routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3) },
             };
             let envelope = Envelope { version: 2, channel: Channel::Node };
             let message = envelope.encode_message(&header, &body);
             prop_assert_eq!(envelope.decode_message(&message), Some((header, Bytes::from(body.clone()))));
 
-            let step = Step::Reply(NodeReply { status: 200, body: body.into(), owner: None, clock: None });
-            let (decoded, reply_body) = envelope.decode_message::<Step>(&step.encode(envelope)).unwrap();
-            prop_assert_eq!(decoded.attach_body(reply_body), step);
+            let attempt = AttemptResult::Reply(NodeReply { status: 200, body: body.into(), owner: None, clock: None });
+            let (decoded, reply_body) = envelope.decode_message::<AttemptResult>(&attempt.encode(envelope)).unwrap();
+            prop_assert_eq!(decoded.attach_body(reply_body), attempt);
 
             let mut mutated = message.to_vec();
             mutated[index.index(message.len())] = byte;

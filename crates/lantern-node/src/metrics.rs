@@ -1,9 +1,6 @@
 //! The counters and gauges of a node.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
-};
+use std::time::Duration;
 
 use lantern_bucket::BucketMetrics;
 use lantern_cache::CacheMetrics;
@@ -76,34 +73,10 @@ pub struct RunMetrics {
     pub dead_bytes: u64,
 }
 
-#[derive(Default)]
-pub(crate) struct Counter(AtomicU64);
-
-impl Counter {
-    pub fn increment(&self) {
-        self.0.fetch_add(1, Relaxed);
-    }
-
-    pub fn get_value(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Counters {
-    pub commits: Counter,
-    pub queries: Counter,
-    pub forwards: Counter,
-    pub overloaded: Counter,
-    pub takeovers: Counter,
-    pub moves: Counter,
-    pub idle_releases: Counter,
-}
-
 impl Node {
     fn collect_run_metrics(&self) -> RunMetrics {
         let mut metrics = RunMetrics::default();
-        for open in self.0.table.list_open() {
+        for open in self.0.ownership.list_open() {
             let statistics = open.tenant.get_statistics();
             let run_count = statistics.run_count as u64;
             metrics.run_count += run_count;
@@ -117,14 +90,14 @@ impl Node {
 
     /// Returns the present counters and gauges.
     pub fn get_metrics(&self) -> NodeMetrics {
-        let (counters, view) = (&self.0.counters, self.0.cluster.get_view());
+        let (counters, view) = (&self.0.context.counters, self.0.context.cluster.get_view());
         let healthy_members = view.members.iter().filter(|member| member.health == Health::Healthy);
-        let tails = self.list_streams().into_iter().map(|stream| stream.get_tail());
+        let tails = self.0.ownership.list_streams().into_iter().map(|stream| stream.get_tail());
         let (tail_bytes, tail_segment_count) =
             tails.fold((0, 0), |sums, tail| (sums.0 + tail.bytes, sums.1 + tail.segment_count));
-        let cache = self.0.cache.get_metrics();
+        let cache = self.0.context.cache.get_metrics();
         let request_memory_bytes =
-            self.get_ledger().get_bytes(lantern_scheduler::MemoryUse::Request);
+            self.0.admission.get_ledger().get_bytes(lantern_scheduler::MemoryUse::Request);
         NodeMetrics {
             commits_total: counters.commits.get_value(),
             queries_total: counters.queries.get_value(),
@@ -133,24 +106,24 @@ impl Node {
             takeovers_total: counters.takeovers.get_value(),
             moves_total: counters.moves.get_value(),
             idle_releases_total: counters.idle_releases.get_value(),
-            open_tenant_count: self.0.table.get_open_count() as u64,
-            unavailable_tenant_count: self.list_unavailable_tenants().len() as u64,
+            open_tenant_count: self.0.ownership.list_open().len() as u64,
+            unavailable_tenant_count: self.0.ownership.list_unavailable_tenants().len() as u64,
             member_count: view.members.len() as u64,
             healthy_member_count: healthy_members.count() as u64,
             orphaned_stream_count: view.orphaned_streams.len() as u64,
-            cold_bytes: self.publish_cache_usage().cold_bytes,
+            cold_bytes: self.0.placement.count_cold_bytes(),
             tail_bytes,
             tail_segment_count,
             runs: self.collect_run_metrics(),
             request_memory_bytes,
-            memory_bytes: self.get_ledger().get_total_bytes() + cache.memory_bytes,
-            memory_limit_bytes: self.0.options.memory_limit,
+            memory_bytes: self.0.admission.get_ledger().get_total_bytes() + cache.memory_bytes,
+            memory_limit_bytes: self.0.context.options.memory_limit,
             scheduling_delay: self.0.admission.get_scheduling_delay(),
-            bucket_stall: self.0.cluster.get_bucket_stall(),
-            bucket: self.0.cache.get_bucket().get_metrics(),
+            bucket_stall: self.0.context.cluster.get_bucket_stall(),
+            bucket: self.0.context.cache.get_bucket().get_metrics(),
             cache,
-            log: self.0.log.get_counters(),
-            tenant: self.0.tenant_context.get_metrics(),
+            log: self.0.context.log.get_counters(),
+            tenant: self.0.context.tenant_context.get_metrics(),
         }
     }
 }

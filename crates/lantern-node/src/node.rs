@@ -1,73 +1,43 @@
-//! The node handle and the state that its modules share.
+//! Composes the parts of a node, and passes them the requests of clients and the messages of peers.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::sync::Arc;
 
-use lantern_api::Epoch;
+use bytes::Bytes;
+use lantern_api::{ApiError, TenantList, TenantName};
 use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
-use lantern_cluster::{Cluster, ClusterError, Health, NodeId, Peer, PeerTransport};
+use lantern_cluster::{Cluster, ClusterError, Envelope, PeerTransport};
 use lantern_log::{Log, NodeIdentity};
 use lantern_runtime::{Pool, Runtime};
+use lantern_scheduler::{MemoryAccount, MemoryLedger};
 use lantern_tenant::TenantContext;
-use parking_lot::Mutex;
+use serde::Serialize;
 
 use crate::{
-    NodeOptions,
-    acquisition::SharedStream,
+    NodeOptions, NodeReply, NodeRequest,
     admission::Admission,
-    collection::UnsettledTenants,
-    handover::IncomingTenants,
+    collection::Collector,
+    context::{Counters, NodeContext, convert_identity},
+    failure_log::FailureLog,
     memory::MemoryLimit,
-    metrics::Counters,
-    pauses::PauseDetector,
-    status::{FailureLog, TrafficMeter},
-    table::{BoundedMap, Route, TenantTable},
+    message::Message,
+    ownership::Ownership,
+    placement::Placement,
+    router::Router,
+    status::TrafficMeter,
 };
-
-/// A node that has been unable to use the bucket for this long is not ready.
-const MAX_READY_BUCKET_STALL: Duration = Duration::from_secs(5);
 
 /// One node of a cluster. Its background tasks run for the life of the process.
 #[derive(Clone)]
-pub struct Node(pub(crate) Arc<Shared>);
+pub struct Node(pub(crate) Arc<NodeParts>);
 
-pub(crate) struct Shared {
-    pub options: NodeOptions,
-    pub runtime: Runtime,
-    pub cluster: Cluster,
-    pub log: Log,
-    pub cache: Cache,
-    pub tenant_context: TenantContext,
-    pub table: TenantTable,
-    /// The last known owners of other nodes' tenants. A wrong entry costs one redirect.
-    pub routes: BoundedMap<Route>,
-    /// The last known incarnations of those tenants. A wrong entry costs one round trip.
-    pub incarnations: BoundedMap<Epoch>,
-    /// The epochs of the tombstones for which this process has started a collection.
-    pub collected_tombstones: BoundedMap<Epoch>,
-    /// When the latest of those collections started.
-    pub last_tombstone_time: Mutex<Option<Duration>>,
-    pub pauses: Arc<PauseDetector>,
-    pub shared_stream: SharedStream,
-    pub unsettled: UnsettledTenants,
-    pub incoming: IncomingTenants,
-    /// Wakes the warming task when a tenant has arrived, whose newest run is never cached.
-    pub warming_request: tokio::sync::Notify,
-    pub memory: MemoryLimit,
-    pub admission: Admission,
-    /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
-    pub has_leased_read: AtomicBool,
-    pub counters: Counters,
-    pub failures: Arc<FailureLog>,
+pub(crate) struct NodeParts {
+    pub context: Arc<NodeContext>,
+    pub admission: Arc<Admission>,
+    pub ownership: Arc<Ownership>,
+    pub placement: Arc<Placement>,
     pub traffic: TrafficMeter,
-    pub is_draining: AtomicBool,
-    pub start_time: Duration,
+    router: Arc<Router>,
 }
 
 impl Node {
@@ -101,73 +71,133 @@ impl Node {
             transport,
         );
         let cluster = cluster.await?;
-        let pauses = PauseDetector::new(runtime.clone(), options.min_pause);
-        let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options);
-        let node = Self(Arc::new(Shared {
+        let context = Arc::new(NodeContext {
             cluster,
             log: Log::new(bucket, runtime.clone(), identity, options.log.clone()),
-            admission: Admission::new(runtime.clone(), tenant_context.get_cpu_scheduler().clone()),
-            tenant_context,
+            tenant_context: TenantContext::new(runtime.clone(), cache.clone(), tenant_options),
             cache,
-            table: TenantTable::default(),
-            routes: BoundedMap::default(),
-            incarnations: BoundedMap::default(),
-            last_tombstone_time: Mutex::default(),
-            collected_tombstones: BoundedMap::default(),
-            pauses,
-            shared_stream: SharedStream::default(),
-            unsettled: UnsettledTenants::default(),
-            incoming: IncomingTenants::default(),
-            warming_request: Default::default(),
             memory,
-            has_leased_read: AtomicBool::new(false),
             counters: Counters::default(),
             failures: FailureLog::new(runtime.clone()),
-            traffic: TrafficMeter::new(runtime.clone()),
-            is_draining: AtomicBool::new(false),
             start_time: runtime.now(),
             runtime: runtime.clone(),
             options,
-        }));
-        runtime.spawn_critical(Pool::Io, node.0.pauses.clone().run_sampling());
-        runtime.spawn_critical(Pool::Io, node.clone().run_maintenance());
-        runtime.spawn_critical(Pool::Io, node.clone().run_failure_watcher());
+        });
         runtime.spawn_critical(
             Pool::Io,
-            node.0.failures.clone().watch_members(node.0.cluster.clone()),
+            context.failures.clone().watch_members(context.cluster.clone()),
         );
-        runtime.spawn_critical(Pool::Io, node.clone().run_collection());
-        runtime.spawn_critical(Pool::Io, node.clone().run_manifest_sweeps());
-        if node.0.options.is_rebalancing_enabled {
-            runtime.spawn_critical(Pool::Io, node.clone().run_rebalancing());
-        }
+        let admission = Arc::new(Admission::new(context.clone()));
+        let ownership = Ownership::start(context.clone(), admission.clone());
+        let router = Router::start(context.clone(), admission.clone(), ownership.clone());
+        Collector::start(context.clone(), ownership.clone(), router.clone());
+        let placement = Placement::start(context.clone(), ownership.clone());
+        let traffic = TrafficMeter::new(runtime.clone());
+        let node =
+            Self(Arc::new(NodeParts { context, admission, ownership, placement, traffic, router }));
         runtime.spawn_critical(Pool::Io, node.clone().run_cpu_sampling());
-        runtime.spawn_critical(Pool::Io, node.clone().run_warming());
-        runtime.spawn_critical(Pool::Background, node.clone().run_cache_purges());
         Ok(node)
     }
 
     /// Returns whether the node is a healthy member, reaches the bucket and is not draining.
     pub fn is_ready(&self) -> bool {
-        !self.is_draining()
-            && !self.has_failed()
-            && self.0.cluster.get_bucket_stall() < MAX_READY_BUCKET_STALL
+        self.0.context.is_ready()
     }
 
-    pub(crate) fn get_local(&self) -> &Peer {
-        self.0.cluster.get_local()
+    pub fn get_ledger(&self) -> &MemoryLedger {
+        self.0.admission.get_ledger()
     }
 
-    pub(crate) fn is_draining(&self) -> bool {
-        self.0.is_draining.load(Relaxed)
+    /// Opens an empty account, such as for a body that is arriving or a reply that is being sent.
+    pub fn open_request_account(&self, tenant: &TenantName) -> MemoryAccount {
+        self.0.admission.open_request_account(tenant)
     }
 
-    /// Returns whether the other members consider this node failed, or have evicted it.
-    pub(crate) fn has_failed(&self) -> bool {
-        self.0.cluster.get_view().get_health(self.get_local().id) == Health::Failed
+    /// Opens the account to attach to a request, and reserves its body in it.
+    pub fn reserve_request(
+        &self,
+        tenant: &TenantName,
+        body_bytes: usize,
+    ) -> Result<MemoryAccount, ApiError> {
+        self.0.admission.reserve_request(tenant, body_bytes)
     }
-}
 
-pub(crate) fn convert_identity(identity: &NodeIdentity) -> Peer {
-    Peer { id: NodeId(identity.instance_id), address: identity.address.as_str().into() }
+    /// Executes a request here or on the tenant's owner. It always ends with a reply.
+    pub fn handle_request(&self, request: NodeRequest) -> impl Future<Output = NodeReply> + Send {
+        self.0.router.handle_request(request)
+    }
+
+    /// Returns up to `limit` tenant names that start with `prefix` and follow `cursor`. A page that
+    /// contained deleted tenants is shorter.
+    pub async fn list_tenants(
+        &self,
+        prefix: &str,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<TenantList, ApiError> {
+        self.0.context.list_tenants(prefix, cursor, limit).await
+    }
+
+    /// Hands every tenant over and leaves the cluster, within 25 s. The node goes on forwarding
+    /// requests during and after the drain, so keep serving until this returns.
+    pub async fn drain(&self) {
+        self.0.placement.drain().await;
+    }
+
+    /// Runs `handler`, whose work grows with the number of tenants, off the I/O threads.
+    async fn call_placement<T: Serialize>(
+        &self,
+        envelope: Envelope,
+        handler: impl FnOnce(Arc<Placement>) -> T + Send + 'static,
+    ) -> Bytes {
+        let placement = self.0.placement.clone();
+        let reply = async move { envelope.encode_message(&handler(placement), &[]) };
+        self.0.context.runtime.spawn_on(Pool::Query, reply).await
+    }
+
+    /// Tells the bucket and placement when the node lacks CPU time.
+    pub(crate) async fn run_cpu_sampling(self) {
+        let report_sample = |duration, is_starved| {
+            self.0.context.cache.get_bucket().record_cpu_sample(duration, is_starved);
+            self.0.placement.record_cpu_sample(duration, is_starved);
+        };
+        self.0.admission.run_sampling(report_sample).await;
+    }
+
+    /// Answers a message that another node has sent through its
+    /// [`PeerTransport`](crate::PeerTransport).
+    pub async fn handle_peer_message(&self, message: Bytes) -> Bytes {
+        let (envelope, header, body) = match self.0.context.cluster.receive_message(&message).await
+        {
+            Ok(message) => message,
+            Err(reply) => return reply,
+        };
+        match header {
+            Message::Serve { tenant, operation, conditions, trace_id, routing } => {
+                let request = NodeRequest { tenant, operation, body, conditions, trace_id };
+                self.0.router.serve_forwarded_request(request, routing).await.encode(envelope)
+            }
+            Message::PrepareMove { tenant, has_queries, max_wait } => {
+                let preparation = self.0.placement.prepare_move(tenant, has_queries, max_wait);
+                envelope.encode_message(&Box::pin(preparation).await, &[])
+            }
+            Message::FinishMove { tenant } => {
+                envelope.encode_message(&Box::pin(self.0.placement.finish_move(&tenant)).await, &[])
+            }
+            Message::GetLoad => {
+                self.call_placement(envelope, |placement| placement.create_load_report()).await
+            }
+            Message::UpdatePlan { planner } => {
+                self.call_placement(envelope, move |placement| {
+                    placement.update_plan(planner, &body)
+                })
+                .await
+            }
+            Message::StopDamagedTenant { tenant } => envelope.encode_message(
+                &Box::pin(self.0.ownership.stop_damaged_tenant(&tenant)).await,
+                &[],
+            ),
+            Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
+        }
+    }
 }

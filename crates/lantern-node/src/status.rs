@@ -1,6 +1,5 @@
 //! Assembles the cluster status from the reports of all members.
 
-mod failures;
 mod traffic;
 mod verdict;
 
@@ -15,20 +14,22 @@ use lantern_cluster::{Health, MemberView};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-pub(crate) use self::{failures::FailureLog, traffic::TrafficMeter};
 use self::{
-    failures::FailureRecords,
     traffic::{RequestTimer, TrafficCounts},
     verdict::compute_verdict,
 };
-use crate::{Node, message::Message, table::OpenTenant};
+use crate::{
+    Node,
+    failure_log::{FailureRecords, MIN_BUCKET_STALL},
+    message::Message,
+    ownership::OpenTenant,
+};
+
+pub(crate) use self::traffic::TrafficMeter;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BUSIEST_TENANT_COUNT: usize = 20;
 const MAX_UNAVAILABLE_TENANT_COUNT: usize = 1000;
-
-/// A shorter stall may be a few slow requests.
-const MIN_BUCKET_STALL: Duration = Duration::from_secs(2);
 
 /// Enough for all tenants of one failed node at the usual size.
 const MAX_TAKEOVER_COUNT: usize = 256;
@@ -51,11 +52,11 @@ impl Node {
 
     /// Asks every healthy member for its state, and waits at most 1 s for the answers.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        let view = self.0.cluster.get_view();
+        let view = self.0.context.cluster.get_view();
         let reports = join_all(view.members.iter().map(|member| self.fetch_report(member))).await;
         let mut status = ClusterStatus {
-            reporter: self.get_local().address.to_string(),
-            reported_at_ms: self.0.runtime.get_unix_time().as_millis() as u64,
+            reporter: self.0.context.get_local().address.to_string(),
+            reported_at_ms: self.0.context.runtime.get_unix_time().as_millis() as u64,
             write_version: view.write_version,
             orphaned_stream_count: view.orphaned_streams.len() as u64,
             ..ClusterStatus::default()
@@ -100,10 +101,10 @@ impl Node {
     }
 
     async fn fetch_report(&self, member: &MemberView) -> Option<NodeReport> {
-        if member.peer == *self.get_local() {
+        if member.peer == *self.0.context.get_local() {
             return Some(self.create_report());
         }
-        let call = self.call_peer(&member.peer, &Message::GetStatus, &[]);
+        let call = self.0.context.call_peer(&member.peer, &Message::GetStatus, &[]);
         Some(timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?.0)
     }
 
@@ -112,7 +113,7 @@ impl Node {
             let activity = open.activity.lock().clone();
             TenantStatus {
                 name: open.name.clone(),
-                owner: self.get_local().address.to_string(),
+                owner: self.0.context.get_local().address.to_string(),
                 epoch: open.tenant.get_log().get_epoch(),
                 load: activity.load,
                 commits_per_second: activity.latest_commit_rate,
@@ -121,7 +122,7 @@ impl Node {
             }
         };
         let mut tenants: Vec<_> =
-            self.0.table.list_open().into_iter().map(describe_tenant).collect();
+            self.0.ownership.list_open().into_iter().map(describe_tenant).collect();
         let sum_rates = |get_rate: fn(&TenantStatus) -> f64| {
             tenants.iter().fold(0.0, |sum, tenant| sum + get_rate(tenant))
         };
@@ -129,7 +130,7 @@ impl Node {
         let requests = metrics.bucket.requests;
         let details = NodeDetails {
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            uptime_seconds: (self.0.runtime.now() - self.0.start_time).as_secs(),
+            uptime_seconds: (self.0.context.runtime.now() - self.0.context.start_time).as_secs(),
             tenant_count: metrics.open_tenant_count,
             load: sum_rates(|tenant| tenant.load),
             commits_per_second: sum_rates(|tenant| tenant.commits_per_second),
@@ -146,29 +147,15 @@ impl Node {
                 .then_some(metrics.bucket_stall.as_millis() as u64),
         };
         keep_busiest_tenants(&mut tenants);
-        let mut unavailable_tenants = self.list_unavailable_tenants();
+        let mut unavailable_tenants = self.0.ownership.list_unavailable_tenants();
         unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
         NodeReport {
             details,
             busiest_tenants: tenants,
             unavailable_tenants,
-            failures: self.0.failures.get_records(),
+            failures: self.0.context.failures.get_records(),
             traffic: self.0.traffic.sum_window(),
         }
-    }
-
-    /// Returns the unsettled tenants, and the open ones that corruption has stopped.
-    pub(crate) fn list_unavailable_tenants(&self) -> Vec<UnavailableTenant> {
-        let corrupt_tenants = (self.0.table.list_open().into_iter())
-            .filter_map(|open| Some((open.name.clone(), open.tenant.get_statistics().failure?)));
-        let node = self.get_local().address.to_string();
-        (corrupt_tenants.chain(self.0.unsettled.list_tenants()))
-            .map(|(name, error)| UnavailableTenant {
-                name,
-                node: node.clone(),
-                reason: error.message,
-            })
-            .collect()
     }
 }
 

@@ -2,11 +2,8 @@
 
 use std::{
     future::poll_fn,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    pin::{Pin, pin},
+    sync::Arc,
     task::Poll,
 };
 
@@ -14,6 +11,7 @@ use lantern_runtime::{Pool, Runtime, Task, yield_to_woken_task};
 
 use crate::{
     Class, WorkContext,
+    cpu_times::{CpuMeter, CpuTimes},
     threads::{GroupKey, PoolThreads, Registration},
     time_slice::run_time_slice,
 };
@@ -35,28 +33,43 @@ pub struct CpuScheduler {
     runtime: Runtime,
     query_threads: Arc<PoolThreads>,
     background_threads: Arc<PoolThreads>,
-    refusal_count: Arc<AtomicU64>,
+    meter: Arc<CpuMeter>,
 }
 
 impl CpuScheduler {
     pub fn new(runtime: Runtime) -> Self {
         let query_threads = PoolThreads::new(&runtime, Pool::Query);
         let background_threads = PoolThreads::new(&runtime, Pool::Background);
-        Self { runtime, query_threads, background_threads, refusal_count: Arc::default() }
+        Self { runtime, query_threads, background_threads, meter: Arc::default() }
     }
 
     /// Returns whether a request should be admitted, which it is unless tasks of the same tenant,
     /// class and size have a persistent backlog.
     pub fn admit_task(&self, context: WorkContext, size: TaskSize) -> bool {
         let (_, threads, group) = self.select_pool(context, size);
-        let is_admitted = threads.admit_task(group);
-        self.refusal_count.fetch_add(u64::from(!is_admitted), Relaxed);
-        is_admitted
+        threads.admit_task(group)
     }
 
-    /// Returns how often [`Self::admit_task`] has returned `false`.
-    pub fn get_refusal_count(&self) -> u64 {
-        self.refusal_count.load(Relaxed)
+    /// Returns the CPU time that each tenant has used since the previous call.
+    pub fn take_cpu_times(&self) -> CpuTimes {
+        self.meter.take_times()
+    }
+
+    /// Runs `future` on the calling thread, unscheduled, and adds its time to the current tenant's.
+    pub fn measure_polls<F: Future>(
+        &self,
+        mut future: Pin<&mut F>,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |task_context| {
+            let (context, start_time) = (WorkContext::get_current(), self.runtime.now());
+            let poll = future.as_mut().poll(task_context);
+            self.meter.record_poll(
+                context.tenant,
+                context.class,
+                self.runtime.now().saturating_sub(start_time),
+            );
+            poll
+        })
     }
 
     /// Returns the number of tasks of `class` that wait for a thread of the query pool.
@@ -72,7 +85,7 @@ impl CpuScheduler {
     {
         let (pool, threads, group) = self.select_pool(context, size);
         let mut registration = Registration::new(threads.clone(), group);
-        let runtime = self.runtime.clone();
+        let (runtime, meter) = (self.runtime.clone(), self.meter.clone());
         self.runtime.spawn_on(pool, async move {
             let mut future = pin!(context.attach_to(future));
             loop {
@@ -83,6 +96,11 @@ impl CpuScheduler {
                     Poll::Ready(run_time_slice(&runtime, &registration.task, start_time, poll))
                 })
                 .await;
+                meter.record_poll(
+                    context.tenant,
+                    context.class,
+                    runtime.now().saturating_sub(start_time),
+                );
                 if let Poll::Ready(output) = poll {
                     return output;
                 }

@@ -8,6 +8,7 @@
 mod backlog;
 mod context;
 mod cpu;
+mod cpu_times;
 mod memory;
 mod queue;
 mod threads;
@@ -15,6 +16,7 @@ mod time_slice;
 
 pub use context::{Class, TenantKey, WorkContext};
 pub use cpu::{CpuScheduler, TaskSize};
+pub use cpu_times::CpuTimes;
 pub use memory::{
     BuildReservation, MemoryAccount, MemoryLedger, MemoryUse, Reservation, ReservedBuffer,
     attach_guard,

@@ -17,15 +17,13 @@ use parking_lot::Mutex;
 
 use crate::{
     Class, ClassWeights, Eligibility, FairQueue, QueueKey, TaskSize, TenantKey, backlog::Backlog,
+    cpu_times::MAX_POLL_CHARGE,
 };
 
 /// Commits and queries are equal, so that one tenant's commits leave half of the query pool to the
 /// queries of the others. Against bulk commits, checkpoints keep 40% of the background pool and
 /// merges 20%.
 const CPU_WEIGHTS: ClassWeights = [16, 4, 4, 4, 1, 2];
-
-/// A longer poll has probably included a pause of the process.
-const MAX_POLL_CHARGE: Duration = Duration::from_secs(1);
 
 /// The tasks that share a backlog and a limit on their threads.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -7,46 +7,31 @@ use lantern_api::{ApiError, Epoch, TenantName};
 use lantern_bucket::{ListRequest, Priority};
 use lantern_log::{LogError, ManifestState, StoredManifest, StreamId, get_blob_prefix};
 use lantern_tenant::{TenantError, format_object_prefix};
-use tokio::time::timeout;
 
+use super::{
+    Ownership,
+    acquisition::handle_log_error,
+    table::{Acquisition, OpenTenant},
+};
 use crate::{
-    Node, NodeRequest,
-    acquisition::{Acquisition, Intent, convert_log_error, handle_log_error},
-    fencing::{answer_absent_tenant, create_incarnation_error},
-    message::{Message, Step},
-    table::OpenTenant,
+    errors::{convert_log_error, create_incarnation_error},
+    message::Message,
 };
 
-impl Node {
-    /// Serves the deletion of a tenant that has just failed to open with `corruption`.
-    pub(crate) async fn delete_damaged_tenant(&self, request: &NodeRequest) -> Step {
-        let intent = Intent { erasure: request.conditions.incarnation, ..Intent::default() };
-        let (waiter, is_initiator) = self.start_acquisition(&request.tenant, intent);
-        match timeout(self.0.options.commit_timeout, waiter).await {
-            _ if !is_initiator => Step::Retry { reason: "it is being opened".to_owned() },
-            Ok(Acquisition::Absent(tombstone)) => Step::Reply(
-                answer_absent_tenant(request, tombstone.as_deref())
-                    .expect("a deletion creates no tenant"),
-            ),
-            Ok(Acquisition::Declined) => Step::Declined,
-            Ok(Acquisition::Failed(error)) if !error.retryable => Step::Reply(error.into()),
-            _ => Step::Interrupted { reason: "its deletion was not confirmed".to_owned() },
-        }
-    }
-
+impl Ownership {
     /// Writes the tombstone of `incarnation` without opening the tenant. A damaged manifest has
     /// incarnation 0, so a late copy of an earlier deletion leaves it for a repair.
-    pub(crate) async fn erase_tenant(
+    pub(super) async fn erase_tenant(
         &self,
         tenant: &TenantName,
         incarnation: Epoch,
     ) -> Result<Acquisition, ApiError> {
-        let result = match self.0.log.read_manifest(tenant).await {
+        let result = match self.context.log.read_manifest(tenant).await {
             Ok(Some(manifest)) if manifest.state != ManifestState::Deleted => {
                 if manifest.incarnation != incarnation {
                     return Err(create_incarnation_error(tenant, incarnation));
                 }
-                self.0.log.erase_tenant(manifest).await
+                self.context.log.erase_tenant(manifest).await
             }
             Ok(_) => return Ok(Acquisition::Changed),
             Err(LogError::Corruption { .. }) if incarnation == Epoch(0) => {
@@ -56,7 +41,7 @@ impl Node {
         };
         result.map_or_else(handle_log_error, |tombstone| {
             tracing::warn!(%tenant, epoch = %tombstone.epoch, "deleted a damaged tenant");
-            self.0.unsettled.remove_tenant(tenant);
+            self.unavailable.remove_tenant(tenant);
             self.collect_tombstone(&tombstone);
             Ok(Acquisition::Absent(Some(Arc::new(tombstone))))
         })
@@ -67,19 +52,22 @@ impl Node {
         tenant: &TenantName,
         incarnation: Epoch,
     ) -> Result<StoredManifest, LogError> {
-        let claim = self.0.log.claim_damaged_manifest(tenant).await?;
+        let claim = self.context.log.claim_damaged_manifest(tenant).await?;
         claim.erase_tenant(incarnation, self.stop_unknown_owner(tenant).await).await
     }
 
     /// Asks every other member to stop `tenant`. Returns the shared streams of those that did not
     /// confirm it, and of former members.
     async fn stop_unknown_owner(&self, tenant: &TenantName) -> BTreeSet<StreamId> {
-        let (view, message) =
-            (self.0.cluster.get_view(), Message::StopDamagedTenant { tenant: tenant.clone() });
+        let (view, message) = (
+            self.context.cluster.get_view(),
+            Message::StopDamagedTenant { tenant: tenant.clone() },
+        );
         let mut calls = Vec::new();
-        for member in view.members.iter().filter(|member| member.peer != *self.get_local()) {
+        for member in view.members.iter().filter(|member| member.peer != *self.context.get_local())
+        {
             calls.push(async {
-                let reply = self.call_peer(&member.peer, &message, &[]).await;
+                let reply = self.context.call_peer(&member.peer, &message, &[]).await;
                 member.stream.as_ref().filter(|_| !matches!(reply, Ok((true, _))))
             });
         }
@@ -88,18 +76,18 @@ impl Node {
     }
 
     /// Stops serving `tenant` if its manifest is damaged. Returns whether it is not served here.
-    pub(crate) async fn stop_damaged_tenant(&self, tenant: &TenantName) -> bool {
-        let Some(open) = self.0.table.find_open(tenant) else { return true };
+    pub async fn stop_damaged_tenant(&self, tenant: &TenantName) -> bool {
+        let Some(open) = self.table.find_open(tenant) else { return true };
         matches!(self.verify_manifest(&open).await, Err(TenantError::NotOwner))
     }
 
     /// Stops serving `open` if its manifest is damaged or missing. A generation lookup then returns
     /// the incarnation that a deletion needs.
-    pub(crate) async fn verify_manifest(&self, open: &Arc<OpenTenant>) -> Result<(), TenantError> {
-        match self.0.log.read_manifest(&open.name).await {
+    pub async fn verify_manifest(&self, open: &Arc<OpenTenant>) -> Result<(), TenantError> {
+        match self.context.log.read_manifest(&open.name).await {
             Ok(Some(_)) => Ok(()),
             Ok(None) | Err(LogError::Corruption { .. }) => {
-                let _transition = self.0.table.begin_closing(open);
+                let _transition = self.table.begin_closing(open);
                 self.abandon_tenant(open, "its manifest is damaged");
                 Err(TenantError::NotOwner)
             }
@@ -108,17 +96,17 @@ impl Node {
     }
 
     /// Returns whether `tenant`, which had no manifest, has runs or blobs. It then has one now.
-    pub(crate) async fn detect_lost_manifest(&self, tenant: &TenantName) -> Result<bool, LogError> {
+    pub async fn detect_lost_manifest(&self, tenant: &TenantName) -> Result<bool, LogError> {
         let requests = [format_object_prefix(tenant), get_blob_prefix(tenant)]
             .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
-        let bucket = self.0.cache.get_bucket();
+        let bucket = self.context.cache.get_bucket();
         let pages = try_join_all(
             requests.each_ref().map(|request| bucket.list_page(request, Priority::Query)),
         )
         .await?;
         let has_objects = pages.iter().any(|page| !page.objects.is_empty());
         if has_objects {
-            self.0.log.mark_lost_manifest(tenant).await?;
+            self.context.log.mark_lost_manifest(tenant).await?;
         }
         Ok(has_objects)
     }

@@ -5,7 +5,8 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, table::OpenTenant};
+use super::Placement;
+use crate::ownership::OpenTenant;
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -25,13 +26,13 @@ const MAX_BATCH_TENANT_COUNT: usize = 16;
 /// and range reads, which would otherwise evict what has just been downloaded.
 const MAX_FILL_PERCENT: u64 = 92;
 
-impl Node {
-    pub(crate) async fn run_warming(self) {
+impl Placement {
+    pub(super) async fn run_warming(self: Arc<Self>) {
         let mut pause = IDLE_INTERVAL;
         loop {
             let (tenants, batch_bytes) = self.take_warming_batch();
             if tenants.is_empty() {
-                let _ = timeout(IDLE_INTERVAL, self.0.warming_request.notified()).await;
+                let _ = timeout(IDLE_INTERVAL, self.warming_request.notified()).await;
                 continue;
             }
             self.make_cache_room(batch_bytes).await;
@@ -45,6 +46,12 @@ impl Node {
         }
     }
 
+    /// Returns the bytes that queried tenants need and the cache lacks.
+    pub fn count_cold_bytes(&self) -> u64 {
+        let (now, tenants) = (self.context.runtime.now(), self.ownership.list_open());
+        tenants.iter().map(|open| open.activity.lock().get_cold_bytes(now)).sum()
+    }
+
     /// Returns the bytes that are still not cached.
     async fn warm_tenant(&self, open: Arc<OpenTenant>) -> u64 {
         // After a failure, queries go on reading ranges.
@@ -52,14 +59,14 @@ impl Node {
         if open.tenant.get_log().is_deposed() {
             return 0;
         }
-        self.sample_tenant(&open);
+        self.ownership.sample_tenant(&open);
         open.activity.lock().uncached_bytes
     }
 
     /// Picks the cold tenants with the most queries for each byte, and returns their missing bytes.
     fn take_warming_batch(&self) -> (Vec<Arc<OpenTenant>>, u64) {
-        let (now, mut candidates) = (self.0.runtime.now(), self.0.table.list_open());
-        let mut free_bytes = self.get_cache_capacity() / 100 * MAX_FILL_PERCENT;
+        let (now, mut candidates) = (self.context.runtime.now(), self.ownership.list_open());
+        let mut free_bytes = self.context.cache.get_capacity() / 100 * MAX_FILL_PERCENT;
         candidates.retain(|open| {
             let activity = open.activity.lock();
             if activity.has_queries(now) {
@@ -80,13 +87,11 @@ impl Node {
             let query_count = open.tenant.get_statistics().query_count;
             let mut activity = open.activity.lock();
             let min_query_count = MIN_QUERY_COUNT.max(activity.uncached_bytes / BYTES_PER_QUERY);
-            if activity
-                .warming_query_count
-                .is_none_or(|count| query_count >= count + min_query_count)
+            if query_count >= activity.warming_query_count + min_query_count
                 && batch_bytes + activity.uncached_bytes <= free_bytes
             {
                 batch_bytes += activity.uncached_bytes;
-                activity.warming_query_count = Some(query_count);
+                activity.warming_query_count = query_count;
                 batch.push(open.clone());
             }
         }
@@ -95,16 +100,13 @@ impl Node {
 
     /// If `byte_count` more bytes cause evictions, directs them at objects that no query needs.
     async fn make_cache_room(&self, byte_count: u64) {
-        if self.0.cache.get_metrics().disk_bytes + byte_count > self.0.options.cache_limit {
-            let (now, mut tenants) = (self.0.runtime.now(), self.0.table.list_open());
+        if self.context.cache.get_metrics().disk_bytes + byte_count
+            > self.context.options.cache_limit
+        {
+            let (now, mut tenants) = (self.context.runtime.now(), self.ownership.list_open());
             tenants.retain(|open| open.activity.lock().has_queries(now));
             let keys = tenants.into_iter().flat_map(|open| open.tenant.list_object_keys());
-            self.0.cache.demote_objects_except(keys.collect()).await;
+            self.context.cache.demote_objects_except(keys.collect()).await;
         }
-    }
-
-    /// Returns the size of the tier that holds whole objects.
-    pub(crate) fn get_cache_capacity(&self) -> u64 {
-        self.0.cache.get_capacity()
     }
 }

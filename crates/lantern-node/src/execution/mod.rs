@@ -1,31 +1,31 @@
 //! Executes a request on a tenant that is open here.
 
-use std::{
-    num::NonZeroU64,
-    pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+mod clock_echo;
+mod conditions;
+mod departure;
+
+use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
     PositionResponse, QueryRequest, QueryResponse, ResolveRequest, Schema, TenantIncarnation,
-    TenantOperation, Validate, check_request_id, estimate_parsed_bytes, parse_request,
+    TenantOperation, check_request_id,
 };
 use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::{
     Class, MemoryAccount, Reservation, ReservedBuffer, TaskSize, TenantKey, WorkContext,
 };
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Node, NodeReply, NodeRequest,
-    admission::{MAX_INLINE_BODY_BYTES, classify_body},
-    message::Step,
-    table::OpenTenant,
+    NodeReply, NodeRequest,
+    admission::{Admission, MAX_INLINE_BODY_BYTES, classify_body},
+    context::NodeContext,
+    message::AttemptResult,
+    ownership::{OpenTenant, Ownership},
 };
 
 /// Returns whether the operation ends with `timeout` after `commit_timeout`. A query has its own
@@ -35,16 +35,30 @@ pub(crate) fn has_commit_timeout(operation: &TenantOperation) -> bool {
     !matches!(operation, Query | Checkpoint | Compact | Warm | PinSnapshot | CreatePin { .. })
 }
 
-impl Node {
+pub(crate) struct Executor {
+    context: Arc<NodeContext>,
+    admission: Arc<Admission>,
+    ownership: Arc<Ownership>,
+}
+
+impl Executor {
+    pub fn new(
+        context: Arc<NodeContext>,
+        admission: Arc<Admission>,
+        ownership: Arc<Ownership>,
+    ) -> Arc<Self> {
+        Arc::new(Self { context, admission, ownership })
+    }
+
     /// Returns `None` if the tenant is no longer served here and the request had no effect.
-    pub(crate) async fn execute_request(
-        &self,
+    pub async fn execute_request(
+        self: &Arc<Self>,
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
         arrival_time: Duration,
-    ) -> Option<Step> {
-        open.is_used.store(true, Relaxed);
-        let max_wait = self.0.options.commit_timeout;
+    ) -> Option<AttemptResult> {
+        let _running_request = open.begin_request();
+        let max_wait = self.context.options.commit_timeout;
         let context = WorkContext {
             class: if request.operation == TenantOperation::Query {
                 Class::Query
@@ -68,32 +82,35 @@ impl Node {
             .run_until_departure(open, &request.operation, context.deadline, pin!(execution))
             .await
         else {
-            self.remove_deposed_tenant(open);
-            return Some(Step::Interrupted { reason: "its owner changed".to_owned() });
+            self.ownership.remove_deposed_tenant(open);
+            return Some(AttemptResult::Interrupted { reason: "its owner changed".to_owned() });
         };
         let reply = match result {
             Ok(body) => NodeReply { status: 200, body, owner: None, clock },
             Err(TenantError::NotOwner) => {
-                self.remove_deposed_tenant(open);
+                self.ownership.remove_deposed_tenant(open);
                 return None;
             }
             Err(TenantError::Api(error))
                 if error.retryable && open.tenant.get_log().is_deposed() =>
             {
-                self.remove_deposed_tenant(open);
+                self.ownership.remove_deposed_tenant(open);
                 let is_unknown = error.outcome == Outcome::Unknown;
-                return is_unknown.then_some(Step::Interrupted { reason: error.message });
+                return is_unknown.then_some(AttemptResult::Interrupted { reason: error.message });
             }
             Err(TenantError::Api(error)) => {
                 self.record_error(request, &error);
                 error.into()
             }
         };
-        Some(Step::Reply(NodeReply { owner: Some(self.get_local().address.clone()), ..reply }))
+        Some(AttemptResult::Reply(NodeReply {
+            owner: Some(self.context.get_local().address.clone()),
+            ..reply
+        }))
     }
 
     async fn dispatch_request(
-        &self,
+        self: &Arc<Self>,
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
         arrival_time: Duration,
@@ -109,33 +126,36 @@ impl Node {
             }
             _ => {
                 let size = classify_body(&request.body);
-                let (node, open, request) = (self.clone(), open.clone(), request.clone());
-                let execution = async move { node.execute_operation(&open, &request).await };
+                let (executor, open, request) = (self.clone(), open.clone(), request.clone());
+                let execution = async move { executor.execute_operation(&open, &request).await };
                 self.spawn_request_task(size, execution).await
             }
         }
     }
 
     async fn execute_commit(
-        &self,
+        self: &Arc<Self>,
         open: &OpenTenant,
         request: &NodeRequest,
     ) -> Result<Bytes, TenantError> {
-        let (admission, tenant) = (&self.0.admission, &open.tenant);
+        let (admission, tenant) = (&self.admission, &open.tenant);
         admission.check_log_space(tenant)?;
         let (commit, _reservation) =
             match admission.admit_body(tenant, Class::Commit, &request.body)? {
-                None => self.sequence_commit(tenant, request).await?,
+                None => {
+                    let cpu = self.context.tenant_context.get_cpu_scheduler();
+                    cpu.measure_polls(pin!(self.sequence_commit(tenant, request))).await?
+                }
                 Some(size) => {
-                    let (node, task_tenant, request) =
+                    let (executor, task_tenant, request) =
                         (self.clone(), tenant.clone(), request.clone());
                     let sequence =
-                        async move { node.sequence_commit(&task_tenant, &request).await };
+                        async move { executor.sequence_commit(&task_tenant, &request).await };
                     self.spawn_request_task(size, sequence).await?
                 }
             };
         let response = tenant.confirm_commit(commit).await?;
-        self.0.counters.commits.increment();
+        self.context.counters.commits.increment();
         encode_response(&response)
     }
 
@@ -144,34 +164,36 @@ impl Node {
         tenant: &Tenant,
         request: &NodeRequest,
     ) -> Result<(SequencedCommit, Reservation), TenantError> {
-        let (commit, reservation) = self.parse_body::<CommitRequest>(request)?;
+        let (commit, reservation) = self.admission.parse_body::<CommitRequest>(request)?;
         Ok((tenant.sequence_commit(commit).await?, reservation))
     }
 
     async fn execute_query(
-        &self,
+        self: &Arc<Self>,
         open: &OpenTenant,
         request: &NodeRequest,
         arrival_time: Duration,
     ) -> Result<Bytes, TenantError> {
-        let (admission, tenant) = (&self.0.admission, &open.tenant);
+        let (admission, tenant) = (&self.admission, &open.tenant);
         let _permit = open.query_permits.acquire_permit()?;
         let (query, _reservation) =
             match admission.admit_body(tenant, Class::Query, &request.body)? {
-                None => self.parse_body::<QueryRequest>(request)?,
+                None => self.admission.parse_body::<QueryRequest>(request)?,
                 Some(size) => {
-                    let (node, request) = (self.clone(), request.clone());
-                    let parse = async move { node.parse_body(&request) };
+                    let (executor, request) = (self.clone(), request.clone());
+                    let parse = async move { executor.admission.parse_body(&request) };
                     self.spawn_request_task(size, parse).await?
                 }
             };
-        self.0.has_leased_read.fetch_or(query.min_position.is_some(), Relaxed);
+        if query.min_position.is_some() {
+            self.ownership.record_leased_read();
+        }
         let deadline = Some(arrival_time.saturating_add(query.get_timeout()));
         let execution = tenant.query_and_encode(query, encode_query_response);
         let result =
             WorkContext { deadline, ..WorkContext::get_current() }.attach_to(execution).await;
-        open.activity.lock().last_query_time = Some(self.0.runtime.now());
-        result.inspect(|_| self.0.counters.queries.increment())
+        open.activity.lock().last_query_time = Some(self.context.runtime.now());
+        result.inspect(|_| self.context.counters.queries.increment())
     }
 
     /// Runs a part of the current request on its tenant's share of the CPU.
@@ -180,7 +202,7 @@ impl Node {
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let context = WorkContext::get_current();
-        self.0
+        self.context
             .tenant_context
             .get_cpu_scheduler()
             .spawn(context, size, Box::pin(MemoryAccount::get_current().attach_to(future)))
@@ -192,14 +214,15 @@ impl Node {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
     ) -> Result<Bytes, TenantError> {
-        let (tenant, address) = (&open.tenant, &self.get_local().address);
+        let (tenant, address) = (&open.tenant, &self.context.get_local().address);
         let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
         match &request.operation {
             TenantOperation::Commit | TenantOperation::Query => {
                 unreachable!("dispatch_request executes these")
             }
             TenantOperation::Resolve => {
-                let (resolve, _reservation) = self.parse_body::<ResolveRequest>(request)?;
+                let (resolve, _reservation) =
+                    self.admission.parse_body::<ResolveRequest>(request)?;
                 encode_response(&tenant.resolve(&resolve.request_id).await?)
             }
             TenantOperation::GetRequest { request_id } => {
@@ -207,7 +230,7 @@ impl Node {
                 encode_response(&tenant.get_request(request_id).await?)
             }
             TenantOperation::PutSchema => {
-                let (schema, _reservation) = self.parse_body::<Schema>(request)?;
+                let (schema, _reservation) = self.admission.parse_body::<Schema>(request)?;
                 tenant.update_schema_once(schema, drop_generation).await?;
                 let description = tenant.describe(address).await;
                 encode_response(&description.map_err(mark_outcome_unknown)?)
@@ -225,15 +248,15 @@ impl Node {
             TenantOperation::Compact => encode_response(&tenant.compact().await?),
             TenantOperation::Warm => encode_position(tenant.warm().await?),
             TenantOperation::PinSnapshot => {
-                let (pin, _reservation) = self.parse_body::<PinRequest>(request)?;
+                let (pin, _reservation) = self.admission.parse_body::<PinRequest>(request)?;
                 encode_response(&tenant.pin_snapshot(pin).await?)
             }
             TenantOperation::CreatePin { id } => {
-                let (pin, _reservation) = self.parse_body::<PinRequest>(request)?;
+                let (pin, _reservation) = self.admission.parse_body::<PinRequest>(request)?;
                 encode_response(&tenant.create_pin(id.clone(), pin).await?)
             }
             TenantOperation::RenewPin { id } => {
-                let (pin, _reservation) = self.parse_body::<PinRequest>(request)?;
+                let (pin, _reservation) = self.admission.parse_body::<PinRequest>(request)?;
                 encode_response(&tenant.renew_pin(id.clone(), pin).await?)
             }
             TenantOperation::DeletePin { id } => {
@@ -246,35 +269,20 @@ impl Node {
         }
     }
 
-    /// Reserves the memory that parsing the body takes, and parses it.
-    pub(crate) fn parse_body<T: DeserializeOwned + Validate>(
-        &self,
-        request: &NodeRequest,
-    ) -> Result<(T, Reservation), ApiError> {
-        use TenantOperation::*;
-        // These have a default for every key, so their body may be omitted.
-        let is_optional = matches!(
-            request.operation,
-            PutSchema | PinSnapshot | CreatePin { .. } | RenewPin { .. }
-        );
-        let body = if is_optional && request.body.is_empty() { b"{}" } else { &request.body[..] };
-        let reservation =
-            MemoryAccount::get_current().reserve_bytes(estimate_parsed_bytes(body))?;
-        Ok((parse_request(body)?, reservation))
-    }
-
     async fn delete_tenant(&self, open: &Arc<OpenTenant>) -> Result<Position, TenantError> {
-        let transition = self.0.table.begin_closing(open).ok_or(TenantError::NotOwner)?;
-        let (node, open) = (self.clone(), open.clone());
+        let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
+        let (ownership, open) = (self.ownership.clone(), open.clone());
         // A detached task finishes the deletion even if the client disconnects.
-        let deletion = self.0.runtime.spawn(async move {
+        let deletion = self.context.runtime.spawn(async move {
             let result = open.tenant.delete().await;
             match &result {
                 Ok(_) => {
                     let epoch = open.tenant.get_log().get_epoch();
-                    node.record_tombstone(&open.name, epoch);
+                    ownership.record_tombstone(&open.name, epoch);
                 }
-                Err(error) => node.abandon_tenant(&open, &format!("its deletion failed: {error}")),
+                Err(error) => {
+                    ownership.abandon_tenant(&open, &format!("its deletion failed: {error}"))
+                }
             }
             drop(transition);
             // The tombstone may have been written before another node replaced it.
@@ -285,7 +293,7 @@ impl Node {
 
     fn record_error(&self, request: &NodeRequest, error: &ApiError) {
         match error.code {
-            ErrorCode::Overloaded => self.0.counters.overloaded.increment(),
+            ErrorCode::Overloaded => self.context.counters.overloaded.increment(),
             ErrorCode::Corruption | ErrorCode::NewerFormat | ErrorCode::Internal => {
                 let trace_id = format_args!("{:032x}", request.trace_id);
                 tracing::error!(tenant = %request.tenant, %trace_id, %error, "a request failed");

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use lantern_log::{Stream, TenantTail};
 
-use crate::{Node, table::OpenTenant};
+use super::{Ownership, table::OpenTenant};
 
 /// The third bound of a tail, so that the log of a quiet node does not keep deleted data for long.
 const MAX_TAIL_AGE: Duration = Duration::from_secs(300);
@@ -39,32 +39,33 @@ fn count_due_tenants(fills: &[f64]) -> usize {
     fills.iter().enumerate().map(count_late_starts).max().unwrap_or(0)
 }
 
-impl Node {
+impl Ownership {
     /// Returns the shared stream and the dedicated ones of the open tenants.
-    pub(crate) fn list_streams(&self) -> Vec<Stream> {
-        let tenants = self.0.table.list_open();
+    pub fn list_streams(&self) -> Vec<Stream> {
+        let tenants = self.table.list_open();
         let streams = tenants.iter().map(|open| open.tenant.get_log().get_stream());
         let dedicated = streams.filter(|stream| stream.get_id().is_dedicated()).cloned();
-        dedicated.chain(self.0.shared_stream.get_current()).collect()
+        dedicated.chain(self.shared_stream.get_current()).collect()
     }
 
     /// Requests the checkpoints that the tail bound and the memory limit need, and tells
     /// admission how much space is left.
-    pub(crate) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
+    pub(super) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
         self.bound_dedicated_tails(tenants);
-        let stream = self.0.shared_stream.get_current().filter(|stream| !stream.is_stopped());
+        let stream = self.shared_stream.get_current().filter(|stream| !stream.is_stopped());
         let free_tail_bytes = stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream));
-        let memtable_bytes = self.0.tenant_context.get_metrics().memtable_bytes;
+        let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;
         self.bound_memtables(tenants, memtable_bytes);
         self.bound_run_headers(tenants);
-        let free_memtable_bytes = self.0.memory.get_memtable_limit().saturating_sub(memtable_bytes);
-        self.0.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
+        let free_memtable_bytes =
+            self.context.memory.get_memtable_limit().saturating_sub(memtable_bytes);
+        self.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
     }
 
     /// Returns `tail` as a fraction of the bound that it is closest to, for a stream that has
     /// `share` of the node's bounds on size.
     fn get_fill(&self, tail: &TenantTail, share: f64) -> f64 {
-        let options = &self.0.options;
+        let options = &self.context.options;
         let segment_fill = tail.segment_count as f64 / options.max_tail_segment_count as f64;
         let size_fill = segment_fill.max(tail.bytes as f64 / options.max_tail_bytes as f64);
         (size_fill / share).max(tail.age.div_duration_f64(MAX_TAIL_AGE))
@@ -75,18 +76,18 @@ impl Node {
         let tail = stream.get_tail();
         let fills: Vec<f64> = tail.tenants.iter().map(|tail| self.get_fill(tail, 1.0)).collect();
         for (pin, fill) in tail.tenants.iter().zip(&fills).take(count_due_tenants(&fills)) {
-            let Some(open) = self.0.table.find_open(&pin.tenant) else { continue };
+            let Some(open) = self.table.find_open(&pin.tenant) else { continue };
             open.tenant.request_checkpoint();
             if *fill > MAX_CORRUPT_FILL
                 && let Some(failure) = open.tenant.get_statistics().failure
             {
                 // It will never checkpoint. Its neighbours reopen on a new stream without it.
                 tracing::error!(tenant = %open.name, %failure, "a corrupt tenant pins the stream");
-                self.0.unsettled.insert_tenant(&open.name, failure, self.0.runtime.now());
+                self.unavailable.insert_tenant(&open.name, failure, self.context.runtime.now());
                 stream.abandon();
             }
         }
-        self.0.options.max_tail_bytes.saturating_mul(MAX_TAIL_FILL).saturating_sub(tail.bytes)
+        self.context.options.max_tail_bytes.saturating_mul(MAX_TAIL_FILL).saturating_sub(tail.bytes)
     }
 
     fn bound_dedicated_tails(&self, tenants: &[Arc<OpenTenant>]) {
@@ -104,11 +105,13 @@ impl Node {
 
     /// Frees the run headers of the least recently used tenants while there are too many.
     fn bound_run_headers(&self, tenants: &[Arc<OpenTenant>]) {
-        let is_over_limit =
-            || self.0.tenant_context.get_metrics().index_bytes > self.0.memory.get_index_limit();
+        let is_over_limit = || {
+            self.context.tenant_context.get_metrics().index_bytes
+                > self.context.memory.get_index_limit()
+        };
         if is_over_limit() {
             let mut tenants: Vec<_> = tenants.iter().collect();
-            tenants.sort_by_cached_key(|open| open.activity.lock().last_use_time);
+            tenants.sort_by_cached_key(|open| open.use_tracker.get_state());
             for open in tenants.into_iter().take_while(|_| is_over_limit()) {
                 open.tenant.release_headers();
             }
@@ -116,7 +119,8 @@ impl Node {
     }
 
     fn bound_memtables(&self, tenants: &[Arc<OpenTenant>], memtable_bytes: u64) {
-        let mut excess_bytes = memtable_bytes.saturating_sub(self.0.memory.get_memtable_target());
+        let mut excess_bytes =
+            memtable_bytes.saturating_sub(self.context.memory.get_memtable_target());
         if excess_bytes == 0 {
             return;
         }

@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::MIN_BUCKET_STALL;
+/// A shorter stall may be a few slow requests.
+pub(crate) const MIN_BUCKET_STALL: Duration = Duration::from_secs(2);
 
 const RETENTION_MS: u64 = 24 * 3600 * 1000;
 const MAX_FAILURE_COUNT: usize = 20;

@@ -9,26 +9,16 @@ use lantern_scheduler::{Class, TenantKey, WorkContext};
 use lantern_tenant::{Recovery, Tenant, encode_initial_state};
 use parking_lot::Mutex;
 
-use crate::{
-    Layout, Node, NodeRequest,
+use super::{
+    Ownership,
     activity::Activity,
-    node::convert_identity,
-    table::{OpenTenant, Opening},
+    table::{Acquisition, OpenTenant, Opening},
 };
-
-/// What a transition found or did.
-#[derive(Clone)]
-pub(crate) enum Acquisition {
-    Opened(Arc<OpenTenant>),
-    /// The tenant does not exist. It has a tombstone if it once did.
-    Absent(Option<Arc<StoredManifest>>),
-    OwnedBy(Peer),
-    /// The tenant needs an owner, but this node is draining or has failed.
-    Declined,
-    /// The manifest has changed, so look again.
-    Changed,
-    Failed(ApiError),
-}
+use crate::{
+    Layout, NodeRequest,
+    context::convert_identity,
+    errors::{convert_log_error, create_retryable_error},
+};
 
 /// Why an acquisition is started.
 #[derive(Default)]
@@ -45,38 +35,29 @@ pub(crate) struct Intent {
     pub erasure: Option<Epoch>,
 }
 
-/// The stream of the tenants with [`Layout::Shared`]. It is created on first use.
-#[derive(Default)]
-pub(crate) struct SharedStream {
-    current: Mutex<Option<Stream>>,
-    replacement_lock: tokio::sync::Mutex<()>,
-}
-
-impl SharedStream {
-    pub fn get_current(&self) -> Option<Stream> {
-        self.current.lock().clone()
-    }
-}
-
-impl Node {
+impl Ownership {
     /// Starts an acquisition, or joins the running transition. Returns the future result and
     /// whether this call started it. The work is a detached task, so no caller can cancel it.
-    pub(crate) fn start_acquisition(
-        &self,
+    pub fn start_acquisition(
+        self: &Arc<Self>,
         tenant: &TenantName,
         intent: Intent,
     ) -> (impl Future<Output = Acquisition> + Send + use<>, bool) {
-        let (waiter, is_initiator) = match self.0.table.begin_opening(tenant) {
+        let (waiter, is_initiator) = match self.table.begin_opening(tenant) {
             Opening::Open(open) => (Err(open), false),
             Opening::InProgress(waiter) => (Ok(waiter), false),
             Opening::Started(transition) => {
                 let (node, waiter) = (self.clone(), transition.create_waiter());
                 let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
-                self.0.runtime.spawn(async move {
-                    let start_time = node.0.runtime.now();
+                self.context.runtime.spawn(async move {
+                    let start_time = node.context.runtime.now();
                     let result =
                         context.attach_to(node.acquire_tenant(&transition.name, intent)).await;
-                    node.0.failures.record_attempt(&transition.name, start_time, result.is_err());
+                    node.context.failures.record_attempt(
+                        &transition.name,
+                        start_time,
+                        result.is_err(),
+                    );
                     transition.finish(result.unwrap_or_else(Acquisition::Failed));
                 });
                 (Ok(waiter), true)
@@ -96,53 +77,56 @@ impl Node {
         tenant: &TenantName,
         intent: Intent,
     ) -> Result<Acquisition, ApiError> {
-        if self.has_failed() {
+        if self.context.has_failed() {
             return Ok(Acquisition::Declined);
         }
         if let Some(incarnation) = intent.erasure {
             return self.erase_tenant(tenant, incarnation).await;
         }
         if let Some((schema, tombstone)) = intent.creation {
-            return match self.is_draining() {
+            return match self.context.is_draining() {
                 true => Ok(Acquisition::Declined),
                 false => self.create_tenant(tenant, &schema, tombstone.as_deref()).await,
             };
         }
-        let start_time = self.0.runtime.now();
-        let manifest = match self.0.log.read_manifest(tenant).await.map_err(convert_log_error)? {
-            Some(manifest) if manifest.state != ManifestState::Deleted => manifest,
-            tombstone => {
-                tombstone.as_ref().inspect(|tombstone| self.collect_tombstone(tombstone));
-                return Ok(Acquisition::Absent(tombstone.map(Arc::new)));
-            }
-        };
+        let start_time = self.context.runtime.now();
+        let manifest =
+            match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
+                Some(manifest) if manifest.state != ManifestState::Deleted => manifest,
+                tombstone => {
+                    tombstone.as_ref().inspect(|tombstone| self.collect_tombstone(tombstone));
+                    return Ok(Acquisition::Absent(tombstone.map(Arc::new)));
+                }
+            };
         let mut owner = manifest.owner.as_ref().map(convert_identity);
         if let Some(last_owner) = owner.take_if(|_| manifest.state == ManifestState::Released) {
             // Its disk cache may still be warm, also after a restart.
-            let view = self.0.cluster.get_view();
+            let view = self.context.cluster.get_view();
             let member =
                 view.iterate_available().find(|member| member.peer.address == last_owner.address);
             if let Some(member) =
-                member.filter(|member| member.peer != *self.get_local() && !intent.is_move)
+                member.filter(|member| member.peer != *self.context.get_local() && !intent.is_move)
             {
                 return Ok(Acquisition::OwnedBy(member.peer.clone()));
             }
         }
-        if let Some(owner) = owner.as_ref().filter(|owner| owner.id != self.get_local().id)
+        if let Some(owner) = owner.as_ref().filter(|owner| owner.id != self.context.get_local().id)
             && !self.is_successor(owner, tenant, intent.failed_owner).await?
         {
             self.set_route(tenant, owner);
             return Ok(Acquisition::OwnedBy(owner.clone()));
         }
         // A draining node still recovers its own tenants, since no other node takes them from it.
-        if self.has_failed() || (self.is_draining() && owner.as_ref() != Some(self.get_local())) {
+        if self.context.has_failed()
+            || (self.context.is_draining() && owner.as_ref() != Some(self.context.get_local()))
+        {
             return Ok(Acquisition::Declined);
         }
-        self.0.unsettled.check_corruption(tenant, self.0.runtime.now())?;
+        self.unavailable.check_corruption(tenant, self.context.runtime.now())?;
         let result = self.open_tenant(manifest, owner, intent.query, start_time).await;
         result.inspect_err(|error| {
             tracing::warn!(%tenant, %error, "cannot open a tenant");
-            self.0.unsettled.insert_tenant(tenant, error.clone(), self.0.runtime.now());
+            self.unavailable.insert_tenant(tenant, error.clone(), self.context.runtime.now());
         })
     }
 
@@ -153,17 +137,17 @@ impl Node {
         tenant: &TenantName,
         failed_owner: Option<NodeId>,
     ) -> Result<bool, ApiError> {
-        if self.0.cluster.get_view().find_member(owner.id).is_none() {
+        if self.context.cluster.get_view().find_member(owner.id).is_none() {
             // A node joins before it claims, so a list read after the manifest is conclusive.
-            self.0.cluster.refresh_members().await.map_err(create_retryable_error)?;
+            self.context.cluster.refresh_members().await.map_err(create_retryable_error)?;
         }
-        let view = self.0.cluster.get_view();
+        let view = self.context.cluster.get_view();
         Ok(view.get_health(owner.id) == Health::Failed
             && (failed_owner == Some(owner.id)
-                || view.choose_successor(owner, tenant.as_str()) == Some(self.get_local())))
+                || view.choose_successor(owner, tenant.as_str()) == Some(self.context.get_local())))
     }
 
-    /// Claims, recovers and opens a tenant. For a released one, only the last step costs a request.
+    /// Claims, recovers and opens a tenant. For a released one, only the last attempt costs a request.
     async fn open_tenant(
         &self,
         manifest: StoredManifest,
@@ -171,12 +155,12 @@ impl Node {
         query: Option<NodeRequest>,
         start_time: Duration,
     ) -> Result<Acquisition, ApiError> {
-        let (runtime, tenant) = (&self.0.runtime, manifest.tenant.clone());
+        let (runtime, tenant) = (&self.context.runtime, manifest.tenant.clone());
         let incarnation = manifest.incarnation;
         // In a takeover the queries of many tenants would delay the first commits.
         let query = query.filter(|_| manifest.state == ManifestState::Released);
         let recover = async {
-            let claim = self.0.log.claim(manifest).await?;
+            let claim = self.context.log.claim(manifest).await?;
             let claim_time = runtime.now();
             let mut recovered = claim.recover().await?;
             let (position, state) =
@@ -185,11 +169,17 @@ impl Node {
             let record_count = records.len() as u64;
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
-            let recovery =
-                Recovery::start(&self.0.tenant_context, incarnation, position, state, records)
-                    .inspect(Recovery::prefetch_headers);
+            let recovery = Recovery::start(
+                &self.context.tenant_context,
+                incarnation,
+                position,
+                state,
+                records,
+            )
+            .inspect(Recovery::prefetch_headers);
             let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {
-                let (query, reservation) = self.parse_body::<QueryRequest>(&query).ok()?;
+                let (query, reservation) =
+                    self.admission.parse_body::<QueryRequest>(&query).ok()?;
                 Some((recovery.prefetch_query(tenant.clone(), query), reservation))
             });
             Ok((recovered, recovery, prefetch, claim_time, record_count))
@@ -205,7 +195,7 @@ impl Node {
         {
             return Err(error.clone());
         }
-        let stream = shared_stream?.unwrap_or_else(|| self.0.log.create_dedicated_stream());
+        let stream = shared_stream?.unwrap_or_else(|| self.context.log.create_dedicated_stream());
         let (recovery_time, lease_wait) = (runtime.now(), recovered.get_lease_wait());
         let log = match recovered.open(&stream).await {
             Ok(log) => log,
@@ -219,7 +209,7 @@ impl Node {
             let takeover = TakeoverStatus {
                 tenant: tenant.clone(),
                 from: previous_owner.address.to_string(),
-                to: self.get_local().address.to_string(),
+                to: self.context.get_local().address.to_string(),
                 epoch: log.get_epoch(),
                 finished_at_ms: runtime.get_unix_time().as_millis() as u64,
                 record_count,
@@ -243,15 +233,21 @@ impl Node {
         tombstone: Option<&StoredManifest>,
     ) -> Result<Acquisition, ApiError> {
         let shared_stream = self.find_shared_stream(tenant).await?;
-        let stream = shared_stream.unwrap_or_else(|| self.0.log.create_dedicated_stream());
+        let stream = shared_stream.unwrap_or_else(|| self.context.log.create_dedicated_stream());
         let state = encode_initial_state(schema)?;
-        let log = match self.0.log.create_tenant(tenant, tombstone, state.clone(), &stream).await {
-            Ok(log) => log,
-            Err(error) => return handle_log_error(error),
-        };
+        let log =
+            match self.context.log.create_tenant(tenant, tombstone, state.clone(), &stream).await {
+                Ok(log) => log,
+                Err(error) => return handle_log_error(error),
+            };
         let (incarnation, position) = (log.get_incarnation(), log.get_last_position());
-        let recovery =
-            Recovery::start(&self.0.tenant_context, incarnation, position, state, Vec::new())?;
+        let recovery = Recovery::start(
+            &self.context.tenant_context,
+            incarnation,
+            position,
+            state,
+            Vec::new(),
+        )?;
         let started = Tenant::start(log, recovery)?;
         Ok(self.finish_opening(tenant.clone(), started, None))
     }
@@ -262,59 +258,34 @@ impl Node {
         tenant: Tenant,
         failed_owner: Option<Peer>,
     ) -> Acquisition {
-        self.0.routes.remove_value(&name);
-        self.0.unsettled.remove_tenant(&name);
-        let (now, profile) = (self.0.runtime.now(), self.0.incoming.take_profile(&name));
-        let failed_owner = failed_owner.map(|owner| owner.address);
-        let activity = Activity::new(&tenant, &self.0.cache, now, profile, failed_owner);
+        self.routes.remove_value(&name);
+        self.unavailable.remove_tenant(&name);
+        let open_time = self.context.runtime.now();
         Acquisition::Opened(Arc::new(OpenTenant {
+            activity: Mutex::new(Activity::new(&tenant, &self.context.cache, open_time)),
             name,
             tenant,
-            is_used: true.into(),
+            open_time,
+            failed_owner: failed_owner.map(|owner| owner.address),
             query_permits: Default::default(),
             query_cancellation: Default::default(),
-            activity: Mutex::new(activity),
+            use_tracker: Default::default(),
         }))
     }
 
     /// Returns the shared stream, or `None` if `tenant` should have a dedicated one.
     async fn find_shared_stream(&self, tenant: &TenantName) -> Result<Option<Stream>, ApiError> {
         // A tenant that cannot checkpoint would pin the tail of all its neighbours.
-        let is_shared = self.0.options.get_layout(tenant) == Layout::Shared
-            && !self.0.unsettled.is_corrupt(tenant);
-        Ok(if is_shared { Some(self.ensure_shared_stream().await?) } else { None })
-    }
-
-    /// Returns a running shared stream. It is in the member list before it holds any batch, so
-    /// that the other nodes collect it if this one fails.
-    pub(crate) async fn ensure_shared_stream(&self) -> Result<Stream, ApiError> {
-        let shared = &self.0.shared_stream;
-        let _guard = shared.replacement_lock.lock().await;
-        if let Some(stream) = shared.get_current().filter(|stream| !stream.is_stopped()) {
-            return Ok(stream);
-        }
-        let stream = self.0.log.create_stream();
-        let registration = self.0.cluster.register_stream(&stream.get_id().to_string()).await;
-        registration.inspect_err(|_| stream.abandon()).map_err(create_retryable_error)?;
-        *shared.current.lock() = Some(stream.clone());
-        Ok(stream)
-    }
-
-    /// Deletes what the owner of a deleted tenant may have left, once for each tombstone.
-    pub(crate) fn collect_tombstone(&self, tombstone: &StoredManifest) {
-        let (tenant, epoch) = (&tombstone.tenant, tombstone.epoch);
-        if self.0.collected_tombstones.find_value(tenant) != Some(epoch) {
-            self.record_tombstone(tenant, epoch);
-            self.0.tenant_context.collect_deleted_tenant(tenant, epoch);
-            self.0.log.schedule_blob_sweep(tenant);
-        }
+        let is_shared = self.context.options.get_layout(tenant) == Layout::Shared
+            && !self.unavailable.is_corrupt(tenant);
+        Ok(if is_shared { Some(self.shared_stream.ensure_running().await?) } else { None })
     }
 
     fn record_takeover(&self, previous_owner: NodeId, takeover: TakeoverStatus) {
         let TakeoverStatus { tenant, from, epoch, total_ms, .. } = &takeover;
         tracing::info!(%tenant, from, %epoch, total_ms, "took over a tenant");
-        self.0.counters.takeovers.increment();
-        self.0.failures.record_takeover(previous_owner, takeover);
+        self.context.counters.takeovers.increment();
+        self.context.failures.record_takeover(previous_owner, takeover);
     }
 }
 
@@ -323,16 +294,4 @@ pub(crate) fn handle_log_error(error: LogError) -> Result<Acquisition, ApiError>
         LogError::Superseded { .. } => Ok(Acquisition::Changed),
         error => Err(convert_log_error(error)),
     }
-}
-
-pub(crate) fn convert_log_error(error: LogError) -> ApiError {
-    match error {
-        LogError::Corruption { .. } => ApiError::new(ErrorCode::Corruption, error.to_string()),
-        LogError::NewerFormat { .. } => ApiError::new(ErrorCode::NewerFormat, error.to_string()),
-        error => create_retryable_error(error),
-    }
-}
-
-pub(crate) fn create_retryable_error(error: impl std::error::Error) -> ApiError {
-    ApiError::new(ErrorCode::Unavailable, error.to_string())
 }

@@ -6,16 +6,17 @@ use lantern_api::{ApiError, ErrorCode, TenantOperation};
 use lantern_tenant::TenantError;
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, table::OpenTenant};
+use super::Executor;
+use crate::ownership::OpenTenant;
 
 /// Most requests end within this time, and so never subscribe to any event. A request also gets it
 /// after its tenant has left, to finish or to report a more exact outcome than `unknown`.
 const GRACE_PERIOD: Duration = Duration::from_millis(500);
 
-impl Node {
+impl Executor {
     /// Awaits `execution`, until `deadline` if `commit_timeout` has set one. Returns
     /// `None`, which leaves its outcome unknown, if it outlasts its tenant's stay on this node.
-    pub(crate) async fn run_until_departure<T>(
+    pub(super) async fn run_until_departure<T>(
         &self,
         open: &OpenTenant,
         operation: &TenantOperation,
@@ -23,7 +24,7 @@ impl Node {
         mut execution: Pin<&mut (dyn Future<Output = Result<T, TenantError>> + Send + '_)>,
     ) -> Option<Result<T, TenantError>> {
         let max_wait = deadline
-            .map_or(Duration::MAX, |deadline| deadline.saturating_sub(self.0.runtime.now()));
+            .map_or(Duration::MAX, |deadline| deadline.saturating_sub(self.context.runtime.now()));
         if let Ok(result) = timeout(GRACE_PERIOD.min(max_wait), execution.as_mut()).await {
             return Some(result);
         }
@@ -33,8 +34,10 @@ impl Node {
             () = Box::pin(self.wait_for_departure(open, operation)) => return None,
         };
         Some(result.unwrap_or_else(|_elapsed| {
-            let message =
-                format!("the request was not confirmed within {:?}", self.0.options.commit_timeout);
+            let message = format!(
+                "the request was not confirmed within {:?}",
+                self.context.options.commit_timeout
+            );
             Err(ApiError::new(ErrorCode::Timeout, message).into())
         }))
     }
@@ -42,15 +45,10 @@ impl Node {
     async fn wait_for_departure(&self, open: &OpenTenant, operation: &TenantOperation) {
         tokio::select! {
             biased;
-            () = self.wait_until_failed() => {}
+            () = self.context.wait_until_failed() => {}
             // A deletion stops the tenant itself, before it writes the tombstone.
             () = open.tenant.wait_stopped(), if *operation != TenantOperation::Delete => {}
         }
         sleep(GRACE_PERIOD).await;
-    }
-
-    /// Completes as soon as [`Self::has_failed`] is true.
-    pub(crate) async fn wait_until_failed(&self) {
-        self.0.cluster.wait_unhealthy(self.get_local().id).await;
     }
 }

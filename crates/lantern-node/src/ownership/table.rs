@@ -1,34 +1,62 @@
 //! The tenants that this node serves or is changing, and what it remembers about the others.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::AtomicBool},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::Shared};
-use lantern_api::TenantName;
+use lantern_api::{ApiError, TenantName};
 use lantern_cluster::Peer;
+use lantern_log::StoredManifest;
 use lantern_tenant::Tenant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::{acquisition::Acquisition, activity::Activity, admission::QueryPermits};
-
-/// The entries of one generation of a [`BoundedMap`]: about 4 MB.
-const GENERATION_SIZE: usize = 32_768;
+use super::{
+    activity::Activity,
+    use_state::{RunningRequest, UseState, UseTracker},
+};
+use crate::admission::QueryPermits;
 
 /// A tenant that this node serves.
 pub(crate) struct OpenTenant {
     pub name: TenantName,
     pub tenant: Tenant,
-    /// Set by every request and cleared by the sampler, which keeps clock reads off the hot path.
-    pub is_used: AtomicBool,
+    pub open_time: Duration,
+    /// The address of the node that it was taken over from, whose cache may still hold it.
+    pub failed_owner: Option<Arc<str>>,
     pub query_permits: QueryPermits,
     /// Sends the unanswered queries of a tenant that is being released on to its next owner.
     pub query_cancellation: CancellationToken,
     pub activity: Mutex<Activity>,
+    pub(super) use_tracker: UseTracker,
+}
+
+impl OpenTenant {
+    pub fn begin_request(&self) -> RunningRequest<'_> {
+        self.use_tracker.begin_request()
+    }
+
+    /// Returns for how long no request has been running, to within two samples.
+    pub fn get_idle_time(&self, now: Duration) -> Duration {
+        match self.use_tracker.get_state() {
+            UseState::Idle { since } => now.saturating_sub(since),
+            UseState::InUse => Duration::ZERO,
+        }
+    }
+}
+
+/// What a transition found or did.
+#[derive(Clone)]
+pub(crate) enum Acquisition {
+    Opened(Arc<OpenTenant>),
+    /// The tenant does not exist. It has a tombstone if it once did.
+    Absent(Option<Arc<StoredManifest>>),
+    OwnedBy(Peer),
+    /// The tenant needs an owner, but this node is draining or has failed.
+    Declined,
+    /// The manifest has changed, so look again.
+    Changed,
+    Failed(ApiError),
 }
 
 enum Entry {
@@ -77,10 +105,6 @@ impl TenantTable {
             Entry::Changing(_) => None,
         };
         self.0.read().values().filter_map(get_open).collect()
-    }
-
-    pub fn get_open_count(&self) -> usize {
-        self.0.read().values().filter(|entry| matches!(entry, Entry::Open(_))).count()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -155,42 +179,6 @@ impl Drop for Transition {
             Some(open) => entries.insert(self.name.clone(), Entry::Open(open)),
             None => entries.remove(&self.name),
         };
-    }
-}
-
-/// The node that owned a tenant at `update_time`.
-#[derive(Clone)]
-pub(crate) struct Route {
-    pub owner: Peer,
-    pub update_time: Duration,
-}
-
-/// A map of hints that forgets the older half of its entries when it is full.
-pub(crate) struct BoundedMap<T>(RwLock<[BTreeMap<TenantName, T>; 2]>);
-
-impl<T> Default for BoundedMap<T> {
-    fn default() -> Self {
-        Self(RwLock::default())
-    }
-}
-
-impl<T: Clone> BoundedMap<T> {
-    pub fn find_value(&self, name: &TenantName) -> Option<T> {
-        self.0.read().iter().find_map(|generation| generation.get(name)).cloned()
-    }
-
-    pub fn insert_value(&self, name: &TenantName, value: T) {
-        let [newer, older] = &mut *self.0.write();
-        if newer.len() >= GENERATION_SIZE {
-            *older = std::mem::take(newer);
-        }
-        newer.insert(name.clone(), value);
-    }
-
-    pub fn remove_value(&self, name: &TenantName) {
-        for generation in self.0.write().iter_mut() {
-            generation.remove(name);
-        }
     }
 }
 

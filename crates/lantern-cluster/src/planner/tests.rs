@@ -1,0 +1,301 @@
+//! Runs the planner against a model of a cluster that carries out each move within one round.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lantern_api::{Epoch, TenantName};
+use twox_hash::XxHash3_64;
+
+use super::*;
+use crate::NodeId;
+
+const CACHE_BYTES: u64 = 23 << 30;
+const CORE_COUNT: f64 = 4.0;
+
+#[derive(Default)]
+struct ModelCluster {
+    /// The speed of each node's cores.
+    nodes: BTreeMap<NodeId, f64>,
+    /// Each with its owner, and with the cores that it needs at speed 1.
+    tenants: Vec<(TenantLoad, NodeId)>,
+    plan: Plan,
+    /// Each reported CPU time is off by up to this fraction, and each size by a fifth of it.
+    noise: f64,
+    round_count: u64,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct ChangeCounts {
+    move_count: usize,
+    role_change_count: usize,
+}
+
+fn draw_fraction(seeds: [u64; 2]) -> f64 {
+    XxHash3_64::oneshot(seeds.map(u64::to_le_bytes).as_flattened()) as f64 / u64::MAX as f64
+}
+
+impl ModelCluster {
+    /// Creates 3,000 Zipf tenants with 40 million rows, 25,000 commits/s of 0.3 CPU ms and 2,500
+    /// queries/s of 7.8 CPU ms, placed by hash on 15 nodes. `traffic` scales both rates.
+    fn new(traffic: f64) -> Self {
+        let weight_sum: f64 = (1..=3000).map(|rank| 1.0 / f64::from(rank)).sum();
+        let create_tenant = |rank: u64| {
+            let share = 1.0 / rank as f64 / weight_sum;
+            let load = TenantLoad {
+                name: TenantName::new(&format!("tenant{rank}")).unwrap(),
+                epoch: Epoch(1),
+                write_cores: (traffic * share * 7.5) as f32,
+                query_cores: (traffic * share * 19.5) as f32,
+                index_bytes: (share * 40e6 * 1200.0) as u64,
+                payload_bytes: (share * 40e6 * 4000.0) as u64,
+                has_queries: true,
+                is_recently_opened: false,
+                is_movable: true,
+                former_owner: None,
+            };
+            (load, NodeId((draw_fraction([rank, 0]) * 15.0) as u64))
+        };
+        let nodes = (0..15).map(|id| (NodeId(id), 1.0)).collect();
+        Self { nodes, tenants: (1..=3000).map(create_tenant).collect(), ..Self::default() }
+    }
+
+    fn get_assignment(&self, index: usize) -> Assignment {
+        let (load, owner) = &self.tenants[index];
+        self.plan.find_assignment(&load.name).cloned().unwrap_or(Assignment::new(*owner))
+    }
+
+    fn create_loads(&self) -> Vec<NodeLoad> {
+        let create_load = |(&id, &core_speed): (&NodeId, &f64)| {
+            let load = NodeLoad {
+                id,
+                eligibility: Eligibility::AllRoles,
+                core_count: CORE_COUNT,
+                core_speed,
+                cache_bytes: CACHE_BYTES,
+                tenants: Vec::new(),
+                reader_cores: Vec::new(),
+            };
+            (id, load)
+        };
+        let mut loads: BTreeMap<_, _> = self.nodes.iter().map(create_load).collect();
+        for (index, (load, owner)) in self.tenants.iter().enumerate() {
+            let error = self.noise * (2.0 * draw_fraction([index as u64, self.round_count]) - 1.0);
+            let mut readers = self.get_assignment(index).readers;
+            readers.retain(|reader| loads.contains_key(reader));
+            let query_cores = load.query_cores / (1 + readers.len()) as f32;
+            let measure_cores =
+                |cores: f32, node: &NodeLoad| cores * ((1.0 + error) / node.core_speed) as f32;
+            let measure_bytes = |bytes: u64| (bytes as f64 * (1.0 + error / 5.0)) as u64;
+            for reader in &readers {
+                let node = loads.get_mut(reader).unwrap();
+                node.reader_cores.push((load.name.clone(), measure_cores(query_cores, node)));
+            }
+            let Some(node) = loads.get_mut(owner) else { continue };
+            node.tenants.push(TenantLoad {
+                write_cores: measure_cores(load.write_cores, node),
+                query_cores: measure_cores(query_cores, node),
+                index_bytes: measure_bytes(load.index_bytes),
+                payload_bytes: measure_bytes(load.payload_bytes),
+                ..load.clone()
+            });
+        }
+        loads.into_values().collect()
+    }
+
+    /// Returns whether the plan has changed.
+    fn run_round(&mut self, counts: &mut ChangeCounts) -> bool {
+        self.round_count += 1;
+        let plan = compute_plan(&self.plan, &self.create_loads());
+        assert_eq!(self.plan.apply_update(plan.create_update(&self.plan)).as_ref(), Some(&plan));
+        for (load, owner) in &mut self.tenants {
+            let Some(next) = plan.find_assignment(&load.name) else { continue };
+            assert!(next.standby != Some(next.owner) && !next.readers.contains(&next.owner));
+            let list_caches = |assignment: &Assignment| {
+                let replicas = assignment.readers.iter().copied().chain(assignment.standby);
+                let index_nodes: BTreeSet<_> = replicas.chain([assignment.owner]).collect();
+                (index_nodes, assignment.cache_homes.clone())
+            };
+            counts.role_change_count +=
+                usize::from(self.plan.find_assignment(&load.name).is_some_and(|previous| {
+                    previous.owner == next.owner && list_caches(previous) != list_caches(next)
+                }));
+            counts.move_count += usize::from(next.move_target.is_some());
+            *owner = next.move_target.unwrap_or(*owner);
+        }
+        std::mem::replace(&mut self.plan, plan) != self.plan
+    }
+
+    fn run_until_stable(&mut self) -> ChangeCounts {
+        let mut counts = ChangeCounts::default();
+        let round_count = (0..100).take_while(|_| self.run_round(&mut counts)).count();
+        let (utilizations, fills) = (self.list_utilizations(), self.list_cache_fills());
+        println!("{round_count} rounds, {counts:?}\nCPU {utilizations:.2?}\ncache {fills:.2?}");
+        assert!(round_count < 100);
+        counts
+    }
+
+    fn list_utilizations(&self) -> Vec<f64> {
+        let get_utilization = |load: &NodeLoad| {
+            let cores = load.tenants.iter().map(|tenant| tenant.write_cores + tenant.query_cores);
+            let cores = cores.chain(load.reader_cores.iter().map(|(_, cores)| *cores));
+            f64::from(cores.sum::<f32>()) / CORE_COUNT
+        };
+        self.create_loads().iter().map(get_utilization).collect()
+    }
+
+    fn list_cache_fills(&self) -> Vec<f64> {
+        let mut sizes: BTreeMap<_, _> = self.nodes.keys().map(|id| (*id, 0)).collect();
+        for (index, (load, owner)) in self.tenants.iter().enumerate() {
+            let Assignment { standby, readers, mut cache_homes, .. } = self.get_assignment(index);
+            for node in BTreeSet::from_iter(readers.into_iter().chain(standby).chain([*owner])) {
+                *sizes.get_mut(&node).unwrap() += load.index_bytes;
+            }
+            cache_homes.extend(cache_homes.is_empty().then_some(*owner));
+            for node in &cache_homes {
+                *sizes.get_mut(node).unwrap() += load.payload_bytes / cache_homes.len() as u64;
+            }
+        }
+        sizes.values().map(|bytes| *bytes as f64 / CACHE_BYTES as f64).collect()
+    }
+
+    fn assert_within_capacity(&self, max_utilization: f64) {
+        assert!(self.list_utilizations().iter().all(|value| *value < max_utilization));
+        assert!(self.list_cache_fills().iter().all(|fill| *fill < 0.92));
+    }
+}
+
+#[test]
+fn zipf_tenants_fit_the_nodes_and_noise_causes_no_oscillation() {
+    let mut cluster = ModelCluster::new(1.0);
+    assert!(cluster.run_until_stable().move_count < 3000 / 5);
+    cluster.assert_within_capacity(0.65);
+    let largest = cluster.get_assignment(0);
+    assert!(largest.cache_homes.len() >= 12 && largest.readers.contains(&largest.standby.unwrap()));
+    for assignment in (5..3000).map(|index| cluster.get_assignment(index)) {
+        assert!(assignment.standby.is_some());
+        assert!(assignment.readers.is_empty() && assignment.cache_homes.is_empty());
+    }
+
+    // Noise moves a few tenants off the nodes that are at the limit, and then ever fewer.
+    cluster.noise = 0.1;
+    let counts = [30, 30].map(|round_count| {
+        let mut counts = ChangeCounts::default();
+        (0..round_count).for_each(|_| _ = cluster.run_round(&mut counts));
+        counts
+    });
+    println!("{counts:?}");
+    assert!(counts[1].move_count + counts[1].role_change_count < 30, "{counts:?}");
+}
+
+#[test]
+fn failed_node_leaves_its_tenants_to_all_others() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.run_until_stable();
+    let mut counts = BTreeMap::<_, BTreeMap<_, usize>>::new();
+    for assignment in (0..3000).map(|index| cluster.get_assignment(index)) {
+        *counts.entry(assignment.owner).or_default().entry(assignment.standby).or_default() += 1;
+    }
+    for counts in counts.values().filter(|counts| counts.values().sum::<usize>() > 100) {
+        let max_count = counts.values().sum::<usize>() / 14 * 3 / 2;
+        assert!(
+            counts.len() == 14 && counts.values().all(|count| *count <= max_count),
+            "{counts:?}"
+        );
+    }
+
+    // The standbys stay while the tenants have no owner.
+    let (failed, plan) = (cluster.tenants[0].1, cluster.plan.clone());
+    cluster.nodes.remove(&failed);
+    cluster.run_round(&mut ChangeCounts::default());
+    for (load, owner) in cluster.tenants.iter_mut().filter(|(_, owner)| *owner == failed) {
+        *owner = cluster.plan.find_assignment(&load.name).unwrap().standby.unwrap();
+        assert_eq!(plan.find_assignment(&load.name).unwrap().standby, Some(*owner));
+    }
+    assert!(cluster.run_until_stable().move_count < 200);
+    cluster.assert_within_capacity(0.7);
+}
+
+#[test]
+fn slow_node_gets_less_and_new_node_gets_its_share() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.nodes.insert(cluster.tenants[1].1, 0.3);
+    cluster.run_until_stable();
+    cluster.assert_within_capacity(0.7);
+    cluster.nodes.insert(NodeId(15), 1.0);
+    cluster.run_until_stable();
+    assert!(cluster.list_utilizations()[15] > 0.3);
+    let is_standby = |index: &usize| cluster.get_assignment(*index).standby == Some(NodeId(15));
+    assert!((0..3000).filter(is_standby).count() > 100);
+}
+
+#[test]
+fn light_load_moves_tenants_only_to_a_new_node() {
+    let mut cluster = ModelCluster::new(0.05);
+    for (index, (load, owner)) in cluster.tenants.iter_mut().enumerate() {
+        (load.index_bytes, load.payload_bytes) = (load.index_bytes / 80, load.payload_bytes / 80);
+        *owner = NodeId(index as u64 % 15);
+    }
+    assert_eq!(cluster.run_until_stable().move_count, 0);
+    cluster.nodes.insert(NodeId(15), 1.0);
+    let move_count = cluster.run_until_stable().move_count;
+    let tenant_count = cluster.tenants.iter().filter(|(_, owner)| *owner == NodeId(15)).count();
+    assert!(cluster.list_utilizations()[15] < 0.05);
+    assert!(tenant_count > 80 && move_count == tenant_count, "{move_count} {tenant_count}");
+}
+
+#[test]
+fn readers_follow_the_queries_of_a_tenant() {
+    let mut cluster = ModelCluster::new(0.0);
+    cluster.tenants.truncate(1);
+    for (query_cores, expected_count) in [(1.9, 0), (7.0, 3), (5.0, 3), (3.0, 2), (1.0, 0)] {
+        cluster.tenants[0].0.query_cores = query_cores;
+        cluster.run_until_stable();
+        assert_eq!(cluster.get_assignment(0).readers.len(), expected_count, "{query_cores}");
+    }
+}
+
+#[test]
+fn data_beyond_all_caches_is_spread_evenly() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.tenants.iter_mut().for_each(|(load, _)| load.payload_bytes *= 4);
+    cluster.run_until_stable();
+    let fills = cluster.list_cache_fills();
+    let mean_fill = fills.iter().sum::<f64>() / 15.0;
+    assert!(fills.iter().all(|fill| *fill < 1.2 * mean_fill));
+    assert_eq!(cluster.get_assignment(0).cache_homes.len(), 15);
+}
+
+#[test]
+fn idle_tenants_add_nothing_to_the_plan() {
+    let mut cluster = ModelCluster::new(1.0);
+    let idle_load = TenantLoad {
+        write_cores: 0.0,
+        query_cores: 0.0,
+        index_bytes: 100_000,
+        payload_bytes: 400_000,
+        has_queries: false,
+        is_movable: false,
+        ..cluster.tenants[0].0.clone()
+    };
+    cluster.tenants.extend((0..97_000).map(|index| {
+        let name = TenantName::new(&format!("idle{index}")).unwrap();
+        (TenantLoad { name, ..idle_load.clone() }, NodeId(0))
+    }));
+    cluster.nodes = (0..60).map(|id| (NodeId(id), 1.0)).collect();
+    for (index, (_, owner)) in cluster.tenants.iter_mut().enumerate() {
+        *owner = NodeId(index as u64 % 60);
+    }
+    cluster.run_round(&mut ChangeCounts::default());
+    assert_eq!(cluster.plan.iterate_assignments().count(), 3000);
+}
+
+#[test]
+fn update_applies_only_to_its_base_unless_it_is_complete() {
+    let mut cluster = ModelCluster::new(1.0);
+    let plans = [30, 20, 10].map(|tenant_count| {
+        cluster.tenants.truncate(tenant_count);
+        compute_plan(&Plan::default(), &cluster.create_loads())
+    });
+    assert_eq!(plans[0].apply_update(plans[2].create_update(&plans[1])), None);
+    let complete_update = plans[2].create_update(&Plan::default());
+    assert_eq!(plans[0].apply_update(complete_update).as_ref(), Some(&plans[2]));
+}

@@ -1,0 +1,112 @@
+//! The handles that all parts of a node share. The parts keep their own state private.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use lantern_cache::Cache;
+use lantern_cluster::{Channel, Cluster, Health, NodeId, Peer, TransportError};
+use lantern_log::{Log, NodeIdentity};
+use lantern_runtime::Runtime;
+use lantern_tenant::TenantContext;
+use serde::de::DeserializeOwned;
+
+use crate::{NodeOptions, failure_log::FailureLog, memory::MemoryLimit, message::Message};
+
+/// A node that has been unable to use the bucket for this long is not ready.
+const MAX_READY_BUCKET_STALL: Duration = Duration::from_secs(5);
+
+pub(crate) struct NodeContext {
+    pub options: NodeOptions,
+    pub memory: MemoryLimit,
+    pub runtime: Runtime,
+    pub cluster: Cluster,
+    pub log: Log,
+    pub cache: Cache,
+    pub tenant_context: TenantContext,
+    pub counters: Counters,
+    pub failures: Arc<FailureLog>,
+    pub start_time: Duration,
+}
+
+impl NodeContext {
+    /// Completes as soon as [`Self::has_failed`] is true.
+    pub async fn wait_until_failed(&self) {
+        self.cluster.wait_unhealthy(self.get_local().id).await;
+    }
+
+    /// Sends a message and waits for the reply, until `peer` stops being healthy.
+    pub async fn call_peer<T: DeserializeOwned>(
+        &self,
+        peer: &Peer,
+        header: &Message,
+        body: &[u8],
+    ) -> Result<(T, Bytes), TransportError> {
+        let cluster = &self.cluster;
+        let reply = tokio::select! {
+            biased;
+            reply = cluster.send_message(&peer.address, Channel::Node, header, body) => reply,
+            () = cluster.wait_unhealthy(peer.id) => {
+                Err(TransportError::Unknown(format!("{} stopped responding", peer.address)))
+            }
+        };
+        match &reply {
+            Ok(_) => cluster.record_reply(peer.id),
+            Err(_) => cluster.request_probe(peer.id),
+        }
+        reply
+    }
+
+    /// Returns whether the node is a healthy member, reaches the bucket and is not draining.
+    pub fn is_ready(&self) -> bool {
+        !self.is_draining()
+            && !self.has_failed()
+            && self.cluster.get_bucket_stall() < MAX_READY_BUCKET_STALL
+    }
+
+    pub fn get_local(&self) -> &Peer {
+        self.cluster.get_local()
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.cluster.is_draining()
+    }
+
+    /// Returns whether the other members consider this node failed, or have evicted it.
+    pub fn has_failed(&self) -> bool {
+        self.cluster.get_view().get_health(self.get_local().id) == Health::Failed
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn increment(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+
+    pub fn get_value(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub commits: Counter,
+    pub queries: Counter,
+    pub forwards: Counter,
+    pub overloaded: Counter,
+    pub takeovers: Counter,
+    pub moves: Counter,
+    pub idle_releases: Counter,
+}
+
+pub(crate) fn convert_identity(identity: &NodeIdentity) -> Peer {
+    Peer { id: NodeId(identity.instance_id), address: identity.address.as_str().into() }
+}

@@ -1,0 +1,144 @@
+//! The periodic work on open tenants: load sampling, idle release and removal of deposed ones.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use lantern_api::{ApiError, ErrorCode, UnavailableTenant};
+
+use super::{Ownership, activity::count_cached_bytes, table::OpenTenant};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const TICKS_PER_SAMPLE: u64 = 10;
+
+/// The read lease of the shared stream is renewed for 10 s after a query that can use it, so that
+/// sparse queries on a quiet node need no barrier. That costs at most 25 PUTs.
+const LEASE_RENEWAL_TICK_COUNT: u64 = 100;
+
+/// A release can cost two PUTs, so this bounds their rate to 200 a second on a node.
+const MAX_RELEASES_PER_SAMPLE: usize = 100;
+
+/// Commits wait for a release, so a backlog of queries competes with it for no longer than this.
+const QUERY_CANCELLATION_DELAY: Duration = Duration::from_millis(300);
+
+/// A tenant is released to make room only if it has been idle for this long.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
+
+impl Ownership {
+    pub(super) async fn run_maintenance(self: Arc<Self>) {
+        let mut last_renewal_tick = 0;
+        for tick in 1u64.. {
+            tokio::time::sleep(TICK_INTERVAL).await;
+            if self.context.has_failed() {
+                self.abandon_all_tenants();
+            }
+            let tenants = self.table.list_open();
+            tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
+            self.bound_tails(&tenants);
+            if self.has_leased_read.swap(false, Relaxed) {
+                last_renewal_tick = tick + LEASE_RENEWAL_TICK_COUNT;
+            }
+            if tick <= last_renewal_tick {
+                let mut logs = tenants.iter().map(|open| open.tenant.get_log());
+                // Checking the lease is what renews it.
+                logs.find(|log| !log.get_stream().get_id().is_dedicated())
+                    .map(|log| log.holds_read_lease());
+            }
+            if tick % TICKS_PER_SAMPLE == 0 {
+                tenants.iter().for_each(|open| self.sample_tenant(open));
+                self.release_idle_tenants(tenants);
+            }
+        }
+    }
+
+    pub fn sample_tenant(&self, open: &Arc<OpenTenant>) {
+        let (now, statistics) = (self.context.runtime.now(), open.tenant.get_statistics());
+        let cached_bytes = count_cached_bytes(&open.tenant, &self.context.cache);
+        let mut activity = open.activity.lock();
+        activity.add_sample(&statistics, now);
+        activity.set_sizes(&statistics, cached_bytes);
+        open.use_tracker.update_state(now);
+    }
+
+    fn release_idle_tenants(self: &Arc<Self>, mut tenants: Vec<Arc<OpenTenant>>) {
+        let (now, options) = (self.context.runtime.now(), &self.context.options);
+        let excess_count = tenants.len().saturating_sub(options.max_open_tenant_count);
+        tenants.sort_by_cached_key(|open| open.use_tracker.get_state());
+        let idle_tenants = tenants.into_iter().enumerate().filter(|(index, open)| {
+            let timeout = if *index < excess_count { MIN_IDLE_TIME } else { options.idle_timeout };
+            open.get_idle_time(now) >= timeout && {
+                let statistics = open.tenant.get_statistics();
+                !statistics.is_busy && statistics.failure.is_none()
+            }
+        });
+        for (_, open) in idle_tenants.take(MAX_RELEASES_PER_SAMPLE.max(excess_count / 4)) {
+            let Some(transition) = self.table.begin_closing(&open) else { continue };
+            let ownership = self.clone();
+            self.context.runtime.spawn(async move {
+                if ownership.release_tenant(&open).await {
+                    ownership.context.counters.idle_releases.increment();
+                }
+                drop(transition);
+            });
+        }
+    }
+
+    /// Releases a tenant that has been taken out of service, and returns whether that succeeded.
+    pub async fn release_tenant(&self, open: &OpenTenant) -> bool {
+        let mut release = std::pin::pin!(open.tenant.release());
+        let result = match tokio::time::timeout(QUERY_CANCELLATION_DELAY, &mut release).await {
+            Ok(result) => result,
+            Err(_elapsed) => {
+                open.query_cancellation.cancel();
+                release.await
+            }
+        };
+        if let Err(error) = &result {
+            self.abandon_tenant(open, &format!("its release failed: {error}"));
+        }
+        result.is_ok()
+    }
+
+    pub fn remove_deposed_tenant(&self, open: &Arc<OpenTenant>) {
+        if open.tenant.get_log().is_deposed()
+            && let Some(_transition) = self.table.begin_closing(open)
+        {
+            self.context.cluster.record_deposition();
+            self.abandon_tenant(open, "its log was sealed or claimed");
+        }
+    }
+
+    /// Stops serving a tenant whose manifest may still name this node. It stays unavailable until
+    /// some node has opened it again, so its tail is not pinned for want of requests.
+    pub fn abandon_tenant(&self, open: &OpenTenant, reason: &str) {
+        tracing::info!(tenant = %open.name, reason, "stopped serving a tenant");
+        open.tenant.stop();
+        let error = ApiError::new(ErrorCode::Unavailable, reason);
+        self.unavailable.insert_tenant(&open.name, error, self.context.runtime.now());
+    }
+
+    /// Wakes every waiting request, so that it is routed to this node's successors.
+    pub(super) fn abandon_all_tenants(&self) {
+        self.shared_stream.get_current().inspect(|stream| stream.abandon());
+        for open in self.table.list_open() {
+            if let Some(_transition) = self.table.begin_closing(&open) {
+                self.abandon_tenant(&open, "the cluster considers this node failed");
+            }
+        }
+    }
+
+    /// Returns the unavailable tenants, and the open ones that corruption has stopped.
+    pub fn list_unavailable_tenants(&self) -> Vec<UnavailableTenant> {
+        let corrupt_tenants = (self.table.list_open().into_iter())
+            .filter_map(|open| Some((open.name.clone(), open.tenant.get_statistics().failure?)));
+        let node = self.context.get_local().address.to_string();
+        (corrupt_tenants.chain(self.unavailable.list_tenants()))
+            .map(|(name, error)| UnavailableTenant {
+                name,
+                node: node.clone(),
+                reason: error.message,
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,122 @@
+//! Which tenants this node serves: opens, takes over and releases them, and bounds their tails.
+//!
+//! A tenant's entry in the `table` is absent, open, or being changed by one task, for which requests
+//! wait. `acquisition` opens tenants, and `takeover` starts that after a failure.
+
+mod acquisition;
+mod activity;
+mod damaged_tenants;
+mod maintenance;
+mod streams;
+mod table;
+mod tail;
+mod takeover;
+mod tombstones;
+mod unavailable;
+mod use_state;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use lantern_api::{Epoch, TenantName};
+use lantern_cluster::Peer;
+use lantern_runtime::Pool;
+use parking_lot::Mutex;
+
+use self::{
+    streams::SharedStream,
+    table::{TenantTable, Transition},
+    unavailable::UnavailableTenants,
+};
+use crate::{admission::Admission, bounded_map::BoundedMap, context::NodeContext};
+
+pub(crate) use self::{
+    acquisition::Intent,
+    table::{Acquisition, OpenTenant},
+};
+
+/// The node that owned a tenant at `update_time`.
+#[derive(Clone)]
+pub(crate) struct Route {
+    pub owner: Peer,
+    pub update_time: Duration,
+}
+
+pub(crate) struct Ownership {
+    context: Arc<NodeContext>,
+    admission: Arc<Admission>,
+    table: TenantTable,
+    /// The last known owners of other nodes' tenants. A wrong entry costs one redirect.
+    routes: BoundedMap<Route>,
+    unavailable: UnavailableTenants,
+    shared_stream: SharedStream,
+    /// The epochs of the tombstones for which this process has started a collection.
+    collected_tombstones: BoundedMap<Epoch>,
+    /// When the latest of those collections started.
+    last_tombstone_time: Mutex<Option<Duration>>,
+    /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
+    has_leased_read: AtomicBool,
+}
+
+impl Ownership {
+    pub fn start(context: Arc<NodeContext>, admission: Arc<Admission>) -> Arc<Self> {
+        let runtime = context.runtime.clone();
+        let ownership = Arc::new(Self {
+            shared_stream: SharedStream::new(context.clone()),
+            context,
+            admission,
+            table: TenantTable::default(),
+            routes: BoundedMap::default(),
+            unavailable: UnavailableTenants::default(),
+            collected_tombstones: BoundedMap::default(),
+            last_tombstone_time: Mutex::default(),
+            has_leased_read: AtomicBool::new(false),
+        });
+        runtime.spawn_critical(Pool::Io, ownership.clone().run_maintenance());
+        runtime.spawn_critical(Pool::Io, ownership.clone().run_failure_watcher());
+        runtime.spawn_critical(Pool::Io, ownership.clone().run_retries());
+        ownership
+    }
+
+    pub fn find_open(&self, name: &TenantName) -> Option<Arc<OpenTenant>> {
+        self.table.find_open(name)
+    }
+
+    pub fn list_open(&self) -> Vec<Arc<OpenTenant>> {
+        self.table.list_open()
+    }
+
+    /// Returns whether the tenant is open or being changed.
+    pub fn contains_tenant(&self, name: &TenantName) -> bool {
+        self.table.contains_tenant(name)
+    }
+
+    /// Returns whether no tenant is open or being changed.
+    pub fn is_empty(&self) -> bool {
+        self.table.is_empty()
+    }
+
+    /// Takes `open` out of service, unless another task has already done so.
+    pub fn begin_closing(&self, open: &Arc<OpenTenant>) -> Option<Transition> {
+        self.table.begin_closing(open)
+    }
+
+    /// Has the read lease of the shared stream renewed for a while.
+    pub fn record_leased_read(&self) {
+        self.has_leased_read.store(true, Relaxed);
+    }
+
+    pub fn find_route(&self, tenant: &TenantName) -> Option<Route> {
+        self.routes.find_value(tenant)
+    }
+
+    pub fn set_route(&self, tenant: &TenantName, owner: &Peer) {
+        let route = Route { owner: owner.clone(), update_time: self.context.runtime.now() };
+        self.routes.insert_value(tenant, route);
+    }
+}

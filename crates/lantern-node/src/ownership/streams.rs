@@ -1,0 +1,40 @@
+//! The stream that the tenants of a node share.
+
+use std::sync::Arc;
+
+use lantern_api::ApiError;
+use lantern_log::Stream;
+use parking_lot::Mutex;
+
+use crate::{context::NodeContext, errors::create_retryable_error};
+
+/// The stream of the tenants with [`Layout::Shared`](crate::Layout::Shared). It is created on first use.
+pub(super) struct SharedStream {
+    context: Arc<NodeContext>,
+    current: Mutex<Option<Stream>>,
+    replacement_lock: tokio::sync::Mutex<()>,
+}
+
+impl SharedStream {
+    pub fn new(context: Arc<NodeContext>) -> Self {
+        Self { context, current: Mutex::default(), replacement_lock: Default::default() }
+    }
+
+    pub fn get_current(&self) -> Option<Stream> {
+        self.current.lock().clone()
+    }
+
+    /// Returns a running shared stream. It is in the member list before it holds any batch, so
+    /// that the other nodes collect it if this one fails.
+    pub async fn ensure_running(&self) -> Result<Stream, ApiError> {
+        let _guard = self.replacement_lock.lock().await;
+        if let Some(stream) = self.get_current().filter(|stream| !stream.is_stopped()) {
+            return Ok(stream);
+        }
+        let stream = self.context.log.create_stream();
+        let registration = self.context.cluster.register_stream(&stream.get_id().to_string()).await;
+        registration.inspect_err(|_| stream.abandon()).map_err(create_retryable_error)?;
+        *self.current.lock() = Some(stream.clone());
+        Ok(stream)
+    }
+}

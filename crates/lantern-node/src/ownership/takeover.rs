@@ -1,0 +1,85 @@
+//! Opens the tenants that have lost their owner, without waiting for requests.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream};
+use lantern_api::TenantName;
+use lantern_cluster::Peer;
+use lantern_log::StreamId;
+use tokio::time::{sleep, timeout};
+
+use super::{Ownership, acquisition::Intent, table::Acquisition};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_CONCURRENCY: usize = 32;
+
+impl Ownership {
+    /// Reacts at once when a member fails, this node included.
+    pub(super) async fn run_failure_watcher(self: Arc<Self>) {
+        let mut views = self.context.cluster.subscribe_view();
+        let mut previous = views.borrow_and_update().clone();
+        while views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            for member in view.iterate_new_failures(&previous) {
+                let peer = &member.peer;
+                tracing::warn!(node = &*peer.address, node_id = %peer.id, "a member has failed");
+                let stream = member.stream.as_ref();
+                if peer == self.context.get_local() {
+                    self.abandon_all_tenants();
+                } else if view.list_successors(peer).contains(&self.context.get_local())
+                    && let Some(stream) = stream.and_then(|stream| stream.parse().ok())
+                {
+                    self.context.runtime.spawn(self.clone().take_over_tail(peer.clone(), stream));
+                }
+            }
+            previous = view;
+        }
+    }
+
+    /// Seals the shared stream of `failed` before any manifest is read, and takes this node's part
+    /// of the tenants in its tail while that is in memory.
+    async fn take_over_tail(self: Arc<Self>, failed: Peer, stream: StreamId) {
+        let mut tenants = match self.context.log.seal_stream(stream).await {
+            Ok(tenants) => tenants,
+            Err(error) => return tracing::warn!(%stream, %error, "cannot seal a stream"),
+        };
+        tenants.sort_by_key(|(_, byte_count)| Reverse(*byte_count));
+        let view = self.context.cluster.get_view();
+        for (tenant, _) in tenants {
+            if view.choose_successor(&failed, tenant.as_str()) == Some(self.context.get_local()) {
+                let intent = Intent { failed_owner: Some(failed.id), ..Intent::default() };
+                drop(self.start_acquisition(&tenant, intent));
+            }
+        }
+    }
+
+    /// Replaces a stopped shared stream, and retries the unavailable tenants.
+    pub(super) async fn run_retries(self: Arc<Self>) {
+        loop {
+            sleep(RETRY_INTERVAL).await;
+            if !self.context.is_ready() {
+                continue;
+            }
+            if self.shared_stream.get_current().is_some_and(|stream| stream.is_stopped())
+                && let Err(error) = self.shared_stream.ensure_running().await
+            {
+                tracing::warn!(%error, "cannot replace the shared stream");
+            }
+            stream::iter(self.unavailable.start_due_attempts(self.context.runtime.now()))
+                .for_each_concurrent(RETRY_CONCURRENCY, |tenant| self.retry_acquisition(tenant))
+                .boxed()
+                .await;
+        }
+    }
+
+    /// Opens an unavailable tenant again, or finds that it is another node's concern by now.
+    async fn retry_acquisition(self: &Arc<Self>, tenant: TenantName) {
+        let (result, _) = self.start_acquisition(&tenant, Intent::default());
+        if let Ok(Acquisition::Opened(_) | Acquisition::OwnedBy(_) | Acquisition::Absent(_)) =
+            timeout(RETRY_TIMEOUT, result).await
+        {
+            self.unavailable.remove_tenant(&tenant);
+        }
+    }
+}

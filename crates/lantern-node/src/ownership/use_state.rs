@@ -1,0 +1,57 @@
+//! Whether an open tenant is in use, without a clock read on the path of a request.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+
+/// Sorts the least recently used tenant first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum UseState {
+    Idle {
+        since: Duration,
+    },
+    /// A request has been running at some time between the last two samples.
+    #[default]
+    InUse,
+}
+
+#[derive(Default)]
+pub(super) struct UseTracker {
+    started_count: AtomicU64,
+    finished_count: AtomicU64,
+    /// The state and `finished_count` at the last sample.
+    sample: Mutex<(UseState, u64)>,
+}
+
+/// Keeps its tenant in use until it is dropped.
+pub(crate) struct RunningRequest<'a>(&'a UseTracker);
+
+impl Drop for RunningRequest<'_> {
+    fn drop(&mut self) {
+        self.0.finished_count.fetch_add(1, Relaxed);
+    }
+}
+
+impl UseTracker {
+    pub fn begin_request(&self) -> RunningRequest<'_> {
+        self.started_count.fetch_add(1, Relaxed);
+        RunningRequest(self)
+    }
+
+    pub fn update_state(&self, now: Duration) {
+        let (state, finished_count) = &mut *self.sample.lock();
+        let previous_count = std::mem::replace(finished_count, self.finished_count.load(Relaxed));
+        if self.started_count.load(Relaxed) > previous_count {
+            *state = UseState::InUse;
+        } else if *state == UseState::InUse {
+            *state = UseState::Idle { since: now };
+        }
+    }
+
+    pub fn get_state(&self) -> UseState {
+        self.sample.lock().0
+    }
+}

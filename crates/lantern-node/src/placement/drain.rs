@@ -1,0 +1,71 @@
+//! Hands every tenant over before the process exits. This needs no planning round.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use super::Placement;
+use crate::{message::MoveReadiness, ownership::OpenTenant};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(21);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
+const DRAIN_CONCURRENCY: usize = 64;
+
+/// Targets may warm their caches for this part of the drain. Later, tenants move warm or not.
+const DRAIN_WARMING_TIME: Duration = Duration::from_secs(12);
+
+/// A drain only releases a tenant that has been idle for this long, without opening it elsewhere.
+const DRAIN_IDLE_TIME: Duration = Duration::from_secs(10);
+
+impl Placement {
+    pub async fn drain(&self) {
+        self.context.cluster.start_draining();
+        let warming_deadline = self.context.runtime.now() + DRAIN_WARMING_TIME;
+        let mut has_pins = false;
+        let hand_over_all = async {
+            while !self.ownership.is_empty() {
+                has_pins |= self
+                    .ownership
+                    .list_open()
+                    .iter()
+                    .any(|open| open.tenant.get_statistics().has_pins);
+                self.drain_open_tenants(warming_deadline).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let is_complete = timeout(DRAIN_TIMEOUT, hand_over_all).await.is_ok()
+            && self.ownership.list_unavailable_tenants().is_empty();
+        // The process exits before its dedicated streams and deleted tenants have been collected,
+        // and a tenant that found no new owner needs one for its pins to expire.
+        let needs_sweep = !is_complete
+            || has_pins
+            || self.ownership.is_collecting_tombstones()
+            || self.context.log.get_counters().dedicated_stream_count > 0;
+        let (has_left, _) = tokio::join!(
+            timeout(LEAVE_TIMEOUT, self.context.cluster.leave(needs_sweep)),
+            timeout(LEAVE_TIMEOUT, self.context.tenant_context.flush_deletions()),
+        );
+        let has_left = matches!(has_left, Ok(Ok(())));
+        tracing::info!(is_complete, has_left, "the drain has ended");
+    }
+
+    async fn drain_open_tenants(&self, warming_deadline: Duration) {
+        let drain_tenant = async |open: Arc<OpenTenant>| {
+            let (now, view) = (self.context.runtime.now(), self.context.cluster.get_view());
+            let is_active =
+                open.get_idle_time(now) < DRAIN_IDLE_TIME || open.tenant.get_statistics().is_busy;
+            let target = view.find_standby(&open.name).or(view.choose_home(open.name.as_str()));
+            let mut target = target.filter(|_| is_active).cloned();
+            let max_wait = warming_deadline.saturating_sub(now);
+            if let Some(peer) = &target
+                && self.prepare_target(&open, peer, max_wait).await == MoveReadiness::Declined
+            {
+                target = None;
+            }
+            self.move_tenant(open, target).await;
+        };
+        let drains: Vec<_> = self.ownership.list_open().into_iter().map(&drain_tenant).collect();
+        stream::iter(drains).buffer_unordered(DRAIN_CONCURRENCY).count().await;
+    }
+}

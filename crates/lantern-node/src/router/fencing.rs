@@ -1,0 +1,79 @@
+//! Ties a request to one incarnation of its tenant, so that a second or late copy changes nothing.
+//!
+//! Request ids deduplicate commits only within an incarnation, and other changes have none. So a
+//! change names the incarnation, and the drop generation, that it found when it began. The SDKs
+//! look those up once for all attempts of a call. For other clients, the receiving node does.
+
+use bytes::Bytes;
+use lantern_api::{
+    ApiError, DEFAULT_TIMEOUT_MS, ErrorCode, ErrorResponse, Outcome, TenantOperation,
+};
+use serde::Deserialize;
+
+use super::Router;
+use crate::{NodeReply, NodeRequest, errors::create_unavailable_error};
+
+/// How often a change starts again because the tenant was deleted just after the lookup.
+const MAX_LOOKUP_COUNT: u32 = 3;
+
+impl Router {
+    /// Executes a request here or on the tenant's owner. It always ends with a reply.
+    pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
+        use TenantOperation::*;
+        if request.conditions.incarnation.is_none()
+            && matches!(request.operation, PutSchema | Delete | DropField { .. })
+        {
+            return Box::pin(self.deliver_with_generation(request)).await;
+        }
+        let query_body = (request.operation == Query).then(|| request.body.clone());
+        let reply = self.deliver_request(request, self.context.runtime.now()).await;
+        match query_body.filter(|_| reply.status == ErrorCode::Timeout.get_http_status()) {
+            Some(body) => NodeReply { owner: reply.owner, ..create_query_timeout(&body).into() },
+            None => reply,
+        }
+    }
+
+    async fn deliver_with_generation(&self, request: NodeRequest) -> NodeReply {
+        let arrival_time = self.context.runtime.now();
+        let operation = TenantOperation::GetGeneration;
+        let lookup = NodeRequest { operation, body: Bytes::new(), ..request.clone() };
+        for _ in 0..MAX_LOOKUP_COUNT {
+            let reply = self.deliver_request(lookup.clone(), arrival_time).await;
+            let generation = match parse_error(&reply) {
+                None => serde_json::from_slice(&reply.body).ok(),
+                Some(error) => (error.find_next_generation())
+                    .filter(|_| request.operation == TenantOperation::PutSchema),
+            };
+            let Some(generation) = generation else { return reply };
+            let change = NodeRequest { conditions: generation.into(), ..request.clone() };
+            let reply = self.deliver_request(change, arrival_time).await;
+            if !parse_error(&reply).is_some_and(|error| {
+                error.code == ErrorCode::TenantNotFound && error.outcome == Outcome::Refused
+            }) {
+                return reply;
+            }
+        }
+        create_unavailable_error(&request.tenant, "it keeps being deleted").into()
+    }
+}
+
+/// The owner knows only the time that was left. A retry would disregard the caller's own
+/// `timeout_ms`; after the default one it can succeed, because the caches are warmer.
+fn create_query_timeout(body: &[u8]) -> ApiError {
+    #[derive(Default, Deserialize)]
+    struct QueryHeader {
+        timeout_ms: Option<u64>,
+    }
+    let QueryHeader { timeout_ms } = serde_json::from_slice(body).unwrap_or_default();
+    let message = format!(
+        "the query exceeded its timeout_ms of {}",
+        timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)
+    );
+    let error = ApiError::new(ErrorCode::Timeout, message).with_outcome(Outcome::Refused);
+    ApiError { retryable: timeout_ms.is_none(), ..error }
+}
+
+fn parse_error(reply: &NodeReply) -> Option<ApiError> {
+    let body = (reply.status >= 400).then_some(&reply.body)?;
+    serde_json::from_slice::<ErrorResponse>(body).ok().map(|response| response.error)
+}

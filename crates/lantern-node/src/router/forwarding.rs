@@ -1,0 +1,70 @@
+//! Sends one attempt to another node.
+
+use std::time::Duration;
+
+use lantern_api::{ApiError, ErrorCode};
+use lantern_cluster::{Peer, TransportError};
+use lantern_scheduler::MemoryAccount;
+use tokio::time::timeout;
+
+use super::{Router, has_effect};
+use crate::{
+    NodeRequest,
+    execution::has_commit_timeout,
+    message::{AttemptResult, Message, RoutingContext},
+};
+
+/// A forwarder waits this much longer than the owner, which may first have to open the tenant.
+const FORWARD_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
+
+impl Router {
+    pub(super) async fn forward_request(
+        &self,
+        target: &Peer,
+        request: &NodeRequest,
+        routing: RoutingContext,
+    ) -> AttemptResult {
+        // The message holds a copy of the body.
+        let _reservation = match MemoryAccount::get_current().reserve_bytes(request.body.len()) {
+            Ok(reservation) => reservation,
+            Err(error) => return AttemptResult::Reply(error.into()),
+        };
+        self.context.counters.forwards.increment();
+        let message = Message::Serve {
+            tenant: request.tenant.clone(),
+            operation: request.operation.clone(),
+            conditions: request.conditions.clone(),
+            trace_id: request.trace_id,
+            routing,
+        };
+        let max_wait = match has_commit_timeout(&request.operation) {
+            true => self.context.options.commit_timeout + FORWARD_TIMEOUT_MARGIN,
+            false => Duration::MAX,
+        };
+        match timeout(
+            max_wait,
+            self.context.call_peer::<AttemptResult>(target, &message, &request.body),
+        )
+        .await
+        {
+            Ok(Ok((attempt, body))) => attempt.attach_body(body),
+            // An attempt that only asks for the fence's value has no effect, whatever happened to it.
+            Ok(Err(TransportError::Unknown(reason))) if !routing.fence.admits_nothing() => {
+                AttemptResult::Interrupted { reason }
+            }
+            Ok(Err(TransportError::MemoryRefused { reason, is_processed })) => {
+                match is_processed && has_effect(&request.operation) {
+                    true => AttemptResult::Interrupted { reason },
+                    false => {
+                        AttemptResult::Reply(ApiError::new(ErrorCode::Overloaded, reason).into())
+                    }
+                }
+            }
+            Ok(Err(error)) => AttemptResult::Retry { reason: error.to_string() },
+            Err(_elapsed) => {
+                let message = format!("{} did not answer within {max_wait:?}", target.address);
+                AttemptResult::Reply(ApiError::new(ErrorCode::Timeout, message).into())
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Takes a request to the node that serves its tenant.
+//!
+//! `fencing` ties a change to one incarnation of its tenant, so that a second copy, or one that
+//! waited through one of the node's `pauses`, does nothing. `routing` picks a node, and repeats that
+//! until one serves the request. It is the only loop between nodes, and it remembers whether any
+//! attempt has an unknown outcome. `serving` runs on the picked node.
+
+mod absent_tenants;
+mod fencing;
+mod forwarding;
+mod pauses;
+mod routing;
+mod serving;
+
+use std::{sync::Arc, time::Duration};
+
+use lantern_api::{ApiError, Epoch, ErrorCode, TenantOperation};
+use lantern_runtime::Pool;
+
+use self::pauses::PauseDetector;
+use crate::{
+    NodeRequest, admission::Admission, bounded_map::BoundedMap, context::NodeContext,
+    execution::Executor, ownership::Ownership,
+};
+
+pub(crate) struct Router {
+    context: Arc<NodeContext>,
+    admission: Arc<Admission>,
+    ownership: Arc<Ownership>,
+    executor: Arc<Executor>,
+    /// The last known incarnations of other nodes' tenants. A wrong entry costs one round trip.
+    incarnations: BoundedMap<Epoch>,
+    pauses: Arc<PauseDetector>,
+}
+
+impl Router {
+    pub fn start(
+        context: Arc<NodeContext>,
+        admission: Arc<Admission>,
+        ownership: Arc<Ownership>,
+    ) -> Arc<Self> {
+        let pauses = PauseDetector::new(context.runtime.clone(), context.options.min_pause);
+        context.runtime.spawn_critical(Pool::Io, pauses.clone().run_sampling());
+        let executor = Executor::new(context.clone(), admission.clone(), ownership.clone());
+        Arc::new(Self {
+            context,
+            admission,
+            ownership,
+            executor,
+            incarnations: BoundedMap::default(),
+            pauses,
+        })
+    }
+
+    /// Fails if `request` may have waited through a pause, and could do harm if it was abandoned.
+    /// `incarnation` is the one that a commit is about to reach. Call this after every lookup: a
+    /// pause that follows it leaves the request with the values from before the pause.
+    fn refuse_late_copy(
+        &self,
+        request: &NodeRequest,
+        incarnation: Option<Epoch>,
+        arrival_time: Duration,
+    ) -> Result<(), ApiError> {
+        let is_harmful = match request.operation {
+            // The request id covers every copy, unless an earlier incarnation has its record.
+            TenantOperation::Commit | TenantOperation::Resolve => {
+                request.conditions.incarnation.is_none() && incarnation > Some(Epoch(1))
+            }
+            _ => has_effect(&request.operation),
+        };
+        if is_harmful && self.pauses.may_be_late(arrival_time) {
+            let message = "the node was paused, and the request may be older than the pause";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether the operation changes what a client can read.
+fn has_effect(operation: &TenantOperation) -> bool {
+    use TenantOperation::*;
+    matches!(operation, Commit | Resolve | PutSchema | Delete | DropField { .. })
+        || matches!(operation, CreatePin { .. } | RenewPin { .. } | DeletePin { .. })
+        || !is_repeatable(operation)
+}
+
+/// Returns whether a second execution is harmless when the first may have taken effect.
+fn is_repeatable(operation: &TenantOperation) -> bool {
+    use TenantOperation::*;
+    !matches!(operation, PinSnapshot | UnpinSnapshot { .. })
+}

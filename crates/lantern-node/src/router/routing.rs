@@ -1,0 +1,196 @@
+//! Finds the node that serves a request, and keeps refused and unknown outcomes apart.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use lantern_api::{ApiError, Epoch, ErrorResponse, Outcome, TenantName, TenantOperation};
+use lantern_cluster::{ClusterView, Health, Peer};
+use tokio::time::timeout;
+
+use super::{Router, has_effect, is_repeatable};
+use crate::{
+    NodeReply, NodeRequest,
+    errors::create_unavailable_error,
+    execution::read_query_timeout,
+    message::{AttemptResult, Fence, RoutingContext},
+};
+
+/// This many attempts follow each other at once: home, owner, fence, relay and successor.
+const IMMEDIATE_ATTEMPT_COUNT: u32 = 5;
+
+/// Later attempts wait this long, or until the health of a member changes.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Router {
+    /// Executes a request that this node read at `arrival_time`, here or on the tenant's owner.
+    pub(super) async fn deliver_request(
+        &self,
+        request: NodeRequest,
+        arrival_time: Duration,
+    ) -> NodeReply {
+        let (mut first_attempt, mut incarnation) = (None, None);
+        if let Some(open) = self.ownership.find_open(&request.tenant) {
+            incarnation = Some(open.tenant.get_log().get_incarnation());
+            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
+                return error.into();
+            }
+            match self.executor.execute_request(&open, &request, arrival_time).await {
+                Some(AttemptResult::Reply(reply)) => return reply,
+                attempt => first_attempt = attempt,
+            }
+        }
+        let incarnation = incarnation.or_else(|| self.incarnations.find_value(&request.tenant));
+        let fence = create_fence(&request, incarnation);
+        let query_timeout = read_query_timeout(&request);
+        // Boxing the rest keeps the future of the owner's path small.
+        let routing = self.route_request(request, arrival_time, fence, first_attempt).boxed();
+        let Some(query_timeout) = query_timeout else { return routing.await };
+        let remaining_time =
+            query_timeout.saturating_sub(self.context.runtime.now().saturating_sub(arrival_time));
+        let result = Box::pin(timeout(remaining_time, routing)).await;
+        result.unwrap_or_else(|_elapsed| ApiError::query_timeout(query_timeout).into())
+    }
+
+    async fn route_request(
+        &self,
+        request: NodeRequest,
+        arrival_time: Duration,
+        mut fence: Fence,
+        mut attempt: Option<AttemptResult>,
+    ) -> NodeReply {
+        let mut views = self.context.cluster.subscribe_view();
+        let mut owner = self.ownership.find_route(&request.tenant).map(|route| route.owner);
+        let mut is_outcome_unknown = false;
+        let mut hold_start = None;
+        let mut attempt_count = 0;
+        let reply = loop {
+            let reason = match attempt.take() {
+                None => None,
+                Some(AttemptResult::Reply(reply)) => break reply,
+                Some(AttemptResult::Redirect(peer)) => {
+                    let reason = format!("its owner {} cannot be reached", peer.address);
+                    self.ownership.set_route(&request.tenant, &peer);
+                    owner = Some(peer);
+                    Some(reason)
+                }
+                Some(AttemptResult::Declined) => {
+                    owner = None;
+                    Some("no node can take it".to_owned())
+                }
+                Some(AttemptResult::Fenced(value)) => {
+                    if let Fence::Incarnation(_) = fence {
+                        self.incarnations.insert_value(&request.tenant, value);
+                        if is_outcome_unknown {
+                            // A retry would run in the new incarnation, perhaps a second time.
+                            let reason = "an attempt on its deleted incarnation got no answer";
+                            let error = create_unavailable_error(&request.tenant, reason);
+                            break ApiError { retryable: false, ..error }.into();
+                        }
+                        fence = Fence::Incarnation(Some(value));
+                    } else {
+                        fence = Fence::Epoch(Some(value));
+                    }
+                    Some("its epoch keeps changing".to_owned())
+                }
+                Some(AttemptResult::Retry { reason }) => Some(reason),
+                Some(AttemptResult::Interrupted { reason }) => {
+                    is_outcome_unknown |= has_effect(&request.operation);
+                    if !is_repeatable(&request.operation) {
+                        break create_unavailable_error(&request.tenant, &reason).into();
+                    }
+                    Some(reason)
+                }
+            };
+            if let Some(reason) = reason {
+                let now = self.context.runtime.now();
+                // The first attempt counts for at most half, so that a long one leaves time for a takeover.
+                let hold_timeout = self.context.options.hold_timeout;
+                let start_time = arrival_time.max(now.saturating_sub(hold_timeout / 2));
+                if now - *hold_start.get_or_insert(start_time) >= hold_timeout {
+                    let trace_id = format_args!("{:032x}", request.trace_id);
+                    tracing::debug!(tenant = %request.tenant, %trace_id, reason, "no owner found");
+                    break create_unavailable_error(&request.tenant, &reason).into();
+                }
+            }
+            attempt_count += 1;
+            if attempt_count > IMMEDIATE_ATTEMPT_COUNT {
+                let _ = timeout(RETRY_INTERVAL, views.changed()).await;
+            }
+            let view = views.borrow_and_update().clone();
+            let Some((target, routing)) = self.choose_target(&view, &request.tenant, &owner) else {
+                break create_unavailable_error(&request.tenant, "no node can take it").into();
+            };
+            let incarnation = if let Fence::Incarnation(value) = fence { value } else { None };
+            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
+                break error.into();
+            }
+            // Nodes request checkpoints themselves, so one is no sign of a client.
+            if let Some(owner) = routing.unusable_owner.filter(|_| routing.is_successor)
+                && request.operation != TenantOperation::Checkpoint
+                && !self.context.cluster.record_blocked_request(owner, arrival_time)
+            {
+                let reason = "its owner is on the other side of a network partition";
+                break create_unavailable_error(&request.tenant, reason).into();
+            }
+            let request_age = self.context.runtime.now().saturating_sub(arrival_time);
+            let routing = RoutingContext { fence, request_age, ..routing };
+            let result = if target.id == self.context.get_local().id {
+                Box::pin(self.serve_request(&request, routing)).await
+            } else {
+                self.forward_request(target, &request, routing).await
+            };
+            if let AttemptResult::Reply(reply) = &result
+                && reply.owner.as_ref() == Some(&target.address)
+                && owner.as_ref() != Some(target)
+            {
+                self.ownership.set_route(&request.tenant, target);
+            }
+            attempt = Some(result);
+        };
+        if is_outcome_unknown { mark_outcome_unknown(reply) } else { reply }
+    }
+
+    /// Returns the node for the next attempt, and its role.
+    fn choose_target<'a>(
+        &'a self,
+        view: &'a ClusterView,
+        tenant: &TenantName,
+        owner: &'a Option<Peer>,
+    ) -> Option<(&'a Peer, RoutingContext)> {
+        let direct = RoutingContext::default();
+        if self.ownership.contains_tenant(tenant) && !self.context.has_failed() {
+            return Some((self.context.get_local(), direct));
+        }
+        let Some(owner) = owner else { return Some((view.choose_home(tenant.as_str())?, direct)) };
+        let relay = match view.get_health(owner.id) {
+            Health::Healthy => return Some((owner, direct)),
+            Health::Unreachable => view.choose_relay(owner.id, tenant.as_str()),
+            Health::Failed => None,
+        };
+        let target = relay.or_else(|| view.choose_successor(owner, tenant.as_str()))?;
+        let (unusable_owner, is_successor) = (Some(owner.id), relay.is_none());
+        Some((target, RoutingContext { unusable_owner, is_successor, ..direct }))
+    }
+}
+
+/// A refusal of the last attempt says nothing about an earlier one that got no answer.
+fn mark_outcome_unknown(reply: NodeReply) -> NodeReply {
+    match serde_json::from_slice::<ErrorResponse>(&reply.body) {
+        Ok(ErrorResponse { error }) if reply.status >= 400 && error.outcome == Outcome::Refused => {
+            NodeReply { owner: reply.owner, ..error.with_outcome(Outcome::Unknown).into() }
+        }
+        _ => reply,
+    }
+}
+
+fn create_fence(request: &NodeRequest, incarnation: Option<Epoch>) -> Fence {
+    use TenantOperation::*;
+    match &request.operation {
+        operation if is_repeatable(operation) && request.conditions.incarnation.is_some() => {
+            Fence::Absent
+        }
+        Commit | Resolve => Fence::Incarnation(incarnation),
+        operation if has_effect(operation) => Fence::Epoch(None),
+        _ => Fence::Absent,
+    }
+}

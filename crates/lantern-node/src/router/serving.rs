@@ -1,0 +1,250 @@
+//! Serves a request on the node that routing has picked.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use lantern_api::{ErrorCode, Schema, TenantOperation};
+use lantern_cluster::{Health, Peer};
+use lantern_log::StoredManifest;
+use tokio::time::timeout;
+
+use super::{Router, absent_tenants::answer_absent_tenant};
+use crate::{
+    NodeReply, NodeRequest,
+    admission::MAX_INLINE_BODY_BYTES,
+    message::{AttemptResult, RoutingContext},
+    ownership::{Acquisition, Intent},
+};
+
+/// A request waits this long for one transition before routing checks its hold timeout.
+const TRANSITION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The transitions that one attempt waits for: an older one, a lookup and a creation, with a spare.
+const MAX_TRANSITION_COUNT: u32 = 4;
+
+/// While an owner is neither healthy nor failed, its manifests are read at most this often.
+const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Router {
+    /// Makes the attempt that another node has sent.
+    pub async fn serve_forwarded_request(
+        &self,
+        request: NodeRequest,
+        routing: RoutingContext,
+    ) -> AttemptResult {
+        match self.admission.reserve_request(&request.tenant, request.body.len()) {
+            Ok(account) => {
+                // The sender has fenced a commit already.
+                match self.refuse_late_copy(&request, None, self.context.runtime.now()) {
+                    Ok(()) => {
+                        account.attach_to(self.serve_request(&request, routing).boxed()).await
+                    }
+                    Err(error) => AttemptResult::Retry { reason: error.message },
+                }
+            }
+            Err(error) => AttemptResult::Reply(error.into()),
+        }
+    }
+
+    /// Makes one attempt: executes the request if the tenant is open here or can be opened here.
+    pub(super) async fn serve_request(
+        &self,
+        request: &NodeRequest,
+        routing: RoutingContext,
+    ) -> AttemptResult {
+        let arrival_time = self.context.runtime.now().saturating_sub(routing.request_age);
+        for transition_index in 0..MAX_TRANSITION_COUNT {
+            let open = match self.ownership.find_open(&request.tenant) {
+                Some(open) => open,
+                None => {
+                    let is_later = transition_index > 0;
+                    match Box::pin(self.wait_for_tenant(request, routing, is_later)).await {
+                        Some(attempt) => return attempt,
+                        None => match self.ownership.find_open(&request.tenant) {
+                            Some(open) => open,
+                            None => continue,
+                        },
+                    }
+                }
+            };
+            let log = open.tenant.get_log();
+            if let Some(value) = routing.fence.find_mismatch(log.get_epoch(), log.get_incarnation())
+            {
+                // A deposed tenant must not go on answering with its old epoch.
+                self.ownership.remove_deposed_tenant(&open);
+                return AttemptResult::Fenced(value);
+            }
+            if let Some(attempt) = self.executor.execute_request(&open, request, arrival_time).await
+            {
+                return attempt;
+            }
+        }
+        AttemptResult::Retry { reason: "its owner is changing".to_owned() }
+    }
+
+    /// Starts or joins a transition. `None` means that the table should be checked again.
+    /// `is_later` says that any running transition started after the request arrived.
+    async fn wait_for_tenant(
+        &self,
+        request: &NodeRequest,
+        routing: RoutingContext,
+        is_later: bool,
+    ) -> Option<AttemptResult> {
+        let tenant = &request.tenant;
+        if let Some(route) = self.ownership.find_route(tenant)
+            && Some(route.owner.id) == routing.unusable_owner
+            && self.context.runtime.now() - route.update_time < OWNER_CHECK_INTERVAL
+            && !self.ownership.contains_tenant(tenant)
+            && let Some(attempt) = self.relay_request(&route.owner, request, routing).await
+        {
+            return Some(attempt);
+        }
+        let failed_owner = routing.unusable_owner.filter(|_| routing.is_successor);
+        // The acquisition parses the body on an I/O thread.
+        let is_small_query = request.operation == TenantOperation::Query
+            && request.body.len() <= MAX_INLINE_BODY_BYTES;
+        let query = is_small_query.then(|| request.clone());
+        let intent = Intent { failed_owner, query, ..Intent::default() };
+        let (waiter, is_initiator) = self.ownership.start_acquisition(tenant, intent);
+        let Ok(result) = timeout(TRANSITION_TIMEOUT, waiter).await else {
+            let reason =
+                format!("{} is still opening or moving it", self.context.get_local().address);
+            return Some(AttemptResult::Retry { reason });
+        };
+        match result {
+            Acquisition::Opened(_) | Acquisition::Changed => None,
+            // Only a manifest read that was issued after the request arrived is a read barrier.
+            Acquisition::Absent(_) if !is_initiator && !is_later => None,
+            // This lookup precedes every creation and deletion.
+            Acquisition::Absent(None) if request.operation == TenantOperation::GetGeneration => {
+                match timeout(TRANSITION_TIMEOUT, self.ownership.detect_lost_manifest(tenant)).await
+                {
+                    Ok(Ok(true)) => None,
+                    Ok(Ok(false)) => self.serve_absent_tenant(request, None).await,
+                    _ => Some(AttemptResult::Retry {
+                        reason: "its objects cannot be listed".to_owned(),
+                    }),
+                }
+            }
+            Acquisition::Absent(tombstone) => self.serve_absent_tenant(request, tombstone).await,
+            Acquisition::OwnedBy(owner) if Some(owner.id) == routing.unusable_owner => {
+                self.relay_request(&owner, request, routing).await
+            }
+            Acquisition::OwnedBy(owner) => Some(AttemptResult::Redirect(owner)),
+            Acquisition::Declined => Some(AttemptResult::Declined),
+            Acquisition::Failed(error) if error.retryable => {
+                Some(AttemptResult::Retry { reason: error.message })
+            }
+            Acquisition::Failed(error)
+                if error.code == ErrorCode::Corruption
+                    && request.operation == TenantOperation::GetGeneration =>
+            {
+                Some(AttemptResult::Reply(self.read_damaged_generation(tenant).await))
+            }
+            Acquisition::Failed(error)
+                if error.code == ErrorCode::Corruption
+                    && request.operation == TenantOperation::Delete =>
+            {
+                Some(self.delete_damaged_tenant(request).await)
+            }
+            Acquisition::Failed(error) => Some(AttemptResult::Reply(error.into())),
+        }
+    }
+
+    /// Handles an owner that the routing node cannot use. `None` means that this node takes over.
+    async fn relay_request(
+        &self,
+        owner: &Peer,
+        request: &NodeRequest,
+        routing: RoutingContext,
+    ) -> Option<AttemptResult> {
+        let mut views = self.context.cluster.subscribe_view();
+        let is_decided = views.wait_for(|view| view.get_health(owner.id) != Health::Unreachable);
+        let _ = timeout(OWNER_CHECK_INTERVAL, is_decided).await.map(drop);
+        match self.context.cluster.get_view().get_health(owner.id) {
+            Health::Failed if routing.is_successor => None,
+            Health::Failed => Some(AttemptResult::Redirect(owner.clone())),
+            Health::Healthy if owner.id == self.context.get_local().id => None,
+            Health::Healthy => {
+                let routing =
+                    RoutingContext { unusable_owner: None, is_successor: false, ..routing };
+                Some(self.forward_request(owner, request, routing).await)
+            }
+            Health::Unreachable => Some(AttemptResult::Retry {
+                reason: format!("its owner {} cannot be reached but may be alive", owner.address),
+            }),
+        }
+    }
+
+    async fn serve_absent_tenant(
+        &self,
+        request: &NodeRequest,
+        tombstone: Option<Arc<StoredManifest>>,
+    ) -> Option<AttemptResult> {
+        let tenant = &request.tenant;
+        if let Some(reply) = answer_absent_tenant(request, tombstone.as_deref()) {
+            return Some(AttemptResult::Reply(reply));
+        }
+        let schema = match self.admission.parse_body::<Schema>(request) {
+            Ok((schema, _reservation)) => schema,
+            Err(error) => return Some(AttemptResult::Reply(error.into())),
+        };
+        let intent = Intent { creation: Some((schema, tombstone)), ..Intent::default() };
+        let (waiter, is_initiator) = self.ownership.start_acquisition(tenant, intent);
+        if !is_initiator {
+            let _ = timeout(TRANSITION_TIMEOUT, waiter).await;
+            return None;
+        }
+        let result = tokio::select! {
+            biased;
+            result = timeout(self.context.options.commit_timeout, waiter) => result,
+            () = self.context.wait_until_failed() => Ok(Acquisition::Changed),
+        };
+        match result {
+            Ok(Acquisition::Opened(open)) => {
+                let request =
+                    NodeRequest { operation: TenantOperation::Describe, ..request.clone() };
+                Some(
+                    match self
+                        .executor
+                        .execute_request(&open, &request, self.context.runtime.now())
+                        .await
+                    {
+                        Some(AttemptResult::Reply(reply)) if reply.status == 200 => {
+                            AttemptResult::Reply(NodeReply { status: 201, ..reply })
+                        }
+                        _ => AttemptResult::Interrupted {
+                            reason: "its owner changed at once".to_owned(),
+                        },
+                    },
+                )
+            }
+            Ok(Acquisition::Declined) => Some(AttemptResult::Declined),
+            Ok(Acquisition::Failed(error)) if !error.retryable => {
+                Some(AttemptResult::Reply(error.into()))
+            }
+            // Our write may have won before another one replaced it.
+            _ => Some(AttemptResult::Interrupted {
+                reason: "its creation was not confirmed".to_owned(),
+            }),
+        }
+    }
+
+    /// Serves the deletion of a tenant that has just failed to open with `corruption`.
+    async fn delete_damaged_tenant(&self, request: &NodeRequest) -> AttemptResult {
+        let intent = Intent { erasure: request.conditions.incarnation, ..Intent::default() };
+        let (waiter, is_initiator) = self.ownership.start_acquisition(&request.tenant, intent);
+        match timeout(self.context.options.commit_timeout, waiter).await {
+            _ if !is_initiator => AttemptResult::Retry { reason: "it is being opened".to_owned() },
+            Ok(Acquisition::Absent(tombstone)) => AttemptResult::Reply(
+                answer_absent_tenant(request, tombstone.as_deref())
+                    .expect("a deletion creates no tenant"),
+            ),
+            Ok(Acquisition::Declined) => AttemptResult::Declined,
+            Ok(Acquisition::Failed(error)) if !error.retryable => {
+                AttemptResult::Reply(error.into())
+            }
+            _ => AttemptResult::Interrupted { reason: "its deletion was not confirmed".to_owned() },
+        }
+    }
+}
