@@ -1,6 +1,8 @@
 //! What a manifest stores about the tenant at its checkpoint position: a version byte, then a
 //! postcard encoding. The manifest has the magic number and the checksum.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use lantern_api::{ApiError, Position, Schema, check_format_version};
 use lantern_bucket::Bucket;
@@ -8,9 +10,13 @@ use lantern_run::{DecodeError, RunError, TenantSchema};
 use lantern_snapshot::{encode_empty_state, verify_state};
 use serde::{Deserialize, Serialize};
 
-use crate::{fingerprint::VectorFieldHistory, pins::PinHolders};
+use crate::fingerprint::VectorFieldHistory;
 
 const FORMAT_VERSION: u8 = 2;
+
+/// The Unix time in seconds at which each pin of a snapshot expires, by its id. `None` is the one
+/// pin that all holders without an id share.
+pub(crate) type PinHolders = BTreeMap<Option<String>, u64>;
 
 /// Version 1 has one expiry time in place of `Holders`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,9 +1,6 @@
 //! What the tenants of one node share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use lantern_api::{ApiError, Position};
 use lantern_cache::Cache;
@@ -16,6 +13,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::{
     TenantOptions,
     checkpoint_state::CheckpointState,
+    counters::Counters,
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
 };
@@ -37,17 +35,6 @@ pub struct TenantMetrics {
     pub cursor_bytes: u64,
     /// Bytes of decoded run headers and dead marks.
     pub index_bytes: u64,
-}
-
-#[derive(Default)]
-pub(crate) struct Counters {
-    pub checkpoint_count: AtomicU64,
-    pub merge_count: AtomicU64,
-    pub freeze_count: AtomicU64,
-    pub failed_maintenance_count: AtomicU64,
-    pub written_run_bytes: AtomicU64,
-    pub deleted_object_count: AtomicU64,
-    pub run_bytes: Arc<AtomicU64>,
 }
 
 /// What the tenants of one node share. Clones are cheap.
@@ -108,6 +95,12 @@ impl TenantContext {
 
     pub fn get_ledger(&self) -> &MemoryLedger {
         &self.ledger
+    }
+
+    /// Returns the Unix time in milliseconds before which UUIDv7 request ids may be dropped.
+    pub(crate) fn get_request_cutoff_ms(&self) -> u64 {
+        let now = self.store.runtime.get_unix_time();
+        now.saturating_sub(self.options.request_retention).as_millis() as u64
     }
 
     pub fn get_metrics(&self) -> TenantMetrics {

@@ -2,16 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_api::Position;
 use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
 use lantern_snapshot::MemoryUsage;
+use parking_lot::Mutex;
 
 use crate::{
-    TenantOptions,
-    engine::{Engine, View},
-    error::Result,
-    memory::open_reservation,
+    TenantOptions, error::Result, job::Job, memory::open_reservation, scope::TenantScope,
+    view::View,
 };
+
+/// How often cursors are checked for expiry while there are any.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 
 struct CursorSnapshot {
     view: View,
@@ -21,33 +23,16 @@ struct CursorSnapshot {
     checkpoint_position: Position,
 }
 
-pub(crate) struct CursorSnapshots {
+struct CursorSnapshots {
     snapshots: BTreeMap<Position, CursorSnapshot>,
     ledger: MemoryLedger,
     reservation: Reservation,
 }
 
 impl CursorSnapshots {
-    pub fn new(ledger: &MemoryLedger) -> Self {
-        Self {
-            snapshots: BTreeMap::new(),
-            ledger: ledger.clone(),
-            reservation: open_reservation(ledger, MemoryUse::Cursor),
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.snapshots.is_empty()
-    }
-
-    /// Returns each view with the time of its last use.
-    pub fn iterate_views(&self) -> impl Iterator<Item = (&View, Duration)> {
-        self.snapshots.values().map(|snapshot| (&snapshot.view, snapshot.last_use_time))
-    }
-
     /// Removes the snapshots that are past their retention, and the least recently used ones while
-    /// a limit is exceeded. Returns them, to be dropped outside the state lock.
-    pub fn remove_expired(&mut self, now: Duration, options: &TenantOptions) -> Vec<View> {
+    /// a limit is exceeded. Returns them, to be dropped outside the lock.
+    fn remove_expired(&mut self, now: Duration, options: &TenantOptions) -> Vec<View> {
         let mut removed_views = Vec::new();
         loop {
             self.update_charge();
@@ -79,38 +64,63 @@ impl CursorSnapshots {
     }
 }
 
-impl Engine {
-    /// Keeps `view` for the retention period from now on.
-    pub fn retain_cursor_view(self: &Arc<Self>, view: View) {
-        let now = self.get_runtime().now();
-        let usage = view.snapshot.get_memory_usage();
-        let checkpoint_position = self.log.get_checkpoint_position();
-        let mut state = self.state.lock();
-        let entry = state.cursors.snapshots.entry(view.get_position());
-        entry
-            .or_insert(CursorSnapshot { view, last_use_time: now, usage, checkpoint_position })
-            .last_use_time = now;
-        let removed_views = state.cursors.remove_expired(now, &self.context.options);
-        self.start_expiry(&mut state);
-        drop(state);
-        drop(removed_views);
+pub(crate) struct Cursors {
+    scope: Arc<TenantScope>,
+    expiry_job: Job,
+    state: Mutex<CursorSnapshots>,
+}
+
+impl Cursors {
+    pub fn new(scope: Arc<TenantScope>) -> Arc<Self> {
+        let ledger = scope.get_context().ledger.clone();
+        let reservation = open_reservation(&ledger, MemoryUse::Cursor);
+        let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), ledger, reservation });
+        Arc::new(Self { expiry_job: Job::new("CursorExpiry", &scope), scope, state })
     }
 
-    /// Returns the view for a cursor at `position`.
-    pub async fn get_cursor_view(&self, position: Position) -> Result<View> {
-        if let Some(snapshot) = self.state.lock().cursors.snapshots.get_mut(&position) {
-            snapshot.last_use_time = self.get_runtime().now();
-            return Ok(snapshot.view.clone());
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().snapshots.is_empty()
+    }
+
+    /// Returns each view with the time of its last use.
+    pub fn list_views(&self) -> Vec<(View, Duration)> {
+        let state = self.state.lock();
+        state
+            .snapshots
+            .values()
+            .map(|snapshot| (snapshot.view.clone(), snapshot.last_use_time))
+            .collect()
+    }
+
+    /// Keeps `view` for the retention period from now on.
+    pub fn retain_view(self: &Arc<Self>, view: View, checkpoint_position: Position) {
+        let now = self.scope.get_runtime().now();
+        let usage = view.snapshot.get_memory_usage();
+        (self.state.lock().snapshots.entry(view.get_position()))
+            .or_insert(CursorSnapshot { view, last_use_time: now, usage, checkpoint_position })
+            .last_use_time = now;
+        self.remove_expired_views();
+        self.expiry_job.start_or_repeat(self, Self::run_expiry);
+    }
+
+    /// Returns the view at `position`, and restarts its retention period.
+    pub fn renew_view(&self, position: Position) -> Option<View> {
+        let mut state = self.state.lock();
+        let snapshot = state.snapshots.get_mut(&position)?;
+        snapshot.last_use_time = self.scope.get_runtime().now();
+        Some(snapshot.view.clone())
+    }
+
+    fn remove_expired_views(&self) {
+        let now = self.scope.get_runtime().now();
+        let _removed_views = self.state.lock().remove_expired(now, self.scope.get_options());
+    }
+
+    async fn run_expiry(self: Arc<Self>) -> Result<()> {
+        while !self.is_empty() {
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
+            self.remove_expired_views();
         }
-        if let Ok(view) = self.get_pinned_view(position) {
-            return Ok(view);
-        }
-        // After a takeover, a tenant that nobody has written is still at the cursor's position.
-        let view = self.apply_confirmed().await?;
-        if view.get_position() != position {
-            let message = format!("the snapshot of the cursor at position {position} has expired");
-            return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
-        }
-        Ok(view)
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! The error of a tenant operation, divided by what the node does next.
 
 use lantern_api::{ApiError, ErrorCode, Outcome};
-use lantern_log::LogError;
+use lantern_log::{LogError, TenantLog};
 use lantern_run::RunError;
 
 pub(crate) type Result<T, E = TenantError> = std::result::Result<T, E>;
@@ -54,4 +54,12 @@ impl From<LogError> for TenantError {
 pub(crate) fn report_unknown_outcome(cause: LogError) -> TenantError {
     let message = format!("the write was not confirmed and may still be saved: {cause}");
     ApiError::new(ErrorCode::Unavailable, message).with_outcome(Outcome::Unknown).into()
+}
+
+/// A missing object is corruption only if no successor can have collected it.
+pub(crate) async fn verify_corruption<T>(log: &TenantLog, result: Result<T>) -> Result<T> {
+    if result.as_ref().is_err_and(|error| error.get_unreadable_data_error().is_some()) {
+        Box::pin(log.take_barrier()).await?;
+    }
+    result
 }

@@ -19,9 +19,9 @@ use serde::Serialize;
 use serde_json::{Value, value::RawValue};
 
 use crate::{
-    engine::View,
     patches::{CombinedPatch, find_deferrable_patches},
     record::RecordWriter,
+    view::View,
 };
 
 /// The rows of `patch_where` are read in chunks, so that the limit on effects bounds memory too.

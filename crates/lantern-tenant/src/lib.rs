@@ -14,20 +14,24 @@
 //!   in one batch. A commit never waits for this.
 //! - **Checkpoint.** The snapshot's memory parts are written as runs and the manifest names them.
 //!
-//! `docs/engine.md` explains the design.
+//! `engine.rs` lists the parts of a tenant, and `docs/engine.md` explains the design.
 
+mod build;
 mod checkpoint;
 mod checkpoint_state;
+mod checkpointer;
 mod cleaning_threshold;
 mod collection;
-mod compaction;
 mod context;
+mod counters;
 mod cursors;
 mod engine;
 mod error;
 mod evaluation;
 mod fingerprint;
-mod holders;
+mod head;
+mod job;
+mod maintenance;
 mod memory;
 mod merge_schedule;
 mod objects;
@@ -39,10 +43,11 @@ mod read;
 mod recent;
 mod record;
 mod recovery;
-mod schema_change;
+mod replica;
+mod scope;
 mod sequencer;
-mod tasks;
 mod tenant;
+mod view;
 
 pub use checkpoint_state::{encode_initial_state, has_pins, verify_checkpoint};
 pub use collection::format_object_prefix;

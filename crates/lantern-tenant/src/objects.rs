@@ -18,7 +18,7 @@ use lantern_cache::Cache;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::context::Counters;
+use crate::counters::Counters;
 
 /// Takes the keys that any tenant of a node wants deleted.
 pub(crate) type DeletionQueue = mpsc::UnboundedSender<String>;

@@ -3,42 +3,24 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, PinnedSnapshot, Position, SnapshotList, check_limit};
+use lantern_log::TenantLog;
 
 use crate::{
-    checkpoint::Checkpoint,
-    engine::{Engine, Job, State, View},
+    checkpoint::{Checkpoint, Pin},
+    checkpoint_state::PinHolders,
+    checkpointer::Checkpointer,
     error::Result,
+    job::Job,
+    scope::TenantScope,
+    view::View,
 };
 
-/// How often pins and cursors are checked for expiry while there are any. It costs no request.
+/// How often pins are checked for expiry while there are any. It costs no request.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 
 /// A pin takes up to 75 bytes of the manifest, so all of them take less than 20 KB.
 const MAX_HOLDER_COUNT: usize = 256;
-
-/// The Unix time in seconds at which each pin of a snapshot expires, by its id. `None` is the one
-/// pin that all holders without an id share.
-pub(crate) type PinHolders = BTreeMap<Option<String>, u64>;
-
-#[derive(Clone)]
-pub(crate) struct Pin {
-    pub holders: PinHolders,
-    pub encoded_snapshot: Bytes,
-    pub view: View,
-}
-
-impl Pin {
-    pub fn list_holders(&self) -> impl Iterator<Item = PinnedSnapshot> {
-        let position = self.view.get_position();
-        (self.holders.iter()).map(move |(id, &expires_at)| PinnedSnapshot {
-            id: id.clone(),
-            position,
-            expires_at,
-        })
-    }
-}
 
 fn count_holders(pins: &BTreeMap<Position, Pin>) -> usize {
     pins.values().map(|pin| pin.holders.len()).sum()
@@ -49,25 +31,45 @@ fn find_position(pins: &BTreeMap<Position, Pin>, id: &str) -> Option<Position> {
     pins.iter().find(|(_, pin)| pin.holders.contains_key(&id)).map(|(position, _)| *position)
 }
 
-impl Engine {
+pub(crate) struct Pins {
+    scope: Arc<TenantScope>,
+    log: TenantLog,
+    checkpointer: Arc<Checkpointer>,
+    expiry_job: Job,
+}
+
+impl Pins {
+    pub fn new(
+        scope: Arc<TenantScope>,
+        log: TenantLog,
+        checkpointer: Arc<Checkpointer>,
+    ) -> Arc<Self> {
+        Arc::new(Self { expiry_job: Job::new("PinExpiry", &scope), scope, log, checkpointer })
+    }
+
     /// Pins the present state. A pin that has `id` already keeps its position, and is renewed.
     pub async fn create_pin(
         self: &Arc<Self>,
         id: Option<String>,
         ttl_seconds: u64,
     ) -> Result<PinnedSnapshot> {
-        let mut checkpoint = self.checkpoint.lock().await;
-        let mut pins = self.get_unexpired_pins();
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        let mut pins = self.checkpointer.get_unexpired_pins();
         if let Some(position) = id.as_ref().and_then(|id| find_position(&pins, id)) {
             return self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await;
         }
-        self.flush_memtable(&mut checkpoint).await?;
-        let encoded_snapshot = self.encode_checkpoint(&mut checkpoint).await?;
-        let position = checkpoint.view.get_position();
+        self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        let encoded_snapshot = checkpoint.encode_snapshot(&self.scope).await?;
+        let position = checkpoint.get_position();
         // Opening it again gives a view that holds exactly the objects that the encoding names.
-        let view = View::open(&self.context, &self.objects, position, &encoded_snapshot)?;
+        let view = View::open(
+            self.scope.get_context(),
+            self.scope.get_objects(),
+            position,
+            &encoded_snapshot,
+        )?;
         pins.entry(position).or_insert(Pin { holders: PinHolders::new(), encoded_snapshot, view });
-        let max_pin_count = self.context.options.max_pin_count;
+        let max_pin_count = self.scope.get_options().max_pin_count;
         check_limit("the count of pinned snapshots", pins.len(), max_pin_count)?;
         self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await
     }
@@ -77,8 +79,8 @@ impl Engine {
         id: String,
         ttl_seconds: u64,
     ) -> Result<PinnedSnapshot> {
-        let mut checkpoint = self.checkpoint.lock().await;
-        let pins = self.get_unexpired_pins();
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        let pins = self.checkpointer.get_unexpired_pins();
         let Some(position) = find_position(&pins, &id) else {
             self.log.take_barrier().await?;
             let message = format!("pin {id:?} does not exist; it may have expired or been deleted");
@@ -97,13 +99,13 @@ impl Engine {
         ttl_seconds: u64,
     ) -> Result<PinnedSnapshot> {
         let holders = &mut pins.get_mut(&position).expect("pins has this position").holders;
-        let now_seconds = self.get_runtime().get_unix_time().as_secs();
+        let now_seconds = self.scope.get_runtime().get_unix_time().as_secs();
         let old_expires_at = holders.get(&id).copied().unwrap_or(0);
         let expires_at = old_expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
         holders.insert(id.clone(), expires_at);
         check_limit("the count of pins", count_holders(&pins), MAX_HOLDER_COUNT)?;
-        self.publish_checkpoint(checkpoint, pins).await?;
-        self.start_expiry(&mut self.state.lock());
+        self.checkpointer.publish_checkpoint(checkpoint, pins).await?;
+        self.start_expiry();
         Ok(PinnedSnapshot { id, position, expires_at })
     }
 
@@ -112,57 +114,51 @@ impl Engine {
         &self,
         is_removed: impl Fn(Position, Option<&str>) -> bool,
     ) -> Result<()> {
-        let mut checkpoint = self.checkpoint.lock().await;
-        let mut pins = self.get_unexpired_pins();
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        let mut pins = self.checkpointer.get_unexpired_pins();
         pins.retain(|position, pin| {
             pin.holders.retain(|id, _| !is_removed(*position, id.as_deref()));
             !pin.holders.is_empty()
         });
-        if count_holders(&pins) == count_holders(&self.state.lock().pins) {
+        if count_holders(&pins) == count_holders(&self.checkpointer.get_published_pins()) {
             return Ok(self.log.take_barrier().await?);
         }
-        self.publish_checkpoint(&mut checkpoint, pins).await
+        self.checkpointer.publish_checkpoint(&mut checkpoint, pins).await
     }
 
     pub async fn list_snapshots(&self) -> Result<SnapshotList> {
         self.log.take_barrier().await?;
-        let snapshots = self.get_unexpired_pins().values().flat_map(Pin::list_holders).collect();
+        let snapshots =
+            self.checkpointer.get_unexpired_pins().values().flat_map(Pin::list_holders).collect();
         Ok(SnapshotList { snapshots })
     }
 
     pub fn get_pinned_view(&self, position: Position) -> Result<View, ApiError> {
-        self.get_unexpired_pins().remove(&position).map(|pin| pin.view).ok_or_else(|| {
-            let message = format!("at_position is {position}, but no snapshot is pinned there");
-            ApiError::new(ErrorCode::SnapshotExpired, message)
-        })
+        self.checkpointer.get_unexpired_pins().remove(&position).map(|pin| pin.view).ok_or_else(
+            || {
+                let message = format!("at_position is {position}, but no snapshot is pinned there");
+                ApiError::new(ErrorCode::SnapshotExpired, message)
+            },
+        )
     }
 
-    pub fn get_unexpired_pins(&self) -> BTreeMap<Position, Pin> {
-        let now_seconds = self.get_runtime().get_unix_time().as_secs();
-        let mut pins = self.state.lock().pins.clone();
-        pins.retain(|_, pin| {
-            pin.holders.retain(|_, expires_at| *expires_at > now_seconds);
-            !pin.holders.is_empty()
-        });
-        pins
-    }
-
-    /// Starts the task that removes expired pins and cursors, if there are any.
-    pub fn start_expiry(self: &Arc<Self>, state: &mut State) {
-        if state.pins.is_empty() && state.cursors.is_empty() {
-            return;
+    /// Starts the task that removes expired pins, if there are any pins.
+    pub fn start_expiry(self: &Arc<Self>) {
+        if self.checkpointer.has_pins() {
+            self.expiry_job.start_or_repeat(self, Self::run_expiry);
         }
-        self.start_job(state, Job::Expiry, |engine| async move {
+    }
+
+    async fn run_expiry(self: Arc<Self>) -> Result<()> {
+        while self.checkpointer.has_pins() {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
-            let now = engine.get_runtime().now();
-            let views = engine.state.lock().cursors.remove_expired(now, &engine.context.options);
-            drop(views);
-            let holder_count = count_holders(&engine.state.lock().pins);
-            if count_holders(&engine.get_unexpired_pins()) < holder_count {
-                let mut checkpoint = engine.checkpoint.lock().await;
-                engine.publish_checkpoint(&mut checkpoint, engine.get_unexpired_pins()).await?;
+            let holder_count = count_holders(&self.checkpointer.get_published_pins());
+            if count_holders(&self.checkpointer.get_unexpired_pins()) < holder_count
+                && let Err(error) = self.remove_pins(|_, _| false).await
+            {
+                self.scope.report_failure("PinExpiry", &error);
             }
-            Ok(())
-        });
+        }
+        Ok(())
     }
 }

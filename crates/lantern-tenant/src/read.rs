@@ -1,105 +1,58 @@
-//! Applies confirmed records, and answers reads.
+//! Answers reads on the owner: selects their view, and proves that it is fresh.
 //!
 //! A deposed owner could answer from stale memory, so every reply, errors included, waits for a
 //! barrier or is covered by the read lease.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use lantern_api::{ApiError, ErrorCode, Position, QueryRequest, QueryResponse};
-use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
-use lantern_runtime::yield_to_woken_task;
-use lantern_scheduler::{CriticalSection, yield_if_due};
-use tokio::sync::MutexGuard;
-
-use crate::{
-    engine::{Engine, View},
-    error::Result,
-    record::decode_record,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-impl View {
-    /// Returns the view after `records`, which follow its position.
-    pub async fn apply_records(mut self, records: &[(Position, Bytes)]) -> Result<Self> {
-        let mut changes = Vec::with_capacity(records.len());
-        for (position, record) in records {
-            let change = decode_record(*position, record)?;
-            if !change.effects.is_empty() {
-                self.last_write_position = *position;
-            }
-            self.record_bytes += record.len() as u64;
-            changes.push(change);
-        }
-        self.snapshot = self.snapshot.apply(&changes).await?;
-        Ok(self)
-    }
+use lantern_api::{ApiError, ErrorCode, Position, QueryRequest, QueryResponse};
+use lantern_log::TenantLog;
+use lantern_query::get_cursor_position;
+
+use crate::{
+    cursors::Cursors,
+    error::{Result, verify_corruption},
+    pins::Pins,
+    replica::Replica,
+    view::View,
+};
+
+pub(crate) struct Reads {
+    log: TenantLog,
+    replica: Arc<Replica>,
+    pins: Arc<Pins>,
+    cursors: Arc<Cursors>,
+    query_count: AtomicU64,
 }
 
-impl Engine {
-    /// Returns a view of at least every record that is confirmed now.
-    pub async fn apply_confirmed(&self) -> Result<View> {
-        let confirmed_position = self.log.get_confirmed_position();
-        let view = self.get_view();
-        if view.get_position() >= confirmed_position {
-            return Ok(view);
-        }
-        drop(view);
-        let section = CriticalSection::enter();
-        let (guard, view) = Box::pin(self.lock_confirmed_view()).await?;
-        drop(guard);
-        // Unlocking passes the lock to the next waiter, which cannot run before this task yields.
-        // Without the yield, queries that once queue here go on running one at a time.
-        if self.view_lock.try_lock().is_err() {
-            yield_to_woken_task().await;
-        }
-        drop(section);
-        yield_if_due().await;
-        Ok(view)
+impl Reads {
+    pub fn new(
+        log: TenantLog,
+        replica: Arc<Replica>,
+        pins: Arc<Pins>,
+        cursors: Arc<Cursors>,
+    ) -> Arc<Self> {
+        Arc::new(Self { log, replica, pins, cursors, query_count: AtomicU64::new(0) })
     }
 
-    /// Like [`Self::apply_confirmed`]; the view stays the tenant's until the guard is dropped.
-    pub async fn lock_confirmed_view(&self) -> Result<(MutexGuard<'_, ()>, View)> {
-        let required_position = self.log.get_confirmed_position();
-        let guard = self.view_lock.lock().await;
-        let (view, records) = {
-            let state = self.state.lock();
-            let applied_position = state.view.get_position();
-            if applied_position >= required_position {
-                return Ok((guard, state.view.clone()));
-            }
-            let records =
-                state.recent.get_records(applied_position, self.log.get_confirmed_position());
-            (state.view.clone(), records)
-        };
-        let view = view.apply_records(&records).await?;
-        self.replace_view(view.clone());
-        Ok((guard, view))
-    }
-
-    /// The caller holds `view_lock`.
-    pub fn replace_view(&self, view: View) {
-        let usage = view.snapshot.get_memory_usage();
-        let mut state = self.state.lock();
-        state.charge_indexes(usage);
-        state.recent.set_applied_position(view.get_position());
-        let old_views =
-            (std::mem::replace(&mut state.view, view), std::mem::take(&mut state.head_view));
-        // Freeing a memtable takes milliseconds, which commits must not wait for.
-        drop(state);
-        drop(old_views);
+    pub fn get_query_count(&self) -> u64 {
+        self.query_count.load(Relaxed)
     }
 
     /// Returns a view that includes every write acknowledged before this call, on any node.
     pub async fn read_linearizable_view(&self) -> Result<View> {
         let barrier = self.log.take_barrier();
-        let result = self.apply_confirmed().await;
+        let result = self.replica.apply_confirmed().await;
         barrier.await?;
-        self.verify_corruption(result).await
+        verify_corruption(&self.log, result).await
     }
 
     /// `barrier` was taken when the request arrived, if the request needs one in any case.
     pub async fn query(
-        self: &Arc<Self>,
+        &self,
         request: &QueryRequest,
         barrier: Option<impl Future<Output = Result<(), lantern_log::LogError>>>,
     ) -> Result<QueryResponse> {
@@ -117,27 +70,25 @@ impl Engine {
         };
         let execute = async { Ok(self.execute_query(view, request).await) };
         let ((), result) = futures::try_join!(check_ownership, execute)?;
-        self.verify_corruption(result).await
+        verify_corruption(&self.log, result).await
     }
 
     async fn execute_query(
-        self: &Arc<Self>,
+        &self,
         view: Result<View>,
         request: &QueryRequest,
     ) -> Result<QueryResponse> {
         let view = view?;
-        let tenant = self.log.get_tenant();
-        let context = QueryContext { tenant, memory_limit: DEFAULT_MEMORY_LIMIT };
-        let response = execute_request(&view.snapshot, request, &context).await?;
+        let response = self.replica.execute_query(&view, request).await?;
         let has_cursor = response.results.iter().any(|result| result.next_cursor.is_some());
         if has_cursor && request.at_position.is_none() {
-            self.retain_cursor_view(view);
+            self.cursors.retain_view(view, self.log.get_checkpoint_position());
         }
         Ok(response)
     }
 
-    async fn select_view(self: &Arc<Self>, request: &QueryRequest) -> Result<View> {
-        self.state.lock().query_count += 1;
+    async fn select_view(&self, request: &QueryRequest) -> Result<View> {
+        self.query_count.fetch_add(1, Relaxed);
         let cursor_position = get_cursor_position(self.log.get_tenant(), request)?;
         let view = match (request.at_position, cursor_position) {
             (Some(at_position), Some(position)) if position != at_position => {
@@ -145,14 +96,10 @@ impl Engine {
                     format!("at_position is {at_position}, but the cursor is at {position}");
                 return Err(ApiError::invalid_request(message).into());
             }
-            (Some(position), _) => self.get_pinned_view(position)?,
+            (Some(position), _) => self.pins.get_pinned_view(position)?,
             (None, Some(position)) => self.get_cursor_view(position).await?,
-            (None, None) => {
-                // A position that is assigned but unconfirmed was never acknowledged.
-                let view = self.apply_confirmed().await?;
-                self.start_freeze_if_due(&view);
-                view
-            }
+            // A position that is assigned but unconfirmed was never acknowledged.
+            (None, None) => self.replica.prepare_query_view().await?,
         };
         // A cursor stays at its first page, whatever the client has written since.
         let reached_position = match request.at_position.or(cursor_position) {
@@ -168,5 +115,22 @@ impl Engine {
             }
             _ => Ok(view),
         }
+    }
+
+    /// Returns the view for a cursor at `position`.
+    async fn get_cursor_view(&self, position: Position) -> Result<View> {
+        if let Some(view) = self.cursors.renew_view(position) {
+            return Ok(view);
+        }
+        if let Ok(view) = self.pins.get_pinned_view(position) {
+            return Ok(view);
+        }
+        // After a takeover, a tenant that nobody has written is still at the cursor's position.
+        let view = self.replica.apply_confirmed().await?;
+        if view.get_position() != position {
+            let message = format!("the snapshot of the cursor at position {position} has expired");
+            return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
+        }
+        Ok(view)
     }
 }

@@ -59,6 +59,10 @@ impl RecentRecords {
         Position(self.trimmed_position.0 + self.records.len() as u64)
     }
 
+    pub fn get_applied_position(&self) -> Position {
+        self.applied_position
+    }
+
     pub fn create_guard(&self) -> RetentionGuard {
         self.guard.clone()
     }

@@ -4,7 +4,7 @@
 //! headers are read and the recovered records are applied, so the first query finds that done.
 //! Nothing here writes or answers, so losing the open only wastes the work.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lantern_api::{ApiError, Epoch, Position, QueryRequest, TenantName};
@@ -12,31 +12,21 @@ use lantern_log::TenantLog;
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
 use lantern_run::PartData;
 use lantern_runtime::{AbortOnDrop, Task};
-use lantern_scheduler::MemoryUse;
 use lantern_scheduler::{Class, CpuScheduler, TaskSize, WorkContext, yield_if_due};
 use lantern_snapshot::Snapshot;
+use tokio_util::sync::DropGuard;
 
 use crate::{
     TenantContext,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, Pin},
     checkpoint_state::CheckpointState,
-    cursors::CursorSnapshots,
-    engine::{Engine, State, View},
+    engine::{Engine, RestoredState},
     error::Result,
-    memory::{MemtableSize, open_reservation},
+    head::HeadState,
     objects::ObjectRegistry,
-    pins::Pin,
-    recent::RecentRecords,
     record::report_undecodable_record,
+    view::View,
 };
-
-/// The parts of an [`Engine`] that do not depend on its log.
-pub(crate) struct RestoredState {
-    pub context: TenantContext,
-    pub objects: ObjectRegistry,
-    pub checkpoint: Checkpoint,
-    pub state: State,
-}
 
 /// A tenant that waits for its log. Dropping it cancels the replay.
 pub struct Recovery {
@@ -62,7 +52,7 @@ impl Recovery {
             checkpoint_state,
             &records,
         )?;
-        let (cpu, view) = (context.cpu.clone(), restored.state.view.clone());
+        let (cpu, view) = (context.cpu.clone(), restored.checkpoint.get_view().clone());
         let has_records = !records.is_empty();
         let replay = async move {
             let view = view.apply_records(&records).await?;
@@ -76,7 +66,7 @@ impl Recovery {
 
     /// Starts to read the run headers and the dead marks. Errors are left to their first reader.
     pub fn prefetch_headers(&self) {
-        let snapshot = self.restored.state.view.snapshot.clone();
+        let snapshot = self.restored.checkpoint.get_view().snapshot.clone();
         let prefetch = async move { snapshot.prefetch_headers().await };
         spawn_recovery_task(&self.restored.context.cpu, Class::Query, prefetch);
     }
@@ -84,7 +74,7 @@ impl Recovery {
     /// Runs `request` on the checkpoint until the returned task is dropped, and discards the
     /// result. The same request then finds its blocks in the cache, or joins their downloads.
     pub fn prefetch_query(&self, tenant: TenantName, request: QueryRequest) -> AbortOnDrop<()> {
-        let snapshot = self.restored.state.view.snapshot.clone();
+        let snapshot = self.restored.checkpoint.get_view().snapshot.clone();
         let prefetch = async move {
             let is_at_head = request.at_position.is_none()
                 && matches!(get_cursor_position(&tenant, &request), Ok(None));
@@ -97,19 +87,12 @@ impl Recovery {
     }
 
     /// Returns the engine on the open `log`, whose readers wait for the replay.
-    pub(crate) fn finish(self, log: TenantLog) -> Result<Arc<Engine>, ApiError> {
-        let engine = Arc::new(Engine::new(log, self.restored)?);
+    pub(crate) fn finish(self, log: TenantLog) -> Result<(Engine, DropGuard), ApiError> {
+        let (engine, guard) = Engine::new(log, self.restored)?;
         if let Some(replay) = self.replay {
-            let guard = engine.view_lock.clone().try_lock_owned().expect("the engine is new");
-            let task_engine = engine.clone();
-            engine.spawn_task(Class::Log, async move {
-                let _guard = guard;
-                // After an error, the next reader applies the records and reports its own.
-                task_engine.replace_view(replay.await?);
-                Ok(())
-            });
+            engine.replica.adopt_replay(replay);
         }
-        Ok(engine)
+        Ok((engine, guard))
     }
 }
 
@@ -166,30 +149,11 @@ impl RestoredState {
             pins.insert(position, Pin { holders, encoded_snapshot, view });
         }
         let checkpoint = Checkpoint::new(context, &objects, view.clone(), stored.snapshot, &pins);
-        let mut state = State {
-            head_view: Arc::default(),
-            recent: RecentRecords::new(checkpoint_position),
-            schema: view.snapshot.get_schema().clone(),
-            schema_position: checkpoint_position,
-            vector_history: stored.vector_history,
-            last_write_position: stored.last_write_position,
-            pins,
-            cursors: CursorSnapshots::new(&context.ledger),
-            failure: None,
-            run_count: view.snapshot.get_part_statistics().len(),
-            record_count: 0,
-            record_bytes: 0,
-            query_count: 0,
-            memtable: MemtableSize::new(&context.ledger),
-            indexes: open_reservation(&context.ledger, MemoryUse::Index),
-            needs_orphan_collection: false,
-            is_job_running: Default::default(),
-            view,
-        };
+        let mut head = HeadState::new(&context.ledger, &view, stored.vector_history);
         for (position, record) in records {
-            (state.advance_head(record.clone(), None))
+            (head.advance_head(record.clone(), None))
                 .map_err(|cause| report_undecodable_record(*position, record, cause))?;
         }
-        Ok(Self { context: context.clone(), objects, checkpoint, state })
+        Ok(Self { context: context.clone(), objects, checkpoint, pins, head })
     }
 }

@@ -1,32 +1,39 @@
 //! Gives each request id exactly one record.
 //!
-//! A request is evaluated optimistically, with no lock held. Then, under the state lock, the
+//! A request is evaluated optimistically, with no lock held. Then, under the head's lock, the
 //! sequencer checks that the id is still new and that nothing the evaluation read has been written
 //! since, and appends. A request that keeps losing this race closes the append gate for one
 //! evaluation. Concurrent duplicates need no reservation: only the first passes the check.
+
+mod schema_change;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
-    ApiError, CommitRequest, CommitResponse, ErrorCode, Outcome, Position, Precondition,
-    RequestStatus,
+    ApiError, CommitRequest, CommitResponse, ErrorCode, Outcome, Position, RequestStatus,
 };
+use lantern_log::TenantLog;
 use lantern_run::{RequestKey, RequestRecord, TenantSchema};
 use lantern_scheduler::{Class, CriticalSection, TaskSize};
 use lantern_snapshot::Snapshot;
 
 use crate::{
-    engine::{Engine, Job, State, View},
-    error::{Result, report_unknown_outcome},
+    error::{Result, report_unknown_outcome, verify_corruption},
     evaluation::{
         ReadSet, collect_read_ids, collect_vector_fields, evaluate_request, has_filter,
         prefetch_filtered_rows,
     },
     fingerprint::{Fingerprint, compute_fingerprint},
+    head::{Head, HeadState},
+    job::Job,
+    maintenance::Maintenance,
     recent::RetentionGuard,
     record::{RecordWriter, RequestOutcome, decode_record, report_corrupt_record},
+    replica::Replica,
+    scope::TenantScope,
+    view::View,
 };
 
 /// A request with more operations and preconditions leaves the I/O pool, whose polls must be short.
@@ -63,37 +70,10 @@ impl Decision {
 }
 
 /// The applied snapshot and the head's schema at one moment.
-pub(crate) struct Base {
-    pub view: View,
-    pub schema: Arc<TenantSchema>,
+struct Base {
+    view: View,
+    schema: Arc<TenantSchema>,
     _guard: RetentionGuard,
-}
-
-impl State {
-    pub fn capture_base(&self) -> Base {
-        let (view, schema) = (self.view.clone(), self.schema.clone());
-        Base { view, schema, _guard: self.recent.create_guard() }
-    }
-
-    /// Returns whether a record after `reads.position` could change the result of `request`.
-    fn has_conflict(&mut self, request: &CommitRequest, reads: &ReadSet) -> Result<bool> {
-        if !Arc::ptr_eq(&self.schema, &reads.schema) {
-            return Ok(true);
-        }
-        if self.last_write_position <= reads.position {
-            return Ok(false);
-        }
-        let is_position = |precondition| matches!(precondition, &Precondition::Position { .. });
-        if has_filter(request) || request.preconditions.iter().any(is_position) {
-            return Ok(true);
-        }
-        if reads.rows.is_empty() {
-            return Ok(false);
-        }
-        let writes = self.recent.index_row_writes()?;
-        let mut later_writes = reads.rows.keys().filter_map(|id| writes.get(*id));
-        Ok(later_writes.any(|write| write.position > reads.position))
-    }
 }
 
 /// Returns whether the evaluation of `request` is short whatever the tenant stores.
@@ -109,7 +89,30 @@ pub struct SequencedCommit {
     reply: Result<CommitResponse, ApiError>,
 }
 
-impl Engine {
+pub(crate) struct Sequencer {
+    scope: Arc<TenantScope>,
+    log: TenantLog,
+    head: Arc<Head>,
+    replica: Arc<Replica>,
+    maintenance: Arc<Maintenance>,
+    apply_job: Job,
+    /// Shared by each append; exclusive for a transaction that must not be overtaken. It is taken
+    /// before the replica's view lock and, by a task that can be queued, within a `CriticalSection`.
+    append_gate: tokio::sync::RwLock<()>,
+}
+
+impl Sequencer {
+    pub fn new(
+        scope: Arc<TenantScope>,
+        log: TenantLog,
+        head: Arc<Head>,
+        replica: Arc<Replica>,
+        maintenance: Arc<Maintenance>,
+    ) -> Arc<Self> {
+        let (apply_job, append_gate) = (Job::new("Apply", &scope), Default::default());
+        Arc::new(Self { scope, log, head, replica, maintenance, apply_job, append_gate })
+    }
+
     pub async fn sequence_commit(
         self: &Arc<Self>,
         request: CommitRequest,
@@ -117,12 +120,12 @@ impl Engine {
         let result = if is_small_blind_write(&request) {
             self.decide_commit(request).await
         } else {
-            self.admit_task(Class::Commit, TaskSize::Unbounded)?;
-            let engine = self.clone();
-            let decide = async move { engine.decide_commit(request).await };
-            self.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide).await
+            self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;
+            let sequencer = self.clone();
+            let decide = async move { sequencer.decide_commit(request).await };
+            self.scope.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide).await
         };
-        self.verify_corruption(result).await
+        verify_corruption(&self.log, result).await
     }
 
     pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
@@ -134,7 +137,7 @@ impl Engine {
         let decision = self.sequence_request(&request.request_id, Some(&request)).await?;
         let (position, status) = (decision.position, decision.get_status());
         let is_reused = decision.first_fingerprint.is_some_and(|first_fingerprint| {
-            let names = self.state.lock().vector_history.get_names(position);
+            let names = self.head.lock_state().get_vector_history().get_names(position);
             let is_vector_field = |name: &str| names.iter().any(|other| other == name);
             first_fingerprint != compute_fingerprint(&request, is_vector_field)
         });
@@ -160,7 +163,7 @@ impl Engine {
 
     pub async fn resolve(self: &Arc<Self>, request_id: &str) -> Result<RequestStatus> {
         let decision =
-            self.verify_corruption(self.sequence_request(request_id, None).await).await?;
+            verify_corruption(&self.log, self.sequence_request(request_id, None).await).await?;
         self.log.wait_confirmed(decision.position).await.map_err(report_unknown_outcome)?;
         Ok(decision.get_status())
     }
@@ -168,7 +171,7 @@ impl Engine {
     pub async fn get_request(&self, request_id: &str) -> Result<RequestStatus> {
         let barrier = self.log.take_barrier();
         let result = self.find_decision(request_id, &RequestKey::new(request_id)).await;
-        let Some(decision) = self.verify_corruption(result).await?.0 else {
+        let Some(decision) = verify_corruption(&self.log, result).await?.0 else {
             barrier.await?;
             return Ok(RequestStatus::NotSeen);
         };
@@ -179,8 +182,12 @@ impl Engine {
     /// Looks a request id up in every record. If it is new, the base keeps all later records.
     async fn find_decision(&self, id: &str, key: &RequestKey) -> Result<(Option<Decision>, Base)> {
         let (record, base) = {
-            let state = self.state.lock();
-            (state.recent.find_request(key), state.capture_base())
+            let state = self.head.lock_state();
+            let (recent, schema) = (state.get_recent_records(), state.get_schema().clone());
+            // The replica reports a position after it has applied it, so the guard covers the view.
+            let base =
+                Base { view: self.replica.get_view(), schema, _guard: recent.create_guard() };
+            (recent.find_request(key), base)
         };
         if let Some(record) = record {
             return Ok((Some(Decision::from_log_record(record)?), base));
@@ -234,8 +241,8 @@ impl Engine {
                 Some(_) => None,
             };
             {
-                let mut state = self.state.lock();
-                if let Some(record) = state.recent.find_request(&key) {
+                let mut state = self.head.lock_state();
+                if let Some(record) = state.get_recent_records().find_request(&key) {
                     drop(state);
                     return Decision::from_log_record(record);
                 }
@@ -281,7 +288,7 @@ impl Engine {
         conflict_count: u32,
     ) -> Result<ReadSet<'a>> {
         if conflict_count == 0 && has_filter(request) {
-            Box::pin(prefetch_filtered_rows(request, &base.view.snapshot)).await;
+            prefetch_filtered_rows(request, &base.view.snapshot).boxed().await;
         }
         let ids = collect_read_ids(request);
         if conflict_count == 0
@@ -317,28 +324,10 @@ impl Engine {
                     snapshot.get_rows(&ids, &collect_vector_fields(snapshot.get_schema())).await?
                 }
             };
-            let mut state = self.state.lock();
+            let mut state = self.head.lock_state();
             // A schema change can drop a field from these rows, which only a snapshot applies.
-            if ids.is_empty() || state.schema_position <= snapshot.get_position() {
-                let mut reads = ReadSet {
-                    position: state.recent.get_head_position(),
-                    schema: state.schema.clone(),
-                    last_write_position: state.last_write_position,
-                    rows: ids.into_iter().zip(rows).collect(),
-                    view: None,
-                };
-                if !reads.rows.is_empty() {
-                    let writes = state.recent.index_row_writes()?;
-                    for (id, row) in &mut reads.rows {
-                        // An older write is in the snapshot, which may have dropped a field since.
-                        if let Some(write) = writes.get(*id)
-                            && write.position > snapshot.get_position()
-                        {
-                            row.clone_from(&write.row);
-                        }
-                    }
-                }
-                return Ok(reads);
+            if ids.is_empty() || state.get_schema_position() <= snapshot.get_position() {
+                return state.refresh_rows(ids.into_iter().zip(rows), snapshot.get_position());
             }
         }
         let (view, schema) = self.fork_head().await?;
@@ -353,14 +342,15 @@ impl Engine {
     }
 
     /// Returns a private view that includes the unconfirmed records, and the schema of the head.
-    pub async fn fork_head(self: &Arc<Self>) -> Result<(View, Arc<TenantSchema>)> {
-        self.start_freeze_if_due(&self.apply_confirmed().await?);
+    async fn fork_head(self: &Arc<Self>) -> Result<(View, Arc<TenantSchema>)> {
+        self.replica.prepare_query_view().await?;
         let (view, schema, records, slot) = {
-            let state = self.state.lock();
-            let view = state.head_view.lock().clone().unwrap_or_else(|| state.view.clone());
+            let state = self.head.lock_state();
+            let slot = state.get_fork_slot();
+            let view = slot.lock().clone().unwrap_or_else(|| self.replica.get_view());
             let records =
-                state.recent.get_records(view.get_position(), state.recent.get_head_position());
-            (view, state.schema.clone(), records, state.head_view.clone())
+                state.get_recent_records().get_records(view.get_position(), state.get_position());
+            (view, state.get_schema().clone(), records, slot)
         };
         let view = view.apply_records(&records).await?;
         let mut cached_view = slot.lock();
@@ -371,45 +361,29 @@ impl Engine {
     }
 
     /// Appends `record`. The caller holds the append gate. After an error it has no position.
-    pub fn append_record(
+    fn append_record(
         self: &Arc<Self>,
-        state: &mut State,
+        state: &mut HeadState,
         record: Bytes,
         request_key: Option<RequestKey>,
     ) -> Result<Position> {
-        self.check_admission(state)?;
+        self.maintenance.check_backlog(state.get_memtable_bytes())?;
         let position = self.log.append(record.clone())?;
         state.advance_head(record, request_key).expect("this process has encoded the record");
 
-        let options = &self.context.options;
-        if state.memtable.get_bytes() >= options.checkpoint_bytes {
-            self.start_checkpoint(state);
+        let options = self.scope.get_options();
+        if state.get_memtable_bytes() >= options.checkpoint_bytes {
+            self.maintenance.start_checkpoint();
         }
-        if position.0 - state.view.get_position().0 >= options.apply_record_count as u64 {
-            self.start_job(state, Job::Apply, |engine| async move {
-                engine.log.wait_confirmed(position).await?;
-                engine.verify_corruption(engine.apply_confirmed().await).await.map(drop)
+        let applied_position = state.get_recent_records().get_applied_position();
+        if position.0 - applied_position.0 >= options.apply_record_count as u64 {
+            self.apply_job.start_if_idle(self, move |sequencer| async move {
+                sequencer.log.wait_confirmed(position).await?;
+                verify_corruption(&sequencer.log, sequencer.replica.apply_confirmed().await)
+                    .await
+                    .map(drop)
             });
         }
         Ok(position)
-    }
-
-    fn check_admission(self: &Arc<Self>, state: &mut State) -> Result<()> {
-        let options = &self.context.options;
-        let (memtable_bytes, run_count) = (state.memtable.get_bytes(), state.run_count);
-        let error = if let Some(failure) = &state.failure {
-            failure.clone()
-        } else if memtable_bytes > options.max_memtable_bytes || run_count > options.max_run_count {
-            self.start_checkpoint(state);
-            let message = format!(
-                "checkpoints and merges lag: {memtable_bytes} bytes await a checkpoint (limit {}), \
-                 and the tenant has {run_count} runs (limit {})",
-                options.max_memtable_bytes, options.max_run_count
-            );
-            ApiError::new(ErrorCode::Overloaded, message)
-        } else {
-            return Ok(());
-        };
-        Err(if self.log.is_deposed() { crate::TenantError::NotOwner } else { error.into() })
     }
 }

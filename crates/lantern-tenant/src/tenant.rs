@@ -15,8 +15,8 @@ use tokio_util::sync::DropGuard;
 
 use crate::{
     Recovery, SequencedCommit, TenantError,
-    engine::{Engine, Job},
-    error::Result,
+    engine::Engine,
+    error::{Result, verify_corruption},
     policy::RunSize,
 };
 
@@ -75,25 +75,24 @@ impl Tenant {
     /// Starts serving on `log`, which must end with the records of `recovery`. This reads nothing.
     pub fn start(log: TenantLog, recovery: Recovery) -> Result<Self, ApiError> {
         let is_new = log.get_epoch().0 <= 1;
-        let engine = recovery.finish(log)?;
-        let has_records = engine.state.lock().record_count > 0;
-        engine.start_expiry(&mut engine.state.lock());
-        engine.start_settling();
+        let (engine, guard) = recovery.finish(log)?;
+        let has_records = engine.head.lock_state().get_record_count() > 0;
+        engine.pins.start_expiry();
+        engine.maintenance.start_idle_cleaning();
         if !is_new {
-            engine.start_orphan_collection();
+            engine.checkpointer.start_orphan_collection();
         }
         if has_records {
-            let delay =
-                RECOVERY_CHECKPOINT_DELAY.mul_f64(1.0 + engine.get_runtime().random_fraction());
-            let task_engine = engine.clone();
-            engine.spawn_task(Class::Log, async move {
+            let delay = RECOVERY_CHECKPOINT_DELAY
+                .mul_f64(1.0 + engine.scope.get_runtime().random_fraction());
+            let maintenance = engine.maintenance.clone();
+            engine.scope.spawn_task(Class::Log, async move {
                 tokio::time::sleep(delay).await;
-                task_engine.start_checkpoint(&mut task_engine.state.lock());
+                maintenance.start_checkpoint();
                 Ok(())
             });
         }
-        let guard = engine.cancellation.clone().drop_guard();
-        Ok(Self { engine, _cancellation_guard: Arc::new(guard) })
+        Ok(Self { engine: Arc::new(engine), _cancellation_guard: Arc::new(guard) })
     }
 
     pub fn get_log(&self) -> &TenantLog {
@@ -107,22 +106,22 @@ impl Tenant {
 
     /// The first half of [`Self::commit`], which takes nearly all of its CPU time.
     pub async fn sequence_commit(&self, request: CommitRequest) -> Result<SequencedCommit> {
-        self.engine.sequence_commit(request).await
+        self.engine.sequencer.sequence_commit(request).await
     }
 
     /// The second half of [`Self::commit`], which waits for the bucket.
     pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
-        self.engine.confirm_commit(commit).await
+        self.engine.sequencer.confirm_commit(commit).await
     }
 
     /// Returns the outcome of `request_id`, and aborts the id if it has none.
     pub async fn resolve(&self, request_id: &str) -> Result<RequestStatus> {
-        self.engine.resolve(request_id).await
+        self.engine.sequencer.resolve(request_id).await
     }
 
     /// Returns the outcome of `request_id` without changing it.
     pub async fn get_request(&self, request_id: &str) -> Result<RequestStatus> {
-        self.engine.get_request(request_id).await
+        self.engine.sequencer.get_request(request_id).await
     }
 
     /// Runs validated queries, within their `timeout_ms`.
@@ -139,15 +138,15 @@ impl Tenant {
     ) -> Result<T> {
         let size = if is_point_read(&request) { TaskSize::Short } else { TaskSize::Unbounded };
         self.admit_task(Class::Query, size)?;
-        let (timeout, now) = (request.get_timeout(), self.engine.get_runtime().now());
+        let (timeout, now) = (request.get_timeout(), self.engine.scope.get_runtime().now());
         let remaining_time = WorkContext::get_current()
             .deadline
             .map_or(timeout, |deadline| deadline.saturating_sub(now));
         let needs_barrier = request.min_position.or(request.at_position).is_none();
         let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
         let engine = self.engine.clone();
-        let query = async move { encode(engine.query(&request, barrier).await?) };
-        let task = self.engine.spawn_request_task(Class::Query, size, query);
+        let query = async move { encode(engine.reads.query(&request, barrier).await?) };
+        let task = self.engine.scope.spawn_request_task(Class::Query, size, query);
         tokio::time::timeout(remaining_time, task)
             .await
             .map_err(|_| ApiError::query_timeout(timeout))?
@@ -155,18 +154,19 @@ impl Tenant {
 
     /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog.
     pub fn admit_task(&self, class: Class, size: TaskSize) -> Result<()> {
-        self.engine.admit_task(class, size)
+        self.engine.scope.admit_task(class, size)
     }
 
     /// Returns the bytes of log records that no checkpoint covers.
     pub fn get_memtable_bytes(&self) -> u64 {
-        self.engine.state.lock().memtable.get_bytes()
+        self.engine.head.lock_state().get_memtable_bytes()
     }
 
     /// Returns the tenant's present state. `owner` is the URL of this node.
     pub async fn describe(&self, owner: &str) -> Result<TenantDescription> {
-        let view =
-            self.run_task(|engine| async move { engine.read_linearizable_view().await }).await?;
+        let view = self
+            .run_task(|engine| async move { engine.reads.read_linearizable_view().await })
+            .await?;
         Ok(TenantDescription {
             name: self.engine.log.get_tenant().clone(),
             schema: view.snapshot.get_schema().get_declarations(),
@@ -188,9 +188,9 @@ impl Tenant {
         additions: Schema,
         drop_generation: u64,
     ) -> Result<Position> {
-        self.run_task(
-            |engine| async move { engine.update_schema(&additions, drop_generation).await },
-        )
+        self.run_task(|engine| async move {
+            engine.sequencer.update_schema(&additions, drop_generation).await
+        })
         .await
     }
 
@@ -202,33 +202,35 @@ impl Tenant {
     /// Like [`Self::drop_field`], but changes nothing if `name` was dropped after `drop_generation`.
     pub async fn drop_field_once(&self, name: &str, drop_generation: u64) -> Result<Position> {
         check_limit("the length in bytes of the field name", name.len(), MAX_ID_BYTES)?;
-        self.engine.drop_field(name, drop_generation).await
+        self.engine.sequencer.drop_field(name, drop_generation).await
     }
 
     /// Returns the present generation, linearizably. This reads no run.
     pub async fn read_generation(&self) -> Result<TenantGeneration> {
-        self.engine.read_generation().await
+        self.engine.sequencer.read_generation().await
     }
 
     /// Writes every confirmed record to runs, and returns the checkpoint position.
     pub async fn checkpoint(&self) -> Result<Position> {
         let barrier = self.engine.log.take_barrier();
-        let position =
-            self.run_task(|engine| async move { engine.write_checkpoint().await }).await?;
+        let position = self
+            .run_task(|engine| async move { engine.maintenance.write_checkpoint().await })
+            .await?;
         barrier.await?;
         Ok(position)
     }
 
     /// Merges every confirmed record into one run without dead data.
     pub async fn compact(&self) -> Result<CompactResponse> {
-        let position = self.run_task(|engine| async move { engine.compact().await }).await?;
+        let position =
+            self.run_task(|engine| async move { engine.maintenance.compact().await }).await?;
         Ok(CompactResponse { position, retained_by: self.engine.list_data_holders(position) })
     }
 
     /// Downloads the tenant's runs into the cache, and returns the position that they are of.
     pub async fn warm(&self) -> Result<Position> {
         self.run_task(|engine| async move {
-            let view = engine.read_linearizable_view().await?;
+            let view = engine.reads.read_linearizable_view().await?;
             view.snapshot.warm(Priority::Warming).await?;
             Ok(view.get_position())
         })
@@ -237,40 +239,46 @@ impl Tenant {
 
     /// Checkpoints and pins the present state, with the pin that has no id.
     pub async fn pin_snapshot(&self, request: PinRequest) -> Result<PinnedSnapshot> {
-        self.run_task(|engine| async move { engine.create_pin(None, request.ttl_seconds).await })
-            .await
+        self.run_task(
+            |engine| async move { engine.pins.create_pin(None, request.ttl_seconds).await },
+        )
+        .await
     }
 
     /// Checkpoints and pins the present state. If the pin `id` exists, it is renewed instead.
     pub async fn create_pin(&self, id: String, request: PinRequest) -> Result<PinnedSnapshot> {
-        self.run_task(
-            |engine| async move { engine.create_pin(Some(id), request.ttl_seconds).await },
-        )
+        self.run_task(|engine| async move {
+            engine.pins.create_pin(Some(id), request.ttl_seconds).await
+        })
         .await
     }
 
     /// Extends the lifetime of the pin `id`, which must exist.
     pub async fn renew_pin(&self, id: String, request: PinRequest) -> Result<PinnedSnapshot> {
-        self.run_task(|engine| async move { engine.renew_pin(id, request.ttl_seconds).await }).await
+        self.run_task(|engine| async move { engine.pins.renew_pin(id, request.ttl_seconds).await })
+            .await
     }
 
     /// Removes the pin `id`, if it exists.
     pub async fn delete_pin(&self, id: String) -> Result<DeletedPin> {
         self.run_task(|engine| async move {
-            engine.remove_pins(|_, pin_id| pin_id == Some(&id)).await?;
+            engine.pins.remove_pins(|_, pin_id| pin_id == Some(&id)).await?;
             Ok(DeletedPin { id })
         })
         .await
     }
 
     pub async fn list_snapshots(&self) -> Result<SnapshotList> {
-        self.engine.list_snapshots().await
+        self.engine.pins.list_snapshots().await
     }
 
     /// Removes the pin without an id at `position`, if there is one.
     pub async fn unpin_snapshot(&self, position: Position) -> Result<Position> {
         self.run_task(|engine| async move {
-            engine.remove_pins(|pin_position, id| pin_position == position && id.is_none()).await?;
+            engine
+                .pins
+                .remove_pins(|pin_position, id| pin_position == position && id.is_none())
+                .await?;
             Ok(position)
         })
         .await
@@ -281,12 +289,12 @@ impl Tenant {
     pub async fn release(&self) -> Result<()> {
         let engine = self.engine.clone();
         let release = async move {
-            let result = engine.release().await;
+            let result = engine.checkpointer.release().await;
             engine.stop();
             result
         };
-        let context = WorkContext::new(Class::Log, self.engine.tenant_key);
-        self.engine.context.cpu.spawn(context, TaskSize::Unbounded, release).await
+        let context = WorkContext::new(Class::Log, self.engine.scope.get_tenant_key());
+        self.engine.scope.get_context().cpu.spawn(context, TaskSize::Unbounded, release).await
     }
 
     /// Writes the tombstone and returns the last position. The runs are deleted in the background.
@@ -300,43 +308,43 @@ impl Tenant {
                 return Err(TenantError::NotOwner);
             }
             result?;
-            engine.context.collect_deleted_tenant(engine.log.get_tenant(), engine.log.get_epoch());
+            engine
+                .scope
+                .get_context()
+                .collect_deleted_tenant(engine.log.get_tenant(), engine.log.get_epoch());
             Ok(engine.log.get_last_position())
         };
-        self.engine.get_runtime().spawn(delete).await
+        self.engine.scope.get_runtime().spawn(delete).await
     }
 
     /// Starts a checkpoint in the background, unless one is running or there is nothing to write.
     pub fn request_checkpoint(&self) {
-        let mut state = self.engine.state.lock();
-        if state.memtable.get_bytes() > 0 {
-            self.engine.start_checkpoint(&mut state);
+        if self.get_memtable_bytes() > 0 {
+            self.engine.maintenance.start_checkpoint();
         }
     }
 
     pub fn get_statistics(&self) -> TenantStatistics {
-        let state = self.engine.state.lock();
+        let (engine, view) = (&self.engine, self.engine.replica.get_view());
+        let (has_pins, has_cursors) = (engine.checkpointer.has_pins(), !engine.cursors.is_empty());
         let mut statistics = TenantStatistics {
-            record_count: state.record_count,
-            record_bytes: state.record_bytes,
-            query_count: state.query_count,
-            memtable_bytes: state.memtable.get_bytes(),
-            row_count: state.view.snapshot.get_row_count(),
-            is_busy: !state.cursors.is_empty()
-                || !state.pins.is_empty()
-                || state.is_job_running[Job::OrphanCollection as usize],
-            has_pins: !state.pins.is_empty(),
-            has_cursors: !state.cursors.is_empty(),
-            failure: state.failure.clone(),
+            query_count: engine.reads.get_query_count(),
+            row_count: view.snapshot.get_row_count(),
+            is_busy: has_cursors || has_pins || engine.checkpointer.is_collecting_orphans(),
+            has_pins,
+            has_cursors,
+            failure: engine.checkpointer.get_run_count().err(),
             ..Default::default()
         };
-        let snapshot = state.view.snapshot.clone();
-        drop(state);
+        let head = engine.head.lock_state();
+        statistics.record_count = head.get_record_count();
+        statistics.record_bytes = head.get_record_bytes();
+        statistics.memtable_bytes = head.get_memtable_bytes();
+        drop(head);
         // Queries load headers without replacing the view.
-        let usage = snapshot.get_memory_usage();
-        self.engine.state.lock().charge_indexes(usage);
+        engine.replica.charge_indexes(&view);
         for part in
-            snapshot.get_part_statistics().iter().filter(|part| part.kind == PartKind::Stored)
+            view.snapshot.get_part_statistics().iter().filter(|part| part.kind == PartKind::Stored)
         {
             statistics.is_busy |= part.is_reserved;
             statistics.run_count += 1;
@@ -349,14 +357,14 @@ impl Tenant {
 
     /// Frees the decoded run headers, which later reads load again through the cache.
     pub fn release_headers(&self) {
-        let snapshot = self.engine.get_view().snapshot;
-        snapshot.release_headers();
-        self.engine.state.lock().charge_indexes(snapshot.get_memory_usage());
+        let view = self.engine.replica.get_view();
+        view.snapshot.release_headers();
+        self.engine.replica.charge_indexes(&view);
     }
 
     /// Returns the keys of the objects that the manifest, a pin or a reader of this tenant holds.
     pub fn list_object_keys(&self) -> Vec<String> {
-        self.engine.objects.list_keys()
+        self.engine.scope.get_objects().list_keys()
     }
 
     /// Abandons the log and cancels background work, without any request.
@@ -375,7 +383,7 @@ impl Tenant {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let result = self.engine.spawn_task(Class::Log, operation(self.engine.clone())).await;
-        self.engine.verify_corruption(result).await
+        let result = self.engine.scope.spawn_task(Class::Log, operation(self.engine.clone())).await;
+        verify_corruption(&self.engine.log, result).await
     }
 }

@@ -1,18 +1,85 @@
-//! Runs a tenant's tasks through the node's CPU scheduler.
+//! The handles that all parts of an open tenant share, and the tasks that they run.
 //!
 //! Commits and queries have their own classes. Tasks that only coordinate take locks that requests
 //! wait for, so they run as [`Class::Log`], which is never queued, and spawn their builds apart.
 
-use std::panic::AssertUnwindSafe;
+use std::{
+    panic::AssertUnwindSafe,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use futures::FutureExt;
-use lantern_api::{ApiError, ErrorCode};
-use lantern_runtime::{AbortOnDrop, Task};
-use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
+use lantern_api::{ApiError, Epoch, ErrorCode, TenantName};
+use lantern_runtime::{AbortOnDrop, Runtime, Task};
+use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{TenantError, engine::Engine, error::Result};
+use crate::{TenantContext, TenantError, TenantOptions, error::Result, objects::ObjectRegistry};
 
-impl Engine {
+/// One epoch of one tenant on this node. Its tasks end when it is cancelled.
+pub(crate) struct TenantScope {
+    context: TenantContext,
+    tenant: TenantName,
+    tenant_key: TenantKey,
+    epoch: Epoch,
+    objects: ObjectRegistry,
+    cancellation: CancellationToken,
+}
+
+impl TenantScope {
+    /// Returns the scope, and a guard that cancels it when it is dropped.
+    pub fn new(
+        context: TenantContext,
+        tenant: TenantName,
+        epoch: Epoch,
+        objects: ObjectRegistry,
+    ) -> (Arc<Self>, DropGuard) {
+        let tenant_key = TenantKey::from_name(tenant.as_str());
+        let cancellation = CancellationToken::new();
+        let guard = cancellation.clone().drop_guard();
+        (Arc::new(Self { context, tenant, tenant_key, epoch, objects, cancellation }), guard)
+    }
+
+    pub fn get_context(&self) -> &TenantContext {
+        &self.context
+    }
+
+    pub fn get_options(&self) -> &TenantOptions {
+        &self.context.options
+    }
+
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.context.store.runtime
+    }
+
+    pub fn get_tenant(&self) -> &TenantName {
+        &self.tenant
+    }
+
+    pub fn get_tenant_key(&self) -> TenantKey {
+        self.tenant_key
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn get_objects(&self) -> &ObjectRegistry {
+        &self.objects
+    }
+
+    pub fn cancel_tasks(&self) {
+        self.cancellation.cancel();
+    }
+
+    pub fn report_failure(&self, task: &str, error: &TenantError) {
+        if let TenantError::Api(error) = error {
+            self.context.counters.failed_maintenance_count.fetch_add(1, Relaxed);
+            let (tenant, epoch) = (&self.tenant, self.epoch);
+            tracing::warn!(%tenant, %epoch, task, %error, "background task failed");
+        }
+    }
+
     /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog.
     pub fn admit_task(&self, class: Class, size: TaskSize) -> Result<()> {
         if self.context.cpu.admit_task(WorkContext::new(class, self.tenant_key), size) {

@@ -7,13 +7,13 @@ use lantern_query::count_matching_rows;
 use lantern_run::TenantSchema;
 use lantern_scheduler::CriticalSection;
 
+use super::Sequencer;
 use crate::{
-    engine::Engine,
     error::{Result, report_unknown_outcome},
     record::encode_schema_record,
 };
 
-impl Engine {
+impl Sequencer {
     pub async fn update_schema(
         self: &Arc<Self>,
         additions: &Schema,
@@ -27,7 +27,7 @@ impl Engine {
             (position, result) = self.derive_schema(additions, drop_generation).await?;
             if let Ok(Some(schema)) = &result {
                 let record = encode_schema_record(schema);
-                position = self.append_record(&mut self.state.lock(), record, None)?;
+                position = self.append_record(&mut self.head.lock_state(), record, None)?;
                 drop(exclusive_guard);
                 self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?;
                 return Ok(position);
@@ -45,8 +45,8 @@ impl Engine {
     }
 
     fn get_head_schema(&self) -> (Position, Arc<TenantSchema>) {
-        let state = self.state.lock();
-        (state.recent.get_head_position(), state.schema.clone())
+        let state = self.head.lock_state();
+        (state.get_position(), state.get_schema().clone())
     }
 
     pub async fn read_generation(&self) -> Result<TenantGeneration> {
@@ -94,11 +94,11 @@ impl Engine {
         let (position, is_repeated) = {
             let _section = CriticalSection::enter();
             let _shared_guard = self.append_gate.read().await;
-            let mut state = self.state.lock();
-            if state.schema.get_fields_dropped_after(drop_generation).contains(&name) {
-                (state.schema_position, true)
+            let mut state = self.head.lock_state();
+            if state.get_schema().get_fields_dropped_after(drop_generation).contains(&name) {
+                (state.get_schema_position(), true)
             } else {
-                let record = encode_schema_record(&state.schema.drop_field(name));
+                let record = encode_schema_record(&state.get_schema().drop_field(name));
                 (self.append_record(&mut state, record, None)?, false)
             }
         };

@@ -1,0 +1,32 @@
+//! Builds one run from parts of a view, within the node's memory and CPU time.
+
+use lantern_bucket::Priority;
+use lantern_run::{BuildOptions, Destination};
+use lantern_scheduler::{Class, MemoryUse};
+use lantern_snapshot::{MergeOutput, PartId};
+
+use crate::{error::Result, memory::estimate_build_memory, scope::TenantScope, view::View};
+
+pub(crate) async fn merge_parts(
+    scope: &TenantScope,
+    view: &View,
+    part_ids: Vec<PartId>,
+    destination: Destination,
+) -> Result<MergeOutput> {
+    let is_stored = matches!(destination, Destination::Bucket { .. });
+    // The horizon must rise in the manifest write that drops the ids, so a freeze drops none.
+    let drop_requests_before_ms =
+        if is_stored { scope.get_context().get_request_cutoff_ms() } else { 0 };
+    let class = match destination {
+        Destination::Bucket { priority: Priority::Background, .. } => Class::Merge,
+        _ => Class::Checkpoint,
+    };
+    let mut parts = view.snapshot.get_part_statistics();
+    parts.retain(|part| part_ids.contains(&part.id));
+    let memory_use = if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
+    let _memory =
+        scope.get_context().ledger.reserve_build(memory_use, estimate_build_memory(&parts)).await;
+    let (options, view) = (BuildOptions { destination, drop_requests_before_ms }, view.clone());
+    let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
+    scope.spawn_task(class, build).abort_on_drop().await
+}

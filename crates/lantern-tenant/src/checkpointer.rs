@@ -1,0 +1,310 @@
+//! Writes the memtable as runs, and publishes them in the manifest.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use lantern_api::{ApiError, Position};
+use lantern_bucket::Priority;
+use lantern_log::TenantLog;
+use lantern_run::Destination;
+use lantern_runtime::AbortOnDrop;
+use lantern_scheduler::Class;
+use lantern_snapshot::{MergeOutput, PartId, PartKind, PartStatistics};
+use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
+
+use crate::{
+    build::merge_parts,
+    checkpoint::{Checkpoint, Pin},
+    checkpoint_state::CheckpointState,
+    collection::{create_object_key, list_orphan_candidates},
+    error::Result,
+    head::Head,
+    job::Job,
+    replica::Replica,
+    scope::TenantScope,
+    view::View,
+};
+
+/// Divides `parts` into groups of similar size, about `group_bytes` each.
+fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<PartId>> {
+    let total_bytes: u64 = parts.iter().map(|part| part.summary.byte_count).sum();
+    let group_count = (total_bytes.div_ceil(group_bytes) as usize).min(parts.len());
+    let mut groups = vec![(0, Vec::new()); group_count];
+    parts.sort_by_key(|part| std::cmp::Reverse(part.summary.byte_count));
+    for part in parts {
+        if let Some((bytes, part_ids)) = groups.iter_mut().min_by_key(|(bytes, _)| *bytes) {
+            *bytes += part.summary.byte_count;
+            part_ids.push(part.id);
+        }
+    }
+    groups.into_iter().map(|(_, part_ids)| part_ids).collect()
+}
+
+struct Progress {
+    /// The pins and the number of runs of the last manifest.
+    pins: BTreeMap<Position, Pin>,
+    run_count: usize,
+    /// The corruption that keeps checkpoints from finishing.
+    failure: Option<ApiError>,
+    /// When the present memtable began to fill.
+    memtable_start_time: Duration,
+}
+
+/// The only writer of the tenant's runs and checkpoint state.
+pub(crate) struct Checkpointer {
+    scope: Arc<TenantScope>,
+    log: TenantLog,
+    head: Arc<Head>,
+    replica: Arc<Replica>,
+    orphan_job: Job,
+    /// Held while a checkpoint is built or the manifest is written. It precedes the replica's locks.
+    checkpoint: tokio::sync::Mutex<Checkpoint>,
+    progress: Mutex<Progress>,
+}
+
+impl Checkpointer {
+    pub fn new(
+        scope: Arc<TenantScope>,
+        log: TenantLog,
+        head: Arc<Head>,
+        replica: Arc<Replica>,
+        checkpoint: Checkpoint,
+        pins: BTreeMap<Position, Pin>,
+    ) -> Arc<Self> {
+        let progress = Mutex::new(Progress {
+            pins,
+            run_count: checkpoint.get_view().snapshot.get_part_statistics().len(),
+            failure: None,
+            memtable_start_time: scope.get_runtime().now(),
+        });
+        let (orphan_job, checkpoint) = (Job::new("OrphanCollection", &scope), checkpoint.into());
+        Arc::new(Self { scope, log, head, replica, orphan_job, checkpoint, progress })
+    }
+
+    pub async fn lock_checkpoint(&self) -> MutexGuard<'_, Checkpoint> {
+        self.checkpoint.lock().await
+    }
+
+    /// Returns the pins of the last manifest, expired ones included.
+    pub fn get_published_pins(&self) -> BTreeMap<Position, Pin> {
+        self.progress.lock().pins.clone()
+    }
+
+    pub fn get_unexpired_pins(&self) -> BTreeMap<Position, Pin> {
+        let now_seconds = self.scope.get_runtime().get_unix_time().as_secs();
+        let mut pins = self.get_published_pins();
+        pins.retain(|_, pin| {
+            pin.holders.retain(|_, expires_at| *expires_at > now_seconds);
+            !pin.holders.is_empty()
+        });
+        pins
+    }
+
+    pub fn has_pins(&self) -> bool {
+        !self.progress.lock().pins.is_empty()
+    }
+
+    /// Returns the number of runs in the last manifest, or the failure that prevents the next one.
+    pub fn get_run_count(&self) -> Result<usize, ApiError> {
+        let progress = self.progress.lock();
+        progress.failure.clone().map_or(Ok(progress.run_count), Err)
+    }
+
+    pub fn set_failure(&self, failure: Option<ApiError>) {
+        self.progress.lock().failure = failure;
+    }
+
+    /// Returns whether the memtable is half way to the size at which commits are refused.
+    fn is_checkpoint_lagging(&self) -> bool {
+        self.head.lock_state().get_memtable_bytes()
+            > self.scope.get_options().max_memtable_bytes / 2
+    }
+
+    /// Builds one run from `part_ids` and uploads it as `key`.
+    pub async fn write_run(
+        self: &Arc<Self>,
+        view: &View,
+        part_ids: Vec<PartId>,
+        key: String,
+        priority: Priority,
+    ) -> Result<MergeOutput> {
+        let result =
+            merge_parts(&self.scope, view, part_ids, Destination::Bucket { key, priority }).await;
+        let merge = result.inspect_err(|_| self.start_orphan_collection())?;
+        let byte_count = merge.list_runs().map(|run| run.get_reference().summary.byte_count).sum();
+        self.scope.get_context().counters.written_run_bytes.fetch_add(byte_count, Relaxed);
+        Ok(merge)
+    }
+
+    /// Makes `view`, with the results of `merges`, the checkpoint. Readers use them too.
+    pub async fn install_merges(
+        &self,
+        checkpoint: &mut Checkpoint,
+        view: View,
+        merges: &[MergeOutput],
+    ) -> Result<()> {
+        let view = view.replace_parts(self.scope.get_objects(), merges)?;
+        self.replica.install_merges(merges).await?;
+        checkpoint.set_view(view);
+        Ok(())
+    }
+
+    /// Advances `checkpoint` to the confirmed position, without publishing it.
+    pub async fn flush_memtable(self: &Arc<Self>, checkpoint: &mut Checkpoint) -> Result<()> {
+        loop {
+            let (memtable_guard, view) = self.replica.lock_memtable().await?;
+            if view.get_position() == checkpoint.get_position() {
+                return Ok(());
+            }
+            let record_bytes = view.record_bytes - checkpoint.get_view().record_bytes;
+            checkpoint.get_schedule().record_checkpoint(record_bytes);
+            let parts = view.snapshot.get_part_statistics();
+            let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
+            let (options, now) = (self.scope.get_options(), self.scope.get_runtime().now());
+            // A memtable that filled slowly because commits were refused must not build slowly.
+            let build_time = match self.is_checkpoint_lagging() {
+                true => Duration::ZERO,
+                false => now.saturating_sub(self.progress.lock().memtable_start_time) / 2,
+            };
+            let run_bytes =
+                (build_time.as_secs_f64() * options.build_bytes_per_second as f64) as u64;
+            let mut groups = group_parts(memory_parts, run_bytes.max(options.checkpoint_run_bytes));
+            let mut merged_runs = Vec::new();
+            if let [group] = &mut groups[..] {
+                let record_count = self.head.lock_state().get_record_count();
+                merged_runs = checkpoint.get_schedule().select_inline_runs(
+                    &parts,
+                    record_count,
+                    options.max_inline_merge_bytes,
+                );
+                group.extend(&merged_runs);
+            }
+            let _reservation = view.reserve_parts(&groups.concat())?;
+            drop(memtable_guard);
+
+            let resolutions =
+                (parts.iter().filter(|part| groups.len() > 1 && part.kind == PartKind::Stored))
+                    .map(|part| self.start_edge_resolution(&view, part.id));
+            let resolutions = join_all(resolutions.collect::<Vec<_>>());
+            let builds = groups.into_iter().map(|part_ids| {
+                self.write_run(
+                    &view,
+                    part_ids,
+                    create_object_key(&self.scope),
+                    Priority::Checkpoint,
+                )
+            });
+            // Encoding the checkpoint repeats a resolution that has failed, and reports it.
+            match futures::join!(try_join_all(builds), resolutions).0 {
+                Ok(merges) => {
+                    self.install_merges(checkpoint, view, &merges).await?;
+                    self.progress.lock().memtable_start_time = now;
+                    return Ok(());
+                }
+                // A corrupt run that only a merge reads must not stop checkpoints.
+                Err(error)
+                    if error.get_unreadable_data_error().is_some() && !merged_runs.is_empty() =>
+                {
+                    self.log.take_barrier().await?;
+                    self.scope.report_failure("Merge", &error);
+                    checkpoint.get_schedule().exclude_parts(merged_runs);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Finds the dead edges of a run beside the builds, instead of after them on one thread.
+    fn start_edge_resolution(&self, view: &View, part_id: PartId) -> AbortOnDrop<Result<()>> {
+        let view = view.clone();
+        let resolve = async move {
+            Ok(view.snapshot.resolve_edge_deletions(part_id, Priority::Checkpoint).await?)
+        };
+        self.scope.spawn_task(Class::Checkpoint, resolve).abort_on_drop()
+    }
+
+    /// Writes `checkpoint` and `pins` to the manifest.
+    pub async fn publish_checkpoint(
+        &self,
+        checkpoint: &mut Checkpoint,
+        pins: BTreeMap<Position, Pin>,
+    ) -> Result<()> {
+        let state = self.encode_manifest_state(checkpoint, &pins).await?;
+        let result = self.log.publish_checkpoint(checkpoint.get_position(), state).await;
+        // The write may have won, so this epoch no longer knows what the manifest references.
+        result.inspect_err(|_| {
+            self.log.abandon();
+            self.scope.cancel_tasks();
+        })?;
+        self.record_publication(checkpoint, pins);
+        Ok(())
+    }
+
+    /// Checkpoints every record and gives the tenant up.
+    pub async fn release(self: &Arc<Self>) -> Result<()> {
+        let position = self.log.close_admission();
+        self.log.wait_confirmed(position).await?;
+        let mut checkpoint = self.checkpoint.lock().await;
+        // Commits are waiting for the next owner, so the builds are as parallel as they can be,
+        // and include no merge.
+        checkpoint.get_schedule().defer_merges();
+        self.progress.lock().memtable_start_time = self.scope.get_runtime().now();
+        self.flush_memtable(&mut checkpoint).await?;
+        let pins = self.get_unexpired_pins();
+        let state = self.encode_manifest_state(&mut checkpoint, &pins).await?;
+        self.log.release(position, state).await?;
+        self.record_publication(&mut checkpoint, pins);
+        Ok(())
+    }
+
+    async fn encode_manifest_state(
+        &self,
+        checkpoint: &mut Checkpoint,
+        pins: &BTreeMap<Position, Pin>,
+    ) -> Result<Bytes> {
+        let snapshot = checkpoint.encode_snapshot(&self.scope).await?;
+        let pins = pins
+            .iter()
+            .map(|(&position, pin)| (position, pin.holders.clone(), pin.encoded_snapshot.clone()));
+        let vector_history = self.head.lock_state().get_vector_history().clone();
+        let state = CheckpointState {
+            snapshot,
+            last_write_position: checkpoint.get_view().last_write_position,
+            vector_history: vector_history.truncate(checkpoint.get_position()),
+            pins: pins.collect(),
+        };
+        Ok(state.encode())
+    }
+
+    /// Call only after a manifest write with `checkpoint` and `pins` is known to have won.
+    fn record_publication(&self, checkpoint: &mut Checkpoint, pins: BTreeMap<Position, Pin>) {
+        checkpoint.mark_published(self.scope.get_objects(), &pins);
+        self.scope.get_context().counters.checkpoint_count.fetch_add(1, Relaxed);
+        self.head.lock_state().record_checkpoint(checkpoint.get_position());
+        let run_count = checkpoint.get_view().snapshot.get_part_statistics().len();
+        let mut progress = self.progress.lock();
+        (progress.pins, progress.run_count, progress.failure) = (pins, run_count, None);
+    }
+
+    /// Deletes the tenant's present orphans after a delay. A pass that is running may list too
+    /// early for this request, so another one follows it.
+    pub fn start_orphan_collection(self: &Arc<Self>) {
+        self.orphan_job.start_or_repeat(self, Self::collect_orphans);
+    }
+
+    pub fn is_collecting_orphans(&self) -> bool {
+        self.orphan_job.is_running()
+    }
+
+    async fn collect_orphans(self: Arc<Self>) -> Result<()> {
+        let keys = list_orphan_candidates(&self.scope).await;
+        self.checkpoint.lock().await.unlink_orphans(self.scope.get_objects(), keys);
+        Ok(())
+    }
+}

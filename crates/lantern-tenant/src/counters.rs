@@ -1,0 +1,14 @@
+//! Totals that all tenants of a node update.
+
+use std::sync::{Arc, atomic::AtomicU64};
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub checkpoint_count: AtomicU64,
+    pub merge_count: AtomicU64,
+    pub freeze_count: AtomicU64,
+    pub failed_maintenance_count: AtomicU64,
+    pub written_run_bytes: AtomicU64,
+    pub deleted_object_count: AtomicU64,
+    pub run_bytes: Arc<AtomicU64>,
+}

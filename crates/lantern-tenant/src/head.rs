@@ -1,0 +1,211 @@
+//! What the owner knows about the records up to the head of its log, confirmed or not.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_api::{CommitRequest, Position, Precondition};
+use lantern_index::codec::DecodeError;
+use lantern_log::TenantLog;
+use lantern_run::{RequestKey, Row, TenantSchema};
+use lantern_scheduler::MemoryLedger;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{
+    error::Result,
+    evaluation::{ReadSet, has_filter},
+    fingerprint::VectorFieldHistory,
+    memory::MemtableSize,
+    recent::RecentRecords,
+    record::{RecordHeader, decode_header},
+    replica::RecordSource,
+    scope::TenantScope,
+    view::View,
+};
+
+/// The newest fork of the applied view that includes unconfirmed records, from which the next one
+/// continues. Each applied view has a slot of its own, so a slow fork cannot outlive it there.
+type ForkSlot = Arc<Mutex<Option<View>>>;
+
+pub(crate) struct HeadState {
+    fork_slot: ForkSlot,
+    recent: RecentRecords,
+    /// The schema at the head, and the position of its last change.
+    schema: Arc<TenantSchema>,
+    schema_position: Position,
+    vector_history: VectorFieldHistory,
+    /// The position of the last record that has an effect.
+    last_write_position: Position,
+    record_count: u64,
+    record_bytes: u64,
+    memtable: MemtableSize,
+}
+
+impl HeadState {
+    /// Returns the state of a log that ends at the checkpoint `view`.
+    pub fn new(ledger: &MemoryLedger, view: &View, vector_history: VectorFieldHistory) -> Self {
+        Self {
+            fork_slot: Arc::default(),
+            recent: RecentRecords::new(view.get_position()),
+            schema: view.snapshot.get_schema().clone(),
+            schema_position: view.get_position(),
+            vector_history,
+            last_write_position: view.last_write_position,
+            record_count: 0,
+            record_bytes: 0,
+            memtable: MemtableSize::new(ledger),
+        }
+    }
+
+    pub fn get_position(&self) -> Position {
+        self.recent.get_head_position()
+    }
+
+    pub fn get_recent_records(&self) -> &RecentRecords {
+        &self.recent
+    }
+
+    pub fn get_fork_slot(&self) -> ForkSlot {
+        self.fork_slot.clone()
+    }
+
+    pub fn get_schema(&self) -> &Arc<TenantSchema> {
+        &self.schema
+    }
+
+    pub fn get_schema_position(&self) -> Position {
+        self.schema_position
+    }
+
+    pub fn get_vector_history(&self) -> &VectorFieldHistory {
+        &self.vector_history
+    }
+
+    /// Returns the number of records that this epoch has recovered or appended.
+    pub fn get_record_count(&self) -> u64 {
+        self.record_count
+    }
+
+    pub fn get_record_bytes(&self) -> u64 {
+        self.record_bytes
+    }
+
+    /// Returns the bytes of log records that no checkpoint covers.
+    pub fn get_memtable_bytes(&self) -> u64 {
+        self.memtable.get_bytes()
+    }
+
+    /// Call when the manifest has a checkpoint at `position`.
+    pub fn record_checkpoint(&mut self, position: Position) {
+        self.memtable.retain_newest_records(self.get_position().0 - position.0);
+    }
+
+    /// Moves the head past `record`. `request_key` saves parsing its request id again.
+    pub fn advance_head(
+        &mut self,
+        record: Bytes,
+        request_key: Option<RequestKey>,
+    ) -> Result<(), DecodeError> {
+        let position = self.recent.get_head_position().next();
+        let (request_key, has_effects) = match decode_header(&record)? {
+            RecordHeader::Request { id, has_effects } => {
+                (request_key.or_else(|| Some(RequestKey::new(id))), has_effects)
+            }
+            RecordHeader::Schema(schema) => {
+                self.vector_history.record_schema(position, &schema.get_declarations());
+                (self.schema, self.schema_position) = (schema, position);
+                (None, true)
+            }
+        };
+        if has_effects {
+            self.last_write_position = position;
+        }
+        self.record_count += 1;
+        self.record_bytes += record.len() as u64;
+        self.memtable.add_record(&record);
+        self.recent.push_record(record, request_key);
+        Ok(())
+    }
+
+    /// Returns whether a record after `reads.position` could change the result of `request`.
+    pub fn has_conflict(&mut self, request: &CommitRequest, reads: &ReadSet) -> Result<bool> {
+        if !Arc::ptr_eq(&self.schema, &reads.schema) {
+            return Ok(true);
+        }
+        if self.last_write_position <= reads.position {
+            return Ok(false);
+        }
+        let is_position = |precondition| matches!(precondition, &Precondition::Position { .. });
+        if has_filter(request) || request.preconditions.iter().any(is_position) {
+            return Ok(true);
+        }
+        if reads.rows.is_empty() {
+            return Ok(false);
+        }
+        let writes = self.recent.index_row_writes()?;
+        let mut later_writes = reads.rows.keys().filter_map(|id| writes.get(*id));
+        Ok(later_writes.any(|write| write.position > reads.position))
+    }
+
+    /// Returns `rows`, which were read at the guarded `snapshot_position`, as of the head.
+    pub fn refresh_rows<'a>(
+        &mut self,
+        rows: impl Iterator<Item = (&'a str, Option<Arc<Row>>)>,
+        snapshot_position: Position,
+    ) -> Result<ReadSet<'a>> {
+        let mut reads = ReadSet {
+            position: self.recent.get_head_position(),
+            schema: self.schema.clone(),
+            last_write_position: self.last_write_position,
+            rows: rows.collect(),
+            view: None,
+        };
+        if !reads.rows.is_empty() {
+            let writes = self.recent.index_row_writes()?;
+            for (id, row) in &mut reads.rows {
+                // An older write is in the snapshot, which may have dropped a field since.
+                if let Some(write) = writes.get(*id)
+                    && write.position > snapshot_position
+                {
+                    row.clone_from(&write.row);
+                }
+            }
+        }
+        Ok(reads)
+    }
+}
+
+/// The owner's [`RecordSource`]. Its lock is never held across an await.
+pub(crate) struct Head {
+    log: TenantLog,
+    state: Mutex<HeadState>,
+}
+
+impl Head {
+    pub fn new(scope: &TenantScope, log: TenantLog, mut state: HeadState) -> Arc<Self> {
+        state.memtable.assign_to_tenant(&scope.get_context().ledger, scope.get_tenant_key());
+        Arc::new(Self { log, state: state.into() })
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, HeadState> {
+        self.state.lock()
+    }
+}
+
+impl RecordSource for Head {
+    fn get_confirmed_position(&self) -> Position {
+        self.log.get_confirmed_position()
+    }
+
+    fn get_confirmed_records(&self, applied_position: Position) -> Vec<(Position, Bytes)> {
+        self.state.lock().recent.get_records(applied_position, self.get_confirmed_position())
+    }
+
+    fn set_applied_position(&self, position: Position) {
+        let mut state = self.state.lock();
+        state.recent.set_applied_position(position);
+        let old_fork = std::mem::take(&mut state.fork_slot);
+        // Freeing a memtable takes milliseconds, which commits must not wait for.
+        drop(state);
+        drop(old_fork);
+    }
+}

@@ -1,0 +1,291 @@
+//! Decides when a tenant checkpoints and merges, and runs background merges and full compaction.
+//!
+//! A merge of runs reads the checkpoint's snapshot, not the applied one. Its result is then valid
+//! at the checkpoint position, so it can be published at once, and at every later position.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_bucket::Priority;
+use lantern_log::TenantLog;
+use lantern_scheduler::Class;
+use lantern_snapshot::PartId;
+
+use crate::{
+    TenantError,
+    checkpoint::Checkpoint,
+    checkpointer::Checkpointer,
+    collection::create_object_key,
+    error::{Result, verify_corruption},
+    head::Head,
+    job::Job,
+    policy::RunSize,
+    replica::Replica,
+    scope::TenantScope,
+    view::View,
+};
+
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+pub(crate) struct Maintenance {
+    scope: Arc<TenantScope>,
+    log: TenantLog,
+    head: Arc<Head>,
+    replica: Arc<Replica>,
+    checkpointer: Arc<Checkpointer>,
+    checkpoint_job: Job,
+    /// Shared by each background merge; exclusive for whoever needs that none is running. It is
+    /// taken before the checkpoint's lock.
+    merge_gate: Arc<tokio::sync::RwLock<()>>,
+    /// The number of running background merges. It changes under the checkpoint's lock.
+    merge_count: AtomicUsize,
+}
+
+impl Maintenance {
+    pub fn new(
+        scope: Arc<TenantScope>,
+        log: TenantLog,
+        head: Arc<Head>,
+        replica: Arc<Replica>,
+        checkpointer: Arc<Checkpointer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            checkpoint_job: Job::new("Checkpoint", &scope),
+            scope,
+            log,
+            head,
+            replica,
+            checkpointer,
+            merge_gate: Arc::default(),
+            merge_count: AtomicUsize::new(0),
+        })
+    }
+
+    /// Fails if checkpoints or merges lag too far to accept another record.
+    pub fn check_backlog(self: &Arc<Self>, memtable_bytes: u64) -> Result<()> {
+        let options = self.scope.get_options();
+        let error = match self.checkpointer.get_run_count() {
+            Err(failure) => failure,
+            Ok(run_count)
+                if memtable_bytes > options.max_memtable_bytes
+                    || run_count > options.max_run_count =>
+            {
+                self.start_checkpoint();
+                let message = format!(
+                    "checkpoints and merges lag: {memtable_bytes} bytes await a checkpoint \
+                     (limit {}), and the tenant has {run_count} runs (limit {})",
+                    options.max_memtable_bytes, options.max_run_count
+                );
+                ApiError::new(ErrorCode::Overloaded, message)
+            }
+            Ok(_) => return Ok(()),
+        };
+        Err(if self.log.is_deposed() { TenantError::NotOwner } else { error.into() })
+    }
+
+    /// Starts a checkpoint that is retried until it succeeds, unless one is running.
+    pub fn start_checkpoint(self: &Arc<Self>) {
+        self.checkpoint_job.start_if_idle(self, Self::write_checkpoint_with_retries);
+    }
+
+    async fn write_checkpoint_with_retries(self: Arc<Self>) -> Result<()> {
+        // A large record that filled the memtable must be part of this checkpoint.
+        self.log.wait_confirmed(self.log.get_last_position()).await?;
+        let mut retry_delay = Duration::from_millis(500);
+        loop {
+            let result = verify_corruption(&self.log, self.write_checkpoint().await).await;
+            match result {
+                Ok(_) | Err(TenantError::NotOwner) => return result.map(drop),
+                Err(error) => {
+                    self.scope.report_failure("Checkpoint", &error);
+                    self.checkpointer.set_failure(error.get_unreadable_data_error().cloned());
+                }
+            }
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+        }
+    }
+
+    /// Publishes a checkpoint of every confirmed record, and returns its position.
+    pub async fn write_checkpoint(self: &Arc<Self>) -> Result<Position> {
+        let mut step_start_time = self.scope.get_runtime().now();
+        let mut finish_step = || {
+            let start_time =
+                std::mem::replace(&mut step_start_time, self.scope.get_runtime().now());
+            step_start_time.saturating_sub(start_time).as_millis() as u64
+        };
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        let wait_ms = finish_step();
+        self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        if !checkpoint.is_published() {
+            let build_ms = finish_step();
+            checkpoint.encode_snapshot(&self.scope).await?;
+            let marks_ms = finish_step();
+            self.publish_checkpoint(&mut checkpoint).await?;
+            let (tenant, position) = (self.log.get_tenant(), checkpoint.get_position());
+            let manifest_ms = finish_step();
+            let run_count = checkpoint.get_view().snapshot.get_part_statistics().len();
+            tracing::debug!(%tenant, %position, run_count, wait_ms, build_ms, marks_ms, manifest_ms, "checkpoint");
+        }
+        self.start_merges(&mut checkpoint);
+        Ok(checkpoint.get_position())
+    }
+
+    /// Starts the background merges that are due.
+    fn start_merges(self: &Arc<Self>, checkpoint: &mut Checkpoint) {
+        while self.merge_count.load(Relaxed) < self.scope.get_options().max_merge_count {
+            let parts = checkpoint.get_view().snapshot.get_part_statistics();
+            let Some(part_ids) =
+                checkpoint.get_schedule().select_background_runs(&parts, self.get_record_count())
+            else {
+                return;
+            };
+            let (Ok(gate_guard), Ok(reservation)) = (
+                self.merge_gate.clone().try_read_owned(),
+                checkpoint.get_view().reserve_parts(&part_ids),
+            ) else {
+                return;
+            };
+            self.merge_count.fetch_add(1, Relaxed);
+            let maintenance = self.clone();
+            self.scope.spawn_task(Class::Log, async move {
+                let permit = maintenance.scope.get_context().merge_permits.acquire().await;
+                // The newest view saves copying the rows that died while the merge waited.
+                let view = maintenance.checkpointer.lock_checkpoint().await.get_view().clone();
+                let result = maintenance.merge_runs(view, part_ids.clone()).await;
+                drop(permit);
+                let result = verify_corruption(&maintenance.log, result).await;
+                let mut checkpoint = maintenance.checkpointer.lock_checkpoint().await;
+                maintenance.merge_count.fetch_sub(1, Relaxed);
+                drop((reservation, gate_guard));
+                match result {
+                    Ok(_) => maintenance.start_merges(&mut checkpoint),
+                    // The next checkpoint starts the merge again, unless its inputs are corrupt.
+                    Err(error) => {
+                        maintenance.scope.report_failure("Merge", &error);
+                        if error.get_unreadable_data_error().is_some() {
+                            checkpoint.get_schedule().exclude_parts(part_ids);
+                        }
+                    }
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// Merges the reserved runs `part_ids` of a checkpoint's `view`, and installs the result.
+    async fn merge_runs(self: &Arc<Self>, view: View, part_ids: Vec<PartId>) -> Result<()> {
+        let key = create_object_key(&self.scope);
+        // This keeps the orphan collection away from the output.
+        let _output = self.scope.get_objects().hold_objects([&key]);
+        let merges =
+            [self.checkpointer.write_run(&view, part_ids, key, Priority::Background).await?];
+        drop(view);
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        let view = checkpoint.get_view().clone();
+        self.checkpointer.install_merges(&mut checkpoint, view, &merges).await?;
+        drop(merges);
+        self.scope.get_context().counters.merge_count.fetch_add(1, Relaxed);
+        // A tenant this busy is about to checkpoint, which a manifest write here would only delay.
+        let memtable_bytes = self.head.lock_state().get_memtable_bytes();
+        if memtable_bytes < self.scope.get_options().checkpoint_bytes / 4 {
+            self.publish_checkpoint(&mut checkpoint).await?;
+        }
+        Ok(())
+    }
+
+    /// Rewrites all runs and confirmed records without their dead data, and returns the position.
+    pub async fn compact(self: &Arc<Self>) -> Result<Position> {
+        let gate_guard = self.merge_gate.write().await;
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        // Publishing resolves edge deletions, which makes the statistics exact.
+        self.publish_checkpoint(&mut checkpoint).await?;
+        let view = checkpoint.get_view().clone();
+        let (position, parts) = (view.get_position(), view.snapshot.get_part_statistics());
+        let cutoff_ms = self.scope.get_context().get_request_cutoff_ms();
+        let sizes: Vec<RunSize> =
+            parts.iter().map(|part| RunSize::estimate(part, cutoff_ms)).collect();
+        let is_compact = sizes.iter().all(|size| size.dead_bytes == 0)
+            && match sizes[..] {
+                [] | [_] => true,
+                [first, second] => first.has_only_requests != second.has_only_requests,
+                _ => false,
+            };
+        if !is_compact {
+            let part_ids: Vec<PartId> = parts.iter().map(|part| part.id).collect();
+            let _reservation = view.reserve_parts(&part_ids)?;
+            // Checkpoints and merges of newer runs go on meanwhile.
+            let _gate_guard = gate_guard.downgrade();
+            drop(checkpoint);
+            self.merge_runs(view, part_ids).await?;
+            let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+            if !checkpoint.is_published() {
+                self.publish_checkpoint(&mut checkpoint).await?;
+            }
+        }
+        self.checkpointer.start_orphan_collection();
+        Ok(position)
+    }
+
+    /// Starts the task that cleans the tenant once in each period without records.
+    pub fn start_idle_cleaning(self: &Arc<Self>) {
+        // The jitter spreads the merges of tenants whose traffic ends at the same time.
+        let factor = 1.0 + self.scope.get_runtime().random_fraction() / 4.0;
+        let interval = self.scope.get_options().settle_delay.mul_f64(factor);
+        let maintenance = self.clone();
+        self.scope.spawn_task::<()>(Class::Log, async move {
+            let mut previous_count = maintenance.get_record_count();
+            let mut cleaned_count = None;
+            loop {
+                tokio::time::sleep(interval).await;
+                let record_count = maintenance.get_record_count();
+                if record_count == previous_count && cleaned_count != Some(record_count) {
+                    // A failure is not retried: cleaning only saves space, and may fail for ever.
+                    let result = maintenance.clean_idle_tenant(record_count).await;
+                    let result = verify_corruption(&maintenance.log, result).await;
+                    if result
+                        .inspect_err(|error| maintenance.scope.report_failure("Cleaning", error))
+                        .unwrap_or(true)
+                    {
+                        cleaned_count = Some(record_count);
+                    }
+                }
+                previous_count = record_count;
+            }
+        });
+    }
+
+    /// Starts the merges that are due for a tenant that is idle at `record_count`, and writes
+    /// nothing if there are none. Returns `false` if merges are still deferred.
+    async fn clean_idle_tenant(self: &Arc<Self>, record_count: u64) -> Result<bool> {
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        if checkpoint.get_schedule().are_merges_deferred() {
+            return Ok(false);
+        }
+        checkpoint.get_schedule().mark_idle(record_count);
+        let parts = self.replica.apply_confirmed().await?.snapshot.get_part_statistics();
+        if !checkpoint.get_schedule().select_inline_runs(&parts, record_count, u64::MAX).is_empty()
+        {
+            drop(checkpoint);
+            self.write_checkpoint().await?;
+        }
+        Ok(true)
+    }
+
+    async fn publish_checkpoint(&self, checkpoint: &mut Checkpoint) -> Result<()> {
+        self.checkpointer
+            .publish_checkpoint(checkpoint, self.checkpointer.get_unexpired_pins())
+            .await
+    }
+
+    fn get_record_count(&self) -> u64 {
+        self.head.lock_state().get_record_count()
+    }
+}

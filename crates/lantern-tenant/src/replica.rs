@@ -1,0 +1,196 @@
+//! The queryable state of a tenant: a view to which confirmed records are applied on demand.
+//!
+//! A [`Replica`] has no log, writes nothing to the bucket and never decides whether it is fresh.
+//!
+//! Locks are taken in the order of their fields. `state` is never held across an await or a call
+//! of the [`RecordSource`]. A task that can be queued takes `view_lock` within a `CriticalSection`.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use lantern_api::{Position, QueryRequest, QueryResponse};
+use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
+use lantern_run::Destination;
+use lantern_runtime::{AbortOnDrop, yield_to_woken_task};
+use lantern_scheduler::{Class, CriticalSection, MemoryUse, Reservation, yield_if_due};
+use lantern_snapshot::{MergeOutput, PartId, PartKind};
+use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
+
+use crate::{
+    build::merge_parts, error::Result, job::Job, memory::open_reservation, scope::TenantScope,
+    view::View,
+};
+
+/// The records that a [`Replica`] has not applied yet.
+pub(crate) trait RecordSource: Send + Sync {
+    fn get_confirmed_position(&self) -> Position;
+
+    /// Returns every confirmed record after `applied_position`.
+    fn get_confirmed_records(&self, applied_position: Position) -> Vec<(Position, Bytes)>;
+
+    /// Is called after each replacement of the view, with its position.
+    fn set_applied_position(&self, position: Position);
+}
+
+struct AppliedState {
+    view: View,
+    /// The memory of the decoded run headers and dead marks.
+    indexes: Reservation,
+}
+
+/// Keeps the view from being replaced, and its memory parts from being reserved.
+pub(crate) struct MemtableGuard<'a> {
+    _view_guard: MutexGuard<'a, ()>,
+    _freeze_guard: MutexGuard<'a, ()>,
+}
+
+pub(crate) struct Replica {
+    scope: Arc<TenantScope>,
+    source: Arc<dyn RecordSource>,
+    freeze_job: Job,
+    /// Held while memory parts are being frozen, because a checkpoint needs all of them.
+    freeze_lock: tokio::sync::Mutex<()>,
+    /// Held from reading the view until replacing it.
+    view_lock: Arc<tokio::sync::Mutex<()>>,
+    state: Mutex<AppliedState>,
+}
+
+impl Replica {
+    pub fn new(scope: &Arc<TenantScope>, source: Arc<dyn RecordSource>, view: View) -> Arc<Self> {
+        let indexes = open_reservation(&scope.get_context().ledger, MemoryUse::Index);
+        Arc::new(Self {
+            scope: scope.clone(),
+            source,
+            freeze_job: Job::new("Freeze", scope),
+            freeze_lock: Default::default(),
+            view_lock: Default::default(),
+            state: Mutex::new(AppliedState { view, indexes }),
+        })
+    }
+
+    /// Makes the readers of a new replica wait for `replay`, which yields its next view.
+    pub fn adopt_replay(self: &Arc<Self>, replay: AbortOnDrop<Result<View>>) {
+        let guard = self.view_lock.clone().try_lock_owned().expect("the replica is new");
+        let replica = self.clone();
+        self.scope.spawn_task(Class::Log, async move {
+            let _guard = guard;
+            // After an error, the next reader applies the records and reports its own.
+            replica.replace_view(replay.await?);
+            Ok(())
+        });
+    }
+
+    /// Returns the view at the applied position.
+    pub fn get_view(&self) -> View {
+        self.state.lock().view.clone()
+    }
+
+    /// Returns a view of at least every record that is confirmed now.
+    pub async fn apply_confirmed(&self) -> Result<View> {
+        let confirmed_position = self.source.get_confirmed_position();
+        let view = self.get_view();
+        if view.get_position() >= confirmed_position {
+            return Ok(view);
+        }
+        drop(view);
+        let section = CriticalSection::enter();
+        let (guard, view) = Box::pin(self.lock_confirmed_view()).await?;
+        drop(guard);
+        // Unlocking passes the lock to the next waiter, which cannot run before this task yields.
+        // Without the yield, queries that once queue here go on running one at a time.
+        if self.view_lock.try_lock().is_err() {
+            yield_to_woken_task().await;
+        }
+        drop(section);
+        yield_if_due().await;
+        Ok(view)
+    }
+
+    /// Like [`Self::apply_confirmed`], but also waits until no memory part is reserved.
+    pub async fn lock_memtable(&self) -> Result<(MemtableGuard<'_>, View)> {
+        let freeze_guard = self.freeze_lock.lock().await;
+        let (view_guard, view) = self.lock_confirmed_view().await?;
+        Ok((MemtableGuard { _view_guard: view_guard, _freeze_guard: freeze_guard }, view))
+    }
+
+    async fn lock_confirmed_view(&self) -> Result<(MutexGuard<'_, ()>, View)> {
+        let required_position = self.source.get_confirmed_position();
+        let guard = self.view_lock.lock().await;
+        let view = self.get_view();
+        if view.get_position() >= required_position {
+            return Ok((guard, view));
+        }
+        let records = self.source.get_confirmed_records(view.get_position());
+        let view = view.apply_records(&records).await?;
+        self.replace_view(view.clone());
+        Ok((guard, view))
+    }
+
+    /// The caller holds `view_lock`.
+    fn replace_view(&self, view: View) {
+        let position = view.get_position();
+        self.charge_indexes(&view);
+        // Freeing a memtable takes milliseconds, so the old view outlives the lock.
+        let _old_view = std::mem::replace(&mut self.state.lock().view, view);
+        self.source.set_applied_position(position);
+    }
+
+    /// Records the present memory of the headers and marks of `view` in the ledger.
+    pub fn charge_indexes(&self, view: &View) {
+        let usage = view.snapshot.get_memory_usage();
+        self.state.lock().indexes.set_bytes(usage.header_bytes + usage.mark_bytes);
+    }
+
+    /// Makes readers use the results of `merges`.
+    pub async fn install_merges(&self, merges: &[MergeOutput]) -> Result<()> {
+        let _guard = self.view_lock.lock().await;
+        self.replace_view(self.get_view().replace_parts(self.scope.get_objects(), merges)?);
+        Ok(())
+    }
+
+    /// Like [`Self::apply_confirmed`], for a caller that will scan the view.
+    pub async fn prepare_query_view(self: &Arc<Self>) -> Result<View> {
+        let view = self.apply_confirmed().await?;
+        if !self.select_parts_to_freeze(&view).is_empty() {
+            self.freeze_job.start_if_idle(self, Self::freeze_memtable);
+        }
+        Ok(view)
+    }
+
+    pub async fn execute_query(
+        &self,
+        view: &View,
+        request: &QueryRequest,
+    ) -> Result<QueryResponse> {
+        let context =
+            QueryContext { tenant: self.scope.get_tenant(), memory_limit: DEFAULT_MEMORY_LIMIT };
+        Ok(execute_request(&view.snapshot, request, &context).await?)
+    }
+
+    /// Indexes the memtable in memory, because queries have to scan too much of it.
+    async fn freeze_memtable(self: Arc<Self>) -> Result<()> {
+        let _freeze_guard = self.freeze_lock.lock().await;
+        let view_guard = self.view_lock.lock().await;
+        let view = self.get_view();
+        let part_ids = self.select_parts_to_freeze(&view);
+        if !part_ids.is_empty() {
+            let _reservation = view.reserve_parts(&part_ids)?;
+            drop(view_guard);
+            let merge = merge_parts(&self.scope, &view, part_ids, Destination::Memory).await?;
+            self.install_merges(&[merge]).await?;
+            self.scope.get_context().counters.freeze_count.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
+
+    fn select_parts_to_freeze(&self, view: &View) -> Vec<PartId> {
+        let mut parts = view.snapshot.get_part_statistics();
+        parts.retain(|part| part.kind == PartKind::Memory && !part.is_reserved);
+        let row_counts = parts.iter().map(|part| part.summary.row_count - part.dead_row_count);
+        match row_counts.map(u64::from).sum::<u64>() >= self.scope.get_options().freeze_row_count {
+            true => parts.iter().map(|part| part.id).collect(),
+            false => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A snapshot together with the references that keep its objects in the bucket.
+
+use bytes::Bytes;
+use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_snapshot::{MergeOutput, PartId, Reservation, Snapshot};
+
+use crate::{
+    TenantContext,
+    error::Result,
+    objects::{ObjectRegistry, ObjectSet},
+    record::decode_record,
+};
+
+/// A snapshot whose objects are not deleted while it is in use.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub snapshot: Snapshot,
+    pub objects: ObjectSet,
+    /// The position of the last record up to the snapshot's that had an effect.
+    pub last_write_position: Position,
+    /// The total size of the records that this epoch has applied up to the snapshot's position.
+    pub record_bytes: u64,
+}
+
+impl View {
+    pub fn open(
+        context: &TenantContext,
+        registry: &ObjectRegistry,
+        position: Position,
+        encoded_snapshot: &[u8],
+    ) -> Result<Self, ApiError> {
+        let snapshot = Snapshot::open(context.store.clone(), position, encoded_snapshot)?;
+        let objects = registry.hold_objects(snapshot.get_object_keys());
+        Ok(Self { snapshot, objects, last_write_position: position, record_bytes: 0 })
+    }
+
+    pub fn get_position(&self) -> Position {
+        self.snapshot.get_position()
+    }
+
+    /// Returns the view after `records`, which follow its position.
+    pub async fn apply_records(mut self, records: &[(Position, Bytes)]) -> Result<Self> {
+        let mut changes = Vec::with_capacity(records.len());
+        for (position, record) in records {
+            let change = decode_record(*position, record)?;
+            if !change.effects.is_empty() {
+                self.last_write_position = *position;
+            }
+            self.record_bytes += record.len() as u64;
+            changes.push(change);
+        }
+        self.snapshot = self.snapshot.apply(&changes).await?;
+        Ok(self)
+    }
+
+    pub fn reserve_parts(&self, part_ids: &[PartId]) -> Result<Reservation> {
+        let report_error =
+            || ApiError::new(ErrorCode::Internal, "a part is reserved by two merges");
+        Ok(self.snapshot.reserve_parts(part_ids).ok_or_else(report_error)?)
+    }
+
+    pub fn replace_parts(
+        mut self,
+        registry: &ObjectRegistry,
+        merges: &[MergeOutput],
+    ) -> Result<Self> {
+        for merge in merges {
+            self.snapshot = self.snapshot.replace_parts(merge)?;
+        }
+        self.objects = registry.hold_objects(self.snapshot.get_object_keys());
+        Ok(self)
+    }
+}
