@@ -2,40 +2,22 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum};
+use anyhow::{Context, Result, ensure};
+use clap::Args;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 use crate::faults::{FaultKind, Victim};
-use crate::load::{CommitMix, TrafficPattern};
+use crate::load::{Traffic, TrafficPattern};
+use crate::workload::{
+    FULL_COMMIT_RATE, FULL_NODE_COUNT, FULL_TENANT_COUNT, ScaledLimits, WorkloadName,
+};
 
-/// The full workloads run on this many nodes. Fewer nodes get a proportional share by default.
-const FULL_NODE_COUNT: usize = 15;
-const FULL_COMMIT_RATE: f64 = 25_000.0;
-const FULL_TENANT_COUNT: f64 = 3_000.0;
 const QUERIES_PER_COMMIT: f64 = 0.1;
 const CORES_PER_NODE: usize = 2;
 const REQUESTS_PER_SECOND_PER_THREAD: f64 = 6_000.0;
 const MAX_SECONDS: f64 = 86_400.0;
 const MAX_RATE: f64 = 10e6;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum WorkloadName {
-    /// 50% insert, 45% overwrite, 5% delete on 500,000 rows, for 120 s.
-    Peak,
-    /// 10% insert, 80% overwrite, 10% delete on 2 million rows, for 30 minutes.
-    Churn,
-}
-
-impl WorkloadName {
-    pub(crate) fn get_commit_mix(self) -> CommitMix {
-        match self {
-            Self::Peak => CommitMix { insert_percent: 50, delete_percent: 5 },
-            Self::Churn => CommitMix { insert_percent: 10, delete_percent: 10 },
-        }
-    }
-}
 
 fn parse_seconds(text: &str) -> Result<f64, String> {
     parse_bounded_number(text, MAX_SECONDS)
@@ -91,9 +73,9 @@ pub struct LoadArguments {
     pub preload: Option<u64>,
     #[arg(long, value_enum, default_value = "zipf")]
     pub traffic: TrafficPattern,
-    /// The exponent of Zipf's law.
-    #[arg(long, default_value_t = 1.0)]
-    pub skew: f64,
+    /// The exponent of Zipf's law [default: 1, and 1.4 for a local `customer`].
+    #[arg(long)]
+    pub skew: Option<f64>,
     /// Seeds the data, the arrivals, the faults and the simulator [default: random].
     #[arg(long)]
     pub seed: Option<u64>,
@@ -128,7 +110,7 @@ pub struct LoadArguments {
 
 #[derive(Args, Clone, Debug)]
 pub struct LocalArguments {
-    /// Node processes [default: 15, or one for every two cores if that is fewer].
+    /// Node processes [default: the workload's, or one for every two cores if that is fewer].
     #[arg(long, conflicts_with = "url")]
     pub nodes: Option<usize>,
     /// The simulator's fault profile.
@@ -244,46 +226,75 @@ pub(crate) fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-impl LocalArguments {
-    pub(crate) fn get_node_arguments(&self) -> Vec<String> {
-        let layout = self.layout.iter().flat_map(|layout| ["--layout", layout]);
-        layout.chain(self.node_flags.split_whitespace()).map(str::to_owned).collect()
-    }
-}
-
 impl BenchArguments {
+    fn compute_scaled_limits(&self, settings: &Settings) -> Result<Option<ScaledLimits>> {
+        if self.workload != WorkloadName::Customer || !self.remote.url.is_empty() {
+            return Ok(None);
+        }
+        let traffic = Traffic::new(settings.traffic, settings.tenant_count, settings.skew)?;
+        let row_counts = traffic.divide_rows(settings.preload_row_count);
+        Ok(Some(ScaledLimits::new(row_counts[0], settings.commit_rate)))
+    }
+
+    /// The flags of a local node. `--node-flags` overrides the workload's.
+    pub(crate) fn resolve_node_arguments(&self, settings: &Settings) -> Result<Vec<String>> {
+        let LocalArguments { layout, node_flags, .. } = &self.local;
+        let limits = self.compute_scaled_limits(settings)?;
+        let flags = (limits.into_iter().flat_map(|limits| limits.node_flags))
+            .filter(|(flag, _)| !node_flags.contains(flag))
+            .chain(layout.clone().map(|layout| ("--layout", layout)))
+            .flat_map(|(flag, value)| [flag.to_owned(), value]);
+        Ok(flags.chain(node_flags.split_whitespace().map(str::to_owned)).collect())
+    }
+
+    /// The changes to the bucket profile. `--profile-settings` overrides the workload's.
+    pub(crate) fn resolve_profile_settings(&self, settings: &Settings) -> Result<Option<Value>> {
+        let text = self.local.profile_settings.as_deref().unwrap_or("{}");
+        let mut changes: Map<_, _> =
+            serde_json::from_str(text).context("--profile-settings is not a JSON object")?;
+        if let Some(limits) = self.compute_scaled_limits(settings)? {
+            changes.entry("max_reads_per_second").or_insert(limits.max_reads_per_second.into());
+        }
+        Ok((!changes.is_empty()).then_some(changes.into()))
+    }
+
+    fn describe_cluster(&self, settings: &Settings) -> Result<String> {
+        if !self.remote.url.is_empty() {
+            return Ok("running cluster".to_owned());
+        }
+        let mut parts = vec![format!("profile {}", self.local.profile)];
+        parts.extend(self.resolve_profile_settings(settings)?.as_ref().map(Value::to_string));
+        parts.extend(self.resolve_node_arguments(settings)?);
+        parts.extend(self.local.node_cpus.iter().map(|cpus| format!("on CPUs {cpus}")));
+        Ok(parts.join(" "))
+    }
+
     pub(crate) fn resolve_settings(&self) -> Result<Settings> {
         let Self { workload, load, local, remote, .. } = self;
-        let (node_count, cluster) = if remote.url.is_empty() {
-            let fitting_count = (get_core_count() / CORES_PER_NODE).clamp(1, FULL_NODE_COUNT);
-            let mut parts = vec![format!("profile {}", local.profile)];
-            parts.extend(
-                local.profile_settings.clone().into_iter().chain(local.get_node_arguments()),
-            );
-            parts.extend(local.node_cpus.iter().map(|cpus| format!("on CPUs {cpus}")));
-            (local.nodes.unwrap_or(fitting_count), parts.join(" "))
-        } else {
-            (remote.url.len(), "running cluster".to_owned())
+        let defaults = workload.get_defaults(remote.url.is_empty());
+        let fitting_count = (get_core_count() / CORES_PER_NODE).clamp(1, defaults.max_node_count);
+        let node_count = match remote.url.len() {
+            0 => local.nodes.unwrap_or(fitting_count),
+            url_count => url_count,
         };
+        ensure!(node_count > 0, "--nodes is 0; it must be at least 1");
         let share = node_count as f64 / FULL_NODE_COUNT as f64;
-        let (full_row_count, duration) = match workload {
-            WorkloadName::Peak => (500_000.0, 120.0),
-            WorkloadName::Churn => (2_000_000.0, 1_800.0),
-        };
         let commit_rate = load.rate.unwrap_or((FULL_COMMIT_RATE * share).round());
         let seed = load.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let settings = Settings {
+        let mut settings = Settings {
             workload: *workload,
             node_count,
             commit_rate,
             query_rate: load.query_rate.unwrap_or(commit_rate * QUERIES_PER_COMMIT),
             hot_tenant_rate: load.hot_tenant_rate,
             tenant_count: load.tenants.unwrap_or((FULL_TENANT_COUNT * share).round() as usize),
-            preload_row_count: load.preload.unwrap_or((full_row_count * share).round() as u64),
+            preload_row_count: load
+                .preload
+                .unwrap_or((defaults.full_row_count * share).round() as u64),
             traffic: load.traffic,
-            skew: load.skew,
+            skew: load.skew.unwrap_or(defaults.skew),
             seed,
-            duration_seconds: load.duration.unwrap_or(duration),
+            duration_seconds: load.duration.unwrap_or(defaults.duration_seconds),
             warm_up_seconds: load.warm_up,
             settle_seconds: load.settle,
             request_timeout_seconds: load.request_timeout,
@@ -293,10 +304,9 @@ impl BenchArguments {
             reuses_data: remote.reuse_data,
             generator_count: remote.generator_count,
             generator_index: remote.generator_index,
-            cluster,
+            cluster: String::new(),
         };
         let Settings { tenant_count, generator_count, generator_index, .. } = settings;
-        ensure!(node_count > 0, "--nodes is 0; it must be at least 1");
         ensure!(settings.duration_seconds > 0.0, "--duration is 0; it must be positive");
         ensure!(
             generator_index < generator_count && generator_count <= tenant_count,
@@ -305,6 +315,7 @@ impl BenchArguments {
         for fault in &self.faults.fault {
             fault.check_support(node_count, remote.url.is_empty())?;
         }
+        settings.cluster = self.describe_cluster(&settings)?;
         Ok(settings)
     }
 
@@ -314,5 +325,34 @@ impl BenchArguments {
         let needed_count =
             ((shared_rate + settings.hot_tenant_rate) / REQUESTS_PER_SECOND_PER_THREAD).ceil();
         self.load.threads.map_or((needed_count as usize).clamp(1, get_core_count()), usize::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Command, FromArgMatches};
+
+    use super::*;
+
+    fn parse_settings(command_line: &str) -> Settings {
+        let command = BenchArguments::augment_args(Command::new("bench"));
+        let matches = command.get_matches_from(command_line.split(' '));
+        BenchArguments::from_arg_matches(&matches).unwrap().resolve_settings().unwrap()
+    }
+
+    #[test]
+    fn customer_is_scaled_only_on_a_local_cluster_and_flags_override_its_limits() {
+        assert_eq!(
+            parse_settings("bench customer --nodes 5").cluster,
+            r#"profile standard {"max_reads_per_second":1834.0} --cache-limit 1028MiB --memory-limit 1024MiB"#
+        );
+        let flags =
+            r#"--node-flags=--cache-limit=2GiB --profile-settings {"max_reads_per_second":9}"#;
+        assert_eq!(
+            parse_settings(&format!("bench customer {flags}")).cluster,
+            r#"profile standard {"max_reads_per_second":9} --memory-limit 1024MiB --cache-limit=2GiB"#
+        );
+        let remote = parse_settings("bench customer --url a,b,c");
+        assert_eq!((remote.preload_row_count, remote.skew), (8_000_000, 1.0));
     }
 }

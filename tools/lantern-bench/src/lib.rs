@@ -15,6 +15,7 @@ mod load;
 mod report;
 mod run;
 mod session;
+mod workload;
 
 pub use arguments::BenchArguments;
 pub use cluster::{

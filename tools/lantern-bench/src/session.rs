@@ -83,7 +83,7 @@ impl Session {
         let mut cluster = None;
         if remote.url.is_empty() {
             let executable = local.executable.clone().map_or_else(std::env::current_exe, Ok)?;
-            let mut node_arguments = local.get_node_arguments();
+            let mut node_arguments = arguments.resolve_node_arguments(&driver.settings)?;
             if !local.node_flags.contains("--cores") && local.node_cpus.is_none() {
                 // Each node would otherwise size its thread pools for the whole machine. Twice
                 // the even share leaves room for the busiest node.
@@ -120,9 +120,7 @@ impl Session {
                 return Err(error.context(format!("--url {url} is not a reachable node")));
             }
         }
-        if let Some(settings) = &local.profile_settings {
-            let settings =
-                serde_json::from_str(settings).context("--profile-settings is not JSON")?;
+        if let Some(settings) = arguments.resolve_profile_settings(&session.driver.settings)? {
             session.update_bucket_profile(&settings).await?;
         }
         Ok(session)

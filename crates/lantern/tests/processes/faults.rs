@@ -45,6 +45,9 @@ async fn f2_a_fault_schedule_under_load_leaves_a_clean_history() {
     .await;
     let report = read_report(&path);
     assert_eq!(report["summary"]["commits"]["failed_count"], 0);
+    let [query_count, largest_tenant_count] = ["queries", "largest_tenant_queries"]
+        .map(|name| report["summary"][name]["success_count"].as_u64().unwrap());
+    assert!((query_count / 10..query_count / 3).contains(&largest_tenant_count));
     assert!(report["check"]["committed_count"].as_u64().unwrap() > 7_000);
     let first_commits = &report["faults"][0]["first_commits"];
     assert!(

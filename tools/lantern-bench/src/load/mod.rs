@@ -25,8 +25,7 @@ use crate::http::{RetryPolicy, Router, Workers, raise_thread_priority};
 use crate::report::{Lag, Recorder, RequestKind};
 use dataset::Dataset;
 pub use tenant::{CommitMix, Tenant};
-use traffic::Traffic;
-pub use traffic::TrafficPattern;
+pub use traffic::{Traffic, TrafficPattern};
 
 /// Bounds the generator's memory at about 1 GB. Arrivals beyond it count as failed.
 const MAX_IN_FLIGHT_COUNT: usize = 120_000;
@@ -226,14 +225,7 @@ impl Driver {
                 }
             };
             if let Some((kind, is_done)) = outcome {
-                let is_affected = tenant.is_affected.load(Ordering::Relaxed);
-                driver.recorder.lock().record_request(
-                    kind,
-                    is_affected,
-                    scheduled_at,
-                    lag,
-                    is_done,
-                );
+                driver.recorder.lock().record_request(kind, &tenant, scheduled_at, lag, is_done);
             }
             driver.in_flight_count.fetch_sub(1, Ordering::Relaxed);
         };

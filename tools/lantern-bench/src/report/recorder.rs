@@ -1,11 +1,13 @@
 //! Collects the latency of every request, in total and by second.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
 use super::latency::Latencies;
+use crate::load::Tenant;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestKind {
@@ -79,6 +81,8 @@ pub struct ErrorCount {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadMeasurements {
     pub latencies: RequestLatencies,
+    /// The requests of the first tenant, which `latencies` includes too.
+    pub largest_tenant_latencies: RequestLatencies,
     /// From a request's scheduled time until the generator began to build it.
     pub generator_lag: Latencies,
     /// The part of it before the dispatch. It is high if the machine stalls, not the workers.
@@ -93,6 +97,7 @@ pub struct LoadMeasurements {
 impl LoadMeasurements {
     pub fn merge(&mut self, other: &Self) {
         self.latencies.merge(&other.latencies);
+        self.largest_tenant_latencies.merge(&other.largest_tenant_latencies);
         self.generator_lag.merge(&other.generator_lag);
         self.timer_lag.merge(&other.timer_lag);
         self.overload_refusals.merge(&other.overload_refusals);
@@ -136,12 +141,13 @@ impl Recorder {
     pub fn record_request(
         &mut self,
         kind: RequestKind,
-        is_affected: bool,
+        tenant: &Tenant,
         scheduled_at: Instant,
         lag: Lag,
         is_success: bool,
     ) {
         let now = Instant::now();
+        let is_affected = tenant.is_affected.load(Ordering::Relaxed);
         let latency = is_success.then(|| now - scheduled_at);
         if kind == RequestKind::Commit {
             self.recent_commits.record(latency);
@@ -158,6 +164,9 @@ impl Recorder {
             second.max_lag_ms = second.max_lag_ms.max(lag.total.as_millis() as u64);
             second.latencies.record(kind, is_affected, latency);
             self.measurements.latencies.record(kind, is_affected, latency);
+            if tenant.index == 0 {
+                self.measurements.largest_tenant_latencies.record(kind, is_affected, latency);
+            }
         }
     }
 

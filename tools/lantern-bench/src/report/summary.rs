@@ -16,10 +16,16 @@ pub struct Summary {
     pub is_void: bool,
     pub commits: Latencies,
     pub queries: Latencies,
+    /// The commits and queries that got no answer in time, the probes after a fault included.
+    pub failed_request_count: u64,
+    pub largest_tenant_commits: Latencies,
+    pub largest_tenant_queries: Latencies,
     /// Acknowledged commits a second.
     pub goodput: f64,
     /// For each fault, the requests scheduled from its start to its end.
     pub fault_latencies: Vec<RequestLatencies<2>>,
+    /// One for each fault.
+    pub fault_recoveries: Vec<RecoverySummary>,
     pub cpu: Option<CpuSummary>,
     pub bucket: Option<BucketSummary>,
     /// The bucket's traffic in the second half of `--settle`.
@@ -27,6 +33,14 @@ pub struct Summary {
     pub space: SpaceSummary,
     pub recall: Option<f64>,
     pub worst_tenant_recall: Option<f64>,
+}
+
+/// The queries of a failed node's tenants, by their scheduled time after the start of the fault.
+/// Both intervals end at the next fault.
+#[derive(Clone, Debug, Serialize)]
+pub struct RecoverySummary {
+    pub queries_from_10_to_60_seconds: Latencies<2>,
+    pub queries_from_60_seconds: Latencies<2>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -53,6 +67,11 @@ pub struct BucketSummary {
 impl Report {
     pub fn compute_summary(&self) -> Summary {
         let commits = self.load.latencies.combine_commits();
+        let queries = self.load.latencies.combine_queries();
+        let probes =
+            self.faults.iter().flat_map(|fault| [&fault.first_commits, &fault.first_queries]);
+        let failed_request_count =
+            probes.chain([&commits, &queries]).map(|latencies| latencies.failed_count).sum();
         let acknowledged = self
             .load
             .seconds
@@ -70,12 +89,20 @@ impl Report {
         Summary {
             is_void: self.load.generator_lag.get_quantile_ms(0.99) > MAX_GENERATOR_LAG_MS,
             commits,
-            queries: self.load.latencies.combine_queries(),
+            queries,
+            failed_request_count,
+            largest_tenant_commits: self.load.largest_tenant_latencies.combine_commits(),
+            largest_tenant_queries: self.load.largest_tenant_latencies.combine_queries(),
             goodput,
             fault_latencies: self
                 .faults
                 .iter()
                 .map(|fault| self.collect_fault_latencies(fault))
+                .collect(),
+            fault_recoveries: self
+                .faults
+                .iter()
+                .map(|fault| self.summarize_recovery(fault))
                 .collect(),
             cpu: summarize_cpu(&self.resources, goodput),
             bucket: summarize_bucket(&self.resources, goodput),
@@ -91,11 +118,28 @@ impl Report {
 
     /// The latencies of the requests scheduled from the start to the end of a fault.
     pub fn collect_fault_latencies(&self, fault: &FaultReport) -> RequestLatencies<2> {
-        let seconds = self.load.seconds.iter().take(fault.end_seconds.ceil() as usize);
+        self.collect_latencies(fault.start_seconds, fault.end_seconds.ceil())
+    }
+
+    pub fn summarize_recovery(&self, fault: &FaultReport) -> RecoverySummary {
+        let next_fault_seconds = (self.faults.iter().map(|next| next.start_seconds))
+            .filter(|seconds| *seconds >= fault.end_seconds)
+            .fold(f64::INFINITY, f64::min);
+        let collect_queries = |start_offset: f64, end_offset: f64| {
+            let end_seconds = next_fault_seconds.min(fault.start_seconds + end_offset);
+            self.collect_latencies(fault.start_seconds + start_offset, end_seconds).affected_queries
+        };
+        RecoverySummary {
+            queries_from_10_to_60_seconds: collect_queries(10.0, 60.0),
+            queries_from_60_seconds: collect_queries(60.0, f64::INFINITY),
+        }
+    }
+
+    /// Both bounds are rounded down to whole seconds.
+    fn collect_latencies(&self, start_seconds: f64, end_seconds: f64) -> RequestLatencies<2> {
+        let seconds = self.load.seconds.iter().take(end_seconds as usize);
         let mut latencies = RequestLatencies::default();
-        seconds
-            .skip(fault.start_seconds as usize)
-            .for_each(|second| latencies.merge(&second.latencies));
+        seconds.skip(start_seconds as usize).for_each(|second| latencies.merge(&second.latencies));
         latencies
     }
 }

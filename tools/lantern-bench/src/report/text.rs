@@ -82,8 +82,11 @@ impl Report {
         if self.settings.hot_tenant_rate > 0.0 {
             write_latency_row(output, "  of the hot tenant", &latencies.affected_commits)?;
             write_latency_row(output, "  of the other tenants", &latencies.commits)?;
+        } else {
+            write_latency_row(output, "  of the largest tenant", &summary.largest_tenant_commits)?;
         }
         write_latency_row(output, "hybrid queries", &summary.queries)?;
+        write_latency_row(output, "  of the largest tenant", &summary.largest_tenant_queries)?;
         write_latency_row(output, "overload refusals", &self.load.overload_refusals)?;
         write_latency_row(output, "generator lag", &self.load.generator_lag)?;
         write_latency_row(output, "  of its timers alone", &self.load.timer_lag)
@@ -98,6 +101,10 @@ impl Report {
         write_latency_row(output, "first query of a tenant", &fault.first_queries)?;
         write_latency_row(output, "commits, affected tenants", &latencies.affected_commits)?;
         write_latency_row(output, "commits, other tenants", &latencies.commits)?;
+        write_latency_row(output, "queries, affected tenants", &latencies.affected_queries)?;
+        let recovery = self.summarize_recovery(fault);
+        write_latency_row(output, "  from 10 s to 60 s", &recovery.queries_from_10_to_60_seconds)?;
+        write_latency_row(output, "  from 60 s", &recovery.queries_from_60_seconds)?;
         write_latency_row(output, "queries, other tenants", &latencies.queries)?;
         if fault.first_commits.get_request_count() > 0 {
             writeln!(
