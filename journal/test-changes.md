@@ -137,3 +137,8 @@ record is stored. It declares the field through the API instead. Its files, mess
 Three property tests changed random bytes of a checkpoint state, a snapshot state or a log record, below the
 checksum that protects them, and accepted only `corruption`. A first byte above the known versions is now
 `newer_format`. Each test computes which of the two its input must give, so it is as strict as before.
+
+## The failed node in `lantern status`
+
+The first version of `test_failed_node_stays_listed_with_all_its_tenants` expected only spaces between a node's URL and `failed`,
+where the table has a column border. The pattern now accepts the border, and still requires the two cells to be adjacent.

@@ -165,7 +165,7 @@ def test_failed_node_stays_listed_with_all_its_tenants(open_console, private_clu
     # Only an evicted node has a duration after this state.
     expect(get_node_rows(page, get_host(failed_url))).to_contain_text("failedfor")
     expect(get_section(page, "Verdict")).to_contain_text(f"DegradedNode {failed_url} has failed")
-    assert re.search(rf"{failed_url} +failed", run_lantern("status", "--url", console_url))
+    assert re.search(rf"{failed_url}\W+failed", run_lantern("status", "--url", console_url))
     failures = get_section(page, "Failures")
     expect(failures.get_by_role("button")).to_contain_text(f"stopped answering{len(names)} tenantslongest outage")
     assert sorted(failures.get_by_role("link").all_inner_texts()) == names
