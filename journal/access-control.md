@@ -27,3 +27,6 @@ leaf. A node therefore accepts a peer whose leaf equals its own, before it tries
 Only the two health routes may be open, and a browser cannot send a bearer token for a page. The
 console's files ask for Basic authentication with the token as the password. A browser then sends it
 by itself, so the origin check runs with tokens too.
+
+That was version 0.1. The browser's prompt could neither give the reason of a refusal nor sign out, so the
+[new console](console.md) has a sign-in page. Its static files are open, and Basic authentication is gone.
