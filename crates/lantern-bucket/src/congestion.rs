@@ -125,6 +125,12 @@ impl CongestionWindow {
             || self.unanswered_since.is_some_and(|time| now > time + max_latency)
     }
 
+    /// Returns whether the transfer exceeded the window, and was slower than any healthy connection.
+    pub(crate) fn is_bandwidth_bound(&self, sample: &TransferSample) -> bool {
+        sample.size as f64 > self.window_bytes
+            && sample.latency > compute_overdue_delay(sample.size, self.get_target_latency())
+    }
+
     pub(crate) fn record_start(&mut self, now: Duration) {
         self.unanswered_since.get_or_insert(now);
     }

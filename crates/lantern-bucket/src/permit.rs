@@ -145,7 +145,7 @@ impl Permit {
             }
             scheduler.get_budget(demand.kind).record_response(false);
             if demand.priority != Priority::Log && demand.service_time.is_zero() {
-                scheduler.get_budget(demand.kind).window.record_transfer(&sample);
+                scheduler.get_budget(demand.kind).record_transfer(demand.priority, &sample, now);
             }
         });
     }

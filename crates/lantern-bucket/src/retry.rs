@@ -21,6 +21,10 @@ const MAX_CONFLICT_BACKOFF_FACTOR: u32 = 16;
 /// Bounds that backoff, and the delay of the next hedge.
 const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(3);
 
+/// Checkpoints, warming and merges get one connection's share of a slow link beside those of the
+/// log, so their hedges wait this many overdue delays.
+const BULK_HEDGE_FACTOR: u32 = 4;
+
 impl Bucket {
     /// Makes one attempt.
     pub(crate) async fn run_once<T>(
@@ -144,6 +148,8 @@ impl Bucket {
         let probe = permit.run_attempt(HEDGE_TIMEOUT, pin!(self.send_get(key, Some(0..1)))).await;
         let size = demand.size.or(probe.ok().flatten().map(|object| object.size))?;
         let delay = self.0.scheduler.lock().get_budget(demand.kind).window.get_overdue_delay(size);
+        let delay =
+            if demand.priority >= Priority::Checkpoint { delay * BULK_HEDGE_FACTOR } else { delay };
         sleep((start_time + delay).saturating_sub(self.0.runtime.now())).await;
         Some(size)
     }

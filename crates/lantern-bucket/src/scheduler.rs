@@ -18,7 +18,8 @@ use crate::{
     Permit, Priority, RequestKind,
     allowance::BulkAllowance,
     congestion::{
-        CongestionWindow, MAX_CHARGED_BYTES, RoundTrip, compute_overdue_delay, get_charged_bytes,
+        CongestionWindow, MAX_CHARGED_BYTES, RoundTrip, TransferSample, compute_overdue_delay,
+        get_charged_bytes,
     },
     request_limit::RequestLimit,
 };
@@ -29,6 +30,9 @@ const REQUEST_COST_BYTES: u64 = 128 << 10;
 
 /// The requests of fencing are small and urgent, so their hedges ignore the measured latencies.
 const FENCING_LATENCY: Duration = Duration::from_millis(150);
+
+/// No optional attempt is sent for this long after a checkpoint or a merge lacked bandwidth.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(10);
 
 /// What an attempt asks of the store.
 #[derive(Clone, Copy)]
@@ -75,6 +79,8 @@ pub(crate) struct Budget {
     pub(crate) bulk_allowance: BulkAllowance,
     /// The bytes of segments and blobs since the last CPU sample.
     log_bytes: u64,
+    /// Until this time, checkpoints and merges are short of bandwidth.
+    shortage_end_time: Duration,
     request_counts: [usize; Priority::COUNT],
     charged_bytes: [u64; Priority::COUNT],
     /// A moving average of the sizes of whole-object reads, which follows an increase at once.
@@ -84,6 +90,19 @@ pub(crate) struct Budget {
 impl Budget {
     pub(crate) fn record_response(&mut self, is_throttled: bool) {
         self.request_limit.record_response(is_throttled, self.request_counts.iter().sum());
+    }
+
+    pub(crate) fn record_transfer(
+        &mut self,
+        priority: Priority,
+        sample: &TransferSample,
+        now: Duration,
+    ) {
+        // Segments can still be fast then, because each connection gets an equal share of the link.
+        if priority >= Priority::Checkpoint && self.window.is_bandwidth_bound(sample) {
+            self.shortage_end_time = self.shortage_end_time.max(now + SHORTAGE_DURATION);
+        }
+        self.window.record_transfer(sample);
     }
 
     pub(crate) fn take_log_bytes(&mut self) -> u64 {
@@ -179,6 +198,7 @@ impl Channel {
     /// Admits an optional attempt if the link has capacity to spare.
     pub(crate) fn admit_optional(&mut self, demand: Demand, now: Duration) -> Option<Grant> {
         let has_spare_capacity = !self.budget.window.is_congested(now)
+            && now >= self.budget.shortage_end_time
             && self.waiters.count_items(demand.priority.get_class()) == 0
             && self.budget.can_admit(demand);
         has_spare_capacity.then(|| self.budget.admit(demand, now))

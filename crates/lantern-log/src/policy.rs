@@ -65,7 +65,7 @@ impl FlushPolicy {
             max_segment_bytes: 1 << 20,
             max_pipeline_depth: 64,
             segment_copies: SegmentCopies::Auto,
-            hedge_delays: vec![2.5],
+            hedge_delays: vec![2.5, 4.5, 6.5],
             probe_delays: vec![0.25, 0.5, 0.75, 1.0, 1.4],
             retries_immediately: true,
         }

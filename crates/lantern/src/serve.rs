@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum, builder::BoolishValueParser};
 use lantern_api::TenantName;
 use lantern_bucket::{Backend, Bucket, S3Backend, S3Credentials, S3Options};
+use lantern_log::SegmentCopies;
 use lantern_node::{Layout, NodeOptions};
 use lantern_runtime::{Runtime, ThreadPools};
 use lantern_server::{Server, ServerOptions, TlsFiles};
@@ -57,6 +58,9 @@ pub struct ServeArguments {
     /// Tenants that get a stream of their own under --layout shared
     #[arg(long, env = "LANTERN_DEDICATED_TENANTS", value_name = "NAMES", value_delimiter = ',')]
     dedicated_tenants: Vec<TenantName>,
+    /// How many PUTs of each log segment start together under --layout shared
+    #[arg(long, env = "LANTERN_SEGMENT_COPIES", value_name = "COUNT", default_value = "auto")]
+    segment_copies: SegmentCopiesName,
     /// The number of cores to size the thread pools for [default: all available]
     #[arg(long, env = "LANTERN_CORES", value_name = "COUNT")]
     cores: Option<NonZeroUsize>,
@@ -108,6 +112,16 @@ enum LayoutName {
     Dedicated,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum SegmentCopiesName {
+    /// Two while that measurably lowers the commit latency, and otherwise one
+    Auto,
+    #[value(name = "1")]
+    One,
+    #[value(name = "2")]
+    Two,
+}
+
 fn resolve_address(text: &str) -> Result<SocketAddr> {
     let addresses = text.to_socket_addrs().context("expected HOST:PORT")?;
     addresses.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
@@ -142,7 +156,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         .init();
 
     let overrides = arguments.dedicated_tenants.into_iter().map(|name| (name, Layout::Dedicated));
-    let options = ServerOptions {
+    let mut options = ServerOptions {
         listen_address: arguments.listen,
         advertise_url: arguments.advertise,
         auth_keys_path: arguments.auth_keys,
@@ -161,6 +175,11 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
             layout_overrides: overrides.collect(),
             ..NodeOptions::default()
         },
+    };
+    options.node_options.log.shared_policy.segment_copies = match arguments.segment_copies {
+        SegmentCopiesName::Auto => SegmentCopies::Auto,
+        SegmentCopiesName::One => SegmentCopies::One,
+        SegmentCopiesName::Two => SegmentCopies::Two,
     };
     let core_count = arguments.cores.map_or_else(std::thread::available_parallelism, Ok)?;
     let pools = ThreadPools::start(core_count.get())?;
