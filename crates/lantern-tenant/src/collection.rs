@@ -10,6 +10,11 @@ use lantern_bucket::{BucketError, Priority};
 
 use crate::{TenantContext, scope::TenantScope};
 
+/// The time between the last two listings of a deleted tenant. No other pass follows, so it is not
+/// an option: it must exceed the lag of listings plus the lifetime of an abandoned PUT.
+const FINAL_LISTING_DELAY: Duration = Duration::from_secs(480);
+const LISTING_RETRY_DELAY: Duration = Duration::from_secs(30);
+
 /// Returns the prefix of every run and dead-marks object of `tenant`.
 pub fn format_object_prefix(tenant: &TenantName) -> String {
     format!("runs/{tenant}/")
@@ -45,15 +50,17 @@ impl TenantContext {
             context.store.cache.remove_prefix(&format_object_prefix(&tenant)).await;
             // Later passes find what a stale listing has missed and what was still being uploaded.
             let delay = context.options.orphan_collection_delay;
-            for delay in [Duration::ZERO, delay, 4 * delay] {
+            for delay in [Duration::ZERO, delay, FINAL_LISTING_DELAY] {
                 tokio::time::sleep(delay).await;
-                match context.list_objects(&tenant, epoch).await {
-                    Ok(objects) => objects.into_iter().for_each(|key| {
-                        let _ = context.deletion_queue.send(key);
-                    }),
-                    Err(error) => {
-                        tracing::warn!(%tenant, %error, "listing a deleted tenant failed")
+                let keys = loop {
+                    match context.list_objects(&tenant, epoch).await {
+                        Ok(keys) => break keys,
+                        Err(error) => tracing::warn!(%tenant, %error, "listing objects failed"),
                     }
+                    tokio::time::sleep(LISTING_RETRY_DELAY).await;
+                };
+                for key in keys {
+                    let _ = context.deletion_queue.send(key);
                 }
             }
         });

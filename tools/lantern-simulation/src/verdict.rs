@@ -6,7 +6,6 @@ use futures::future::join_all;
 use indicatif::ProgressBar;
 use lantern_api::{TenantName, TenantOperation};
 use lantern_log::{STREAM_PREFIX, Slot, StreamId};
-use lantern_node::TenantOptions;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -167,14 +166,6 @@ impl Simulation {
         )
         .await;
         if let Some(client) = &self.lifecycle_client {
-            // A lowered delay lets the listings after an earlier delete precede a late PUT, so the
-            // tenant is created and deleted once more.
-            let options = &self.cluster.configuration.node_options.tenant;
-            let is_delay_lowered =
-                options.orphan_collection_delay < TenantOptions::default().orphan_collection_delay;
-            if is_delay_lowered {
-                client.repeat_operation(TenantOperation::PutSchema).await;
-            }
             client.repeat_operation(TenantOperation::Delete).await;
         }
         // What the owner still has to delete must not depend on its memory.

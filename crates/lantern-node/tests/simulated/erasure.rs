@@ -1,7 +1,10 @@
 //! A damaged tenant can be deleted and recreated, and one in a newer format cannot.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lantern_api::{TenantGeneration, TenantOperation::*};
+use lantern_bucket::FaultProfile;
 use lantern_log::format::{HEADER_BYTES, decode_manifest, encode_manifest};
 use lantern_node::Layout;
 use serde_json::json;
@@ -106,6 +109,29 @@ async fn tenant_with_a_damaged_checkpoint_state_is_erased() {
         restart_node(&cluster).await;
         assert_eq!(commit_secret(&cluster, "refused", 1).await.body["error"]["code"], "corruption");
         assert_erasure(&cluster, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_outlasts_stale_and_failing_listings() {
+    for outage_seconds in [0, 1200] {
+        let mut options = create_options(Layout::Shared);
+        options.tenant.orphan_collection_delay = Duration::from_millis(500);
+        let cluster = TestCluster::start(1, options).await;
+        let profile = FaultProfile { listing_lag_ms: 60_000.0, ..FaultProfile::STANDARD };
+        cluster.store.set_profile(profile);
+        cluster.create_tenant(0, "lab").await;
+        commit_secret(&cluster, "in-run", 1).await;
+        cluster.call_operation(0, "lab", Checkpoint).await;
+        assert!(!cluster.store.inspect_keys("runs/").is_empty());
+        change_checkpoint_state(&cluster, |state| state.truncate(9));
+        restart_node(&cluster).await;
+        assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
+        cluster.store.set_profile(FaultProfile { throttle_probability: 1.0, ..profile });
+        sleep_seconds(outage_seconds).await;
+        cluster.store.set_profile(profile);
+        sleep_seconds(900).await;
+        assert_eq!(cluster.store.inspect_keys("runs/"), [""; 0], "outage of {outage_seconds} s");
     }
 }
 
