@@ -142,3 +142,13 @@ checksum that protects them, and accepted only `corruption`. A first byte above 
 
 The first version of `test_failed_node_stays_listed_with_all_its_tenants` expected only spaces between a node's URL and `failed`,
 where the table has a column border. The pattern now accepts the border, and still requires the two cells to be adjacent.
+
+## Cache tests and the planner
+
+No second reader has checked these yet. They were rewritten with the placement that they describe, before they ran against it.
+
+| Test | Change |
+|---|---|
+| `successors_pass_cold_tenants_to_all_nodes_which_then_download_them` | Removed with spreading. Standbys replace that, and have their own tests |
+| `node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more` | 6 tenants of 4 MB that are in use, instead of 24 idle ones of 1 MB: idle tenants no longer move, and 24 would also move to fill the new node. It still requires exact counts |
+| `node_with_an_unusable_disk_is_not_given_the_tenants_that_the_disk_would_hold` | The same tenants. The node may get one of them instead of two, where it was two instead of five |
