@@ -152,3 +152,13 @@ No second reader has checked these yet. They were rewritten with the placement t
 | `successors_pass_cold_tenants_to_all_nodes_which_then_download_them` | Removed with spreading. Standbys replace that, and have their own tests |
 | `node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more` | 6 tenants of 4 MB that are in use, instead of 24 idle ones of 1 MB: idle tenants no longer move, and 24 would also move to fill the new node. It still requires exact counts |
 | `node_with_an_unusable_disk_is_not_given_the_tenants_that_the_disk_would_hold` | The same tenants. The node may get one of them instead of two, where it was two instead of five |
+
+## The bucket scheduler
+
+| Test | Why it changed | Replacement |
+|---|---|---|
+| `tail_that_takes_longer_than_its_retention_is_read_once` | It slowed the read to 30 s with `max_tail_read_count`, which [no longer exists](bucket-scheduler.md) | Larger records, and a link that needs 30 s for them. The assertions are the same |
+| The two unit tests of the pacer | The type was deleted | The same workloads and limits through `Bucket`, in `scheduling.rs` |
+| `the_window_fills_a_link_without_a_long_queue` | The same | `bulk_reads_fill_a_link_without_duplicates_or_a_long_queue`, on the simulator's link. It first required only 85% of the link instead of 90%. It now requires 92%, of which its small reads take under 2% |
+
+Seeds now also draw the new simulator settings, which changes what each of them does.
