@@ -119,6 +119,12 @@ def test_copy_from_a_load_balancer_does_not_reach_a_recreated_tenant(proxy, tena
     assert read_rows(other) == {"new": {"body": "kept"}}
 
 
+def test_copy_from_a_load_balancer_is_not_refused_after_a_deletion(proxy, tenant, other):
+    proxy.interrupt, proxy.resends = lambda: time.sleep(1.1) or other.delete(), True
+    with pytest.raises(UnknownOutcomeError, match="tenant_not_found"):
+        CHANGES["commit"](tenant)
+
+
 def test_retried_delete_succeeds(proxy, tenant, other):
     position = other.commit(Transaction().upsert("a", {}))["position"]
     proxy.interrupt = lambda: None

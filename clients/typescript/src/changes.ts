@@ -46,13 +46,14 @@ export class ChangeSender {
       return { "lantern-incarnation": `${incarnation}` };
     };
     const reviseError: Call["reviseError"] = (details, durationMs, followsUnknownAttempt) => {
-      if (typeof details.incarnation !== "number") return details;
-      this.session.incarnation = details.incarnation;
-      // If the tenant was recreated during the attempt, a proxy's copy may have reached the old one.
-      if (followsUnknownAttempt || durationMs > Math.max(Number(details.age_ms), MIN_PROXY_TIMEOUT_MS)) {
+      if (details.code !== "tenant_not_found") return details;
+      const replacement = (this.session.incarnation = details.incarnation as number | undefined);
+      // If the tenant was deleted during the attempt, a proxy's copy may have reached it before.
+      if (followsUnknownAttempt || durationMs > Math.max(Number(details.age_ms ?? 0), MIN_PROXY_TIMEOUT_MS)) {
         return { ...details, outcome: "unknown" };
       }
-      incarnation = details.incarnation;
+      if (replacement === undefined) return details;
+      incarnation = replacement;
       return { ...details, retryable: true };
     };
     try {

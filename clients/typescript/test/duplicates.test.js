@@ -94,6 +94,12 @@ for (const name of ["delete", "commit"]) {
   });
 }
 
+test("a load balancer's copy of a commit is not refused after a deletion", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  Object.assign(proxy, { interrupt: () => sleep(1100).then(() => other.delete()), resends: true });
+  await assert.rejects(CHANGES.commit(tenant), { code: "tenant_not_found", outcome: "unknown" });
+});
+
 test("a retried drop keeps later values, and a retried delete succeeds", async (context) => {
   const { proxy, tenant, other } = await createHandles(context);
   proxy.interrupt = () => other.commit(new Transaction().upsert("new", { body: "kept" }));

@@ -104,7 +104,7 @@ impl From<TenantGeneration> for RequestConditions {
 }
 
 /// No proxy abandons and resends a request sooner than this.
-const MIN_PROXY_TIMEOUT: Duration = Duration::from_secs(1);
+pub const MIN_PROXY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl ApiError {
     /// Returns the generation that creating an absent tenant would start, from the

@@ -1,7 +1,7 @@
 //! Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most
 //! once.
 
-use lantern_api::{ErrorCode, Outcome, TenantGeneration, TenantIncarnation};
+use lantern_api::{ErrorCode, MIN_PROXY_TIMEOUT, Outcome, TenantGeneration, TenantIncarnation};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -103,6 +103,12 @@ impl Call<'_> {
                 if replacement.is_some() && !self.has_unknown_attempt {
                     (self.conditions.incarnation, error.retryable) = (replacement, true);
                 } else {
+                    error.outcome = Outcome::Unknown;
+                }
+            }
+            CallKind::Request(_) if error.code == ErrorCode::TenantNotFound => {
+                session.lock().incarnation = None;
+                if send_time.elapsed() > MIN_PROXY_TIMEOUT {
                     error.outcome = Outcome::Unknown;
                 }
             }

@@ -204,13 +204,15 @@ class RetryState(Generic[T]):
     def _revise_error(self, details: dict[str, Any]) -> dict[str, Any]:
         """Moves the call on to a recreated tenant only if no copy, not even a proxy's, can have reached the old one."""
         call = self._call
-        if call.kind == "change" and details["code"] == "tenant_not_found":
+        if details["code"] != "tenant_not_found" or call.kind not in ("change", "request") or not call.session:
+            return details
+        if call.kind == "change":
             return {**details, "outcome": "unknown"}
-        if call.kind == "request" and call.session and "incarnation" in details:
-            call.session.incarnation = details["incarnation"]
-            max_duration = max(details["age_ms"] / 1000, MIN_PROXY_TIMEOUT_SECONDS)
-            if self._has_unknown_attempt or time.monotonic() - self._send_time > max_duration:
-                return {**details, "outcome": "unknown"}
+        call.session.incarnation = details.get("incarnation")
+        max_duration = max(details.get("age_ms", 0) / 1000, MIN_PROXY_TIMEOUT_SECONDS)
+        if self._has_unknown_attempt or time.monotonic() - self._send_time > max_duration:
+            return {**details, "outcome": "unknown"}
+        if "incarnation" in details:
             self._incarnation = details["incarnation"]
             return {**details, "retryable": True}
         return details
