@@ -21,11 +21,9 @@ pub(crate) async fn merge_parts(
         Destination::Bucket { priority: Priority::Background, .. } => Class::Merge,
         _ => Class::Checkpoint,
     };
-    let mut parts = view.snapshot.get_part_statistics();
-    parts.retain(|part| part_ids.contains(&part.id));
+    let memory_bytes = estimate_build_memory(&view.snapshot, &part_ids).await?;
     let memory_use = if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
-    let _memory =
-        scope.get_context().ledger.reserve_build(memory_use, estimate_build_memory(&parts)).await;
+    let _memory = scope.get_context().ledger.reserve_build(memory_use, memory_bytes).await;
     let (options, view) = (BuildOptions { destination, drop_requests_before_ms }, view.clone());
     let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
     scope.spawn_task(class, build).abort_on_drop().await

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use lantern_run::{Row, attribute::get_max_cached_key_bytes};
+use lantern_run::{PartData, Row, RunError, attribute::get_max_cached_key_bytes};
 use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation, TenantKey};
-use lantern_snapshot::{PartKind, PartStatistics};
+use lantern_snapshot::{PartId, Snapshot};
 
 use crate::record::visit_effect_fields;
 
@@ -13,11 +13,11 @@ use crate::record::visit_effect_fields;
 pub(crate) const MEMTABLE_MEMORY_FACTOR: u64 = 2;
 
 /// The table entries and marks of one request id, deletion, edge or row.
-const ENTRY_BYTES: usize = 128;
+const ENTRY_BYTES: usize = 64;
 /// A value's index keys, for each comma and colon of a row.
 const KEY_BYTES: usize = 32;
-/// An analyzed term, for each space of a row.
-const TERM_BYTES: usize = 10;
+/// An analyzed term and its position.
+const TERM_BYTES: usize = 12;
 
 /// The object that a build fills and four that it uploads.
 const MAX_OUTPUT_BUFFER_BYTES: u64 = 80 << 20;
@@ -27,7 +27,11 @@ const MAX_INPUT_BUFFER_BYTES: u64 = 8 << 20;
 const BUILD_ROW_BYTES: u64 = 32;
 /// The ordinal maps of one edge.
 const BUILD_EDGE_BYTES: u64 = 8;
-/// Unsorted keys and postings, for each byte of an unindexed part.
+/// A posting of an unindexed row, and its copy while it is sorted.
+const BUILD_TERM_BYTES: usize = 48;
+/// The rows of a part from which its terms are estimated.
+const SAMPLE_ROW_COUNT: usize = 256;
+/// Unsorted keys, for each byte of an unindexed part.
 const INVERSION_FACTOR: u64 = 2;
 
 /// The size of the records that no checkpoint covers, and the reservation of their memory.
@@ -85,22 +89,36 @@ fn estimate_derived_bytes(fields: &[u8]) -> usize {
     let separator_count = lantern_api::count_bytes(fields, |byte| (byte == b',') | (byte == b':'));
     size_of::<Row>()
         + (KEY_BYTES * separator_count).min(get_max_cached_key_bytes(fields.len()))
-        + TERM_BYTES * lantern_api::count_bytes(fields, |byte| byte == b' ')
+        + TERM_BYTES * count_terms(fields)
 }
 
-/// Returns the memory that building one run from `parts` takes.
-pub(crate) fn estimate_build_memory(parts: &[PartStatistics]) -> u64 {
-    let estimate_input = |part: &PartStatistics| {
-        let summary = &part.summary;
-        let buffer_bytes = match part.kind {
-            PartKind::Memory => INVERSION_FACTOR * summary.byte_count,
-            _ => summary.byte_count.min(MAX_INPUT_BUFFER_BYTES),
+/// Counts spaces, most punctuation and CJK characters.
+fn count_terms(fields: &[u8]) -> usize {
+    lantern_api::count_bytes(fields, |byte| ((byte < b'0') & (byte != b'"')) | (byte >= 0xE0))
+}
+
+/// Returns the memory that building one run from `part_ids` takes.
+pub(crate) async fn estimate_build_memory(
+    snapshot: &Snapshot,
+    part_ids: &[PartId],
+) -> Result<u64, RunError> {
+    let (mut working_bytes, mut output_bytes) = (0, 0u64);
+    let term_bytes = if snapshot.get_schema().text.is_empty() { 0 } else { BUILD_TERM_BYTES };
+    for part in snapshot.load_parts().await?.iter().filter(|part| part_ids.contains(&part.get_id()))
+    {
+        let summary = part.get_data().get_summary();
+        output_bytes = output_bytes.saturating_add(summary.byte_count);
+        working_bytes += BUILD_ROW_BYTES * u64::from(summary.row_count)
+            + BUILD_EDGE_BYTES * u64::from(summary.edge_count);
+        working_bytes += match part.get_data() {
+            PartData::Run(_) => summary.byte_count.min(MAX_INPUT_BUFFER_BYTES),
+            PartData::Memory(part) => {
+                let step = part.get_rows().len() / SAMPLE_ROW_COUNT + 1;
+                let sample = part.get_rows().iter().step_by(step);
+                let term_count: usize = sample.map(|row| step * count_terms(&row.fields)).sum();
+                INVERSION_FACTOR * summary.byte_count + (term_bytes * term_count) as u64
+            }
         };
-        buffer_bytes
-            + BUILD_ROW_BYTES * u64::from(summary.row_count)
-            + BUILD_EDGE_BYTES * u64::from(summary.edge_count)
-    };
-    let output_bytes =
-        parts.iter().map(|part| part.summary.byte_count).fold(0, u64::saturating_add);
-    output_bytes.min(MAX_OUTPUT_BUFFER_BYTES) + parts.iter().map(estimate_input).sum::<u64>()
+    }
+    Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))
 }

@@ -5,6 +5,7 @@
 //! since, and appends. A request that keeps losing this race closes the append gate for one
 //! evaluation. Concurrent duplicates need no reservation: only the first passes the check.
 
+mod revalidation;
 mod schema_change;
 
 use std::sync::Arc;
@@ -19,6 +20,9 @@ use lantern_run::{RequestKey, RequestRecord, TenantSchema};
 use lantern_scheduler::{Class, CriticalSection, TaskSize};
 use lantern_snapshot::Snapshot;
 
+use self::revalidation::{
+    MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
+};
 use crate::{
     error::{Result, report_unknown_outcome, verify_corruption},
     evaluation::{
@@ -227,8 +231,18 @@ impl Sequencer {
         loop {
             let (record, outcome, reads) = match request {
                 Some(request) => {
+                    let runtime = self.scope.get_runtime();
+                    let start_time =
+                        (conflict_count == 0 && has_filter(request)).then(|| runtime.now());
                     let mut reads = self.collect_reads(request, &base, conflict_count).await?;
                     let (record, outcome) = self.encode_commit(request, &mut reads).await?;
+                    if start_time
+                        .is_some_and(|time| runtime.now() >= time + MIN_REVALIDATED_EVALUATION_TIME)
+                        && matches!(outcome, RequestOutcome::Committed { .. })
+                    {
+                        exclusive_guard =
+                            self.revalidate_reads(request, &record, &mut reads).boxed().await?;
+                    }
                     (record, outcome, Some((request, reads)))
                 }
                 None => {
@@ -253,15 +267,38 @@ impl Sequencer {
                     return Ok(Decision { position, outcome, first_fingerprint: None });
                 }
             }
-            drop(shared_guard);
+            drop((shared_guard, exclusive_guard.take()));
             conflict_count += 1;
             // Any write overtakes a filter, so a second optimistic attempt would not help it.
-            if conflict_count == if request.is_some_and(has_filter) { 1 } else { 3 } {
+            if conflict_count >= if request.is_some_and(has_filter) { 1 } else { 3 } {
                 // Catching up may read the bucket, which is better done while the gate is open.
                 self.fork_head().boxed().await?;
                 exclusive_guard = Some((CriticalSection::enter(), self.append_gate.write().await));
             }
         }
+    }
+
+    /// Moves `reads` to the head and returns the closed gate, unless a later record may conflict.
+    async fn revalidate_reads(
+        &self,
+        request: &CommitRequest,
+        record: &Bytes,
+        reads: &mut ReadSet<'_>,
+    ) -> Result<Option<(CriticalSection, tokio::sync::RwLockWriteGuard<'_, ()>)>> {
+        let get_later_records = |position| {
+            let state = self.head.lock_state();
+            state.get_recent_records().get_records(position, state.get_position())
+        };
+        let records = get_later_records(reads.position);
+        if !advance_reads(request, record, reads, &records).await? {
+            return Ok(None);
+        }
+        let guard = (CriticalSection::enter(), self.append_gate.write().await);
+        let records = get_later_records(reads.position);
+        let record_bytes: usize = records.iter().map(|(_, record)| record.len()).sum();
+        let is_valid = record_bytes <= MAX_EXCLUSIVE_RECORD_BYTES
+            && advance_reads(request, record, reads, &records).await?;
+        Ok(is_valid.then_some(guard))
     }
 
     async fn encode_commit(

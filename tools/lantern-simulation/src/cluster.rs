@@ -360,7 +360,7 @@ impl SimulatedCluster {
         let task = instance.process.get_runtime().spawn(async move {
             let node = instance.wait_for_node().await;
             sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
-                Ok(_reservation) => node.handle_request(request).await,
+                Ok(account) => account.attach_to(node.handle_request(request)).await,
                 Err(error) => error.into(),
             })
         });

@@ -1,5 +1,7 @@
 //! The memory, log space and bucket round trips that requests take.
 
+use std::{cell::Cell, time::Duration};
+
 use lantern_api::{ErrorCode, Outcome};
 use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, TenantKey};
 use serde_json::{Value, json};
@@ -125,4 +127,49 @@ async fn keys_that_are_far_larger_than_their_rows_are_found_before_and_after_a_c
     assert_eq!(owner.count_rows(filter.clone()).await, 10);
     owner.tenant.checkpoint().await.unwrap();
     assert_eq!(owner.count_rows(filter).await, 10);
+}
+
+/// Runs a filtered patch that reads every row from the bucket, and commits `operation` repeatedly
+/// meanwhile. Returns the patched row count, and the slowest commit's share of the patch's duration.
+async fn overtake_slow_filter(operation: Value) -> (u64, f64) {
+    let owner = Owner::create_with_cache(Default::default(), 1 << 10).await;
+    let create_row = |index| upsert(&format!("{index:04}"), json!({"object": {"n": index}}));
+    owner.commit((0..8000).map(create_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let filter = json!({"object": {"$eq": {"n": 7}}});
+    let patch = json!({"op": "patch_where", "filter": filter, "set": {"x": 1}, "max_rows": 9});
+    let (start_time, is_finished) = (Instant::now(), Cell::new(false));
+    let send_patch = async {
+        let response = owner.commit(json!([patch])).await;
+        is_finished.set(true);
+        response.affected[0]
+    };
+    let send_others = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let mut max_latency = Duration::ZERO;
+        while !is_finished.get() {
+            let start_time = Instant::now();
+            owner.commit(json!([operation])).await;
+            max_latency = max_latency.max(start_time.elapsed());
+        }
+        max_latency
+    };
+    let (row_count, max_latency) = tokio::join!(send_patch, send_others);
+    assert!(!max_latency.is_zero());
+    (row_count, max_latency.div_duration_f64(start_time.elapsed()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_filter_does_not_block_commits_of_other_rows() {
+    let (row_count, latency_share) = overtake_slow_filter(upsert("0008", json!({}))).await;
+    assert_eq!(row_count, 1);
+    // A second evaluation behind the closed gate would take half of the duration.
+    assert!(latency_share < 0.25, "{latency_share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_filter_sees_rows_that_start_or_stop_matching_meanwhile() {
+    assert_eq!(overtake_slow_filter(upsert("new", json!({"object": {"n": 7}}))).await.0, 2);
+    assert_eq!(overtake_slow_filter(upsert("0007", json!({}))).await.0, 0);
+    assert_eq!(overtake_slow_filter(json!({"op": "delete", "id": "0007"})).await.0, 0);
 }

@@ -1,0 +1,91 @@
+//! Keeps the result of a slow filter valid while other commits overtake it.
+//!
+//! Evaluating it again behind the closed append gate would stop the tenant's commits for as long as
+//! the filter takes. But a row that the transaction neither reads nor writes matched none of its
+//! filters. If the row's new version matches none either, the write changes nothing.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use lantern_api::{CommitRequest, Filter, Operation, Position, Precondition};
+use lantern_query::count_matching_rows;
+use lantern_snapshot::{Change, Effect, Snapshot};
+
+use crate::{error::Result, evaluation::ReadSet, record::decode_record};
+
+/// A quicker evaluation is repeated, which costs less than examining the records of a busy tenant.
+pub(super) const MIN_REVALIDATED_EVALUATION_TIME: Duration = Duration::from_millis(50);
+
+/// The records that are examined behind the closed gate, in a few milliseconds.
+pub(super) const MAX_EXCLUSIVE_RECORD_BYTES: usize = 1 << 20;
+
+/// Moves `reads` past `later_records` and returns `true`, unless they could change `record`, which
+/// is the committed result of `request`.
+pub(super) async fn advance_reads(
+    request: &CommitRequest,
+    record: &Bytes,
+    reads: &mut ReadSet<'_>,
+    later_records: &[(Position, Bytes)],
+) -> Result<bool> {
+    let filters: Vec<_> = request.operations.iter().filter_map(get_filter).collect();
+    let is_position = |precondition| matches!(precondition, &Precondition::Position { .. });
+    if request.preconditions.iter().any(is_position) || filters.iter().copied().any(reads_edges) {
+        return Ok(false);
+    }
+    let Some(&(head_position, _)) = later_records.last() else { return Ok(true) };
+
+    let own_effects = decode_record(reads.position, record)?.effects;
+    let mut used_ids: HashSet<&str> = own_effects.iter().filter_map(get_row_id).collect();
+    used_ids.extend(reads.rows.keys());
+    let is_conflict = |effect: &Effect| {
+        matches!(effect, Effect::SetSchema(_))
+            || get_row_id(effect).is_some_and(|id| used_ids.contains(id))
+    };
+    let effects = vec![Effect::SetSchema(reads.schema.clone())];
+    let mut changes = vec![Change { position: reads.position, effects, request: None }];
+    for (position, record) in later_records {
+        let change = decode_record(*position, record)?;
+        if change.effects.iter().any(is_conflict) {
+            return Ok(false);
+        }
+        changes.push(change);
+    }
+
+    let view = reads.view.as_ref().expect("a request with a filter has a view");
+    let empty_snapshot = Snapshot::new(view.snapshot.get_store().clone(), reads.position);
+    let written_rows = empty_snapshot.apply(&changes).await?;
+    for filter in filters {
+        if count_matching_rows(&written_rows, filter).await != Ok(0) {
+            return Ok(false);
+        }
+    }
+    reads.position = head_position;
+    Ok(true)
+}
+
+fn get_filter(operation: &Operation) -> Option<&Filter> {
+    match operation {
+        Operation::PatchWhere(patch) => Some(&patch.filter),
+        Operation::DeleteWhere(delete) => Some(&delete.filter),
+        _ => None,
+    }
+}
+
+fn get_row_id(effect: &Effect) -> Option<&str> {
+    match effect {
+        Effect::PutRow(row) => Some(&row.id),
+        Effect::DeleteRow(id) => Some(id),
+        _ => None,
+    }
+}
+
+/// Returns whether the result of `filter` for a row depends on more than that row.
+fn reads_edges(filter: &Filter) -> bool {
+    match filter {
+        Filter::And(members) | Filter::Or(members) => members.iter().any(reads_edges),
+        Filter::Not(negated) => reads_edges(negated),
+        Filter::Field { .. } => false,
+        Filter::Reachable(_) => true,
+    }
+}
