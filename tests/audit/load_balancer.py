@@ -85,7 +85,8 @@ class LoadBalancer(ThreadingHTTPServer):
             return response
         delay = self.random.uniform(NODE_TIMEOUT, MAX_DUPLICATE_DELAY)
         match self.random.choices(["none", "late_copy", "resend", "lost_reply"], [55, 25, 10, 10])[0]:
-            case "late_copy":
+            # A copy of a refused request may rightly take effect, and the record would not explain that.
+            case "late_copy" if response.status < 300:
                 threading.Timer(delay, self.send_late_copy, [request]).start()
             case "resend":
                 abandoned_copies.append("running")
