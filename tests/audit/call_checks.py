@@ -41,6 +41,10 @@ def get_rows(read: Call) -> Rows:
     return frozenset((row["id"], "note" in row["fields"]) for row in read.reply["results"][0]["rows"])
 
 
+def collect_read_ids(calls: list[Call]) -> set[str]:
+    return {row[0] for call in calls if call.kind == "read" and call.has_succeeded() for row in get_rows(call)}
+
+
 def build_operations(call: Call) -> list[Operation]:
     """Returns what the manual requires and allows `call` to have done."""
     if call.kind not in CHANGE_KINDS:
@@ -54,7 +58,7 @@ def build_operations(call: Call) -> list[Operation]:
         has_first_commit = call.kind == "commit" and "paused" in call.abandoned_copies and not operations
         copy_count = call.abandoned_copies.count("running") + (is_unknown or has_first_commit)
         return operations + [Operation(call, math.inf, is_optional=True)] * copy_count
-    # A refusal describes one copy, and says nothing about those that the load balancer abandoned.
+    # `check_calls` reports an SDK's wrong refusal. Here, a copy that the load balancer abandoned may take effect.
     if not operations and (is_unknown or call.abandoned_copies):
         # After `tenant_not_found`, the incarnation that the call named is gone.
         return [Operation(call, call.end_time if call.is_tenant_missing() else math.inf, is_optional=True)]
@@ -91,8 +95,7 @@ def apply_call(state: TenantState, call: Call, fields_by_id: dict[str, Json]) ->
 def find_unexplained_call(calls: list[Call]) -> Call | None:
     """Returns None if `calls` are linearizable, and otherwise the first call to end that no order explains."""
     fields_by_id = {call.arguments["id"]: call.arguments["fields"] for call in calls if call.kind == "commit"}
-    read_ids = {row[0] for call in calls if call.kind == "read" and call.has_succeeded() for row in get_rows(call)}
-    unread_ids = fields_by_id.keys() - read_ids
+    unread_ids = fields_by_id.keys() - collect_read_ids(calls)
     operations = [
         operation
         for call in calls
@@ -141,10 +144,13 @@ def check_filtered_scores(read: Call, report: Report) -> None:
 
 def check_calls(record: Record, report: Report) -> None:
     calls_by_tenant = defaultdict(list)
+    read_ids = collect_read_ids(record.calls)
     for call in record.calls:
         calls_by_tenant[call.tenant].append(call)
         is_defect = call.get_error("code") in ("invalid_request", "not_found", "internal", "corruption")
         report.check("errors", not is_defect, "unexpected error code", call)
+        if call.client_kind.startswith("sdk") and call.kind == "commit" and call.outcomes[-1] == "refused":
+            report.check("P5-refused", call.arguments["id"] not in read_ids, "a read returned the row of", call)
         if "unknown" in call.outcomes[:-1]:
             report.check("P5-unknown", call.outcomes[-1] != "refused", "refused after an unknown outcome", call)
         if "filter" in call.arguments and call.has_succeeded():

@@ -47,9 +47,9 @@ SDK_HISTORIES = {
     "late_drop": ([DROP, COMMIT], READ_ROW, READ_DROPPED),
     "lost_drop": ([COMMIT, DROP], READ_DROPPED, READ_ROW),
     "commit_in_two_incarnations": ([COMMIT | STILL_RUNNING, READ_ROW, DELETE, CREATE], READ_EMPTY, READ_ROW),
-    "refused_commit": ([COMMIT | build_failure("transport")], READ_EMPTY, READ_ROW),
 }
 PLAIN_HISTORIES = {
+    "refused_commit": ([COMMIT | build_failure("transport")], READ_EMPTY, READ_ROW),
     "paused_delete": ([DELETE | PAUSED_COPY, CREATE, COMMIT], READ_ROW, READ_MISSING),
     "paused_commit": ([COMMIT | PAUSED_COPY, DELETE, CREATE], READ_EMPTY, READ_ROW),
     "three_effects_of_two_copies": ([DELETE | RUNNING_COPY, CREATE, READ_MISSING, CREATE], READ_EMPTY, READ_MISSING),
@@ -77,3 +77,10 @@ def test_checker_accepts_only_the_allowed_read(client_kind, promise, history):
     steps, allowed_read, forbidden_read = history
     assert find_violated_promises(client_kind, [CREATE, *steps, allowed_read]) == set()
     assert find_violated_promises(client_kind, [CREATE, *steps, forbidden_read]) == {promise}
+
+
+@pytest.mark.parametrize(("client_kind", "expected"), [("sdk-balanced", {"P5-refused"}), ("http-conditional", set())])
+def test_only_a_refusal_of_the_sdk_covers_abandoned_copies(client_kind, expected):
+    commit = COMMIT | RUNNING_COPY | STILL_RUNNING | build_failure("tenant_not_found")
+    assert find_violated_promises(client_kind, [CREATE, commit, READ_EMPTY, DELETE]) == set()
+    assert find_violated_promises(client_kind, [CREATE, commit, READ_ROW, DELETE]) == expected
