@@ -89,8 +89,28 @@ including a last read from empty caches. `test_call_checks.py` has 16 histories,
 The first balancer closed each connection that it abandoned, and 0.1 passed `paused-copy` with 95 copies on paused nodes. With 80% of
 those connections left open, and more pauses, 0.1 fails it.
 
-A call that ends `refused` counts as unknown if the balancer abandoned a copy of it: the refusal describes the last copy, and the
-client cannot know of the others.
+An HTTP refusal describes one copy, so it counts as unknown if the balancer abandoned another. An SDK's refusal of a commit
+describes the whole call, and falls under `P5-refused`. The first checker excused both, which hid the first finding below.
+
+| Build | Seed, layout | Faults | Exchanges; calls | Violated |
+|---|---|---|---|---|
+| 0.1, with its SDK | 101, shared | 5 | 25,813; 3,928 | `once-sdk` in 10 of 50 tenants, `filter-score` |
+| The same | 102, shared | 5 | 19,005; 4,961 | `once-sdk` in 7 of 66, `paused-copy` in 6 of 24, `filter-score` |
+| `87622bd` | 102, shared | 5 | 15,962; 3,843 | none |
+| `87622bd` | 103, shared | 18 | 73,047; 11,301 | none |
+| `87622bd` | 104, shared, on MinIO | 12 | 44,819; 6,484 | Finding 1 |
+| `87622bd` | 105, dedicated | 18 | 71,955; 11,104 | `once-headers` once, probably by the balancer's unrecorded late copy of a refused drop. It now copies only successes |
+| `87622bd` | 105, with that change | 18 | 83,303; 13,226 | Findings 1 and 4 |
+| `4f325e5`, debug | 107, shared | 7 | 37,801; 5,987 | none, with the first checker |
+| `d33e8d8`, debug | 108, shared | 7 | 38,471; 6,184 | Findings 1, 2 and 3 |
+| `d33e8d8`, debug | 109, with the SDK before and after `9e0b091` | 4 each | 14,217; 845 and 13,201; 882 | Finding 4 in the second |
+
+The load average reached 134, and the longest gap was 7.9 s. Erasure was skipped.
+
+1. The SDK reported a saved commit as refused, when the balancer's second copy arrived after a deletion. `9e0b091` fixes it.
+2. An owner that resumed after a pause answered a commit from the request ids of a deleted incarnation.
+3. A node that resumed after 30 s answered 504 with the outcome `refused`, for a body that it considered stalled.
+4. A plain commit that was sent after a recreation, during the owner's failure, got an `unavailable` that is not retryable.
 
 ### Large tenants
 
@@ -161,7 +181,7 @@ On these three builds, erasure was checked neither after all faults nor with lar
 The four runs of `9545d8b` also ran side by side, once each, with the default `--duration` and beside CI. Erasure was
 not checked on that build. Seeds 93 and 94 showed 22 cold moves and 1 move of an overfull node.
 
-No run lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
+No run in this table lost a commit, showed an uncommitted write, gave an id two outcomes or returned a stale or wrong read.
 The longest gaps that are the cluster's come with three nodes of four paused; with large tenants, a single kill took about 2 s.
 
 ## Findings
