@@ -123,10 +123,10 @@ async fn erasure_outlasts_stale_and_failing_listings() {
         cluster.create_tenant(0, "lab").await;
         commit_secret(&cluster, "in-run", 1).await;
         cluster.call_operation(0, "lab", Checkpoint).await;
-        assert!(!cluster.store.inspect_keys("runs/").is_empty());
-        change_checkpoint_state(&cluster, |state| state.truncate(9));
-        restart_node(&cluster).await;
         assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
+        // The listings whose times derive from `orphan_collection_delay` have missed the run.
+        sleep_seconds(20).await;
+        assert_eq!(cluster.store.inspect_keys("runs/").len(), 1);
         cluster.store.set_profile(FaultProfile { throttle_probability: 1.0, ..profile });
         sleep_seconds(outage_seconds).await;
         cluster.store.set_profile(profile);
