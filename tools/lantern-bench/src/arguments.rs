@@ -10,10 +10,11 @@ use serde_json::{Map, Value};
 use crate::faults::{FaultKind, Victim};
 use crate::load::{Traffic, TrafficPattern};
 use crate::workload::{
-    FULL_COMMIT_RATE, FULL_NODE_COUNT, FULL_TENANT_COUNT, ScaledLimits, WorkloadName,
+    FULL_NODE_COUNT, FULL_QUERY_RATE, FULL_TENANT_COUNT, ScaledLimits, WorkloadName,
 };
 
-const QUERIES_PER_COMMIT: f64 = 0.1;
+/// The size of the bulk-loaded tenant, in caches of one node.
+const BULK_CACHE_COUNT: u32 = 3;
 const CORES_PER_NODE: usize = 2;
 const REQUESTS_PER_SECOND_PER_THREAD: f64 = 6_000.0;
 const MAX_SECONDS: f64 = 86_400.0;
@@ -56,10 +57,10 @@ pub struct BenchArguments {
 
 #[derive(Args, Clone, Debug)]
 pub struct LoadArguments {
-    /// Commits a second [default: 1,667 for each node].
+    /// Commits a second [default: 1,667 for each node, and 167 in `documents`].
     #[arg(long, value_parser = parse_rate)]
     pub rate: Option<f64>,
-    /// Hybrid queries a second [default: a tenth of --rate].
+    /// Hybrid queries a second [default: a tenth of --rate, and --rate in `documents`].
     #[arg(long, value_parser = parse_rate)]
     pub query_rate: Option<f64>,
     /// More commits a second, all to the first tenant, which the report keeps apart.
@@ -71,6 +72,9 @@ pub struct LoadArguments {
     /// Rows loaded before the run [default: the workload's, in proportion to the nodes].
     #[arg(long)]
     pub preload: Option<u64>,
+    /// Rows that `documents` loads into a new tenant during the run [default: three caches' worth].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=1_000_000_000))]
+    pub bulk_rows: Option<u32>,
     #[arg(long, value_enum, default_value = "zipf")]
     pub traffic: TrafficPattern,
     /// The exponent of Zipf's law [default: 1, and 1.4 for a local `customer`].
@@ -205,6 +209,7 @@ pub struct Settings {
     pub hot_tenant_rate: f64,
     pub tenant_count: usize,
     pub preload_row_count: u64,
+    pub bulk_row_count: u32,
     pub traffic: TrafficPattern,
     pub skew: f64,
     pub seed: u64,
@@ -227,13 +232,21 @@ pub(crate) fn get_core_count() -> usize {
 }
 
 impl BenchArguments {
-    fn compute_scaled_limits(&self, settings: &Settings) -> Result<Option<ScaledLimits>> {
-        if self.workload != WorkloadName::Customer || !self.remote.url.is_empty() {
+    pub(crate) fn compute_scaled_limits(
+        &self,
+        settings: &Settings,
+    ) -> Result<Option<ScaledLimits>> {
+        let defaults = self.workload.get_defaults(self.remote.url.is_empty());
+        if !defaults.is_scaled_model {
             return Ok(None);
         }
         let traffic = Traffic::new(settings.traffic, settings.tenant_count, settings.skew)?;
         let row_counts = traffic.divide_rows(settings.preload_row_count);
-        Ok(Some(ScaledLimits::new(row_counts[0], settings.commit_rate)))
+        let cache_row_count = row_counts[0].max(settings.bulk_row_count / BULK_CACHE_COUNT);
+        Ok(Some(ScaledLimits::new(
+            cache_row_count,
+            settings.commit_rate / defaults.full_commit_rate,
+        )))
     }
 
     /// The flags of a local node. `--node-flags` overrides the workload's.
@@ -279,18 +292,21 @@ impl BenchArguments {
         };
         ensure!(node_count > 0, "--nodes is 0; it must be at least 1");
         let share = node_count as f64 / FULL_NODE_COUNT as f64;
-        let commit_rate = load.rate.unwrap_or((FULL_COMMIT_RATE * share).round());
+        let commit_rate = load.rate.unwrap_or((defaults.full_commit_rate * share).round());
         let seed = load.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let mut settings = Settings {
             workload: *workload,
             node_count,
             commit_rate,
-            query_rate: load.query_rate.unwrap_or(commit_rate * QUERIES_PER_COMMIT),
+            query_rate: load
+                .query_rate
+                .unwrap_or(commit_rate * FULL_QUERY_RATE / defaults.full_commit_rate),
             hot_tenant_rate: load.hot_tenant_rate,
             tenant_count: load.tenants.unwrap_or((FULL_TENANT_COUNT * share).round() as usize),
             preload_row_count: load
                 .preload
                 .unwrap_or((defaults.full_row_count * share).round() as u64),
+            bulk_row_count: load.bulk_rows.unwrap_or(defaults.bulk_row_count),
             traffic: load.traffic,
             skew: load.skew.unwrap_or(defaults.skew),
             seed,
@@ -312,6 +328,12 @@ impl BenchArguments {
             generator_index < generator_count && generator_count <= tenant_count,
             "expected --generator-index ({generator_index}) < --generator-count ({generator_count}) <= --tenants ({tenant_count})"
         );
+        match workload {
+            WorkloadName::Documents => {
+                ensure!(!remote.reuse_data, "`documents` does not support --reuse-data")
+            }
+            _ => ensure!(load.bulk_rows.is_none(), "--bulk-rows needs the `documents` workload"),
+        }
         for fault in &self.faults.fault {
             fault.check_support(node_count, remote.url.is_empty())?;
         }
@@ -330,29 +352,25 @@ impl BenchArguments {
 
 #[cfg(test)]
 mod tests {
-    use clap::{Command, FromArgMatches};
-
     use super::*;
 
-    fn parse_settings(command_line: &str) -> Settings {
-        let command = BenchArguments::augment_args(Command::new("bench"));
-        let matches = command.get_matches_from(command_line.split(' '));
-        BenchArguments::from_arg_matches(&matches).unwrap().resolve_settings().unwrap()
+    fn parse_settings(flags: &str) -> Settings {
+        BenchArguments::parse_flags(flags.split(' ')).unwrap().resolve_settings().unwrap()
     }
 
     #[test]
     fn customer_is_scaled_only_on_a_local_cluster_and_flags_override_its_limits() {
         assert_eq!(
-            parse_settings("bench customer --nodes 5").cluster,
+            parse_settings("customer --nodes 5").cluster,
             r#"profile standard {"max_reads_per_second":1834.0} --cache-limit 1028MiB --memory-limit 1024MiB"#
         );
         let flags =
             r#"--node-flags=--cache-limit=2GiB --profile-settings {"max_reads_per_second":9}"#;
         assert_eq!(
-            parse_settings(&format!("bench customer {flags}")).cluster,
+            parse_settings(&format!("customer {flags}")).cluster,
             r#"profile standard {"max_reads_per_second":9} --memory-limit 1024MiB --cache-limit=2GiB"#
         );
-        let remote = parse_settings("bench customer --url a,b,c");
+        let remote = parse_settings("customer --url a,b,c");
         assert_eq!((remote.preload_row_count, remote.skew), (8_000_000, 1.0));
     }
 }

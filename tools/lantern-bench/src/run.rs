@@ -11,6 +11,7 @@ use crate::faults::run_schedule;
 use crate::load::Driver;
 use crate::report::{AuditKind, Report, ResourceSample, ResourceSampler};
 use crate::session::{Progress, Session};
+use crate::workload::FULL_READS_PER_SECOND;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Without a terminal, the status is printed once in this many seconds.
@@ -109,6 +110,11 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
         let idle_end = idle_start + Duration::from_secs_f64(settings.settle_seconds);
         report.idle_resources =
             collect_samples(&driver, &mut sampler, start, idle_start, idle_end).await;
+        if arguments.compute_scaled_limits(settings)?.is_some() {
+            // The audit is not timed, and reads every tenant from the bucket.
+            let limit = serde_json::json!({"max_reads_per_second": FULL_READS_PER_SECOND});
+            session.update_bucket_profile(&limit).await?;
+        }
         if arguments.load.skip_audit { Ok(()) } else { run_audit(session, &mut report).await }
     })
     .await;

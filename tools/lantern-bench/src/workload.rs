@@ -7,12 +7,12 @@ use crate::load::CommitMix;
 
 /// The full workloads run on this many nodes. Fewer nodes get a proportional share by default.
 pub const FULL_NODE_COUNT: usize = 15;
-pub const FULL_COMMIT_RATE: f64 = 25_000.0;
+pub const FULL_QUERY_RATE: f64 = 2_500.0;
 pub const FULL_TENANT_COUNT: f64 = 3_000.0;
 /// The read limit of the `standard` bucket profile.
-const FULL_READS_PER_SECOND: f64 = 5_500.0;
+pub const FULL_READS_PER_SECOND: f64 = 5_500.0;
 /// A node of the full `customer` has a cache of 23 GiB, and the largest tenant 4.66 million rows.
-const CACHE_BYTES_PER_LARGEST_TENANT_ROW: u64 = 5_300;
+const CACHE_BYTES_PER_ROW: u64 = 5_300;
 const MIN_CACHE_MEBIBYTES: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -25,15 +25,22 @@ pub enum WorkloadName {
     /// `churn` on 40 million rows. Without --url, a model of it on 5 nodes and 600,000 rows, for
     /// 120 s, with the caches and the bucket's read limit scaled to match.
     Customer,
+    /// Whole documents, patches and conditional updates, permission filters and queries through
+    /// entities, while a new tenant is bulk-loaded. Without --url, a model on 5 nodes, for 120 s.
+    Documents,
 }
 
 /// The values of the flags that are not given.
 pub struct WorkloadDefaults {
     pub max_node_count: usize,
-    /// The preloaded rows on [`FULL_NODE_COUNT`] nodes.
+    /// The commits a second and the preloaded rows on [`FULL_NODE_COUNT`] nodes.
+    pub full_commit_rate: f64,
     pub full_row_count: f64,
+    pub bulk_row_count: u32,
     pub duration_seconds: f64,
     pub skew: f64,
+    /// Whether the cluster gets [`ScaledLimits`].
+    pub is_scaled_model: bool,
 }
 
 impl WorkloadName {
@@ -45,19 +52,39 @@ impl WorkloadName {
     }
 
     pub(crate) fn get_defaults(self, is_local: bool) -> WorkloadDefaults {
-        let (max_node_count, full_row_count, duration_seconds, skew) = match self {
-            Self::Peak => (FULL_NODE_COUNT, 500e3, 120.0, 1.0),
-            Self::Churn => (FULL_NODE_COUNT, 2e6, 1_800.0, 1.0),
+        let peak = WorkloadDefaults {
+            max_node_count: FULL_NODE_COUNT,
+            full_commit_rate: 25_000.0,
+            full_row_count: 500e3,
+            bulk_row_count: 0,
+            duration_seconds: 120.0,
+            skew: 1.0,
+            is_scaled_model: false,
+        };
+        let churn = WorkloadDefaults { full_row_count: 2e6, duration_seconds: 1_800.0, ..peak };
+        let model = WorkloadDefaults { max_node_count: 5, is_scaled_model: true, ..peak };
+        // A commit of `documents` writes 10 chunks on average.
+        let full_commit_rate = peak.full_commit_rate / 10.0;
+        match self {
+            Self::Peak => peak,
+            Self::Churn => churn,
             // This skew gives the largest tenant 1.7 nodes' shares of the rows and requests, as
             // a skew of 1 does on 15 nodes.
-            Self::Customer if is_local => (5, 1.8e6, 120.0, 1.4),
-            Self::Customer => (FULL_NODE_COUNT, 40e6, 1_800.0, 1.0),
-        };
-        WorkloadDefaults { max_node_count, full_row_count, duration_seconds, skew }
+            Self::Customer if is_local => {
+                WorkloadDefaults { full_row_count: 1.8e6, skew: 1.4, ..model }
+            }
+            Self::Customer => WorkloadDefaults { full_row_count: 40e6, ..churn },
+            Self::Documents if is_local => {
+                WorkloadDefaults { full_commit_rate, bulk_row_count: 300_000, ..model }
+            }
+            Self::Documents => {
+                WorkloadDefaults { full_commit_rate, bulk_row_count: 14_000_000, ..churn }
+            }
+        }
     }
 }
 
-/// The limits that give a local cluster the bottlenecks of the full `customer`.
+/// The limits that give a local cluster the bottlenecks of the full workload.
 pub struct ScaledLimits {
     /// Flags of `lantern serve`, with their values.
     pub node_flags: [(&'static str, String); 2],
@@ -65,8 +92,10 @@ pub struct ScaledLimits {
 }
 
 impl ScaledLimits {
-    pub fn new(largest_tenant_row_count: u32, commit_rate: f64) -> Self {
-        let cache_bytes = u64::from(largest_tenant_row_count) * CACHE_BYTES_PER_LARGEST_TENANT_ROW;
+    /// A tenant of `cache_row_count` rows slightly exceeds one cache. `load_share` is 1 for the
+    /// rates of the full workload.
+    pub fn new(cache_row_count: u32, load_share: f64) -> Self {
+        let cache_bytes = u64::from(cache_row_count) * CACHE_BYTES_PER_ROW;
         let cache_mebibytes = (cache_bytes >> 20).max(MIN_CACHE_MEBIBYTES);
         // The memory cache must not hold what the disk cache cannot.
         let memory_mebibytes = (cache_mebibytes / 2).max(1024);
@@ -75,7 +104,7 @@ impl ScaledLimits {
                 ("--cache-limit", format!("{cache_mebibytes}MiB")),
                 ("--memory-limit", format!("{memory_mebibytes}MiB")),
             ],
-            max_reads_per_second: (FULL_READS_PER_SECOND * commit_rate / FULL_COMMIT_RATE).ceil(),
+            max_reads_per_second: (FULL_READS_PER_SECOND * load_share).ceil(),
         }
     }
 }

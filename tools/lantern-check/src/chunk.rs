@@ -9,6 +9,8 @@
 //! | Vector | `embedding`, with its distance from the all-ones vector in `probe_distance` | exact search |
 //! | Text | one of [`MARKER_COUNT`] words in `body`, chosen by the revision | a search for each word |
 //! | Edges | `value` outgoing edges, each with the `revision` | `edges` |
+//!
+//! A chunk that may be patched keeps the revision of its text and edges in `text_revision`.
 
 use std::collections::BTreeMap;
 use std::io::Write as _;
@@ -87,26 +89,35 @@ impl ChunkFormat {
         u64::from(self.run_id) << 32 | u64::from(writer.0)
     }
 
+    /// Appends the fields that every write of a chunk sets, each followed by a comma.
+    pub fn append_revision_fields(&self, writer: TransactionId, output: &mut Vec<u8>) {
+        let revision = self.get_revision(writer);
+        let _ = write!(output, r#""revision":{revision},"residue":{},"#, revision % RESIDUE_COUNT);
+    }
+
+    /// Appends `probe_distance` and the vector, without a final comma.
+    pub fn append_vector_fields(&self, vector: &[f32], output: &mut Vec<u8>) {
+        let squared_norm = sum_pairs(vector, vector, |element, _| element * element);
+        let element_sum = sum_pairs(vector, vector, |element, _| element);
+        let distance = 1.0 - element_sum / (squared_norm * vector.len() as f64).sqrt();
+        let _ = write!(output, r#""probe_distance":{distance:.6},"{VECTOR_FIELD}":""#);
+        append_base64_vector(vector, output);
+        output.push(b'"');
+    }
+
     /// Appends the operations that write `chunk`, each followed by a comma.
     pub fn append_operations(&self, chunk: &Chunk, output: &mut Vec<u8>) {
         let Chunk { key, vector, targets, .. } = *chunk;
         let revision = self.get_revision(chunk.writer);
-        let squared_norm = sum_pairs(vector, vector, |element, _| element * element);
-        let element_sum = sum_pairs(vector, vector, |element, _| element);
-        let distance = 1.0 - element_sum / (squared_norm * vector.len() as f64).sqrt();
         // Writing to a `Vec` cannot fail.
         let _ = write!(output, r#"{{"op":"upsert","id":"{ID_PREFIX}{key}","fields":{{"#);
         output.extend_from_slice(chunk.attributes);
-        let _ = write!(
-            output,
-            r#""revision":{revision},"residue":{},"value":{},"probe_distance":{distance:.6},"{TEXT_FIELD}":""#,
-            revision % RESIDUE_COUNT,
-            targets.len(),
-        );
+        self.append_revision_fields(chunk.writer, output);
+        let _ = write!(output, r#""value":{},"{TEXT_FIELD}":""#, targets.len());
         chunk.text.iter().for_each(|piece| output.extend_from_slice(piece));
-        let _ = write!(output, r#" marker{}","{VECTOR_FIELD}":""#, revision % MARKER_COUNT);
-        append_base64_vector(vector, output);
-        output.extend_from_slice(b"\"}},");
+        let _ = write!(output, r#" marker{}","#, revision % MARKER_COUNT);
+        self.append_vector_fields(vector, output);
+        output.extend_from_slice(b"}},");
         if chunk.replaces_edges {
             let _ = write!(output, r#"{{"op":"delete_edges","source":"{ID_PREFIX}{key}"}},"#);
         }
@@ -127,7 +138,7 @@ impl ChunkFormat {
         };
         let probe = vec![1; self.dimension_count];
         let mut queries = vec![
-            json!({"type": "get", "ids": ids, "select": ["revision", "value", "probe_distance"]}),
+            json!({"type": "get", "ids": ids, "select": ["revision", "text_revision", "value", "probe_distance"]}),
             json!({"type": "edges", "source": ids, "limit": ids.len() * 2 * MAX_EDGE_COUNT}),
             create_search("vector", json!({"field": VECTOR_FIELD, "value": probe, "exact": true})),
         ];
@@ -200,7 +211,7 @@ struct FoundChunk<'a> {
 impl FoundChunk<'_> {
     fn find_inconsistent_model(&self) -> Option<DataModel> {
         let get_field = |name| self.row.and_then(|row| row.fields.get(name));
-        let revision = get_field("revision").and_then(Value::as_u64);
+        let revision = get_field("text_revision").or(get_field("revision")).and_then(Value::as_u64);
         let edge_count = get_field("value").and_then(Value::as_u64).unwrap_or(0);
         let is_vector_consistent =
             match (get_field("probe_distance").and_then(Value::as_f64), &self.distances[..]) {

@@ -56,6 +56,24 @@ async fn f2_a_fault_schedule_under_load_leaves_a_clean_history() {
 }
 
 #[tokio::test]
+async fn documents_workload_survives_a_kill_with_exact_answers() {
+    let _machine = lock_machine().await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("report.json");
+    run_lantern(&format!(
+        "bench documents --nodes 2 --tenants 4 --preload 2000 --bulk-rows 1000 --rate 30 --seed 3 \
+         --warm-up 0 --duration 8 --request-timeout 120 --audit-rows 0 --fault kill --fault-at 3 \
+         --profile-settings {{\"max_reads_per_second\":5500}} --json {}",
+        path.display()
+    ))
+    .await;
+    let report = read_report(&path);
+    assert_eq!(report["summary"]["failed_request_count"], 0);
+    assert!(report["summary"]["largest_tenant_commits"]["success_count"].as_u64() > Some(0));
+    assert!(report["check"]["aborted_count"].as_u64() > Some(0));
+}
+
+#[tokio::test]
 async fn two_generators_share_a_running_cluster_and_their_reports_merge() {
     let _machine = lock_machine().await;
     let directory = tempfile::tempdir().unwrap();

@@ -114,7 +114,7 @@ impl Workload {
             let writer = TransactionId(self.write_count);
             let targets = generate_targets(self.row_count, &mut self.random);
             let version = ChunkVersion { tenant_index: 0, key, writer };
-            self.dataset.append_chunk(version, &targets, true, &mut body);
+            self.dataset.append_chunk(version, None, &targets, true, &mut body);
         }
         body.pop();
         body.extend_from_slice(b"]}");

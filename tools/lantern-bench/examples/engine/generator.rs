@@ -180,7 +180,8 @@ impl Generator {
         self.chunk_count += 1;
         let version = ChunkVersion { tenant_index, key, writer: TransactionId(self.chunk_count) };
         let targets = generate_targets(self.tenants[tenant_index].key_limit, &mut self.random);
-        self.chunk_bytes += self.dataset.append_chunk(version, &targets, is_overwrite, body) as u64;
+        self.chunk_bytes +=
+            self.dataset.append_chunk(version, None, &targets, is_overwrite, body) as u64;
     }
 
     fn start_commit(&mut self) -> Vec<u8> {

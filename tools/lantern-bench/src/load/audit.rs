@@ -61,6 +61,12 @@ impl Driver {
                 self.read_chunks(tenant, keys.to_vec(), RetryPolicy::PERSISTENT).await;
             ensure!(is_answered, "every attempt to read {} chunks failed", keys.len());
         }
+        if self.has_documents() {
+            let random = &mut self.create_random(tenant.index as u64);
+            let is_answered =
+                self.read_mention_count(tenant, RetryPolicy::PERSISTENT, random).await;
+            ensure!(is_answered, "every attempt to count the chunks of an entity failed");
+        }
         ensure!(self.replay_last_commit(tenant).await, "every retry of the last commit failed");
         Ok(row_count)
     }
@@ -124,6 +130,7 @@ impl Driver {
         };
         let mut report = CheckReport::default();
         for tenant in &self.tenants {
+            self.check_mention_counts(tenant);
             report.merge(
                 &format!("tenant {}: ", tenant.name),
                 tenant.state.lock().history.check(options),

@@ -9,9 +9,10 @@ use anyhow::Result;
 use http::Method;
 use lantern_check::Delivery;
 use lantern_check::chunk::format_id;
-use lantern_check::history::{Promise, Reply, TransactionId, Write};
+use lantern_check::history::{Precondition, Promise, Reply, TransactionId, Write};
 use lantern_check::reply::{parse_commit_reply, parse_status_reply};
 use rand::rngs::SmallRng;
+use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::dataset::{ChunkVersion, generate_targets};
@@ -27,6 +28,15 @@ pub(super) struct ChunkWrite {
     pub kind: CommitKind,
     pub key: u32,
     pub targets: Vec<u32>,
+}
+
+/// What the history needs to know about a commit.
+#[derive(Default)]
+pub(super) struct Transaction {
+    pub writes: Vec<Write>,
+    pub preconditions: Vec<Precondition>,
+    /// Whether one of `preconditions` is known to be false.
+    pub must_abort: bool,
 }
 
 struct CommitObserver {
@@ -74,13 +84,16 @@ impl AttemptObserver for CommitObserver {
 }
 
 impl Driver {
-    /// Sends an insert, overwrite or delete, and returns whether it was acknowledged.
+    /// Sends one of the workload's commits, and returns whether it had its expected outcome.
     pub async fn send_random_commit(
         self: &Arc<Self>,
         tenant: &Arc<Tenant>,
         policy: RetryPolicy,
         random: &mut SmallRng,
     ) -> bool {
+        if self.has_documents() {
+            return self.send_document_commit(tenant, policy, random).await;
+        }
         let (kind, key, key_limit) = {
             let mut state = tenant.state.lock();
             let (kind, key) = state.select_key(self.settings.workload.get_commit_mix(), random);
@@ -106,7 +119,52 @@ impl Driver {
         chunks: &[ChunkWrite],
         policy: RetryPolicy,
     ) -> bool {
-        let (id, request) = self.begin_commit(tenant, chunks);
+        let create_write = |chunk: &ChunkWrite| {
+            let value = (chunk.kind != CommitKind::Delete).then_some(chunk.targets.len() as i32);
+            Write { key: chunk.key, value }
+        };
+        let transaction = Transaction {
+            writes: chunks.iter().map(create_write).collect(),
+            ..Transaction::default()
+        };
+        let append_operations = |writer, body: &mut Vec<u8>| {
+            for &ChunkWrite { kind, key, ref targets } in chunks {
+                if kind == CommitKind::Delete {
+                    let _ = write!(body, r#"{{"op":"delete","id":"{}"}},"#, format_id(key));
+                } else {
+                    let version = ChunkVersion { tenant_index: tenant.index, key, writer };
+                    self.append_chunk(version, None, targets, kind == CommitKind::Overwrite, body);
+                }
+            }
+        };
+        self.send_transaction(tenant, transaction, append_operations, policy).await.is_some()
+    }
+
+    /// Appends the operations that write a chunk, and counts its data.
+    pub(super) fn append_chunk(
+        &self,
+        version: ChunkVersion,
+        attributes: Option<String>,
+        targets: &[u32],
+        replaces_edges: bool,
+        body: &mut Vec<u8>,
+    ) {
+        let byte_count =
+            self.dataset.append_chunk(version, attributes, targets, replaces_edges, body);
+        self.chunk_count.fetch_add(1, Ordering::Relaxed);
+        self.chunk_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the id of the transaction if it had its expected outcome. `append_operations` ends
+    /// each operation with a comma.
+    pub(super) async fn send_transaction(
+        self: &Arc<Self>,
+        tenant: &Arc<Tenant>,
+        transaction: Transaction,
+        append_operations: impl FnOnce(TransactionId, &mut Vec<u8>),
+        policy: RetryPolicy,
+    ) -> Option<TransactionId> {
+        let (id, request) = self.begin_commit(tenant, &transaction, append_operations);
         for _ in 0..self.duplicate_count.load(Ordering::Relaxed) {
             self.spawn_duplicate(tenant, id, &request, policy);
         }
@@ -116,13 +174,14 @@ impl Driver {
         let mut state = tenant.state.lock();
         match output {
             Some(true) => state.last_commit = Some((id, request)),
+            Some(false) if transaction.must_abort => {}
             Some(false) => state.history.record_violation(
                 Promise::ValidAnswer,
                 format!("{id:?} was aborted without cause"),
             ),
             None => state.unsettled_commits.push((id, get_request_id(&request))),
         }
-        output == Some(true)
+        (output == Some(!transaction.must_abort)).then_some(id)
     }
 
     fn create_observer(
@@ -134,34 +193,34 @@ impl Driver {
         CommitObserver { driver: self.clone(), tenant: tenant.clone(), id, is_resolve }
     }
 
-    fn begin_commit(&self, tenant: &Tenant, chunks: &[ChunkWrite]) -> (TransactionId, Request) {
-        let writes: Vec<_> = (chunks.iter())
-            .map(|chunk| {
-                let value =
-                    (chunk.kind != CommitKind::Delete).then_some(chunk.targets.len() as i32);
-                Write { key: chunk.key, value }
-            })
-            .collect();
-        let writer =
-            tenant.state.lock().history.begin_transaction(self.get_history_time(), &writes, &[]);
+    fn begin_commit(
+        &self,
+        tenant: &Tenant,
+        Transaction { writes, preconditions, .. }: &Transaction,
+        append_operations: impl FnOnce(TransactionId, &mut Vec<u8>),
+    ) -> (TransactionId, Request) {
+        let writer = tenant.state.lock().history.begin_transaction(
+            self.get_history_time(),
+            writes,
+            preconditions,
+        );
 
         let millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
         let request_id =
             uuid::Builder::from_unix_timestamp_millis(millis as u64, &rand::random()).into_uuid();
-        let mut body = Vec::with_capacity(CHUNK_BODY_CAPACITY * chunks.len());
+        let mut body = Vec::with_capacity(CHUNK_BODY_CAPACITY * writes.len());
         body.extend_from_slice(REQUEST_ID_PREFIX);
-        let _ = write!(body, r#"{request_id}","operations":["#);
-        for &ChunkWrite { kind, key, ref targets } in chunks {
-            if kind == CommitKind::Delete {
-                let _ = write!(body, r#"{{"op":"delete","id":"{}"}},"#, format_id(key));
-                continue;
-            }
-            let version = ChunkVersion { tenant_index: tenant.index, key, writer };
-            let replaces_edges = kind == CommitKind::Overwrite;
-            let byte_count = self.dataset.append_chunk(version, targets, replaces_edges, &mut body);
-            self.chunk_count.fetch_add(1, Ordering::Relaxed);
-            self.chunk_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        let _ = write!(body, r#"{request_id}","#);
+        if !preconditions.is_empty() {
+            let encode = |Precondition { key, version }: &_| json!({"id": format_id(*key), "version": version});
+            let _ = write!(
+                body,
+                r#""preconditions":{},"#,
+                Value::from_iter(preconditions.iter().map(encode))
+            );
         }
+        body.extend_from_slice(br#""operations":["#);
+        append_operations(writer, &mut body);
         body.pop();
         body.extend_from_slice(b"]}");
         (writer, tenant.create_commit_request(body))
@@ -202,7 +261,7 @@ impl Driver {
         id: TransactionId,
         request_id: &str,
     ) -> Result<()> {
-        let body = serde_json::to_vec(&serde_json::json!({"request_id": request_id}))?;
+        let body = serde_json::to_vec(&json!({"request_id": request_id}))?;
         let request = tenant.create_request(Method::POST, "/resolve", body)?;
         let observer = self.create_observer(tenant, id, true);
         let output = self

@@ -1,7 +1,5 @@
 //! Synthetic chunks and queries, assembled from seeded pools in a few microseconds each.
 
-use std::io::Write;
-
 use lantern_check::chunk::{Chunk, ChunkFormat, EDGE_LABEL, MAX_EDGE_COUNT};
 use lantern_check::history::TransactionId;
 use rand::rngs::SmallRng;
@@ -75,6 +73,22 @@ fn add_scaled(sum: &mut Vector, term: &[f32], weight: f32) {
     sum.iter_mut().zip(term).for_each(|(sum, term)| *sum += weight * term);
 }
 
+/// Two distinct groups.
+pub fn draw_groups(random: &mut SmallRng) -> [u32; 2] {
+    [0..GROUP_COUNT / 2, GROUP_COUNT / 2..GROUP_COUNT].map(|groups| random.random_range(groups))
+}
+
+fn generate_attributes(version: ChunkVersion, random: &mut SmallRng) -> String {
+    let kind = ["paper", "note", "report", "email"][random.random_range(0..4)];
+    let (year, [first_group, second_group]) = (random.random_range(YEARS), draw_groups(random));
+    format!(
+        r#""document":"doc:{}","page":{},"kind":"{kind}","year":{year},"groups":["group-{first_group}","group-{second_group}"],"updated_at":{},"#,
+        version.key / 16,
+        version.key % 16,
+        1_800_000_000 + version.writer.0,
+    )
+}
+
 impl Dataset {
     pub fn new(seed: u64, run_id: u16) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
@@ -121,7 +135,7 @@ impl Dataset {
         vector
     }
 
-    fn create_random(&self, version: ChunkVersion) -> SmallRng {
+    pub fn create_random(&self, version: ChunkVersion) -> SmallRng {
         let tenant_seed = SmallRng::seed_from_u64(self.seed ^ (version.tenant_index as u64) << 32)
             .random::<u64>();
         SmallRng::seed_from_u64(
@@ -135,9 +149,11 @@ impl Dataset {
     }
 
     /// Appends the operations that write a chunk, and returns the size of its data in bytes.
+    /// `attributes` replaces the random ones.
     pub fn append_chunk(
         &self,
         version: ChunkVersion,
+        attributes: Option<String>,
         targets: &[u32],
         replaces_edges: bool,
         output: &mut Vec<u8>,
@@ -152,20 +168,9 @@ impl Dataset {
             &self.text[skip_to_space(start)..skip_to_space(start + TEXT_PIECE_BYTES)]
         });
         let ChunkVersion { key, writer, .. } = version;
-        let mut attributes = Vec::with_capacity(160);
-        let _ = write!(
-            attributes,
-            r#""document":"doc:{}","page":{},"kind":"{}","year":{},"groups":["group-{}","group-{}"],"updated_at":{},"#,
-            key / 16,
-            key % 16,
-            ["paper", "note", "report", "email"][random.random_range(0..4)],
-            random.random_range(YEARS),
-            random.random_range(0..GROUP_COUNT / 2),
-            random.random_range(GROUP_COUNT / 2..GROUP_COUNT),
-            1_800_000_000 + writer.0,
-        );
-        let chunk =
-            Chunk { key, writer, replaces_edges, attributes: &attributes, text, vector, targets };
+        let attributes = attributes.unwrap_or_else(|| generate_attributes(version, &mut random));
+        let attributes = attributes.as_bytes();
+        let chunk = Chunk { key, writer, replaces_edges, attributes, text, vector, targets };
         self.format.append_operations(&chunk, output);
         let text_bytes: usize = text.iter().map(|piece| piece.len()).sum();
         size_of_val(vector)
@@ -205,7 +210,7 @@ mod tests {
         let dataset = Dataset::new(1, 1);
         let version = ChunkVersion { tenant_index: 3, key: 9, writer: TransactionId(5) };
         let mut body = br#"{"request_id":"r","operations":["#.to_vec();
-        let data_bytes = dataset.append_chunk(version, &[0, 4], true, &mut body);
+        let data_bytes = dataset.append_chunk(version, None, &[0, 4], true, &mut body);
         body.pop();
         body.extend(b"]}");
         let request: CommitRequest = parse_request(&body).unwrap();

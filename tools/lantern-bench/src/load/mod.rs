@@ -3,6 +3,7 @@
 mod audit;
 mod commit;
 mod dataset;
+mod documents;
 mod query;
 mod recall;
 mod setup;
@@ -23,7 +24,9 @@ use rand::{Rng, SeedableRng};
 use crate::arguments::Settings;
 use crate::http::{RetryPolicy, Router, Workers, raise_thread_priority};
 use crate::report::{Lag, Recorder, RequestKind};
+use crate::workload::WorkloadName;
 use dataset::Dataset;
+use documents::{BULK_BATCH_ROW_COUNT, ROWS_PER_ENTITY};
 pub use tenant::{CommitMix, Tenant};
 pub use traffic::{Traffic, TrafficPattern};
 
@@ -36,6 +39,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// Four-model reads of rows that are being written, for each thousand commits. They are untimed.
 const RACING_READS_PER_THOUSAND_COMMITS: f64 = 1.0;
 const MIN_RACING_READ_RATE: f64 = 5.0;
+/// The queries of the bulk-loaded tenant, relative to `--query-rate`.
+const BULK_QUERY_SHARE: f64 = 0.05;
 
 /// The state that all requests share.
 pub struct Driver {
@@ -63,16 +68,29 @@ enum Arrival {
     HotTenantCommit,
     Query,
     RacingRead,
+    BulkCommit,
+    BulkQuery,
 }
 
 impl Driver {
     pub fn new(settings: Settings, router: Arc<Router>) -> Result<Self> {
         let traffic = Traffic::new(settings.traffic, settings.tenant_count, settings.skew)?;
-        let row_counts = traffic.divide_rows(settings.preload_row_count).into_iter().enumerate();
-        let tenants = (row_counts.skip(settings.generator_index).step_by(settings.generator_count))
-            .map(|(index, row_count)| {
-                Tenant::new(index, &settings.tenant_prefix, row_count).map(Arc::new)
-            })
+        let mut row_counts = traffic.divide_rows(settings.preload_row_count);
+        row_counts.extend(Some(settings.bulk_row_count).filter(|row_count| *row_count > 0));
+        let create_tenant = |(index, row_count): (usize, u32)| {
+            let is_bulk = index == settings.tenant_count;
+            let has_entities = settings.workload == WorkloadName::Documents;
+            let entity_count = if has_entities { row_count.div_ceil(ROWS_PER_ENTITY) } else { 0 };
+            let preloaded_row_count = if is_bulk { entity_count } else { row_count };
+            let mut tenant = Tenant::new(index, &settings.tenant_prefix, preloaded_row_count)?;
+            tenant.entity_count = entity_count;
+            tenant.is_largest = if settings.bulk_row_count > 0 { is_bulk } else { index == 0 };
+            Ok(Arc::new(tenant))
+        };
+        let tenants = (row_counts.into_iter().enumerate())
+            .skip(settings.generator_index)
+            .step_by(settings.generator_count)
+            .map(create_tenant)
             .collect::<Result<_>>()?;
         Ok(Self {
             dataset: Dataset::new(settings.seed, rand::random()),
@@ -88,6 +106,10 @@ impl Driver {
             chunk_bytes: AtomicU64::new(0),
             history_origin: Instant::now(),
         })
+    }
+
+    fn has_documents(&self) -> bool {
+        self.settings.workload == WorkloadName::Documents
     }
 
     fn to_history_time(&self, instant: impl Into<Instant>) -> Duration {
@@ -143,7 +165,13 @@ impl Driver {
         if hot_tenant_rate > 0.0 && self.settings.generator_index == 0 {
             self.tenants[0].is_affected.store(true, Ordering::Relaxed);
         }
+        let bulk_commit_count =
+            f64::from(self.settings.bulk_row_count) / f64::from(BULK_BATCH_ROW_COUNT);
+        let bulk_query_rate =
+            if bulk_commit_count > 0.0 { query_rate * BULK_QUERY_SHARE } else { 0.0 };
         let streams = [
+            (Arrival::BulkCommit, bulk_commit_count / (end - start).as_secs_f64(), Duration::ZERO),
+            (Arrival::BulkQuery, bulk_query_rate, Duration::ZERO),
             (Arrival::Commit, commit_rate, COMMIT_DISPATCH_INTERVAL),
             (Arrival::HotTenantCommit, hot_tenant_rate, COMMIT_DISPATCH_INTERVAL),
             (Arrival::Query, query_rate, Duration::ZERO),
@@ -191,6 +219,7 @@ impl Driver {
     ) {
         let index = match arrival {
             Arrival::HotTenantCommit => 0,
+            Arrival::BulkCommit | Arrival::BulkQuery => self.settings.tenant_count,
             _ => self.traffic.select_tenant(scheduled_at - start, random),
         };
         let mut random = SmallRng::seed_from_u64(random.random());
@@ -213,7 +242,12 @@ impl Driver {
                         && driver.send_random_commit(&tenant, policy, &mut random).await;
                     Some((RequestKind::Commit, is_done))
                 }
-                Arrival::Query => {
+                Arrival::BulkCommit => {
+                    let is_done =
+                        is_admitted && driver.send_bulk_commit(&tenant, policy, &mut random).await;
+                    Some((RequestKind::Commit, is_done))
+                }
+                Arrival::Query | Arrival::BulkQuery => {
                     let is_done =
                         is_admitted && driver.send_hybrid_query(&tenant, policy, &mut random).await;
                     Some((RequestKind::Query, is_done))
@@ -221,6 +255,9 @@ impl Driver {
                 Arrival::RacingRead => {
                     let keys = tenant.state.lock().recent_keys.iter().copied().collect();
                     driver.read_chunks(&tenant, keys, policy).await;
+                    if driver.has_documents() {
+                        driver.read_mention_count(&tenant, policy, &mut random).await;
+                    }
                     None
                 }
             };

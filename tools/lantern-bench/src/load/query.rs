@@ -8,21 +8,25 @@ use std::sync::atomic::Ordering;
 use lantern_api::{QueryResponse, ResultRow};
 use lantern_check::Delivery;
 use lantern_check::chunk::{
-    EDGE_LABEL, TEXT_FIELD, VECTOR_FIELD, append_base64_vector, get_rows, parse_id, sum_pairs,
+    EDGE_LABEL, TEXT_FIELD, VECTOR_FIELD, append_base64_vector, format_id, get_rows, parse_id,
+    sum_pairs,
 };
-use lantern_check::history::{Observation, Promise, Read, RowState};
+use lantern_check::history::{Observation, Promise, Read, RowState, TransactionId};
 use lantern_check::reply::{is_transient_error, parse_reply};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::dataset::{ChunkVersion, GROUP_COUNT, PERMANENT_KEY_INTERVAL, Vector, YEARS};
+use super::dataset::{ChunkVersion, GROUP_COUNT, Vector, YEARS};
+use super::documents::{draw_entity, format_permission_filter, list_permitted_groups};
 use super::{Driver, Tenant};
 use crate::http::{AttemptObserver, RetryPolicy};
 
 pub(super) const SEARCH_LIMIT: usize = 10;
-const SELECTED_FIELDS: &str = r#"["revision","value","document","year","groups","body"]"#;
+const SELECTED_FIELDS: &str = r#""revision","value","document","year","groups","body""#;
+/// What the checks of the `documents` workload need besides.
+const DOCUMENT_FIELDS: &str = r#","groups","entities","vector_revision""#;
 const DISTANCE_TOLERANCE: f64 = 1e-4;
 /// The `timeout_ms` of reads that may have to load a whole tenant from the bucket.
 pub(super) const COLD_QUERY_TIMEOUT_MS: u64 = 120_000;
@@ -33,6 +37,8 @@ pub(super) enum SearchFilter {
     None,
     Group(u32),
     MinYear(u32),
+    /// The chunks with an edge to the entity with this key.
+    Entity(u32),
 }
 
 impl SearchFilter {
@@ -45,11 +51,15 @@ impl SearchFilter {
     }
 
     /// A `"filter":…,` pair, or nothing.
-    fn format_pair(self) -> String {
+    pub fn format_pair(self) -> String {
         match self {
             Self::None => String::new(),
             Self::Group(group) => format!(r#""filter":{{"groups":{{"$in":["group-{group}"]}}}},"#),
             Self::MinYear(year) => format!(r#""filter":{{"year":{{"$gte":{year}}}}},"#),
+            Self::Entity(key) => format!(
+                r#""filter":{{"$reachable":{{"start":"{}","steps":[{{"direction":"in","label":"{EDGE_LABEL}"}}]}}}},"#,
+                format_id(key)
+            ),
         }
     }
 
@@ -58,6 +68,8 @@ impl SearchFilter {
             Self::None => true,
             Self::Group(group) => (row.fields.get("groups").and_then(Value::as_array))
                 .is_some_and(|groups| groups.contains(&format!("group-{group}").into())),
+            Self::Entity(key) => (row.fields.get("entities").and_then(Value::as_array))
+                .is_some_and(|entities| entities.contains(&key.into())),
             Self::MinYear(year) => {
                 row.fields.get("year").and_then(Value::as_u64) >= Some(year.into())
             }
@@ -143,12 +155,21 @@ impl Driver {
         policy: RetryPolicy,
         random: &mut SmallRng,
     ) -> bool {
-        let search = Search {
+        let mut search = Search {
             vector: Box::new(self.dataset.generate_vector(random)),
             text: Some(self.dataset.generate_query_text(random)),
             filter: SearchFilter::generate(random),
-            has_graph_step: random.random_ratio(1, 10),
+            hop_count: random.random_ratio(1, 10).into(),
+            permission_group: None,
         };
+        if self.has_documents() {
+            search.permission_group = Some(random.random_range(0..GROUP_COUNT));
+            (search.filter, search.hop_count) = match random.random_range(0..6) {
+                0 => (SearchFilter::Entity(draw_entity(tenant.entity_count, random)), 0),
+                1 => (SearchFilter::None, 2),
+                _ => (SearchFilter::None, 0),
+            };
+        }
         self.send_search(tenant, &search, policy).await.is_some()
     }
 
@@ -160,7 +181,8 @@ impl Driver {
         policy: RetryPolicy,
     ) -> Option<Vec<u32>> {
         let min_position = tenant.highest_position.load(Ordering::Relaxed);
-        let body = search.encode_body(min_position);
+        let extra_fields = if self.has_documents() { DOCUMENT_FIELDS } else { "" };
+        let body = search.encode_body(min_position, extra_fields);
         let (read, response) = self.send_query(tenant, body, Some(min_position), policy).await?;
         let rows = response.results.iter().flat_map(get_rows);
         // An id that is no chunk's becomes a key that nobody wrote, which the history rejects.
@@ -187,15 +209,13 @@ impl Driver {
         response: &QueryResponse,
         observations: &[Observation],
     ) -> Result<(), String> {
-        let (hits, neighbours) = match (&response.results[..], search.has_graph_step) {
+        let (hits, neighbours) = match (&response.results[..], search.hop_count > 0) {
             ([hits], false) => (get_rows(hits), &[][..]),
             ([hits, neighbours], true) => (get_rows(hits), get_rows(neighbours)),
             (results, _) => return Err(format!("has {} results", results.len())),
         };
         let min_count = match search.filter {
-            SearchFilter::None => {
-                tenant.preloaded_row_count.div_ceil(PERMANENT_KEY_INTERVAL) as usize
-            }
+            SearchFilter::None => tenant.count_permanent_rows() as usize,
             _ => 0,
         };
         let ids: BTreeSet<_> = hits.iter().map(|row| &row.id).collect();
@@ -213,6 +233,9 @@ impl Driver {
                 return Err(format!("has {}, which fails {:?}", row.id, search.filter));
             }
             if let (RowState::Present { writer, .. }, Some(actual)) = (state, row.distance) {
+                let vector_revision = row.fields.get("vector_revision").and_then(Value::as_u64);
+                let writer =
+                    vector_revision.map_or(writer, |revision| TransactionId(revision as u32));
                 let vector = self.dataset.get_chunk_vector(ChunkVersion {
                     tenant_index: tenant.index,
                     key,
@@ -227,7 +250,26 @@ impl Driver {
                 }
             }
         }
-        let has_valid_path = |row: &&ResultRow| matches!(row.path.as_deref(), Some([start, end]) if ids.contains(start) && *end == row.id);
+        let is_permitted = |row: &&ResultRow| {
+            let has_group = |group| SearchFilter::Group(group).matches_row(row);
+            search
+                .permission_group
+                .is_none_or(|group| list_permitted_groups(group).into_iter().any(has_group))
+        };
+        if let Some(row) = hits.iter().chain(neighbours).find(|row| !is_permitted(row)) {
+            return Err(format!("has {}, which fails the permission filter", row.id));
+        }
+        let has_valid_path = |row: &&ResultRow| {
+            let Some([start, entities @ .., end]) = row.path.as_deref() else { return false };
+            let Some(hit) = hits.iter().find(|hit| hit.id == *start) else { return false };
+            let is_shared = |entity: &String| {
+                let filter = parse_id(entity).map(SearchFilter::Entity);
+                filter.is_some_and(|filter| filter.matches_row(hit) && filter.matches_row(row))
+            };
+            *end == row.id
+                && entities.len() + 1 == search.hop_count
+                && entities.iter().all(is_shared)
+        };
         match neighbours.iter().find(|row| !has_valid_path(row)) {
             Some(row) => Err(format!("reaches {} by path {:?}", row.id, row.path)),
             None => Ok(()),
@@ -239,16 +281,19 @@ pub(super) struct Search {
     pub vector: Box<Vector>,
     pub text: Option<String>,
     pub filter: SearchFilter,
-    pub has_graph_step: bool,
+    /// The hops of a traversal from the hits: 1 to their targets, and 2 on to those targets' sources.
+    pub hop_count: usize,
+    /// The group that the request's top-level filter names.
+    pub permission_group: Option<u32>,
 }
 
 impl Search {
-    fn encode_body(&self, min_position: u64) -> Vec<u8> {
+    fn encode_body(&self, min_position: u64, extra_fields: &str) -> Vec<u8> {
         let mut body = Vec::with_capacity(4800);
         let filter = self.filter.format_pair();
         let _ = write!(
             body,
-            r#"{{"min_position":{min_position},"queries":[{{"type":"search","limit":{SEARCH_LIMIT},"select":{SELECTED_FIELDS},{filter}"#
+            r#"{{"min_position":{min_position},"queries":[{{"type":"search","limit":{SEARCH_LIMIT},"select":[{SELECTED_FIELDS}{extra_fields}],{filter}"#
         );
         if let Some(text) = &self.text {
             let _ = write!(body, r#""text":{{"field":"{TEXT_FIELD}","query":"{text}"}},"#);
@@ -256,13 +301,21 @@ impl Search {
         let _ = write!(body, r#""vector":{{"field":"{VECTOR_FIELD}","value":""#);
         append_base64_vector(&*self.vector, &mut body);
         body.extend_from_slice(b"\"}}");
-        if self.has_graph_step {
+        if self.hop_count > 0 {
+            let steps = ["out", "in"].map(|direction| {
+                format!(r#"{{"direction":"{direction}","label":"{EDGE_LABEL}"}}"#)
+            });
+            let steps = steps[..self.hop_count].join(",");
             let _ = write!(
                 body,
-                r#",{{"type":"traverse","start":{{"query":0}},"steps":[{{"direction":"out","label":"{EDGE_LABEL}"}}],"limit":50,"select":["revision","value","document"]}}"#
+                r#",{{"type":"traverse","start":{{"query":0}},"steps":[{steps}],"limit":50,"select":["revision","value","document"{extra_fields}]}}"#
             );
         }
-        body.extend_from_slice(b"]}");
+        body.push(b']');
+        if let Some(group) = self.permission_group {
+            let _ = write!(body, r#","filter":{}"#, format_permission_filter(group));
+        }
+        body.push(b'}');
         body
     }
 }

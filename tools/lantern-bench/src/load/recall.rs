@@ -38,7 +38,8 @@ impl Driver {
                 vector: Box::new(vector),
                 text: None,
                 filter: SearchFilter::None,
-                has_graph_step: false,
+                hop_count: 0,
+                permission_group: None,
             };
             let found = self.send_search(&tenant, &search, RetryPolicy::PERSISTENT).await;
             let found =
@@ -55,7 +56,10 @@ impl Driver {
         tenant: &Tenant,
         queries: &[Vector],
     ) -> (usize, Vec<Vec<(f64, u32)>>) {
-        let rows = tenant.state.lock().history.compute_live_rows();
+        let rows = match self.has_documents() {
+            true => self.list_vector_writers(tenant),
+            false => tenant.state.lock().history.compute_live_rows(),
+        };
         let mut nearest = vec![Vec::new(); queries.len()];
         for &(key, writer) in &rows {
             let vector = self.dataset.get_chunk_vector(ChunkVersion {

@@ -90,6 +90,9 @@ impl Driver {
         progress.set_length(
             self.tenants.iter().map(|tenant| u64::from(tenant.preloaded_row_count)).sum(),
         );
+        if self.has_documents() {
+            return self.preload_documents(workers, progress).await;
+        }
         let mut batches: Vec<_> = (self.tenants.iter())
             .flat_map(|tenant| {
                 let first_keys =

@@ -14,6 +14,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::dataset::PERMANENT_KEY_INTERVAL;
+use super::documents::Documents;
 use crate::http::{Request, Route};
 
 const RECENT_KEY_COUNT: usize = 16;
@@ -38,6 +39,10 @@ pub struct Tenant {
     pub index: usize,
     pub name: TenantName,
     pub preloaded_row_count: u32,
+    /// The first keys that are entities; 0 except in the `documents` workload.
+    pub entity_count: u32,
+    /// Whether it is the bulk-loaded tenant, or else the first.
+    pub is_largest: bool,
     pub route: Arc<Route>,
     /// The highest position received, which queries send as `min_position`.
     pub highest_position: AtomicU64,
@@ -51,6 +56,7 @@ pub struct Tenant {
 #[derive(Default)]
 pub struct TenantState {
     pub history: History,
+    pub documents: Documents,
     /// One more than the highest key used.
     pub key_limit: u32,
     /// The keys whose insert is acknowledged and that no commit has been sent to delete. An
@@ -75,6 +81,8 @@ impl Tenant {
         Ok(Self {
             index,
             preloaded_row_count,
+            entity_count: 0,
+            is_largest: false,
             route: Arc::default(),
             highest_position: AtomicU64::new(0),
             is_affected: AtomicBool::new(false),
@@ -83,6 +91,14 @@ impl Tenant {
             query_path: format!("/v1/tenants/{name}/query").parse()?,
             name,
         })
+    }
+
+    /// The preloaded rows that are never deleted or hidden.
+    pub fn count_permanent_rows(&self) -> u32 {
+        match self.entity_count {
+            0 => self.preloaded_row_count.div_ceil(PERMANENT_KEY_INTERVAL),
+            entity_count => entity_count,
+        }
     }
 
     pub fn create_request(&self, method: Method, route: &str, body: Vec<u8>) -> Result<Request> {

@@ -81,7 +81,7 @@ pub struct ErrorCount {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadMeasurements {
     pub latencies: RequestLatencies,
-    /// The requests of the first tenant, which `latencies` includes too.
+    /// The requests of the largest tenant, which `latencies` includes too.
     pub largest_tenant_latencies: RequestLatencies,
     /// From a request's scheduled time until the generator began to build it.
     pub generator_lag: Latencies,
@@ -164,7 +164,7 @@ impl Recorder {
             second.max_lag_ms = second.max_lag_ms.max(lag.total.as_millis() as u64);
             second.latencies.record(kind, is_affected, latency);
             self.measurements.latencies.record(kind, is_affected, latency);
-            if tenant.index == 0 {
+            if tenant.is_largest {
                 self.measurements.largest_tenant_latencies.record(kind, is_affected, latency);
             }
         }
