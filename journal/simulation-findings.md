@@ -38,8 +38,11 @@ outcomes. Most of the bugs are about garbage collection after a crash, where the
   backwards. This was inferred from the code, not replayed. The runtime now stops the clock itself.
   Looking for the subtraction showed one that real threads could overflow, which now saturates.
 - **A run that outlived its tenant.** The seed had lowered `orphan_collection_delay` to 1.4 s on a bucket
-  that holds PUTs for 60 s, against that option's documented requirement. With a lowered delay, the
-  check now creates and deletes that tenant once more first.
+  that holds PUTs for 60 s, against that option's documented requirement. The check was first changed
+  to delete that tenant once more. Seed 1059 at `c2cde92` then failed without any held PUT: a run was stored 9 ms before its
+  tombstone, and with a delay of 506 ms the last listing came 3 s later, against a lag of 30 s. Damage was suspected, but that tenant
+  was healthy. The last listing now has a fixed delay, and the check's second deletion is gone. Writing the scenario test showed
+  that a failed listing was skipped as well, so a bucket outage of ten minutes left runs behind at default settings. It is retried.
 - **An empty segment that landed minutes after the last sweep.** No finite delay covers every late PUT,
   and a periodic sweep would cost requests when idle. When the bucket holds PUTs for more than 60 s, the
   trim check therefore accepts a dedicated stream's segment without records. This narrows a check; it

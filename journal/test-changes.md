@@ -162,3 +162,9 @@ No second reader has checked these yet. They were rewritten with the placement t
 | `the_window_fills_a_link_without_a_long_queue` | The same | `bulk_reads_fill_a_link_without_duplicates_or_a_long_queue`, on the simulator's link. It first required only 85% of the link instead of 90%. It now requires 92%, of which its small reads take under 2% |
 
 Seeds now also draw the new simulator settings, which changes what each of them does.
+
+## Erasure with a short orphan delay
+
+The simulation no longer deletes the recreated tenant a second time when `orphan_collection_delay` is lowered, which makes its
+check stricter. The first version of `erasure_outlasts_stale_and_failing_listings` damaged the tenant, and its stale-listing case passed
+with the old delays too. It now deletes a healthy tenant, and also asserts that the early listings have missed the run.
