@@ -150,16 +150,17 @@ impl Cache {
             || self.0.memory.contains_block(object, range)
     }
 
-    /// Returns about how many bytes of the object under `key` are on disk or, whole, in memory.
-    pub fn get_cached_bytes(&self, key: &str) -> u64 {
-        let object = ObjectHandle::new(key, 0);
-        let disk_bytes = self.0.disk.as_ref().map_or(0, |disk| disk.get_object_charge(&object));
-        disk_bytes.max(self.0.memory.get_object_size(&object))
+    /// Returns about how many bytes [`Self::prefetch_range`] would download.
+    pub fn count_missing_bytes(&self, object: &ObjectHandle, range: Range<u64>) -> u64 {
+        let pieces = split_range(object, range).filter(|piece| self.needs_download(object, piece));
+        pieces.map(|piece| piece.end - piece.start).sum()
     }
 
-    /// Has the disk tier evict all other objects before those with `retained_keys`.
-    pub async fn demote_objects_except(&self, retained_keys: BTreeSet<String>) {
-        self.run_on_disk(move |disk| disk.demote_objects_except(&retained_keys)).await;
+    /// Has the disk tier evict all other objects before `objects`, until the next call.
+    pub fn retain_objects<'a>(&self, objects: impl Iterator<Item = &'a ObjectHandle>) {
+        if let Some(disk) = &self.0.disk {
+            disk.set_retained_ids(objects.map(|object| object.id).collect());
+        }
     }
 
     /// Caches an object that this process has built, so that it is never downloaded.
@@ -170,22 +171,34 @@ impl Cache {
         }
     }
 
-    /// Downloads the parts of an object that are not cached yet. Without a disk tier it does so
-    /// only for an object that is small enough to be kept whole in memory.
+    /// Downloads the parts of an object that are not cached yet.
     pub async fn prefetch_object(
         &self,
         object: &ObjectHandle,
         priority: Priority,
     ) -> Result<(), CacheError> {
-        let is_small = object.size <= MAX_WHOLE_OBJECT_SIZE;
-        let is_missing = |range: &Range<u64>| match &self.0.disk {
+        self.prefetch_range(object, 0..object.size, priority).await
+    }
+
+    /// Without a disk tier, only an object that is small enough to be kept whole is downloaded.
+    fn needs_download(&self, object: &ObjectHandle, range: &Range<u64>) -> bool {
+        match &self.0.disk {
             Some(disk) => !disk.contains(object, range),
-            None => is_small && self.0.memory.get_object(object).is_none(),
-        };
-        let step = if is_small { MAX_WHOLE_OBJECT_SIZE } else { MAX_COALESCED_SIZE };
-        let prefetch_range = |start: u64| {
-            let range = start..object.size.min(start + step);
-            let downloads = is_missing(&range)
+            None => {
+                object.size <= MAX_WHOLE_OBJECT_SIZE && self.0.memory.get_object_size(object) == 0
+            }
+        }
+    }
+
+    /// Downloads the parts of `range` that are not cached yet.
+    pub async fn prefetch_range(
+        &self,
+        object: &ObjectHandle,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<(), CacheError> {
+        let prefetch_piece = |range: Range<u64>| {
+            let downloads = (self.needs_download(object, &range))
                 .then(|| self.start_downloads(object, std::slice::from_ref(&range), priority));
             async move {
                 match downloads {
@@ -194,8 +207,8 @@ impl Cache {
                 }
             }
         };
-        let starts = stream::iter((0..object.size).step_by(step as usize));
-        starts.map(prefetch_range).buffer_unordered(PREFETCH_CONCURRENCY).try_collect().await
+        let pieces = stream::iter(split_range(object, range));
+        pieces.map(prefetch_piece).buffer_unordered(PREFETCH_CONCURRENCY).try_collect().await
     }
 
     /// Removes an object from the disk tier. Its blocks leave memory by eviction, because finding
@@ -276,6 +289,17 @@ impl Cache {
             tracing::warn!(key = ?object.key, %error, error_count, "cache copy is unusable");
         }
     }
+}
+
+/// Divides `range` into the pieces that one GET each downloads.
+fn split_range(
+    object: &ObjectHandle,
+    range: Range<u64>,
+) -> impl Iterator<Item = Range<u64>> + use<> {
+    let is_small = object.size <= MAX_WHOLE_OBJECT_SIZE;
+    let (step, end) =
+        (if is_small { MAX_WHOLE_OBJECT_SIZE } else { MAX_COALESCED_SIZE }, range.end);
+    range.step_by(step as usize).map(move |start| start..end.min(start + step))
 }
 
 impl std::fmt::Debug for Cache {

@@ -5,7 +5,7 @@
 //! checksum does not say which object it belongs to, so a whole file ends with the object's id.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     fs::{self, File},
     io,
     ops::Range,
@@ -40,6 +40,8 @@ pub(crate) struct DiskTier {
     usage: Mutex<Usage>,
     /// The sum of the files' charges. Both change only under `usage`.
     size: AtomicU64,
+    /// Evicted last, whether they are read or not. A standby's copies are not until a takeover.
+    retained_ids: Mutex<Arc<foldhash::HashSet<u128>>>,
     descriptors: quick_cache::sync::Cache<u64, Arc<File>>,
 }
 
@@ -86,6 +88,7 @@ impl DiskTier {
             files: RwLock::default(),
             usage: Mutex::default(),
             size: AtomicU64::new(0),
+            retained_ids: Mutex::default(),
             descriptors: quick_cache::sync::Cache::new(descriptor_count as usize),
         };
         let mut paths: Vec<_> = entries.iter().map(fs::DirEntry::path).collect();
@@ -192,19 +195,8 @@ impl DiskTier {
         self.size.load(Ordering::Relaxed)
     }
 
-    /// Returns the bytes that `object` takes, rounded up to the allocation unit.
-    pub(crate) fn get_object_charge(&self, object: &ObjectHandle) -> u64 {
-        self.files.read().get(&object.id).map_or(0, |file| file.charge.load(Ordering::Relaxed))
-    }
-
-    /// Makes the files whose keys are not in `retained_keys` the next ones to be evicted.
-    pub(crate) fn demote_objects_except(&self, retained_keys: &BTreeSet<String>) {
-        let mut usage = self.usage.lock();
-        let Usage { files_by_key, eviction_queue, .. } = &mut *usage;
-        eviction_queue.make_contiguous().sort_by_key(|(key, _)| retained_keys.contains(&**key));
-        for (_, file) in files_by_key.iter().filter(|(key, _)| !retained_keys.contains(&***key)) {
-            file.is_referenced.store(false, Ordering::Relaxed);
-        }
+    pub(crate) fn set_retained_ids(&self, ids: foldhash::HashSet<u128>) {
+        *self.retained_ids.lock() = Arc::new(ids);
     }
 
     /// Evicts files until `range` fits and returns the file to write, unless that is unnecessary
@@ -219,12 +211,19 @@ impl DiskTier {
             return Ok(None);
         }
         let mut usage = self.usage.lock();
-        let mut evicted_files = Vec::new();
+        let (mut evicted_files, retained_ids) = (Vec::new(), self.retained_ids.lock().clone());
+        // Two passes over the queue evict every file that is not retained.
+        let mut remaining_skip_count = 2 * usage.eviction_queue.len();
         while self.get_size() + charge > self.limit
             && let Some((key, number)) = usage.eviction_queue.pop_front()
         {
             match usage.files_by_key.get(&key).filter(|file| file.number == number) {
-                Some(file) if file.is_referenced.swap(false, Ordering::Relaxed) => {
+                Some(file)
+                    if remaining_skip_count > 0
+                        && (file.is_referenced.swap(false, Ordering::Relaxed)
+                            || retained_ids.contains(&file.object.id)) =>
+                {
+                    remaining_skip_count -= 1;
                     usage.eviction_queue.push_back((key, number));
                 }
                 Some(_) => evicted_files.extend(self.unregister_file(&mut usage, &key)),

@@ -14,4 +14,4 @@ mod read;
 
 pub use block::{BLOCK_TRAILER_SIZE, BlockRange, append_block, finish_block, verify_block};
 pub use cache::{Cache, CacheMetrics, CacheOptions, ReadOptions};
-pub use object::{CacheError, ObjectHandle};
+pub use object::{CacheError, ObjectHandle, StoredObject};

@@ -1,6 +1,6 @@
 //! The identity of a cached object, and the errors of reading one.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use lantern_bucket::BucketError;
 
@@ -14,6 +14,21 @@ pub struct ObjectHandle {
     pub(crate) id: u128,
 }
 
+/// An object of a tenant, divided into what searches rank with and the payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredObject {
+    pub handle: ObjectHandle,
+    /// Empty if the whole object is payload.
+    pub index_range: Range<u64>,
+}
+
+impl StoredObject {
+    /// Describes an object that has no separate payload.
+    pub fn new_index(handle: ObjectHandle) -> Self {
+        Self { index_range: 0..handle.size, handle }
+    }
+}
+
 impl ObjectHandle {
     /// Names the object of exactly `size` bytes that is stored under `key`.
     pub fn new(key: impl Into<Arc<str>>, size: u64) -> Self {
@@ -24,6 +39,11 @@ impl ObjectHandle {
     /// Returns the bucket key.
     pub fn get_key(&self) -> &str {
         &self.key
+    }
+
+    /// Returns the hash of the key.
+    pub fn get_id(&self) -> u128 {
+        self.id
     }
 
     /// Returns the size in bytes.

@@ -235,16 +235,28 @@ async fn unusable_directory_leaves_a_working_cache() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn demoted_object_is_evicted_before_an_older_one() {
+async fn retained_object_is_evicted_only_if_no_other_is_left() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(250_000);
-    let objects = ["old", "demoted", "new"].map(|key| fixture.store_object(key, 10));
+    let objects = ["retained", "read", "new"].map(|key| fixture.store_object(key, 10));
+    let handles = objects.each_ref().map(|object| &object.handle);
+    let list_cached =
+        || handles.map(|handle| cache.count_missing_bytes(handle, 0..handle.get_size()) == 0);
+    cache.retain_objects(handles.into_iter().take(1));
     for object in &objects {
-        cache.demote_objects_except(["old".to_owned()].into()).await;
         cache.insert_object(&object.handle, object.content.clone()).await;
+        object
+            .assert_blocks(
+                &cache,
+                &Vec::from_iter((object.handle.get_key() == "read").then_some(0)),
+                TRANSIENT,
+            )
+            .await;
     }
-    let cached_sizes = objects.map(|object| cache.get_cached_bytes(object.handle.get_key()));
-    assert_eq!(cached_sizes, [102_400, 0, 102_400]);
+    assert_eq!(list_cached(), [true, false, true]);
+    cache.retain_objects(handles.into_iter());
+    cache.insert_object(handles[1], objects[1].content.clone()).await;
+    assert_eq!(list_cached(), [false, true, true]);
 }
 
 #[tokio::test(start_paused = true)]

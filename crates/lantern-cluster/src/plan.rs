@@ -13,6 +13,8 @@ use crate::NodeId;
 pub struct Assignment {
     /// The node that last reported the tenant as open. Only the manifest decides who owns it.
     pub owner: NodeId,
+    /// Whether that node reported it as worth caching.
+    pub has_queries: bool,
     /// The node to which the owner should hand the tenant.
     pub move_target: Option<NodeId>,
     /// Caches the index, and takes over if the owner fails.
@@ -26,11 +28,19 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// Returns whether `node` is the standby, a reader or a cache home.
+    pub fn has_cache_on(&self, node: NodeId) -> bool {
+        self.standby == Some(node)
+            || self.readers.contains(&node)
+            || self.cache_homes.contains(&node)
+    }
+
     /// Creates the assignment of a tenant that involves only `owner`.
     pub(crate) fn new(owner: NodeId) -> Self {
         let (readers, cache_homes) = Default::default();
         Self {
             owner,
+            has_queries: false,
             move_target: None,
             standby: None,
             readers,
@@ -40,8 +50,8 @@ impl Assignment {
     }
 }
 
-/// The result of [`compute_plan`](crate::compute_plan). It omits the tenants that involve only
-/// their owner.
+/// The result of [`compute_plan`](crate::compute_plan). It omits the tenants that have no
+/// queries and involve only their owner.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     assignments: BTreeMap<TenantName, Assignment>,

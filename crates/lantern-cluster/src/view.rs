@@ -1,14 +1,14 @@
 //! One node's opinion of every member, and the placement decisions that follow from it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use lantern_api::TenantName;
 use twox_hash::XxHash3_64;
 
 use crate::{NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList};
 
-/// Each successor reads the whole tail of the failed node, so there are few.
-const SUCCESSOR_COUNT: usize = 3;
+/// The nodes that take over the tenants without a standby. Each has to read the tail, so they are few.
+const DEFAULT_SUCCESSOR_COUNT: usize = 3;
 
 /// A node has lost the bucket if its stall has lasted for the first time while the access of most
 /// others has worked for the second. Nodes leave a brown-out at different times, which must not
@@ -182,23 +182,47 @@ impl ClusterView {
         choose_highest_rank(tenant, relays.map(|member| &member.peer))
     }
 
-    /// Returns the node that takes over `tenant` from `failed`.
-    pub fn choose_successor(&self, failed: &Peer, tenant: &str) -> Option<&Peer> {
-        choose_highest_rank(tenant, self.list_successors(failed).into_iter())
+    /// Returns the node that takes over `tenant` from `failed`: its restarted process, which may
+    /// have a warm disk cache, or else the standby, or else one chosen by rendezvous hashing.
+    pub fn choose_successor(&self, failed: &Peer, tenant: &TenantName) -> Option<&Peer> {
+        (self.find_restarted(failed))
+            .or_else(|| self.find_standby(tenant).filter(|standby| standby.id != failed.id))
+            .or_else(|| {
+                choose_highest_rank(
+                    tenant.as_str(),
+                    self.list_default_successors(failed).into_iter(),
+                )
+            })
     }
 
-    /// Returns the nodes that take over from `failed`: its restarted process, which may have a warm
-    /// disk cache, or else some chosen by rendezvous hashing.
+    /// Returns the nodes that take over any tenant from `failed`.
     pub fn list_successors(&self, failed: &Peer) -> Vec<&Peer> {
-        let mut candidates: Vec<&Peer> = (self.iterate_available())
-            .map(|member| &member.peer)
-            .filter(|peer| peer.id != failed.id)
-            .collect();
-        if let Some(restarted) = candidates.iter().find(|peer| peer.address == failed.address) {
+        if let Some(restarted) = self.find_restarted(failed) {
             return vec![restarted];
         }
+        let mut ids: BTreeSet<_> =
+            self.list_default_successors(failed).iter().map(|peer| peer.id).collect();
+        let assignments = self.plan.iterate_assignments().map(|(_, assignment)| assignment);
+        ids.extend(
+            assignments
+                .filter(|assignment| assignment.owner == failed.id)
+                .filter_map(|assignment| assignment.standby),
+        );
+        ids.into_iter().filter_map(|id| self.find_available(id)).collect()
+    }
+
+    fn iterate_others(&self, id: NodeId) -> impl Iterator<Item = &Peer> {
+        self.iterate_available().map(|member| &member.peer).filter(move |peer| peer.id != id)
+    }
+
+    fn find_restarted(&self, failed: &Peer) -> Option<&Peer> {
+        self.iterate_others(failed.id).find(|peer| peer.address == failed.address)
+    }
+
+    fn list_default_successors(&self, failed: &Peer) -> Vec<&Peer> {
+        let mut candidates: Vec<_> = self.iterate_others(failed.id).collect();
         candidates.sort_by_cached_key(|peer| rank_peer(&failed.address, peer));
-        candidates.truncate(SUCCESSOR_COUNT);
+        candidates.truncate(DEFAULT_SUCCESSOR_COUNT);
         candidates
     }
 
@@ -250,8 +274,6 @@ fn choose_highest_rank<'a>(key: &str, peers: impl Iterator<Item = &'a Peer>) -> 
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn create_peer(id: u64) -> Peer {
@@ -300,7 +322,8 @@ mod tests {
     fn tenants_spread_over_three_successors_that_are_not_draining() {
         let view = compute_view(15, |id, observation| observation.report.is_draining = id > 5);
         let successors: BTreeSet<u64> = (0..200)
-            .map(|index| view.choose_successor(&create_peer(0), &format!("t{index}")).unwrap().id.0)
+            .map(|index| TenantName::new(&format!("t{index}")).unwrap())
+            .map(|tenant| view.choose_successor(&create_peer(0), &tenant).unwrap().id.0)
             .collect();
         assert_eq!(successors.len(), 3);
         assert!(successors.iter().all(|id| (1..=5).contains(id)));

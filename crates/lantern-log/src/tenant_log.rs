@@ -35,6 +35,7 @@ struct OpenEpoch {
     progress: Arc<TenantProgress>,
     incarnation: Epoch,
     checkpoint_position: AtomicU64,
+    checkpoint_state: Mutex<Bytes>,
     /// The last version that this process wrote. The lock serializes its manifest writes.
     manifest: tokio::sync::Mutex<StoredManifest>,
     /// The blobs of records after the checkpoint, in position order.
@@ -73,6 +74,7 @@ impl TenantLog {
             progress,
             incarnation: manifest.incarnation,
             checkpoint_position: AtomicU64::new(manifest.checkpoint_position.0),
+            checkpoint_state: Mutex::new(manifest.checkpoint_state.clone()),
             manifest: tokio::sync::Mutex::new(manifest),
             blobs: Mutex::new(blobs.into()),
         }))
@@ -123,6 +125,11 @@ impl TenantLog {
     /// Returns the position of the last checkpoint that is known to be published.
     pub fn get_checkpoint_position(&self) -> Position {
         Position(self.0.checkpoint_position.load(Ordering::Acquire))
+    }
+
+    /// Returns the state of the last checkpoint that is known to be published.
+    pub fn get_checkpoint_state(&self) -> Bytes {
+        self.0.checkpoint_state.lock().clone()
     }
 
     /// Queues `record` and returns its position. After an error, the record has no position and
@@ -295,6 +302,7 @@ impl TenantLog {
                     writer.depose_tenant(self.0.queue_id);
                 }
                 self.0.checkpoint_position.store(position.0, Ordering::Release);
+                *self.0.checkpoint_state.lock() = written.checkpoint_state.clone();
                 self.collect_covered(&written);
                 writer.log.collect_closed_extents(&current, &written);
                 if state == ManifestState::Deleted {

@@ -21,7 +21,8 @@ pub(crate) enum Message {
         trace_id: u128,
         routing: RoutingContext,
     },
-    /// Warm the cache for a tenant that is about to move. The reply is a [`MoveReadiness`].
+    /// Warm the cache for a move, with the checkpoint state in the body.
+    /// The reply is a [`MoveReadiness`].
     PrepareMove { tenant: TenantName, has_queries: bool, max_wait: Duration },
     /// Open a tenant that the sender has just released. The reply says whether it is open.
     FinishMove { tenant: TenantName },
@@ -33,7 +34,12 @@ pub(crate) enum Message {
     GetLoad,
     /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
     UpdatePlan { planner: NodeId },
+    /// Names tenants and the checkpoint states that the sender has. The reply is [`CheckpointStates`].
+    GetCheckpoints { checksums: Vec<(TenantName, Option<u64>)> },
 }
+
+/// The named tenants that are open and queried, each with its state if that has changed.
+pub(crate) type CheckpointStates = Vec<(TenantName, Option<Bytes>)>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LoadReport {

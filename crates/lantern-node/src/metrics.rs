@@ -32,7 +32,7 @@ pub struct NodeMetrics {
     pub member_count: u64,
     pub healthy_member_count: u64,
     pub orphaned_stream_count: u64,
-    /// The bytes of runs that tenants with queries need and the cache lacks.
+    /// The bytes of runs that remain to be downloaded, as an owner or in another role.
     pub cold_bytes: u64,
     pub tail_bytes: u64,
     pub tail_segment_count: u64,
@@ -111,7 +111,7 @@ impl Node {
             member_count: view.members.len() as u64,
             healthy_member_count: healthy_members.count() as u64,
             orphaned_stream_count: view.orphaned_streams.len() as u64,
-            cold_bytes: self.0.placement.count_cold_bytes(),
+            cold_bytes: self.0.placement.get_cold_bytes(),
             tail_bytes,
             tail_segment_count,
             runs: self.collect_run_metrics(),

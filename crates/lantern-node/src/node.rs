@@ -138,6 +138,11 @@ impl Node {
         self.0.context.list_tenants(prefix, cursor, limit).await
     }
 
+    /// Returns the URL of the tenant's standby in this node's plan, if it has an available one.
+    pub fn find_standby(&self, tenant: &TenantName) -> Option<Arc<str>> {
+        Some(self.0.context.cluster.get_view().find_standby(tenant)?.address.clone())
+    }
+
     /// Hands every tenant over and leaves the cluster, within 25 s. The node goes on forwarding
     /// requests during and after the drain, so keep serving until this returns.
     pub async fn drain(&self) {
@@ -178,7 +183,8 @@ impl Node {
                 self.0.router.serve_forwarded_request(request, routing).await.encode(envelope)
             }
             Message::PrepareMove { tenant, has_queries, max_wait } => {
-                let preparation = self.0.placement.prepare_move(tenant, has_queries, max_wait);
+                let preparation =
+                    self.0.placement.prepare_move(tenant, body, has_queries, max_wait);
                 envelope.encode_message(&Box::pin(preparation).await, &[])
             }
             Message::FinishMove { tenant } => {
@@ -186,6 +192,10 @@ impl Node {
             }
             Message::GetLoad => {
                 self.call_placement(envelope, |placement| placement.create_load_report()).await
+            }
+            Message::GetCheckpoints { checksums } => {
+                self.call_placement(envelope, |placement| placement.list_checkpoints(checksums))
+                    .await
             }
             Message::UpdatePlan { planner } => {
                 self.call_placement(envelope, move |placement| {

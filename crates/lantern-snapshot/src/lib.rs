@@ -27,5 +27,5 @@ pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::RowLocation;
 pub use snapshot::{MemoryUsage, Snapshot};
-pub use state::{EncodedState, encode_empty_state, verify_state};
+pub use state::{EncodedState, encode_empty_state, list_state_objects, verify_state};
 pub use usage::DataUsage;

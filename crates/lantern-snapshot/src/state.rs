@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use lantern_api::{Position, check_format_version};
 use lantern_bucket::{Bucket, Priority};
-use lantern_cache::{ObjectHandle, ReadOptions, verify_block};
+use lantern_cache::{ObjectHandle, ReadOptions, StoredObject, verify_block};
 use lantern_run::{
     DecodeError, LogicalSize, PartData, PartSummary, Run, RunError, RunReference, RunStore,
     TenantSchema, TenantSchemaV1, verify_run,
@@ -184,6 +184,17 @@ impl Snapshot {
         }
         Ok(Self(Arc::new(snapshot)))
     }
+}
+
+/// Returns the objects that the checkpoint `state` references, without reading any.
+pub fn list_state_objects(state: &[u8]) -> Result<Vec<StoredObject>, RunError> {
+    let Some(stored) = decode_state(state)? else { return Ok(Vec::new()) };
+    let mut objects: Vec<_> =
+        stored.runs.iter().flat_map(|run| run.reference.iterate_objects()).collect();
+    if let MarksLocation::Object { key, size } = stored.marks {
+        objects.push(StoredObject::new_index(ObjectHandle::new(key, size.into())));
+    }
+    Ok(objects)
 }
 
 /// Reads every object that the checkpoint `state` references from the bucket, and returns one

@@ -3,11 +3,11 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use lantern_api::{ApiError, Position};
-use lantern_cache::Cache;
+use lantern_cache::{Cache, StoredObject};
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse};
-use lantern_snapshot::Snapshot;
+use lantern_snapshot::{Snapshot, list_state_objects};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
@@ -123,9 +123,9 @@ impl TenantContext {
         Ok(self.open_checkpoint(checkpoint_state)?.prefetch_headers().await?)
     }
 
-    /// Downloads all runs of `checkpoint_state` into the cache. Any node may call it.
-    pub async fn warm_checkpoint(&self, checkpoint_state: &[u8]) -> Result<(), ApiError> {
-        Ok(self.open_checkpoint(checkpoint_state)?.warm(lantern_bucket::Priority::Warming).await?)
+    /// Returns the objects of the snapshot in `checkpoint_state`. Those of its pins are left out.
+    pub fn list_checkpoint_objects(checkpoint_state: &[u8]) -> Result<Vec<StoredObject>, ApiError> {
+        Ok(list_state_objects(&CheckpointState::decode(checkpoint_state)?.snapshot)?)
     }
 
     fn open_checkpoint(&self, checkpoint_state: &[u8]) -> Result<Snapshot, ApiError> {

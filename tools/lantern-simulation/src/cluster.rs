@@ -257,6 +257,12 @@ impl SimulatedCluster {
             .ok()
     }
 
+    /// Returns the standby of `tenant` in its owner's plan.
+    pub fn find_standby(&self, tenant: &TenantName) -> Option<usize> {
+        let owner = self.get_instance(self.find_owner(tenant)?)?.get_node()?;
+        owner.find_standby(tenant)?.strip_prefix("node")?.parse().ok()
+    }
+
     /// Returns the keys in the bucket that start with `prefix`.
     pub fn inspect_keys(&self, prefix: &str) -> Vec<String> {
         self.store.inspect_keys(prefix)

@@ -47,10 +47,12 @@ pub(crate) enum FaultKind {
     StallThenFail,
     /// A node is replaced without learning of it, and perhaps paused or stalled meanwhile.
     UnawareOwner,
+    /// A standby fails or lags, and its owner fails at the same time or soon after.
+    StandbyThenOwner,
 }
 
 impl FaultKind {
-    pub(crate) const ALL: [Self; 20] = [
+    pub(crate) const ALL: [Self; 21] = [
         Self::Crash,
         Self::CrashSeveral,
         Self::Drain,
@@ -71,6 +73,7 @@ impl FaultKind {
         Self::Stall,
         Self::StallThenFail,
         Self::UnawareOwner,
+        Self::StandbyThenOwner,
     ];
 }
 
@@ -167,6 +170,22 @@ impl SimulatedCluster {
                 self.inject_later(&NODE_FAILURES, node, random.draw_duration(100..3000));
                 return self
                     .inject_fault(self.draw_stall(node), random.draw_duration(3000..30_000));
+            }
+            FaultKind::StandbyThenOwner => {
+                let tenant = format_tenant_name(random.draw(0..self.configuration.tenant_count));
+                let Some((owner, node)) = self.find_owner(&tenant).zip(self.find_standby(&tenant))
+                else {
+                    return;
+                };
+                self.inject_later(&NODE_FAILURES, owner, random.draw_duration(1..8000));
+                if random.draw_flag(0.75) {
+                    return self.inject_later(&NODE_FAILURES, node, Duration::ZERO);
+                }
+                Fault::Stall {
+                    node,
+                    steps: vec![Step::ReadData],
+                    holds_responses: random.draw_flag(0.5),
+                }
             }
             FaultKind::UnawareOwner => {
                 let others: Vec<_> =

@@ -29,6 +29,10 @@ const MIN_DIVIDED_QUERY_CPU: f64 = 0.25;
 const MAX_NEW_INDEX_FILL: f64 = 0.75;
 const MAX_KEPT_INDEX_FILL: f64 = 0.85;
 
+/// Each standby of a failed owner reads its tail. This many read one of 1,200 segments in 2.5 s
+/// beyond the burst of the bucket's read limit.
+const MAX_STANDBY_NODE_COUNT: usize = 16;
+
 /// Revises all roles but the owner's.
 pub(super) fn assign_roles(tenants: &mut [TenantModel], nodes: &mut [NodeModel]) {
     // New tenants are placed largest first, so that the smaller ones fill the gaps.
@@ -72,7 +76,7 @@ impl StandbyCounts {
     fn new(tenants: &[TenantModel], node_count: usize) -> Self {
         let totals = vec![0; node_count];
         let mut counts = Self { by_node: vec![totals.clone(); node_count], totals };
-        for tenant in tenants.iter().filter(|tenant| needs_standby(tenant)) {
+        for tenant in tenants.iter().filter(|tenant| tenant.load.has_queries) {
             counts.totals[tenant.owner] += 1;
             tenant.standby.inspect(|standby| counts.by_node[tenant.owner][*standby] += 1);
         }
@@ -80,24 +84,22 @@ impl StandbyCounts {
     }
 }
 
-fn needs_standby(tenant: &TenantModel) -> bool {
-    tenant.load.has_queries || (tenant.load.is_recently_opened && tenant.standby.is_some())
-}
-
 /// The price rises with the node's share of the same owner's tenants, so that the failure of an
 /// owner adds about the same load to every other node.
 fn assign_standby(tenant: &mut TenantModel, nodes: &[NodeModel], counts: &mut StandbyCounts) {
-    if !needs_standby(tenant) {
+    if !tenant.load.has_queries {
         tenant.standby = None;
         return;
     }
-    let even_count = (f64::from(counts.totals[tenant.owner]) / nodes.len() as f64).max(1.0);
+    let max_node_count = nodes.len().min(MAX_STANDBY_NODE_COUNT);
+    let even_count = (f64::from(counts.totals[tenant.owner]) / max_node_count as f64).max(1.0);
     let counts = &mut counts.by_node[tenant.owner];
     tenant.standby.inspect(|standby| counts[*standby] -= 1);
-    let owner_demand = tenant.get_owner_demand();
+    let demand = Resources { cpu: tenant.get_owner_demand().cpu, ..tenant.index };
+    let accepts_new_node = counts.iter().filter(|count| **count > 0).count() < max_node_count;
     let find_price = |node: usize| {
-        let price = find_replica_price(tenant, nodes, node, owner_demand)?;
-        Some(price + f64::from(counts[node]) / even_count)
+        let price = find_replica_price(tenant, nodes, node, demand)?;
+        (counts[node] > 0 || accepts_new_node).then(|| price + f64::from(counts[node]) / even_count)
     };
     tenant.standby = choose_nodes(nodes, 1, tenant.standby.as_slice(), find_price).pop();
     tenant.standby.inspect(|standby| counts[*standby] += 1);
@@ -108,7 +110,7 @@ fn assign_readers(tenant: &mut TenantModel, nodes: &[NodeModel]) {
     let present_count = 1 + tenant.readers.len();
     let min_count = if tenant.load.is_recently_opened { present_count } else { 1 };
     let count = count_nodes(tenant.query_cpu / max_query_cpu, present_count).max(min_count);
-    let share = Resources { cpu: tenant.query_cpu / count as f64, ..tenant.index };
+    let share = Resources { cpu: tenant.query_cpu / count as f64, ..tenant.get_query_cache() };
     let find_price = |node: usize| match tenant.standby == Some(node) {
         true => Some(f64::NEG_INFINITY),
         false => find_replica_price(tenant, nodes, node, share),
@@ -116,8 +118,8 @@ fn assign_readers(tenant: &mut TenantModel, nodes: &[NodeModel]) {
     tenant.readers = choose_nodes(nodes, count - 1, &tenant.readers, find_price);
 }
 
-/// Returns the price on `node` of the tenant's index and of the CPU in `demand`, or `None` if the
-/// node is its owner or the index does not fit.
+/// Returns the price on `node` of `demand`, or `None` if the node is the tenant's owner or the
+/// index does not fit.
 fn find_replica_price(
     tenant: &TenantModel,
     nodes: &[NodeModel],
@@ -128,7 +130,7 @@ fn find_replica_price(
     let max_fill = if has_index { MAX_KEPT_INDEX_FILL } else { MAX_NEW_INDEX_FILL };
     let model = &nodes[node];
     (node != tenant.owner && (model.used + tenant.index).index <= max_fill * model.capacity.index)
-        .then(|| model.get_cpu_price(demand) + model.get_cache_price(tenant.index))
+        .then(|| model.get_cpu_price(demand) + model.get_cache_price(demand))
 }
 
 /// Returns the number of nodes for `demand`, which is in units of what one node should get.

@@ -43,12 +43,20 @@ impl TenantModel<'_> {
     }
 
     pub fn get_reader_demand(&self) -> Resources {
-        Resources { cpu: self.query_cpu / (1 + self.readers.len()) as f64, ..self.index }
+        Resources {
+            cpu: self.query_cpu / (1 + self.readers.len()) as f64,
+            ..self.get_query_cache()
+        }
+    }
+
+    /// Returns what a node that executes queries has cached.
+    pub fn get_query_cache(&self) -> Resources {
+        if self.cache_homes.is_empty() { self.index + self.payload } else { self.index }
     }
 
     pub fn get_owner_demand(&self) -> Resources {
-        let payload = if self.cache_homes.is_empty() { self.payload } else { Resources::default() };
-        self.get_reader_demand() + Resources { cpu: self.write_cpu + self.nominal_cpu, ..payload }
+        self.get_reader_demand()
+            + Resources { cpu: self.write_cpu + self.nominal_cpu, ..Resources::default() }
     }
 
     /// Returns the demand on `node` as a standby or a reader.
@@ -90,7 +98,7 @@ impl TenantModel<'_> {
         self.cache_homes = previous.cache_homes.iter().filter_map(find_node).collect();
     }
 
-    /// Returns `None` if the tenant involves only its owner.
+    /// Returns `None` if the tenant has no queries and involves only its owner.
     pub fn create_assignment(&self, nodes: &[NodeModel]) -> Option<Assignment> {
         let list_ids = |indexes: &[usize]| {
             let mut ids: Vec<_> = indexes.iter().map(|node| nodes[*node].id).collect();
@@ -99,6 +107,7 @@ impl TenantModel<'_> {
         };
         let owner = nodes[self.owner].id;
         let assignment = Assignment {
+            has_queries: self.load.has_queries,
             move_target: self.move_target.map(|node| nodes[node].id),
             standby: self.standby.map(|node| nodes[node].id),
             readers: list_ids(&self.readers),

@@ -265,7 +265,7 @@ fn data_beyond_all_caches_is_spread_evenly() {
 }
 
 #[test]
-fn idle_tenants_add_nothing_to_the_plan() {
+fn plan_for_60_nodes_omits_idle_tenants_and_bounds_the_readers_of_a_tail() {
     let mut cluster = ModelCluster::new(1.0);
     let idle_load = TenantLoad {
         write_cores: 0.0,
@@ -286,6 +286,10 @@ fn idle_tenants_add_nothing_to_the_plan() {
     }
     cluster.run_round(&mut ChangeCounts::default());
     assert_eq!(cluster.plan.iterate_assignments().count(), 3000);
+    for owner in 0..60 {
+        let standbys = (owner..3000).step_by(60).map(|index| cluster.get_assignment(index).standby);
+        assert_eq!(BTreeSet::from_iter(standbys).len(), 16);
+    }
 }
 
 #[test]

@@ -144,7 +144,7 @@ impl Ownership {
         let view = self.context.cluster.get_view();
         Ok(view.get_health(owner.id) == Health::Failed
             && (failed_owner == Some(owner.id)
-                || view.choose_successor(owner, tenant.as_str()) == Some(self.context.get_local())))
+                || view.choose_successor(owner, tenant) == Some(self.context.get_local())))
     }
 
     /// Claims, recovers and opens a tenant. For a released one, only the last attempt costs a request.
@@ -262,7 +262,7 @@ impl Ownership {
         self.unavailable.remove_tenant(&name);
         let open_time = self.context.runtime.now();
         Acquisition::Opened(Arc::new(OpenTenant {
-            activity: Mutex::new(Activity::new(&tenant, &self.context.cache, open_time)),
+            activity: Mutex::new(Activity::new(&tenant.get_statistics(), open_time)),
             name,
             tenant,
             open_time,

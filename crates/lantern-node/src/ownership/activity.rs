@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use lantern_cache::Cache;
-use lantern_tenant::{Tenant, TenantStatistics};
+use lantern_tenant::TenantStatistics;
 
 /// The body of a commit of one chunk, which is the unit of load.
 const COMMIT_UNIT_BYTES: f64 = 6000.0;
@@ -17,24 +16,26 @@ const QUERY_COST: f64 = 4.0;
 /// The load of an open tenant without traffic, which still takes memory.
 const BASE_LOAD: f64 = 0.2;
 
-/// A tenant's runs are worth caching for this long after a query.
-const QUERY_RETENTION: Duration = Duration::from_secs(300);
+/// A tenant is worth caching after one recent query for each this many bytes of its runs, and more
+/// than one. By then its range reads have cost more requests than the download does.
+const BYTES_PER_QUERY: f64 = (64 << 20) as f64;
+const MIN_QUERY_COUNT: f64 = 1.25;
 
-/// The recent traffic of an open tenant, and how much of it is cached.
+/// It stays so for this long after a query. This is also the time constant of the query count.
+pub(crate) const QUERY_RETENTION: Duration = Duration::from_secs(300);
+
 #[derive(Clone, Default)]
 pub(crate) struct Activity {
+    /// Whether it is queried often enough to be worth caching.
+    pub has_queries: bool,
+    pub recent_query_count: f64,
     /// When the latest query ended.
     pub last_query_time: Option<Duration>,
     /// In commits of one chunk a second.
     pub load: f64,
-    pub query_rate: f64,
     /// The rates of the latest sample alone, which the cluster status shows.
     pub latest_commit_rate: f64,
     pub latest_query_rate: f64,
-    pub run_bytes: u64,
-    pub uncached_bytes: u64,
-    /// The tenant's query count when its runs were last downloaded.
-    pub warming_query_count: u64,
     sample_time: Duration,
     sample_count: u32,
     /// The record count, record bytes and query count at `sample_time`.
@@ -42,30 +43,13 @@ pub(crate) struct Activity {
 }
 
 impl Activity {
-    pub fn new(tenant: &Tenant, cache: &Cache, now: Duration) -> Self {
-        let statistics = tenant.get_statistics();
-        let mut activity = Self {
+    pub fn new(statistics: &TenantStatistics, now: Duration) -> Self {
+        Self {
             load: BASE_LOAD,
             sample_time: now,
-            totals: get_totals(&statistics),
+            totals: get_totals(statistics),
             ..Self::default()
-        };
-        activity.set_sizes(&statistics, count_cached_bytes(tenant, cache));
-        activity
-    }
-
-    pub fn has_queries(&self, now: Duration) -> bool {
-        self.last_query_time.is_some_and(|time| now.saturating_sub(time) < QUERY_RETENTION)
-    }
-
-    /// Returns the bytes that queries need and the cache lacks.
-    pub fn get_cold_bytes(&self, now: Duration) -> u64 {
-        if self.has_queries(now) { self.uncached_bytes } else { 0 }
-    }
-
-    pub fn set_sizes(&mut self, statistics: &TenantStatistics, cached_bytes: u64) {
-        self.run_bytes = statistics.run_bytes;
-        self.uncached_bytes = statistics.run_bytes.saturating_sub(cached_bytes);
+        }
     }
 
     pub fn add_sample(&mut self, statistics: &TenantStatistics, now: Duration) {
@@ -81,14 +65,17 @@ impl Activity {
         self.sample_count = (self.sample_count + 1).min(AVERAGED_SAMPLE_COUNT);
         let weight = 1.0 / f64::from(self.sample_count);
         self.load += (load - self.load) * weight;
-        self.query_rate += (query_rate - self.query_rate) * weight;
         (self.latest_commit_rate, self.latest_query_rate) = (commit_rate, query_rate);
+        self.recent_query_count *= (-seconds / QUERY_RETENTION.as_secs_f64()).exp();
+        self.recent_query_count += (totals[2] - self.totals[2]) as f64;
+        if query_rate > 0.0 {
+            let min_query_count =
+                (statistics.run_bytes as f64 / BYTES_PER_QUERY).max(MIN_QUERY_COUNT);
+            self.has_queries |= self.recent_query_count > min_query_count;
+        }
+        self.has_queries &= self.last_query_time.is_some_and(|time| now < time + QUERY_RETENTION);
         (self.totals, self.sample_time) = (totals, now);
     }
-}
-
-pub(crate) fn count_cached_bytes(tenant: &Tenant, cache: &Cache) -> u64 {
-    tenant.list_object_keys().iter().map(|key| cache.get_cached_bytes(key)).sum()
 }
 
 fn get_totals(statistics: &TenantStatistics) -> [u64; 3] {

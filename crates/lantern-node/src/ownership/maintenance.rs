@@ -7,7 +7,7 @@ use std::{
 
 use lantern_api::{ApiError, ErrorCode, UnavailableTenant};
 
-use super::{Ownership, activity::count_cached_bytes, table::OpenTenant};
+use super::{Ownership, table::OpenTenant};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_SAMPLE: u64 = 10;
@@ -52,12 +52,9 @@ impl Ownership {
         }
     }
 
-    pub fn sample_tenant(&self, open: &Arc<OpenTenant>) {
+    fn sample_tenant(&self, open: &Arc<OpenTenant>) {
         let (now, statistics) = (self.context.runtime.now(), open.tenant.get_statistics());
-        let cached_bytes = count_cached_bytes(&open.tenant, &self.context.cache);
-        let mut activity = open.activity.lock();
-        activity.add_sample(&statistics, now);
-        activity.set_sizes(&statistics, cached_bytes);
+        open.activity.lock().add_sample(&statistics, now);
         open.use_tracker.update_state(now);
     }
 

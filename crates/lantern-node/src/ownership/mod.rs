@@ -37,6 +37,7 @@ use crate::{admission::Admission, bounded_map::BoundedMap, context::NodeContext}
 
 pub(crate) use self::{
     acquisition::Intent,
+    activity::QUERY_RETENTION,
     table::{Acquisition, OpenTenant},
 };
 

@@ -47,7 +47,7 @@ impl Ownership {
         tenants.sort_by_key(|(_, byte_count)| Reverse(*byte_count));
         let view = self.context.cluster.get_view();
         for (tenant, _) in tenants {
-            if view.choose_successor(&failed, tenant.as_str()) == Some(self.context.get_local()) {
+            if view.choose_successor(&failed, &tenant) == Some(self.context.get_local()) {
                 let intent = Intent { failed_owner: Some(failed.id), ..Intent::default() };
                 drop(self.start_acquisition(&tenant, intent));
             }

@@ -2,8 +2,11 @@
 //!
 //! Every node measures its load (`load_meter`). One of them collects all loads, computes the plan
 //! and sends it to the others (`planning`). Owners then hand tenants over (`moves`, `drain`), and
-//! every node fills its cache for its roles (`warming`) and drops what it no longer needs (`purging`).
+//! every node follows the `checkpoints` of the tenants for which it has a role, derives its
+//! `cache_contents` from them, downloads those (`warming`) and drops all others (`purging`).
 
+mod cache_contents;
+mod checkpoints;
 mod drain;
 mod load_meter;
 mod moves;
@@ -11,16 +14,26 @@ mod planning;
 mod purging;
 mod warming;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use lantern_api::TenantName;
+use lantern_cluster::ClusterView;
 use lantern_runtime::Pool;
 use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 
-use self::load_meter::LoadMeter;
+use self::{
+    checkpoints::{Checkpoint, Checkpoints},
+    load_meter::LoadMeter,
+};
 use crate::{
     context::NodeContext,
-    ownership::{OpenTenant, Ownership},
+    message::CheckpointStates,
+    ownership::{OpenTenant, Ownership, QUERY_RETENTION},
 };
 
 /// A tenant stays at least this long, in which the average of its CPU time becomes reliable.
@@ -35,13 +48,25 @@ enum MoveState {
     Failed { retry_time: Duration },
 }
 
+/// The result of the latest pass of the warming task.
+#[derive(Default)]
+struct WarmingStatus {
+    cold_bytes: u64,
+    /// The announced checkpoints that need no further download.
+    warm_checksums: BTreeSet<u64>,
+}
+
 pub(crate) struct Placement {
     context: Arc<NodeContext>,
     ownership: Arc<Ownership>,
     load_meter: LoadMeter,
     moves: Mutex<BTreeMap<TenantName, MoveState>>,
-    /// Wakes the warming task when a tenant has arrived, whose newest run is never cached.
-    warming_request: tokio::sync::Notify,
+    checkpoints: Arc<Checkpoints>,
+    /// The tenants that are about to move here, each with the time at which that expires.
+    announcements: Mutex<BTreeMap<TenantName, (Checkpoint, Duration)>>,
+    /// Starts the next pass of the warming task early.
+    warming_request: Notify,
+    warming_status: watch::Sender<WarmingStatus>,
 }
 
 impl Placement {
@@ -49,14 +74,18 @@ impl Placement {
         let runtime = context.runtime.clone();
         let placement = Arc::new(Self {
             load_meter: LoadMeter::new(context.clone()),
+            checkpoints: Checkpoints::new(context.clone()),
             context,
             ownership,
             moves: Mutex::default(),
-            warming_request: Default::default(),
+            announcements: Mutex::default(),
+            warming_request: Notify::new(),
+            warming_status: watch::Sender::default(),
         });
         runtime.spawn_critical(Pool::Query, placement.clone().run_sampling());
         runtime.spawn_critical(Pool::Query, placement.clone().run_planning());
-        runtime.spawn_critical(Pool::Io, placement.clone().run_warming());
+        runtime.spawn_critical(Pool::Query, placement.checkpoints.clone().run_polling());
+        runtime.spawn_critical(Pool::Query, placement.clone().run_warming());
         runtime.spawn_critical(Pool::Background, placement.clone().run_cache_purges());
         placement
     }
@@ -64,6 +93,34 @@ impl Placement {
     /// Records whether the I/O threads lacked CPU time in the last `duration`.
     pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
         self.load_meter.record_cpu_sample(duration, is_starved);
+    }
+
+    /// Returns the bytes that remain to be downloaded for this node's roles.
+    pub fn get_cold_bytes(&self) -> u64 {
+        self.warming_status.borrow().cold_bytes
+    }
+
+    /// Answers [`Message::GetCheckpoints`](crate::message::Message::GetCheckpoints).
+    pub fn list_checkpoints(&self, checksums: Vec<(TenantName, Option<u64>)>) -> CheckpointStates {
+        let view = self.context.cluster.get_view();
+        let find_state = |(tenant, checksum): (TenantName, Option<u64>)| {
+            let open =
+                self.ownership.find_open(&tenant).filter(|open| self.needs_cache(open, &view))?;
+            let has_changed =
+                checksum != Some(self.checkpoints.read_local_checkpoint(&open).checksum);
+            Some((tenant, has_changed.then(|| open.tenant.get_log().get_checkpoint_state())))
+        };
+        checksums.into_iter().filter_map(find_state).collect()
+    }
+
+    /// Returns whether `open` is queried, or was on the node that it has just come from.
+    fn needs_cache(&self, open: &OpenTenant, view: &ClusterView) -> bool {
+        open.activity.lock().has_queries
+            || (self.context.runtime.now() < open.open_time + QUERY_RETENTION
+                && view
+                    .plan
+                    .find_assignment(&open.name)
+                    .is_some_and(|assignment| assignment.has_queries))
     }
 
     fn is_recently_opened(&self, open: &OpenTenant) -> bool {

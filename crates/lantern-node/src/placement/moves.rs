@@ -1,13 +1,14 @@
 //! Hands a tenant to another node, which first warms its cache while the tenant still serves.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use lantern_api::TenantName;
 use lantern_cluster::Peer;
 use lantern_runtime::Pool;
 use tokio::time::timeout;
 
-use super::{MIN_RESIDENCE_TIME, MoveState, Placement};
+use super::{MIN_RESIDENCE_TIME, MoveState, Placement, checkpoints::Checkpoint};
 use crate::{
     message::{Message, MoveReadiness},
     ownership::{Acquisition, Intent, OpenTenant},
@@ -21,6 +22,9 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 /// this rate.
 const WARMING_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_WARMING_BYTES_PER_SECOND: u64 = 20 << 20;
+
+/// A target keeps what it has downloaded for a move for this long.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Placement {
     /// Starts each move of the plan that has not been started yet.
@@ -65,50 +69,78 @@ impl Placement {
         };
     }
 
-    /// Has `target` warm its cache, for at most `max_wait`.
+    /// Has `target` warm its cache, for about `max_wait` at most: first with the present
+    /// checkpoint, and then with the runs that have been written meanwhile.
     pub(super) async fn prepare_target(
         &self,
         open: &OpenTenant,
         target: &Peer,
         max_wait: Duration,
     ) -> MoveReadiness {
-        let has_queries = open.activity.lock().has_queries(self.context.runtime.now());
-        let message = Message::PrepareMove { tenant: open.name.clone(), has_queries, max_wait };
-        let reply = self.context.call_peer(target, &message, &[]).await;
-        let readiness = reply.map_or(MoveReadiness::Declined, |(readiness, _)| readiness);
+        let deadline = self.context.runtime.now() + max_wait;
+        let announce_checkpoint = async || {
+            let message = Message::PrepareMove {
+                tenant: open.name.clone(),
+                has_queries: self.needs_cache(open, &self.context.cluster.get_view()),
+                max_wait: deadline.saturating_sub(self.context.runtime.now()),
+            };
+            let state = open.tenant.get_log().get_checkpoint_state();
+            let reply = self.context.call_peer(target, &message, &state).await;
+            (reply.map_or(MoveReadiness::Declined, |(readiness, _)| readiness), state)
+        };
+        let (readiness, state) = announce_checkpoint().await;
         if readiness != MoveReadiness::Declined
             && open.tenant.get_memtable_bytes() > MAX_MOVED_MEMTABLE_BYTES
         {
             // After a failure or a timeout, the release has more to write.
             let _ = timeout(CHECKPOINT_TIMEOUT, open.tenant.checkpoint()).await;
         }
-        readiness
+        match readiness == MoveReadiness::Warm
+            && state != open.tenant.get_log().get_checkpoint_state()
+        {
+            true => announce_checkpoint().await.0,
+            false => readiness,
+        }
     }
 
-    /// The target's side of [`Self::prepare_target`].
+    /// The target's side of [`Self::prepare_target`]. Without queries, the run headers are enough.
     pub async fn prepare_move(
         &self,
         tenant: TenantName,
+        state: Bytes,
         has_queries: bool,
         max_wait: Duration,
     ) -> MoveReadiness {
         if !self.context.is_ready() {
             return MoveReadiness::Declined;
         }
-        let context = self.context.clone();
-        let warm_cache = async move {
-            let manifest = context.log.read_manifest(&tenant).await.ok()??;
-            let (context, state) = (&context.tenant_context, &manifest.checkpoint_state);
-            match has_queries {
-                true => context.warm_checkpoint(state).await.ok(),
-                false => context.prefetch_checkpoint(state).await.ok(),
-            }
+        let (runtime, context) = (&self.context.runtime, self.context.tenant_context.clone());
+        let checkpoint = Checkpoint::new(if has_queries { &state } else { &[] }, runtime.now());
+        let announce_tenant = |duration: Duration| {
+            let expiry = runtime.now() + duration + ARRIVAL_TIMEOUT;
+            self.announcements.lock().insert(tenant.clone(), (checkpoint.clone(), expiry));
         };
-        let warming = self.context.runtime.spawn_on(Pool::Background, warm_cache).abort_on_drop();
-        match timeout(max_wait, warming).await {
-            Ok(Some(())) => MoveReadiness::Warm,
-            _ => MoveReadiness::Cold,
-        }
+        announce_tenant(max_wait);
+        self.warming_request.notify_one();
+        let (mut status, checksum) = (self.warming_status.subscribe(), checkpoint.checksum);
+        let warm_cache = async move {
+            drop(status.wait_for(|status| status.warm_checksums.contains(&checksum)).await);
+            context.prefetch_checkpoint(&state).await
+        };
+        let result =
+            timeout(max_wait, runtime.spawn_on(Pool::Query, warm_cache).abort_on_drop()).await;
+        announce_tenant(Duration::ZERO);
+        if matches!(result, Ok(Ok(()))) { MoveReadiness::Warm } else { MoveReadiness::Cold }
+    }
+
+    /// Returns the checkpoints of the tenants that are about to move here.
+    pub(super) fn list_announcements(&self) -> BTreeMap<TenantName, Checkpoint> {
+        let (now, mut announcements) = (self.context.runtime.now(), self.announcements.lock());
+        announcements.retain(|_, (_, expiry)| now < *expiry);
+        announcements
+            .iter()
+            .map(|(tenant, (checkpoint, _))| (tenant.clone(), checkpoint.clone()))
+            .collect()
     }
 
     /// Releases a tenant and has `target` open it, and returns whether it did. Requests wait here

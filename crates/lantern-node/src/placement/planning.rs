@@ -159,7 +159,8 @@ impl Placement {
     }
 
     fn measure_tenant(&self, open: &OpenTenant, view: &ClusterView) -> TenantLoad {
-        let activity = open.activity.lock().clone();
+        let [index_bytes, payload_bytes] =
+            self.checkpoints.read_local_checkpoint(open).count_bytes();
         let [write_cores, query_cores] = self.load_meter.get_tenant_cores(&open.name);
         let former_owner = open.failed_owner.as_ref().and_then(|address| {
             view.iterate_available().find(|member| member.peer.address == *address)
@@ -169,9 +170,9 @@ impl Placement {
             epoch: open.tenant.get_log().get_epoch(),
             write_cores,
             query_cores,
-            index_bytes: activity.run_bytes,
-            payload_bytes: 0,
-            has_queries: activity.has_queries(self.context.runtime.now()),
+            index_bytes,
+            payload_bytes,
+            has_queries: self.needs_cache(open, view),
             is_recently_opened: self.is_recently_opened(open),
             is_movable: self.is_movable(open),
             former_owner: former_owner.map(|member| member.peer.id),

@@ -16,7 +16,8 @@ const PURGE_PASS_COUNT: u32 = 6;
 
 impl Placement {
     /// Another node may delete or compact a tenant that is not open here, and asking would cost
-    /// requests for idle tenants. So the cache keeps only what open tenants have recently held.
+    /// requests for idle tenants. So the cache keeps only what open tenants, or the owners of
+    /// the tenants for which this node has a role, have recently held.
     pub(super) async fn run_cache_purges(self: Arc<Self>) {
         let mut pass_counts = BTreeMap::<Arc<str>, u32>::new();
         loop {
@@ -25,6 +26,11 @@ impl Placement {
             for open in self.ownership.list_open() {
                 for key in open.tenant.list_object_keys() {
                     keys.remove(key.as_str());
+                }
+            }
+            for checkpoint in self.checkpoints.list_current() {
+                for object in checkpoint.objects.iter() {
+                    keys.remove(object.handle.get_key());
                 }
             }
             let count_pass =

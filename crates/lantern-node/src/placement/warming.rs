@@ -1,112 +1,150 @@
-//! Downloads the runs of tenants that are queried but not cached, a few at a time.
+//! Keeps the extents that this node's roles need in its cache.
+//!
+//! Space goes to indexes first, and to payload while there is room. Downloads start with what
+//! queries are reading now, since each of their misses costs a bucket request.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
+use lantern_bucket::Priority;
+use lantern_cache::Cache;
+use lantern_scheduler::{Class, TenantKey, WorkContext};
 use tokio::time::{sleep, timeout};
 
-use super::Placement;
-use crate::ownership::OpenTenant;
+use super::{Placement, WarmingStatus, cache_contents::Extent};
 
-const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The cache is compared with the roles this often, and sooner when its downloads have finished.
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(20);
 
-/// While downloads do not stay in the cache, as on a full disk, the pause doubles up to this.
-const MAX_PAUSE: Duration = Duration::from_secs(60);
-
-/// A tenant's runs are downloaded after one query for each this many of their bytes, and at least
-/// two. By then its range reads have cost about as many requests as the download does.
-const BYTES_PER_QUERY: u64 = 64 << 20;
-const MIN_QUERY_COUNT: u64 = 2;
-
-/// A batch ends with the tenant that reaches either bound.
-const MAX_BATCH_BYTES: u64 = 128 << 20;
-const MAX_BATCH_TENANT_COUNT: usize = 16;
-
-/// Queried tenants are downloaded until they take this share of the cache. The rest is for merges
-/// and range reads, which would otherwise evict what has just been downloaded.
+/// Extents may take this share of the cache. The rest is for merges, and for the blocks that
+/// queries read from other objects.
 const MAX_FILL_PERCENT: u64 = 92;
+
+/// A cached extent yields its space only to one with this many times its queries for each byte.
+const REPLACEMENT_FACTOR: f64 = 4.0;
+
+/// Downloads start until either bound is reached.
+const MAX_DOWNLOAD_COUNT: usize = 32;
+const MAX_DOWNLOAD_BYTES: u64 = 128 << 20;
+
+/// An extent is downloaded at most this often, also if that fails or it does not stay in the cache.
+const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 impl Placement {
     pub(super) async fn run_warming(self: Arc<Self>) {
-        let mut pause = IDLE_INTERVAL;
+        let (mut downloads, mut download_bytes) = (FuturesUnordered::new(), 0);
+        let mut retry_times = BTreeMap::<(u128, u64), Duration>::new();
         loop {
-            let (tenants, batch_bytes) = self.take_warming_batch();
-            if tenants.is_empty() {
-                let _ = timeout(IDLE_INTERVAL, self.warming_request.notified()).await;
-                continue;
-            }
-            self.make_cache_room(batch_bytes).await;
-            let remaining_bytes = join_all(tenants.into_iter().map(|open| self.warm_tenant(open)));
-            if remaining_bytes.await.iter().sum::<u64>() > batch_bytes / 2 {
-                sleep(pause).await;
-                pause = (pause * 2).min(MAX_PAUSE);
-            } else {
-                pause = IDLE_INTERVAL;
+            let now = self.context.runtime.now();
+            retry_times.retain(|_, time| now < *time);
+            let mut queue = self.compare_cache().into_iter();
+            let mut pass_end = pin!(timeout(PASS_INTERVAL, async {
+                sleep(MIN_PASS_INTERVAL).await;
+                self.warming_request.notified().await;
+            }));
+            loop {
+                while downloads.len() < MAX_DOWNLOAD_COUNT
+                    && download_bytes < MAX_DOWNLOAD_BYTES
+                    && let Some(extent) = queue.next()
+                {
+                    if let Entry::Vacant(entry) =
+                        retry_times.entry((extent.object.get_id(), extent.range.start))
+                    {
+                        entry.insert(now + DOWNLOAD_RETRY_DELAY);
+                        download_bytes += extent.missing_bytes;
+                        downloads.push(download_extent(&self.context.cache, extent));
+                    }
+                }
+                tokio::select! {
+                    biased;
+                    _ = &mut pass_end => break,
+                    Some(byte_count) = downloads.next() => download_bytes -= byte_count,
+                }
+                if downloads.is_empty() {
+                    self.warming_request.notify_one();
+                }
             }
         }
     }
 
-    /// Returns the bytes that queried tenants need and the cache lacks.
-    pub fn count_cold_bytes(&self) -> u64 {
-        let (now, tenants) = (self.context.runtime.now(), self.ownership.list_open());
-        tenants.iter().map(|open| open.activity.lock().get_cold_bytes(now)).sum()
-    }
+    /// Protects the extents that fit from eviction. Returns the missing ones, most urgent first.
+    fn compare_cache(&self) -> Vec<Extent> {
+        let (cache, announcements) = (&self.context.cache, self.list_announcements());
+        let mut extents = self.list_extents(&announcements);
+        select_extents(&mut extents, cache.get_capacity() / 100 * MAX_FILL_PERCENT);
+        cache.retain_objects(extents.iter().map(|extent| &extent.object));
+        extents.retain(|extent| extent.missing_bytes > 0);
+        extents.sort_by_key(|extent| !extent.is_queried);
 
-    /// Returns the bytes that are still not cached.
-    async fn warm_tenant(&self, open: Arc<OpenTenant>) -> u64 {
-        // After a failure, queries go on reading ranges.
-        let _ = open.tenant.warm().await;
-        if open.tenant.get_log().is_deposed() {
-            return 0;
-        }
-        self.ownership.sample_tenant(&open);
-        open.activity.lock().uncached_bytes
-    }
-
-    /// Picks the cold tenants with the most queries for each byte, and returns their missing bytes.
-    fn take_warming_batch(&self) -> (Vec<Arc<OpenTenant>>, u64) {
-        let (now, mut candidates) = (self.context.runtime.now(), self.ownership.list_open());
-        let mut free_bytes = self.context.cache.get_capacity() / 100 * MAX_FILL_PERCENT;
-        candidates.retain(|open| {
-            let activity = open.activity.lock();
-            if activity.has_queries(now) {
-                let cached_bytes = activity.run_bytes - activity.uncached_bytes;
-                free_bytes = free_bytes.saturating_sub(cached_bytes);
-            }
-            activity.get_cold_bytes(now) > 0
+        let cold_tenants: BTreeSet<_> = extents.iter().map(|extent| &extent.tenant).collect();
+        let warm_tenants =
+            announcements.iter().filter(|(tenant, _)| !cold_tenants.contains(tenant));
+        self.warming_status.send_replace(WarmingStatus {
+            cold_bytes: extents.iter().map(|extent| extent.missing_bytes).sum(),
+            warm_checksums: warm_tenants.map(|(_, checkpoint)| checkpoint.checksum).collect(),
         });
-        candidates.sort_by_cached_key(|open| {
-            let activity = open.activity.lock();
-            Reverse((activity.query_rate * 1e12) as u64 / activity.uncached_bytes.max(1))
-        });
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        for open in candidates {
-            if batch_bytes >= MAX_BATCH_BYTES || batch.len() >= MAX_BATCH_TENANT_COUNT {
-                break;
-            }
-            let query_count = open.tenant.get_statistics().query_count;
-            let mut activity = open.activity.lock();
-            let min_query_count = MIN_QUERY_COUNT.max(activity.uncached_bytes / BYTES_PER_QUERY);
-            if query_count >= activity.warming_query_count + min_query_count
-                && batch_bytes + activity.uncached_bytes <= free_bytes
-            {
-                batch_bytes += activity.uncached_bytes;
-                activity.warming_query_count = query_count;
-                batch.push(open.clone());
-            }
-        }
-        (batch, batch_bytes)
+        extents
     }
+}
 
-    /// If `byte_count` more bytes cause evictions, directs them at objects that no query needs.
-    async fn make_cache_room(&self, byte_count: u64) {
-        if self.context.cache.get_metrics().disk_bytes + byte_count
-            > self.context.options.cache_limit
-        {
-            let (now, mut tenants) = (self.context.runtime.now(), self.ownership.list_open());
-            tenants.retain(|open| open.activity.lock().has_queries(now));
-            let keys = tenants.into_iter().flat_map(|open| open.tenant.list_object_keys());
-            self.context.cache.demote_objects_except(keys.collect()).await;
-        }
+/// Keeps the most valuable `extents` that fit into `free_bytes`, in that order.
+fn select_extents(extents: &mut Vec<Extent>, mut free_bytes: u64) {
+    extents.sort_by_cached_key(|extent| {
+        let factor = if extent.missing_bytes == 0 { REPLACEMENT_FACTOR } else { 1.0 };
+        // The bits of positive numbers have the same order as the numbers.
+        Reverse((extent.is_index, extent.is_queried, (extent.query_density * factor).to_bits()))
+    });
+    extents.retain(|extent| {
+        let remaining_bytes = free_bytes.checked_sub(extent.range.end - extent.range.start);
+        remaining_bytes.inspect(|bytes| free_bytes = *bytes).is_some()
+    });
+}
+
+/// Returns the `missing_bytes` of `extent`. After a failure, queries go on reading single blocks.
+async fn download_extent(cache: &Cache, extent: Extent) -> u64 {
+    let context = WorkContext::new(Class::Warming, TenantKey::from_name(extent.tenant.as_str()));
+    let download = cache.prefetch_range(&extent.object, extent.range, Priority::Warming);
+    let _ = context.attach_to(download).await;
+    extent.missing_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_api::TenantName;
+    use lantern_cache::ObjectHandle;
+
+    use super::*;
+
+    #[test]
+    fn space_goes_to_indexes_and_then_to_the_most_queried_payload() {
+        let create_extent = |(key, is_index, is_queried, query_density, missing_bytes)| Extent {
+            tenant: TenantName::new("lab").unwrap(),
+            object: ObjectHandle::new(key, 10),
+            range: 0..10,
+            is_index,
+            is_queried,
+            query_density,
+            missing_bytes,
+        };
+        let mut extents = Vec::from(
+            [
+                ("slightly busier payload", false, true, 3.0, 10),
+                ("cached payload", false, true, 1.0, 0),
+                ("much busier payload", false, true, 5.0, 10),
+                ("standby index", true, false, 2.0, 10),
+                ("owner index", true, true, 1.0, 10),
+            ]
+            .map(create_extent),
+        );
+        select_extents(&mut extents, 45);
+        let keys: Vec<_> = extents.iter().map(|extent| extent.object.get_key()).collect();
+        assert_eq!(keys, ["owner index", "standby index", "much busier payload", "cached payload"]);
     }
 }

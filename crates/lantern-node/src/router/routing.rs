@@ -167,7 +167,7 @@ impl Router {
             Health::Unreachable => view.choose_relay(owner.id, tenant.as_str()),
             Health::Failed => None,
         };
-        let target = relay.or_else(|| view.choose_successor(owner, tenant.as_str()))?;
+        let target = relay.or_else(|| view.choose_successor(owner, tenant))?;
         let (unusable_owner, is_successor) = (Some(owner.id), relay.is_none());
         Some((target, RoutingContext { unusable_owner, is_successor, ..direct }))
     }

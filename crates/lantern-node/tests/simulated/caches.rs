@@ -1,5 +1,7 @@
 //! Placement and warming when the tenants' data is large for the caches.
 
+mod standbys;
+
 use std::time::Duration;
 
 use futures::future::join_all;

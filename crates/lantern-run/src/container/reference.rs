@@ -1,5 +1,6 @@
 //! What a manifest stores about a run.
 
+use lantern_cache::{ObjectHandle, StoredObject};
 use serde::{Deserialize, Serialize};
 
 use super::{BlockAddress, OBJECT_PREFIX};
@@ -33,6 +34,14 @@ impl ObjectDescriptor {
 }
 
 impl RunReference {
+    /// Returns the run's objects. Only its header locates the payload, so all counts as index.
+    pub fn iterate_objects(&self) -> impl Iterator<Item = StoredObject> {
+        let objects = self.get_object_keys().zip(&self.objects);
+        objects.map(|(key, object)| {
+            StoredObject::new_index(ObjectHandle::new(key, object.get_length()))
+        })
+    }
+
     pub fn get_object_keys(&self) -> impl Iterator<Item = String> {
         (0..self.objects.len()).map(|index| format_object_key(&self.key, index))
     }

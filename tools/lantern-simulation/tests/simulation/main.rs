@@ -4,6 +4,7 @@ mod partial_failures;
 mod regressions;
 mod resending;
 mod scenarios;
+mod standbys;
 
 use std::collections::BTreeMap;
 
