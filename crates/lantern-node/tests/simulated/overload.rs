@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_api::TenantOperation::{self, Commit, Query};
+use lantern_bucket::FaultProfile;
 use lantern_node::Layout;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -155,4 +156,56 @@ async fn timeout_covers_queueing_and_routing_and_names_the_callers_value() {
     });
     cluster.get_node(owner).process.pause();
     check_timeout(forwarder).await;
+}
+
+/// The busy tenant's queries need 2,000 GETs at once, and the bucket allows 200 a second.
+#[tokio::test(start_paused = true)]
+async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let mut cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    for (tenant, row_count) in [("busy", 2000), ("cold", 5), ("cached", 5)] {
+        cluster.create_tenant(0, tenant).await;
+        let create_upsert = |index| {
+            let padding: String =
+                (0..500).map(|_| format!("{:032x}", cluster.runtime.random_u128())).collect();
+            json!({"op": "upsert", "id": format!("{index:04}"), "fields": {"padding": padding}})
+        };
+        let commit = json!({"request_id": "rows", "operations": Vec::from_iter((0..row_count).map(create_upsert))});
+        assert_eq!(measure_request(&cluster, 0, tenant, Commit, commit).await.0.status, 200);
+        cluster.call_operation(0, tenant, TenantOperation::Compact).await;
+    }
+    cluster.drain_and_stop_node(0).await;
+    // The busy tenant does not fit the cache, so warming cannot end its misses.
+    cluster.options.memory_limit = 100 << 20;
+    cluster.start_nodes([0]).await;
+    let get_rows = async |tenant, index: usize| {
+        let ids =
+            Vec::from_iter((0..5).map(|part| format!("{:04}", 400 * part + index * 37 % 400)));
+        let query = json!({"type": "get", "ids": ids, "select": ["body"]});
+        let body = json!({"timeout_ms": TIMEOUT.as_millis() as u64, "min_position": 0, "queries": [query]});
+        measure_request(&cluster, 0, tenant, Query, body).await
+    };
+    get_rows("cached", 0).await;
+    get_rows("busy", 0).await;
+    cluster
+        .store
+        .set_profile(FaultProfile { max_reads_per_second: 200.0, ..FaultProfile::STANDARD });
+    let (busy_results, [cached_result, cold_result]) = tokio::join!(
+        biased;
+        join_all((0..400).map(|index| get_rows("busy", index))),
+        async {
+            sleep(Duration::from_secs(2)).await;
+            [get_rows("cached", 0).await, get_rows("cold", 0).await]
+        },
+    );
+    assert_eq!((cached_result.0.status, cached_result.1), (200, Duration::ZERO));
+    assert!(cold_result.0.status == 200 && cold_result.1.as_millis() < 1000, "{cold_result:?}");
+    assert!(
+        busy_results
+            .iter()
+            .all(|(reply, latency)| [200, 429, 504].contains(&reply.status) && *latency <= TIMEOUT)
+    );
+    // The rate allows 200 of them within the timeout. With equal shares of it, none would finish.
+    let served_count = busy_results.iter().filter(|(reply, _)| reply.status == 200).count();
+    assert!((160..300).contains(&served_count), "{served_count}, {:?}", busy_results.last());
 }

@@ -131,3 +131,26 @@ async fn burst_is_admitted_and_overload_is_refused_at_full_goodput() {
     assert!((2475..=2525).contains(&latencies.len()), "{}", latencies.len());
     assert!(latencies.iter().all(|latency| *latency < 270), "{latencies:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn immediate_retries_of_refusals_do_not_lower_goodput() {
+    let (cpu, context) = (create_scheduler(), create_context(Class::Commit, 0));
+    // The capacity is 500 tasks a second. From the first refusal on, 50,000 are offered.
+    let (mut is_retrying, mut admitted_counts) = (false, [0; 10]);
+    for millisecond in 0..10_000 {
+        let attempt_count = if is_retrying { 50 } else { 1 };
+        for _ in 0..attempt_count {
+            if cpu.admit_task(context, TaskSize::Unbounded) {
+                spawn_polls(&cpu, context, TaskSize::Unbounded, 4);
+                admitted_counts[millisecond / 1000] += 1;
+            } else {
+                is_retrying = true;
+            }
+        }
+        sleep(POLL_TIME).await;
+    }
+    assert!(
+        admitted_counts[4..].iter().all(|count| (490..=510).contains(count)),
+        "{admitted_counts:?}"
+    );
+}
