@@ -6,14 +6,19 @@
 
 use std::time::Duration;
 
-/// Long enough for the queries that were held during a takeover.
-const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
+use crate::TaskSize;
 
-/// The wait of an admitted task under overload.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// A burst may last this many target delays: 1 s for the queries that were held during a takeover.
+const MAX_BURST_DELAY_COUNT: u32 = 4;
 
-/// Keeps the threads busy when one task takes longer than [`TARGET_QUEUE_DELAY`].
+/// Keeps the threads busy when one task takes longer than the target delay.
 const MIN_QUEUE_LENGTH: f64 = 2.0;
+
+/// Returns the wait of an admitted task under overload. Short tasks arrive in tens of thousands a
+/// second, and a longer queue of them would exhaust request memory and HTTP/2 streams.
+fn get_target_delay(size: TaskSize) -> Duration {
+    Duration::from_millis(if size == TaskSize::Short { 40 } else { 250 })
+}
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -22,7 +27,7 @@ pub(crate) struct Backlog {
     start_time: Duration,
     /// Until this time, a queue that has emptied does not start a new burst.
     overload_end_time: Duration,
-    /// Decays with the time constant [`TARGET_QUEUE_DELAY`], from `completion_time`.
+    /// Decays with the target delay as its time constant, from `completion_time`.
     completion_count: f64,
     completion_time: Duration,
 }
@@ -39,24 +44,25 @@ impl Backlog {
         self.waiting_count -= 1;
     }
 
-    pub fn record_completion(&mut self, now: Duration) {
-        (self.completion_count, self.completion_time) = (self.count_completions(now) + 1.0, now);
+    pub fn record_completion(&mut self, size: TaskSize, now: Duration) {
+        (self.completion_count, self.completion_time) =
+            (self.count_completions(size, now) + 1.0, now);
     }
 
     /// Returns whether another task may join the queue.
-    pub fn admit_task(&mut self, now: Duration) -> bool {
-        let is_burst =
-            (self.overload_end_time..self.start_time + MAX_BURST_DURATION).contains(&now);
-        let max_length = self.count_completions(now).max(MIN_QUEUE_LENGTH);
+    pub fn admit_task(&mut self, size: TaskSize, now: Duration) -> bool {
+        let burst_duration = MAX_BURST_DELAY_COUNT * get_target_delay(size);
+        let is_burst = (self.overload_end_time..self.start_time + burst_duration).contains(&now);
+        let max_length = self.count_completions(size, now).max(MIN_QUEUE_LENGTH);
         let is_admitted = is_burst || (self.waiting_count as f64) < max_length;
         if !is_admitted {
-            self.overload_end_time = now + MAX_BURST_DURATION;
+            self.overload_end_time = now + burst_duration;
         }
         is_admitted
     }
 
-    fn count_completions(&self, now: Duration) -> f64 {
+    fn count_completions(&self, size: TaskSize, now: Duration) -> f64 {
         let age = now.saturating_sub(self.completion_time);
-        self.completion_count * (-age.div_duration_f64(TARGET_QUEUE_DELAY)).exp()
+        self.completion_count * (-age.div_duration_f64(get_target_delay(size))).exp()
     }
 }

@@ -119,7 +119,9 @@ impl PoolThreads {
 
     pub fn admit_task(&self, key: GroupKey) -> bool {
         let groups = &mut self.state.lock().groups;
-        groups.get_mut(&key).is_none_or(|group| group.backlog.admit_task(self.runtime.now()))
+        groups
+            .get_mut(&key)
+            .is_none_or(|group| group.backlog.admit_task(key.size, self.runtime.now()))
     }
 
     pub fn count_waiting_tasks(&self, class: Class) -> usize {
@@ -227,7 +229,7 @@ impl Drop for Registration {
             if is_queued {
                 group.backlog.remove_waiter();
             } else if self.poll_start_time.is_some() {
-                group.backlog.record_completion(now);
+                group.backlog.record_completion(self.task.group.size, now);
             }
             group.task_count -= 1;
             if group.task_count == 0 {
