@@ -94,6 +94,6 @@ pub struct TenantUsage {
     pub edge_count: u64,
     /// Committed transactions. Exact, also after a crash.
     pub commit_count: u64,
-    /// Query requests that started to run. A crash loses those since the last checkpoint.
+    /// Answered query requests. A crash loses those since the last checkpoint.
     pub query_count: u64,
 }

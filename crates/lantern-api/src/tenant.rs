@@ -46,6 +46,12 @@ pub enum TenantOperation {
     GetIncarnation,
     /// `GET /generation`: returns [`crate::TenantGeneration`], linearizably.
     GetGeneration,
+    /// `GET /settings`: returns [`crate::TenantSettings`].
+    GetSettings,
+    /// `PUT /settings`: takes [`crate::SettingsUpdate`]; returns [`crate::TenantSettings`].
+    PutSettings,
+    /// `GET /usage`: returns [`crate::TenantUsage`].
+    GetUsage,
 }
 
 /// The state of a tenant.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_api::{
     CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest, PinnedSnapshot,
     Position, PositionResponse, QueryRequest, QueryResponse, RequestStatus, ResolveRequest, Schema,
-    SnapshotList, TenantDescription, TenantName,
+    SettingsUpdate, SnapshotList, TenantDescription, TenantName, TenantSettings, TenantUsage,
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -74,6 +74,23 @@ impl TenantClient {
     pub async fn drop_field(&self, field_name: &str) -> Result<Position, Error> {
         check_path_segment("field_name", field_name)?;
         self.send_for_position(self.create_call(Method::DELETE, &["fields", field_name])).await
+    }
+
+    /// Returns the tenant's settings.
+    pub async fn get_settings(&self) -> Result<TenantSettings, Error> {
+        self.send(Method::GET, &["settings"]).await
+    }
+
+    /// Changes the settings that `update` names. Quotas need `admin` on all tenants.
+    pub async fn put_settings(&self, update: &SettingsUpdate) -> Result<TenantSettings, Error> {
+        let call =
+            Call { body: encode_body(update), ..self.create_call(Method::PUT, &["settings"]) };
+        self.client.send(call).await
+    }
+
+    /// Returns the tenant's size, and its commits and queries so far.
+    pub async fn get_usage(&self) -> Result<TenantUsage, Error> {
+        self.send(Method::GET, &["usage"]).await
     }
 
     /// Commits `request`. After an `unknown` error, send it again or call [`Self::resolve`].

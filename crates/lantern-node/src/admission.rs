@@ -120,6 +120,7 @@ impl Admission {
         class: Class,
         body: &[u8],
     ) -> Result<Option<TaskSize>, TenantError> {
+        tenant.charge_rate_quota(class)?;
         let size = classify_body(body);
         if size == TaskSize::Short && !self.is_io_saturated.load(Relaxed) {
             return Ok(None);

@@ -45,10 +45,10 @@ fn describe_body(description: &str, content_type: &str, schema: Value) -> Value 
 fn describe_headers(route_name: &str) -> impl Iterator<Item = Value> {
     let incarnation = ("Lantern-Incarnation", "integer", "Apply only to this incarnation");
     let other_header = match route_name {
-        "put_tenant" | "drop_field" => Some((
+        "put_tenant" | "drop_field" | "put_settings" => Some((
             "Lantern-Drop-Generation",
             "integer",
-            "Skip fields dropped after this generation",
+            "Skip fields dropped, and settings changed, after this generation",
         )),
         "query" => Some(("Lantern-Clock", "string", "The client's estimates of the nodes' clocks")),
         _ => None,
@@ -88,12 +88,13 @@ pub fn create_openapi_document() -> Value {
         };
         operation["parameters"] =
             names.map(describe_parameter).chain(describe_headers(route.name)).collect();
+        let creates_resource = route.method == "PUT" && route.name != "put_settings";
         if let Some(request) = route.request {
             let schema = request.register(&mut schemas);
             operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, schema);
-            operation["requestBody"]["required"] = route.method.ne("PUT").into();
+            operation["requestBody"]["required"] = (!creates_resource).into();
         }
-        if route.method == "PUT" {
+        if creates_resource {
             operation["responses"]["201"] = operation["responses"]["200"].clone();
         }
         paths[path][route.method.as_str().to_lowercase()] = operation;

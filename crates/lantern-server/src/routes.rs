@@ -16,8 +16,8 @@ use axum::{
 };
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lantern_api::{
-    ApiError, ErrorCode, RequestConditions, TenantList, TenantName, TenantOperation,
-    abbreviate_text, limits::MAX_REQUEST_BYTES,
+    ApiError, ErrorCode, RequestConditions, SettingsUpdate, TenantList, TenantName,
+    TenantOperation, abbreviate_text, limits::MAX_REQUEST_BYTES,
 };
 use lantern_node::NodeRequest;
 use serde::Deserialize;
@@ -35,6 +35,9 @@ use crate::{
 };
 
 pub(crate) const MAX_TENANT_PAGE_SIZE: usize = 1000;
+
+/// Settings are parsed on an I/O thread.
+const MAX_SETTINGS_BYTES: usize = 4 << 10;
 
 /// A route with metrics. All but the console need authentication.
 #[derive(Clone, Copy)]
@@ -175,6 +178,9 @@ async fn execute_route(
             let account = state.node.open_request_account(&tenant);
             let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
             let execution_account = state.node.reserve_request(&tenant, body.len())?;
+            if operation == TenantOperation::PutSettings {
+                authorize_settings(&claims, &body)?;
+            }
             let request = NodeRequest { tenant, operation, body, conditions, trace_id };
             let mut reply = execution_account.attach_to(state.node.handle_request(request)).await;
             let body = std::mem::take(&mut reply.body);
@@ -205,6 +211,13 @@ async fn execute_route(
             format!("method not allowed: {}", describe_request()),
         )),
     }
+}
+
+/// A tenant's own administrator must not raise its quotas.
+fn authorize_settings(claims: &Claims, body: &[u8]) -> Result<(), ApiError> {
+    lantern_api::check_limit("the size in bytes of the settings", body.len(), MAX_SETTINGS_BYTES)?;
+    let update: SettingsUpdate = lantern_api::parse_request(body)?;
+    update.quotas.map_or(Ok(()), |_| claims.authorize(Scope::Admin, None))
 }
 
 #[derive(Deserialize)]

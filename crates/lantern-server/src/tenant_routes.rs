@@ -65,6 +65,12 @@ define_routes! {
         () -> PositionResponse, |_| Ok(TenantOperation::Delete);
     "drop_field": DELETE "/fields/{name}", Admin, "Drop a field and its values",
         () -> PositionResponse, |name| Ok(TenantOperation::DropField { name: name.into() });
+    "get_settings": GET "/settings", Read, "Return the settings and quotas",
+        () -> TenantSettings, |_| Ok(TenantOperation::GetSettings);
+    "put_settings": PUT "/settings", Admin, "Change settings; quotas need a token for all tenants",
+        (SettingsUpdate) -> TenantSettings, |_| Ok(TenantOperation::PutSettings);
+    "get_usage": GET "/usage", Read, "Return the tenant's size and request counts",
+        () -> TenantUsage, |_| Ok(TenantOperation::GetUsage);
     "checkpoint": POST "/checkpoint", Admin, "Write the memtable to the bucket",
         () -> PositionResponse, |_| Ok(TenantOperation::Checkpoint);
     "compact": POST "/compact", Admin, "Merge all runs and remove dead data",

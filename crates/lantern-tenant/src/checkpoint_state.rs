@@ -18,9 +18,9 @@ const FORMAT_VERSION: u8 = 2;
 /// pin that all holders without an id share.
 pub(crate) type PinHolders = BTreeMap<Option<String>, u64>;
 
-/// Version 1 has one expiry time in place of `Holders`.
+/// Version 1 has one expiry time in place of `Holders`, and no `Counts`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CheckpointState<Holders = PinHolders> {
+pub(crate) struct CheckpointState<Holders = PinHolders, Counts = RequestCounts> {
     /// The schema, runs and dead marks, as `lantern-snapshot` encodes them.
     pub snapshot: Bytes,
     /// The position of the last record that had an effect.
@@ -28,15 +28,31 @@ pub(crate) struct CheckpointState<Holders = PinHolders> {
     pub vector_history: VectorFieldHistory,
     /// Each pinned position, with its pins and its encoded snapshot.
     pub pins: Vec<(Position, Holders, Bytes)>,
+    pub counts: Counts,
 }
 
-impl From<CheckpointState<u64>> for CheckpointState {
-    fn from(state: CheckpointState<u64>) -> Self {
-        let CheckpointState { snapshot, last_write_position, vector_history, pins } = state;
+/// The requests since the tenant's creation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RequestCounts {
+    /// Up to the checkpoint position.
+    pub commit_count: u64,
+    /// Up to the encoding of this state.
+    pub query_count: u64,
+}
+
+impl From<CheckpointState<u64, ()>> for CheckpointState {
+    fn from(state: CheckpointState<u64, ()>) -> Self {
+        let CheckpointState { snapshot, last_write_position, vector_history, pins, .. } = state;
         let pins = (pins.into_iter()).map(|(position, expires_at, snapshot)| {
             (position, [(None, expires_at)].into(), snapshot)
         });
-        Self { snapshot, last_write_position, vector_history, pins: pins.collect() }
+        Self {
+            snapshot,
+            last_write_position,
+            vector_history,
+            pins: pins.collect(),
+            counts: RequestCounts::default(),
+        }
     }
 }
 
@@ -52,7 +68,7 @@ impl CheckpointState {
         check_format_version("checkpoint state", version, FORMAT_VERSION)
             .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
         let state = match version {
-            1 => postcard::from_bytes::<CheckpointState<u64>>(encoded).ok().map(Self::from),
+            1 => postcard::from_bytes::<CheckpointState<u64, ()>>(encoded).ok().map(Self::from),
             FORMAT_VERSION => postcard::from_bytes(encoded).ok(),
             _ => None,
         };

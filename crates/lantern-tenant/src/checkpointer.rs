@@ -21,7 +21,7 @@ use tokio::sync::MutexGuard;
 use crate::{
     build::merge_parts,
     checkpoint::{Checkpoint, Pin},
-    checkpoint_state::CheckpointState,
+    checkpoint_state::{CheckpointState, RequestCounts},
     collection::{create_object_key, list_orphan_candidates},
     error::Result,
     head::Head,
@@ -278,6 +278,10 @@ impl Checkpointer {
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),
             pins: pins.collect(),
+            counts: RequestCounts {
+                commit_count: checkpoint.get_view().commit_count,
+                query_count: self.head.lock_state().get_answered_query_count(),
+            },
         };
         Ok(state.encode())
     }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use lantern_api::{ApiError, DataHolder, ErrorCode, Position};
+use lantern_api::{ApiError, DataHolder, ErrorCode, Position, TenantUsage};
 use lantern_log::TenantLog;
 use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
@@ -15,6 +15,7 @@ use crate::{
     checkpoint::{Checkpoint, Pin},
     checkpointer::Checkpointer,
     cursors::Cursors,
+    error::{Result, verify_corruption},
     head::{Head, HeadState},
     maintenance::Maintenance,
     objects::ObjectRegistry,
@@ -104,6 +105,22 @@ impl Engine {
     pub fn stop(&self) {
         self.log.abandon();
         self.scope.cancel_tasks();
+    }
+
+    pub async fn read_usage(&self) -> Result<TenantUsage> {
+        let view = self.reads.read_linearizable_view().await?;
+        let usage = view.snapshot.measure_usage().await.map_err(Into::into);
+        let usage = verify_corruption(&self.log, usage).await?;
+        let parts = view.snapshot.get_part_statistics();
+        let runs = parts.iter().filter(|part| part.kind == PartKind::Stored);
+        Ok(TenantUsage {
+            logical_bytes: usage.logical_bytes,
+            stored_bytes: runs.map(|run| run.summary.byte_count).sum(),
+            row_count: view.snapshot.get_row_count(),
+            edge_count: usage.edge_count,
+            commit_count: view.commit_count,
+            query_count: self.head.lock_state().get_answered_query_count(),
+        })
     }
 
     /// Returns the holders of runs or memtables that the compaction at `position` has replaced.

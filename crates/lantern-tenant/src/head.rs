@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{CommitRequest, Position, Precondition};
+use lantern_api::{ApiError, CommitRequest, Position, Precondition};
 use lantern_index::codec::DecodeError;
 use lantern_log::TenantLog;
 use lantern_run::{RequestKey, Row, TenantSchema};
-use lantern_scheduler::MemoryLedger;
+use lantern_runtime::Runtime;
+use lantern_scheduler::{Class, MemoryLedger};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     recent::RecentRecords,
     record::{RecordHeader, decode_header},
     replica::RecordSource,
+    request_meter::RequestMeter,
     scope::TenantScope,
     view::View,
 };
@@ -38,6 +40,7 @@ pub(crate) struct HeadState {
     record_count: u64,
     record_bytes: u64,
     memtable: MemtableSize,
+    meter: RequestMeter,
 }
 
 impl HeadState {
@@ -53,6 +56,7 @@ impl HeadState {
             record_count: 0,
             record_bytes: 0,
             memtable: MemtableSize::new(ledger),
+            meter: RequestMeter::default(),
         }
     }
 
@@ -92,6 +96,18 @@ impl HeadState {
     /// Returns the bytes of log records that no checkpoint covers.
     pub fn get_memtable_bytes(&self) -> u64 {
         self.memtable.get_bytes()
+    }
+
+    pub fn charge_rate_quota(&mut self, class: Class, runtime: &Runtime) -> Result<(), ApiError> {
+        self.meter.charge_rate_quota(class, &self.schema, runtime)
+    }
+
+    pub fn add_answered_queries(&mut self, query_count: u64) {
+        self.meter.answered_query_count += query_count;
+    }
+
+    pub fn get_answered_query_count(&self) -> u64 {
+        self.meter.answered_query_count
     }
 
     /// Call when the manifest has a checkpoint at `position`.

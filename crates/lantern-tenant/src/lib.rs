@@ -44,6 +44,7 @@ mod recent;
 mod record;
 mod recovery;
 mod replica;
+mod request_meter;
 mod scope;
 mod sequencer;
 mod tenant;

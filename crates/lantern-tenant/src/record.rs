@@ -68,6 +68,11 @@ impl RequestOutcome {
         }
     }
 
+    /// Returns whether `bytes` encode [`Self::Committed`].
+    pub fn is_commit(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&0)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes {
             [0, counts @ ..] => {

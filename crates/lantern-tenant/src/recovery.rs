@@ -143,6 +143,7 @@ impl RestoredState {
         let objects = ObjectRegistry::new(context.deletion_queue.clone());
         let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
         view.last_write_position = stored.last_write_position;
+        view.commit_count = stored.counts.commit_count;
         let mut pins = BTreeMap::new();
         for (position, holders, encoded_snapshot) in stored.pins {
             let view = View::open(context, &objects, position, &encoded_snapshot)?;
@@ -150,6 +151,7 @@ impl RestoredState {
         }
         let checkpoint = Checkpoint::new(context, &objects, view.clone(), stored.snapshot, &pins);
         let mut head = HeadState::new(&context.ledger, &view, stored.vector_history);
+        head.add_answered_queries(stored.counts.query_count);
         for (position, record) in records {
             (head.advance_head(record.clone(), None))
                 .map_err(|cause| report_undecodable_record(*position, record, cause))?;

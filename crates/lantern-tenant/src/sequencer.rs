@@ -7,6 +7,7 @@
 
 mod revalidation;
 mod schema_change;
+mod settings;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use lantern_snapshot::Snapshot;
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
+use self::settings::StorageVerdict;
 use crate::{
     error::{Result, report_unknown_outcome, verify_corruption},
     evaluation::{
@@ -227,7 +229,7 @@ impl Sequencer {
             return Ok(decision);
         }
         let mut exclusive_guard = None;
-        let mut conflict_count = 0;
+        let (mut conflict_count, mut is_near_quota) = (0, false);
         loop {
             let (record, outcome, reads) = match request {
                 Some(request) => {
@@ -250,11 +252,16 @@ impl Sequencer {
                     (writer.finish(&RequestOutcome::Resolved), RequestOutcome::Resolved, None)
                 }
             };
+            let mut growth = None;
+            if is_near_quota {
+                let class = if exclusive_guard.is_some() { Class::Log } else { Class::Commit };
+                growth = Some(self.measure_growth(record.clone(), class).boxed().await?);
+            }
             let shared_guard = match exclusive_guard {
                 None => Some((CriticalSection::enter(), self.append_gate.read().await)),
                 Some(_) => None,
             };
-            {
+            let verdict = {
                 let mut state = self.head.lock_state();
                 if let Some(record) = state.get_recent_records().find_request(&key) {
                     drop(state);
@@ -262,12 +269,23 @@ impl Sequencer {
                 }
                 let conflict =
                     reads.as_ref().map(|(request, reads)| state.has_conflict(request, reads));
-                if conflict.transpose()? != Some(true) {
+                let verdict = (conflict.transpose()? != Some(true)).then(|| {
+                    request.map_or(StorageVerdict::Fits, |request| {
+                        self.check_storage_quota(&state, request, &record, growth)
+                    })
+                });
+                if matches!(verdict, Some(StorageVerdict::Fits)) {
                     let position = self.append_record(&mut state, record, Some(key))?;
                     return Ok(Decision { position, outcome, first_fingerprint: None });
                 }
-            }
+                verdict
+            };
             drop((shared_guard, exclusive_guard.take()));
+            if let Some(StorageVerdict::Exceeds(error)) = verdict {
+                self.confirm_head(self.log.get_last_position()).boxed().await?;
+                return Err(error.into());
+            }
+            is_near_quota |= verdict.is_some();
             conflict_count += 1;
             // Any write overtakes a filter, so a second optimistic attempt would not help it.
             if conflict_count >= if request.is_some_and(has_filter) { 1 } else { 3 } {

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest,
     PinnedSnapshot, Position, Query, QueryRequest, QueryResponse, RequestStatus, Schema,
-    SnapshotList, TenantDescription, TenantGeneration, check_limit, limits::MAX_ID_BYTES,
+    SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantSettings, TenantUsage,
+    check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::{LogError, TenantLog};
@@ -147,9 +148,10 @@ impl Tenant {
         let engine = self.engine.clone();
         let query = async move { encode(engine.reads.query(&request, barrier).await?) };
         let task = self.engine.scope.spawn_request_task(Class::Query, size, query);
-        tokio::time::timeout(remaining_time, task)
-            .await
-            .map_err(|_| ApiError::query_timeout(timeout))?
+        let result = tokio::time::timeout(remaining_time, task).await;
+        let output = result.map_err(|_| ApiError::query_timeout(timeout))??;
+        self.engine.head.lock_state().add_answered_queries(1);
+        Ok(output)
     }
 
     /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog.
@@ -203,6 +205,29 @@ impl Tenant {
     pub async fn drop_field_once(&self, name: &str, drop_generation: u64) -> Result<Position> {
         check_limit("the length in bytes of the field name", name.len(), MAX_ID_BYTES)?;
         self.engine.sequencer.drop_field(name, drop_generation).await
+    }
+
+    /// Returns the present settings, linearizably.
+    pub async fn read_settings(&self) -> Result<TenantSettings> {
+        self.engine.sequencer.update_settings(SettingsUpdate::default(), 0).await
+    }
+
+    /// Applies `update`, except to the settings that were changed after `drop_generation`.
+    pub async fn update_settings(
+        &self,
+        update: SettingsUpdate,
+        drop_generation: u64,
+    ) -> Result<TenantSettings> {
+        self.engine.sequencer.update_settings(update, drop_generation).await
+    }
+
+    pub async fn read_usage(&self) -> Result<TenantUsage> {
+        self.engine.read_usage().await
+    }
+
+    /// Counts one request of `class` against the tenant's rate quota, or fails with `overloaded`.
+    pub fn charge_rate_quota(&self, class: Class) -> Result<(), ApiError> {
+        self.engine.head.lock_state().charge_rate_quota(class, self.engine.scope.get_runtime())
     }
 
     /// Returns the present generation, linearizably. This reads no run.

@@ -8,7 +8,7 @@ use crate::{
     TenantContext,
     error::Result,
     objects::{ObjectRegistry, ObjectSet},
-    record::decode_record,
+    record::{RequestOutcome, decode_record},
 };
 
 /// A snapshot whose objects are not deleted while it is in use.
@@ -20,6 +20,8 @@ pub(crate) struct View {
     pub last_write_position: Position,
     /// The total size of the records that this epoch has applied up to the snapshot's position.
     pub record_bytes: u64,
+    /// The transactions committed up to that position, in all epochs.
+    pub commit_count: u64,
 }
 
 impl View {
@@ -31,7 +33,13 @@ impl View {
     ) -> Result<Self, ApiError> {
         let snapshot = Snapshot::open(context.store.clone(), position, encoded_snapshot)?;
         let objects = registry.hold_objects(snapshot.get_object_keys());
-        Ok(Self { snapshot, objects, last_write_position: position, record_bytes: 0 })
+        Ok(Self {
+            snapshot,
+            objects,
+            last_write_position: position,
+            record_bytes: 0,
+            commit_count: 0,
+        })
     }
 
     pub fn get_position(&self) -> Position {
@@ -47,6 +55,8 @@ impl View {
                 self.last_write_position = *position;
             }
             self.record_bytes += record.len() as u64;
+            let outcome = change.request.as_ref().map(|request| &request.outcome[..]);
+            self.commit_count += u64::from(outcome.is_some_and(RequestOutcome::is_commit));
             changes.push(change);
         }
         self.snapshot = self.snapshot.apply(&changes).await?;

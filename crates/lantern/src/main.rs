@@ -11,6 +11,7 @@ mod output;
 mod process;
 mod query;
 mod serve;
+mod settings;
 mod status;
 mod token;
 
@@ -52,6 +53,10 @@ enum Command {
     Export(TenantCommand<lantern_transfer::ExportArguments>),
     /// Query a tenant and print a table or JSON
     Query(TenantCommand<query::QueryArguments>),
+    /// Print a tenant's settings, or change its quotas
+    Settings(TenantCommand<settings::SettingsArguments>),
+    /// Print a tenant's size, and its commits and queries so far
+    Usage(TenantCommand<settings::UsageArguments>),
     /// Show the nodes, the busiest tenants and recent takeovers
     Status(status::StatusArguments),
     /// Run a workload, check every answer, and report latency, cost and CPU
@@ -97,6 +102,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Import(command) => run_async(command.run(lantern_transfer::import_file)),
         Command::Export(command) => run_async(command.run(lantern_transfer::export_tenant)),
         Command::Query(command) => run_async(command.run(query::run_query)),
+        Command::Settings(command) => run_async(command.run(settings::run_settings_command)),
+        Command::Usage(command) => run_async(command.run(settings::print_usage)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
         #[cfg(feature = "tools")]
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),

@@ -235,6 +235,12 @@ impl Executor {
                 let description = tenant.describe(address).await;
                 encode_response(&description.map_err(mark_outcome_unknown)?)
             }
+            TenantOperation::GetSettings => encode_response(&tenant.read_settings().await?),
+            TenantOperation::PutSettings => {
+                let (update, _reservation) = self.admission.parse_body(request)?;
+                encode_response(&tenant.update_settings(update, drop_generation).await?)
+            }
+            TenantOperation::GetUsage => encode_response(&tenant.read_usage().await?),
             TenantOperation::Describe => encode_response(&tenant.describe(address).await?),
             TenantOperation::GetIncarnation => encode_response(&TenantIncarnation {
                 incarnation: tenant.get_log().get_incarnation(),

@@ -21,7 +21,7 @@ impl Router {
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
         use TenantOperation::*;
         if request.conditions.incarnation.is_none()
-            && matches!(request.operation, PutSchema | Delete | DropField { .. })
+            && matches!(request.operation, PutSchema | Delete | DropField { .. } | PutSettings)
         {
             return Box::pin(self.deliver_with_generation(request)).await;
         }

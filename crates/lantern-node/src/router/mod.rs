@@ -79,7 +79,7 @@ impl Router {
 /// Returns whether the operation changes what a client can read.
 fn has_effect(operation: &TenantOperation) -> bool {
     use TenantOperation::*;
-    matches!(operation, Commit | Resolve | PutSchema | Delete | DropField { .. })
+    matches!(operation, Commit | Resolve | PutSchema | Delete | DropField { .. } | PutSettings)
         || matches!(operation, CreatePin { .. } | RenewPin { .. } | DeletePin { .. })
         || !is_repeatable(operation)
 }

@@ -10,6 +10,7 @@ mod late_requests;
 mod overload;
 mod pins;
 mod placement;
+mod quotas;
 mod status;
 mod tenants;
 mod traffic;

@@ -38,7 +38,7 @@ impl Sequencer {
     }
 
     /// Waits until an answer from the head at `position` is both durable and not stale.
-    async fn confirm_head(&self, position: Position) -> Result<()> {
+    pub(super) async fn confirm_head(&self, position: Position) -> Result<()> {
         let barrier = self.log.take_barrier();
         self.log.wait_confirmed(position).await?;
         Ok(barrier.await?)

@@ -70,7 +70,7 @@ async fn every_documented_route_enforces_its_scope_and_tenant() {
             }
         }
     }
-    assert_eq!(tenant_route_count, 19);
+    assert_eq!(tenant_route_count, 22);
     assert_eq!(
         call_with_token(&cluster, &foreign_token, "GET /v1/cluster", Value::Null).await.0,
         403
@@ -202,4 +202,31 @@ async fn public_address_needs_an_explicit_choice_of_authentication() {
     let mut command = create_command(directory.path(), flags);
     command.env("AWS_ACCESS_KEY_ID", "dummy").env("AWS_SECRET_ACCESS_KEY", "dummy");
     assert!(run_command(&mut command).await.unwrap_err().contains("--auth-keys"));
+}
+
+#[tokio::test]
+async fn only_an_administrator_of_all_tenants_changes_quotas() {
+    let cluster = start_secured_cluster(Vec::new()).await;
+    let root_token = create_token(&cluster, "--all-tenants --scopes admin").await;
+    let tenant_token = create_token(&cluster, "--tenants lab --scopes read,admin").await;
+    assert_eq!(
+        call_with_token(&cluster, &tenant_token, "PUT /v1/tenants/lab", json!({})).await.0,
+        201
+    );
+    let run_with_token = async |command: &str, token: &str| {
+        let output = cluster.run_lantern(&format!("{command} --tenant lab --token {token}")).await;
+        output.map(|output| serde_json::from_str::<Value>(&output).unwrap())
+    };
+    run_with_token("settings --logical-bytes 2kB --queries-per-second 5", &root_token)
+        .await
+        .unwrap();
+    run_with_token("settings --queries-per-second none", &root_token).await.unwrap();
+    for quotas in [json!({"logical_bytes": 3000}), Value::Null] {
+        let (route, body) = ("PUT /v1/tenants/lab/settings", json!({"quotas": quotas}));
+        assert_eq!(call_with_token(&cluster, &tenant_token, route, body).await.0, 403);
+    }
+    let expected =
+        json!({"commits_per_second": null, "queries_per_second": null, "logical_bytes": 2000});
+    assert_eq!(run_with_token("settings", &tenant_token).await.unwrap()["quotas"], expected);
+    assert_eq!(run_with_token("usage", &tenant_token).await.unwrap()["logical_bytes"], 0);
 }
