@@ -104,11 +104,13 @@ describes the whole call, and falls under `P5-refused`. The first checker excuse
 | `4f325e5`, debug | 107, shared | 7 | 37,801; 5,987 | none, with the first checker |
 | `d33e8d8`, debug | 108, shared | 7 | 38,471; 6,184 | Findings 1, 2 and 3 |
 | `d33e8d8`, debug | 109, with the SDK before and after `9e0b091` | 4 each | 14,217; 845 and 13,201; 882 | Finding 4 in the second |
+| `9efa5a4`, debug | 110, shared | 4, without a 30 s pause | 18,894; 3,135 | none |
 
 The load average reached 134, and the longest gap was 7.9 s. Erasure was skipped.
 
 1. The SDK reported a saved commit as refused, when the balancer's second copy arrived after a deletion. `9e0b091` fixes it.
-2. An owner that resumed after a pause answered a commit from the request ids of a deleted incarnation.
+2. An owner that resumed after a pause answered a commit from the request ids of a deleted incarnation. With equal
+   content, that acknowledges a commit which the new incarnation lacks: by a script, in 85 of 102 tenants on `d33e8d8` and 1 of 7 on 0.1.
 3. A node that resumed after 30 s answered 504 with the outcome `refused`, for a body that it considered stalled.
 4. A plain commit that was sent after a recreation, during the owner's failure, got an `unavailable` that is not retryable.
 
