@@ -50,3 +50,6 @@ reads the bucket stalls first.
 
 Polling another node from the same page would need CORS and a wider `connect-src`, and so weaken two defences. The page marks
 itself stale and links to the other nodes. The link carries no token, which would stay in the browser's history.
+
+The first version described 20 tenants of the list at once. In a bucket outage these requests held all six of the browser's
+connections, so the status poll waited and a live node looked lost. At most four tenant requests now run together.

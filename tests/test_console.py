@@ -2,9 +2,11 @@
 
 import concurrent.futures
 import contextlib
+import json
 import os
 import re
 import threading
+import urllib.request
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -201,10 +203,34 @@ def test_tenants_are_found_by_a_part_of_their_name(open_console, cluster, tenant
     expect(page.get_by_role("heading", level=1)).to_have_text(f"lab-{tenant.name}-07")
 
 
-def test_overview_shows_the_schema_and_history(open_console, cluster, papers):
+def test_waiting_tenant_requests_do_not_hide_the_verdict(open_console, private_cluster):
+    with Client(private_cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        for index in range(20):
+            client.get_tenant(f"t{index}").put_schema()
+    page = open_console(private_cluster.urls[0], "#/tenants?search=none")
+    expect(page.get_by_text("No tenant matches")).to_be_visible()
+    private_cluster.set_bucket_profile(unreachable=True)
+    ended_urls = []
+    for event in ["requestfinished", "requestfailed"]:
+        page.on(event, lambda request: ended_urls.append(request.url))
+    page.get_by_label("Search tenants").fill("t")
+    expect(get_section(page, "Verdict")).to_contain_text("No node has reached the bucket")
+    assert [url for url in ended_urls if "/v1/tenants/" in url] == []
+    private_cluster.set_bucket_profile(unreachable=False)
+
+
+def test_overview_shows_usage_quotas_schema_and_history(open_console, cluster, papers):
+    settings = json.dumps({"quotas": {"commits_per_second": 2**64 - 1, "logical_bytes": 2**20}}).encode()
+    request = urllib.request.Request(f"{cluster.urls[0]}/v1/tenants/{papers.name}/settings", settings, method="PUT")
+    urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS).close()
     position = papers.pin_snapshot()["position"]
     page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
     expect(get_statistic(page, "Rows").locator("data")).to_have_text("4")
+    expect(get_statistic(page, "Edges").locator("data")).to_have_text("2")
+    expect(get_statistic(page, "Commits").locator("data")).to_have_text("1")
+    quotas = get_section(page, "Quotas")
+    expect(quotas.locator("td:nth-child(2)")).to_have_text(["0", "0", POSITIVE_NUMBER])
+    expect(quotas.locator("td:nth-child(3)")).to_have_text([f"{2**64 - 1:,}", "none", "1 MiB"])
     expect(get_section(page, "Schema").locator("tbody tr")).to_contain_text(
         ['"dimensions": 2, "metric": "euclidean"', "english"]
     )

@@ -1,9 +1,14 @@
+import createLimiter from "p-limit";
+
 import { endSession, getToken } from "../session/session";
 import { parseJson, stringifyJson } from "./json";
 import type { QueryResponse } from "./types";
 
 /** Longer than a takeover followed by a query with the default timeout. */
 const REQUEST_TIMEOUT_MS = 30_000;
+
+/** A browser opens six HTTP/1.1 connections to a host. Tenants that wait must leave one for the cluster status. */
+const limitTenantRequests = createLimiter(4);
 
 export class ApiError extends Error {
   constructor(
@@ -15,7 +20,12 @@ export class ApiError extends Error {
 }
 
 /** Sends a GET, or a POST of `body`. A 401 ends the session, with the server's reason. */
-export async function fetchJson<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
+export function fetchJson<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
+  const startRequest = (): Promise<T> => sendRequest(path, signal, body);
+  return path.startsWith("/v1/tenants") ? limitTenantRequests(startRequest) : startRequest();
+}
+
+async function sendRequest<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
   const token = getToken();
   let response, text;
   try {

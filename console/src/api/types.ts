@@ -89,6 +89,17 @@ export interface Tenant {
   row_count: number;
 }
 
+export interface Usage {
+  logical_bytes: number;
+  stored_bytes: number;
+  row_count: number;
+  edge_count: number;
+  commit_count: number;
+  query_count: number;
+}
+
+export type Quotas = Record<"commits_per_second" | "queries_per_second" | "logical_bytes", number | bigint | null>;
+
 export interface Pin {
   id?: string;
   position: number;

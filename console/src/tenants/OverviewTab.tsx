@@ -37,7 +37,7 @@ export function OverviewTab({ tenant }: TabProps): ReactNode {
   const fields = [...listFields("vector", tenant.schema.vectors), ...listFields("full text", tenant.schema.text)];
   return (
     <>
-      <TenantUsage tenant={tenant} />
+      <TenantUsage name={tenant.name} />
       <Section title="Schema" note="Every other field takes any JSON and is indexed for filters">
         <DataTable columns={FIELD_COLUMNS} items={fields} emptyMessage="No vector or full-text field is declared." />
       </Section>
