@@ -10,7 +10,7 @@ use axum::{
 use bytes::Bytes;
 use futures::stream;
 use http_body_util::BodyExt;
-use lantern_api::{ApiError, ErrorCode, Outcome, check_limit};
+use lantern_api::{ApiError, ErrorCode, check_limit};
 use lantern_scheduler::{MemoryAccount, ReservedBuffer, attach_guard};
 use tokio::{sync::mpsc, time::timeout};
 
@@ -55,7 +55,7 @@ fn report_timeout() -> ApiError {
     let message = format!(
         "the request body stalled for {STALL_TIMEOUT:?} or did not arrive within {READ_TIMEOUT:?}"
     );
-    ApiError::new(ErrorCode::Timeout, message).with_outcome(Outcome::Refused)
+    ApiError::new(ErrorCode::Timeout, message)
 }
 
 /// Makes `bytes` the body of `response`, and records them in `account` until they are sent.
@@ -129,7 +129,10 @@ mod tests {
         let start_time = Instant::now();
         let error =
             read_body(&mut Body::from_stream(chunks), 1 << 20, &account).await.err().unwrap();
-        assert_eq!((error.code, error.outcome), (ErrorCode::Timeout, Outcome::Refused));
+        assert_eq!(
+            (error.code, error.outcome),
+            (ErrorCode::Timeout, lantern_api::Outcome::Unknown)
+        );
         assert_eq!((start_time.elapsed(), ledger.get_total_bytes()), (STALL_TIMEOUT, 0));
     }
 
