@@ -16,7 +16,7 @@ use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, ErrorCode, Outcome, Position, RequestStatus,
 };
-use lantern_log::TenantLog;
+use lantern_log::{LogError, TenantLog};
 use lantern_run::{RequestKey, RequestRecord, TenantSchema};
 use lantern_scheduler::{Class, CriticalSection, TaskSize};
 use lantern_snapshot::Snapshot;
@@ -92,6 +92,7 @@ fn is_small_blind_write(request: &CommitRequest) -> bool {
 /// A commit that has a record, and its reply, which must not be sent before that is confirmed.
 pub struct SequencedCommit {
     position: Position,
+    is_replay: bool,
     reply: Result<CommitResponse, ApiError>,
 }
 
@@ -135,8 +136,21 @@ impl Sequencer {
     }
 
     pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
-        self.log.wait_confirmed(commit.position).await.map_err(report_unknown_outcome)?;
+        self.confirm_record(commit.position, commit.is_replay)
+            .await
+            .map_err(report_unknown_outcome)?;
         Ok(commit.reply?)
+    }
+
+    /// Waits until the record at `position` may be reported. A replay proves nothing about who owns
+    /// the tenant now, and a successor may have deleted it, so that also takes a read barrier.
+    async fn confirm_record(&self, position: Position, is_replay: bool) -> Result<(), LogError> {
+        let barrier = is_replay.then(|| Box::pin(self.log.take_barrier()));
+        self.log.wait_confirmed(position).await?;
+        match barrier {
+            Some(barrier) => barrier.await,
+            None => Ok(()),
+        }
     }
 
     async fn decide_commit(self: &Arc<Self>, request: CommitRequest) -> Result<SequencedCommit> {
@@ -147,7 +161,7 @@ impl Sequencer {
             let is_vector_field = |name: &str| names.iter().any(|other| other == name);
             first_fingerprint != compute_fingerprint(&request, is_vector_field)
         });
-        let request_id = &request.request_id;
+        let (request_id, is_replay) = (&request.request_id, decision.first_fingerprint.is_some());
         let reply = match decision.outcome {
             RequestOutcome::Resolved => {
                 let message = format!("request_id {request_id:?} was aborted by resolve");
@@ -160,17 +174,17 @@ impl Sequencer {
             }
             RequestOutcome::Aborted(error) => Err(error),
             RequestOutcome::Committed { epoch, affected } => {
-                let replayed = decision.first_fingerprint.is_some();
-                Ok(CommitResponse { position, epoch, replayed, affected })
+                Ok(CommitResponse { position, epoch, replayed: is_replay, affected })
             }
         };
-        Ok(SequencedCommit { position, reply })
+        Ok(SequencedCommit { position, is_replay, reply })
     }
 
     pub async fn resolve(self: &Arc<Self>, request_id: &str) -> Result<RequestStatus> {
         let decision =
             verify_corruption(&self.log, self.sequence_request(request_id, None).await).await?;
-        self.log.wait_confirmed(decision.position).await.map_err(report_unknown_outcome)?;
+        let is_replay = decision.first_fingerprint.is_some();
+        self.confirm_record(decision.position, is_replay).await.map_err(report_unknown_outcome)?;
         Ok(decision.get_status())
     }
 
@@ -182,6 +196,7 @@ impl Sequencer {
             return Ok(RequestStatus::NotSeen);
         };
         self.log.wait_confirmed(decision.position).await?;
+        barrier.await?;
         Ok(decision.get_status())
     }
 

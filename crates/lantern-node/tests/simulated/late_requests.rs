@@ -186,3 +186,23 @@ async fn owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoe
     assert_eq!(without_header.0, Position(0), "the owner's own clock shows a valid lease");
     assert_eq!((with_sample.0, without_sample.0), (Position(1), Position(1)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn replaced_owner_reports_no_outcome_of_a_deleted_incarnation() {
+    for request in [
+        (Commit, create_commit("erased")),
+        (Resolve, json!({"request_id": "erased"})),
+        (GetRequest { request_id: "erased".into() }, json!({})),
+    ] {
+        let (cluster, owner, other) = start_cluster().await;
+        cluster.commit_row(owner, TENANT, "erased").await;
+        let process = cluster.get_node(owner).process;
+        process.pause_after_polls(0);
+        cluster.network.isolate_address(&get_address(owner));
+        sleep_seconds(10).await;
+        cluster.recreate_tenant(other).await;
+        process.resume();
+        let reply = cluster.send_copy(owner, request, &RequestConditions::default()).await;
+        assert_ne!(reply.body["position"], 1, "{reply:?}");
+    }
+}
