@@ -145,6 +145,18 @@ def test_snapshots_maintenance_and_deletion(notes, create_client, cluster):
     assert read_rows(notes) == {}
 
 
+def test_settings_quotas_and_usage(notes):
+    notes.put_settings({"quotas": {"logical_bytes": 5, "queries_per_second": 1}})
+    settings = notes.put_settings({"quotas": {"queries_per_second": None}})
+    expected = {"quotas": {"commits_per_second": None, "queries_per_second": None, "logical_bytes": 5}}
+    assert settings == notes.get_settings() == expected
+    notes.commit(Transaction().upsert("a", {}))
+    with pytest.raises(RefusedError, match="quota logical_bytes of 5"):
+        notes.commit(Transaction().upsert("b", {}))
+    usage = notes.get_usage()
+    assert (usage["logical_bytes"], usage["commit_count"]) == (3, 1)
+
+
 def test_tokens_and_tls(create_client, tmp_path):
     key_path, token = create_credentials(tmp_path)
     command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=lantern -keyout key.pem "

@@ -74,6 +74,21 @@ export class Tenant {
     return this.#sendChange("DELETE", `/fields/${encodePathSegment("fieldName", fieldName)}`);
   }
 
+  /** Returns the tenant's settings. */
+  async getSettings(): Promise<api.TenantSettings> {
+    return this.#sendCall("GET", "/settings");
+  }
+
+  /** Changes the settings that `update` names; `null` restores a default. Quotas need `admin` on all tenants. */
+  async putSettings(update: api.SettingsUpdate): Promise<api.TenantSettings> {
+    return this.#sendChange("PUT", "/settings", { body: encodeJson(update) });
+  }
+
+  /** Returns the tenant's size, and its commits and queries so far. */
+  async getUsage(): Promise<api.TenantUsage> {
+    return this.#sendCall("GET", "/usage");
+  }
+
   /** Commits `transaction`. After an `UnknownOutcomeError`, commit it again or call `resolve`. */
   async commit(transaction: Transaction): Promise<api.CommitResponse> {
     const records = transactionRecords.get(transaction) ?? new Map<string, PendingRequests>();

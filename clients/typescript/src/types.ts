@@ -146,6 +146,30 @@ export interface TenantDescription extends PositionResponse {
   row_count: number;
 }
 
+/** `null` is no limit. */
+export interface Quotas {
+  commits_per_second: number | null;
+  queries_per_second: number | null;
+  logical_bytes: number | null;
+}
+
+export interface SettingsUpdate {
+  quotas?: Partial<Quotas> | null;
+}
+
+export interface TenantSettings {
+  quotas: Quotas;
+}
+
+export interface TenantUsage {
+  logical_bytes: number;
+  stored_bytes: number;
+  row_count: number;
+  edge_count: number;
+  commit_count: number;
+  query_count: number;
+}
+
 export interface TenantList {
   tenants: string[];
   next_cursor?: string | null;

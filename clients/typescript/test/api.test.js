@@ -146,6 +146,18 @@ test("snapshots, maintenance and deletion", async () => {
   await assert.rejects(tenant.describe(), { code: "tenant_not_found" });
 });
 
+test("settings, quotas and usage", async () => {
+  const tenant = await createTenant();
+  await tenant.putSettings({ quotas: { logical_bytes: 5, queries_per_second: 1 } });
+  const expected = { quotas: { commits_per_second: null, queries_per_second: null, logical_bytes: 5 } };
+  assert.deepEqual(await tenant.putSettings({ quotas: { queries_per_second: null } }), expected);
+  assert.deepEqual(await tenant.getSettings(), expected);
+  await tenant.commit(new Transaction().upsert("a", {}));
+  await assert.rejects(tenant.commit(new Transaction().upsert("b", {})), /quota logical_bytes of 5/);
+  const usage = await tenant.getUsage();
+  assert.deepEqual([usage.logical_bytes, usage.commit_count], [3, 1]);
+});
+
 test("tokens and TLS", async (context) => {
   const runCommand = (program, text, cwd) => String(execFileSync(program, text.split(" "), { cwd, stdio: "pipe" }));
   const { urls, directory, stop } = await startCluster(1, (directory) => {

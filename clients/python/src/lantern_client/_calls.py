@@ -24,9 +24,12 @@ from .types import (
     QueryResponse,
     RequestStatus,
     Schema,
+    SettingsUpdate,
     SnapshotList,
     TenantDescription,
     TenantList,
+    TenantSettings,
+    TenantUsage,
 )
 
 P = ParamSpec("P")
@@ -172,6 +175,21 @@ class BaseTenant:
     def drop_field(self, field_name: str) -> Call[PositionResponse]:
         """Drops a field and its values."""
         return self._create_call("DELETE", f"/fields/{encode_path_segment('field_name', field_name)}")
+
+    @define_method
+    def get_settings(self) -> Call[TenantSettings]:
+        """Returns the tenant's settings."""
+        return self._create_call("GET", "/settings")
+
+    @define_method
+    def put_settings(self, update: SettingsUpdate) -> Call[TenantSettings]:
+        """Changes the settings that `update` names; `None` restores a default. Quotas need `admin` on all tenants."""
+        return self._create_call("PUT", "/settings", encode_json(update))
+
+    @define_method
+    def get_usage(self) -> Call[TenantUsage]:
+        """Returns the tenant's size, and its commits and queries so far."""
+        return self._create_call("GET", "/usage")
 
     @define_method
     def commit(self, transaction: Transaction) -> Call[CommitResponse]:

@@ -192,6 +192,29 @@ class TenantDescription(PositionResponse):
     row_count: int
 
 
+class Quotas(TypedDict, total=False):
+    commits_per_second: int | None
+    queries_per_second: int | None
+    logical_bytes: int | None
+
+
+class SettingsUpdate(TypedDict, total=False):
+    quotas: Quotas | None
+
+
+class TenantSettings(TypedDict):
+    quotas: Quotas
+
+
+class TenantUsage(TypedDict):
+    logical_bytes: int
+    stored_bytes: int
+    row_count: int
+    edge_count: int
+    commit_count: int
+    query_count: int
+
+
 class TenantList(TypedDict):
     tenants: list[str]
     next_cursor: NotRequired[str | None]
