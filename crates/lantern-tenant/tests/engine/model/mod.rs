@@ -4,6 +4,7 @@
 //! `LANTERN_MODEL_SEEDS=100..200` runs other seeds; a failure names the seed that repeats it.
 
 mod generator;
+mod hubs;
 
 use lantern_api::{ApiError, Position, QueryResponse};
 use lantern_check::{ReferenceTenant, compare_responses};
