@@ -1,5 +1,7 @@
 # A takeover of 20 GB onto cold caches
 
+This is the takeover of 0.1. [Standbys](standbys.md) have replaced its spreading and its choice of successors.
+
 **Problem.** With 40 million chunks on 15 machines of 4 cores, one paused node overloaded the cluster, in the
 worst case for as long as the load lasted ([transfer-window.md](transfer-window.md)). A node has about 200 tenants of
 90 MB there, 1,667 commits/s and 167 queries/s.

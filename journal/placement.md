@@ -1,5 +1,7 @@
 # Moving tenants by load
 
+This is the placement of 0.1. [One planner](planner.md) has replaced it.
+
 A planned move holds its tenant's requests for five round trips, about 0.4 s, and starts the tenant on
 another cache. Under Zipf traffic, hashing leaves the node with the top tenant at about 2.5 shares.
 
