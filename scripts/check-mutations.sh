@@ -1,13 +1,20 @@
 #!/usr/bin/env bash
-# Breaks each safety rule of the log in turn, in the real code, and requires a test to fail.
+# Breaks each safety rule of one protocol in turn, in the real code, and requires a test to fail.
 #
-# Usage: scripts/check-mutations.sh [CARGO_TEST_ARGUMENTS...]
-# The default arguments select the log's protocol tests. Others can select any test that depends
-# on lantern-log. The exhaustive model checks the same mutations within its own tests.
+# Usage: scripts/check-mutations.sh [log|readers [CARGO_TEST_ARGUMENTS...]]
+# Without arguments it checks both protocols with their own tests. Other arguments can select any
+# test that depends on lantern-log. The exhaustive models check the same mutations themselves.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-if [ $# -eq 0 ]; then set -- -p lantern-log --test protocol; fi
+case ${1:-both} in
+    both) scripts/check-mutations.sh log && exec scripts/check-mutations.sh readers; exit 1 ;;
+    log) source_file=crates/lantern-log/src/mutation.rs tests=(-p lantern-log --test protocol) ;;
+    readers) source_file=crates/lantern-tenant/src/mutation.rs tests=(-p lantern-tenant --test engine readers::) ;;
+    *) echo "The protocol is '$1', but must be 'log' or 'readers'." >&2; exit 2 ;;
+esac
+shift
+if [ $# -eq 0 ]; then set -- "${tests[@]}"; fi
 run_tests() { cargo test --locked --features lantern-log/mutations "$@" 2>&1; }
 
 if ! output=$(unset LANTERN_MUTATION && run_tests "$@"); then
@@ -16,9 +23,9 @@ if ! output=$(unset LANTERN_MUTATION && run_tests "$@"); then
     exit 1
 fi
 
-mutations=$(sed -n '/^pub(crate) enum Mutation/,/cfg(test)/s/^    \([A-Za-z]*\),$/\1/p' crates/lantern-log/src/mutation.rs)
+mutations=$(sed -n '/^pub(crate) enum Mutation/,/cfg(test)/s/^    \([A-Za-z]*\),$/\1/p' "$source_file")
 if [ -z "$mutations" ]; then
-    echo "Found no mutation in crates/lantern-log/src/mutation.rs." >&2
+    echo "Found no mutation in $source_file." >&2
     exit 1
 fi
 

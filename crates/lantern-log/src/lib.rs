@@ -70,6 +70,7 @@ pub use ids::{
 };
 pub use log::{Log, LogCounters, LogOptions};
 pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};
+pub use mutation::is_mutation_active;
 pub use policy::FlushPolicy;
 pub use queue::{StreamTail, TenantTail};
 pub use stream::Stream;

@@ -40,15 +40,17 @@ pub(crate) enum Mutation {
 
 #[cfg_attr(test, allow(dead_code))]
 impl Mutation {
-    #[cfg(all(feature = "mutations", debug_assertions))]
     pub(crate) fn is_active(self) -> bool {
-        static SELECTED: std::sync::LazyLock<Option<String>> =
-            std::sync::LazyLock::new(|| std::env::var("LANTERN_MUTATION").ok());
-        SELECTED.as_ref().is_some_and(|name| *name == format!("{self:?}"))
+        is_mutation_active(self)
     }
+}
 
-    #[cfg(not(all(feature = "mutations", debug_assertions)))]
-    pub(crate) const fn is_active(self) -> bool {
-        false
-    }
+/// Returns whether `LANTERN_MUTATION` names `mutation`, which may be another crate's.
+#[doc(hidden)]
+#[cfg_attr(test, allow(dead_code))]
+pub fn is_mutation_active(mutation: impl std::fmt::Debug) -> bool {
+    static SELECTED: std::sync::LazyLock<Option<String>> =
+        std::sync::LazyLock::new(|| std::env::var("LANTERN_MUTATION").ok());
+    cfg!(all(feature = "mutations", debug_assertions))
+        && SELECTED.as_ref().is_some_and(|name| *name == format!("{mutation:?}"))
 }

@@ -100,6 +100,8 @@ impl Counter {
 pub(crate) struct Counters {
     pub commits: Counter,
     pub queries: Counter,
+    pub reader_queries: Counter,
+    pub reader_fallbacks: Counter,
     pub forwards: Counter,
     pub overloaded: Counter,
     pub takeovers: Counter,

@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `Admission` | Accepts or refuses a request before it has cost much |
 //! | `Ownership` | Opens, takes over and releases tenants, and bounds the tail |
+//! | `ReplicaServer` | Executes queries for the owners of the tenants that this node reads |
+//! | `QueryDispatcher` | Keeps a tenant's readers up to date, and spreads its queries over them |
 //! | `Executor` | Runs a request on an open tenant |
 //! | `Router` | Takes a request to the tenant's owner, and keeps refused and unknown outcomes apart |
 //! | `Collector` | Cleans up after former members |
@@ -17,6 +19,7 @@ mod backoff;
 mod bounded_map;
 mod collection;
 mod context;
+mod encoding;
 mod errors;
 mod execution;
 mod failure_log;
@@ -28,6 +31,8 @@ mod node;
 mod options;
 mod ownership;
 mod placement;
+mod readers;
+mod replica_server;
 mod request;
 mod router;
 mod status;

@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
 use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer};
+use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeReply;
@@ -34,6 +35,11 @@ pub(crate) enum Message {
     GetLoad,
     /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
     UpdatePlan { planner: NodeId },
+    /// The reply is an optional [`ReaderStatus`](lantern_tenant::ReaderStatus).
+    UpdateReplica { tenant: TenantName, update: FeedUpdate },
+    /// Run the query in the body. The reply is `Ok(())` and the response, or a
+    /// [`ReaderRefusal`](lantern_tenant::ReaderRefusal).
+    QueryReplica { tenant: TenantName, position: ReadPosition, timeout: Duration },
     /// Names tenants and the checkpoint states that the sender has. The reply is [`CheckpointStates`].
     GetCheckpoints { checksums: Vec<(TenantName, Option<u64>)> },
 }

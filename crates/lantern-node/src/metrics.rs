@@ -17,6 +17,12 @@ pub struct NodeMetrics {
     pub commits_total: u64,
     /// Queries answered as the owner.
     pub queries_total: u64,
+    /// Queries answered as a reader of another node's tenant.
+    pub reader_queries_total: u64,
+    /// Queries repeated on another node because a reader refused them or was slow.
+    pub reader_fallbacks_total: u64,
+    /// The tenants that this node reads for other nodes.
+    pub replica_count: u64,
     /// Attempts sent to another node.
     pub forwards_total: u64,
     /// Requests refused with `overloaded`.
@@ -101,6 +107,9 @@ impl Node {
         NodeMetrics {
             commits_total: counters.commits.get_value(),
             queries_total: counters.queries.get_value(),
+            reader_queries_total: counters.reader_queries.get_value(),
+            reader_fallbacks_total: counters.reader_fallbacks.get_value(),
+            replica_count: self.0.replica_server.get_replicas().count_tenants() as u64,
             forwards_total: counters.forwards.get_value(),
             overloaded_total: counters.overloaded.get_value(),
             takeovers_total: counters.takeovers.get_value(),

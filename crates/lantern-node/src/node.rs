@@ -23,6 +23,7 @@ use crate::{
     message::Message,
     ownership::Ownership,
     placement::Placement,
+    replica_server::ReplicaServer,
     router::Router,
     status::TrafficMeter,
 };
@@ -36,6 +37,7 @@ pub(crate) struct NodeParts {
     pub admission: Arc<Admission>,
     pub ownership: Arc<Ownership>,
     pub placement: Arc<Placement>,
+    pub replica_server: ReplicaServer,
     pub traffic: TrafficMeter,
     router: Arc<Router>,
 }
@@ -92,9 +94,17 @@ impl Node {
         let router = Router::start(context.clone(), admission.clone(), ownership.clone());
         Collector::start(context.clone(), ownership.clone(), router.clone());
         let placement = Placement::start(context.clone(), ownership.clone());
+        let replica_server = ReplicaServer::new(context.clone(), admission.clone());
         let traffic = TrafficMeter::new(runtime.clone());
-        let node =
-            Self(Arc::new(NodeParts { context, admission, ownership, placement, traffic, router }));
+        let node = Self(Arc::new(NodeParts {
+            replica_server,
+            context,
+            admission,
+            ownership,
+            placement,
+            traffic,
+            router,
+        }));
         runtime.spawn_critical(Pool::Io, node.clone().run_cpu_sampling());
         Ok(node)
     }
@@ -207,6 +217,18 @@ impl Node {
                 &Box::pin(self.0.ownership.stop_damaged_tenant(&tenant)).await,
                 &[],
             ),
+            Message::UpdateReplica { tenant, update } => {
+                let status = self.0.replica_server.get_replicas().apply_update(&tenant, update);
+                envelope.encode_message(&status, &[])
+            }
+            Message::QueryReplica { tenant, position, timeout } => {
+                let query = self.0.replica_server.answer_query(tenant, position, timeout, body);
+                let result = Box::pin(query).await;
+                envelope.encode_message(
+                    &result.as_ref().map(|_| ()),
+                    result.as_deref().unwrap_or_default(),
+                )
+            }
             Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
         }
     }

@@ -42,6 +42,8 @@ pub enum MemoryUse {
     Request,
     /// Records that no checkpoint covers, and what is derived from them.
     Memtable,
+    /// The same on a reader, which may refuse it and cannot free it by a checkpoint.
+    Replica,
     /// Snapshots that only cursors keep alive.
     Cursor,
     /// Decoded run headers and dead marks.

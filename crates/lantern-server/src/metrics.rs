@@ -122,6 +122,12 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
     for (name, help, value) in [
         ("commits", "Commits acknowledged as the owner", node.commits_total),
         ("queries", "Queries answered as the owner", node.queries_total),
+        ("reader_queries", "Queries answered for another node's tenant", node.reader_queries_total),
+        (
+            "reader_fallbacks",
+            "Queries repeated after a reader refused or was slow",
+            node.reader_fallbacks_total,
+        ),
         ("forwards", "Attempts sent to another node", node.forwards_total),
         ("overloaded", "Requests refused with overloaded", node.overloaded_total),
         ("takeovers", "Tenants taken over from a failed owner", node.takeovers_total),
@@ -148,6 +154,7 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
         registry.register(name, help, ConstCounter::new(value));
     }
     for (name, help, value) in [
+        ("replicas", "Tenants that this node reads for other nodes", node.replica_count),
         ("open_tenants", "Tenants that this node owns", node.open_tenant_count),
         ("unavailable_tenants", "Tenants that cannot be served", node.unavailable_tenant_count),
         ("members", "Nodes in the cluster", node.member_count),

@@ -163,6 +163,17 @@ impl Snapshot {
         usage
     }
 
+    /// Makes a snapshot that was just opened share the decoded headers of the runs that `other` has too.
+    pub fn share_runs(&mut self, other: &Self) {
+        for part in &mut Arc::make_mut(&mut self.0).parts {
+            let key = part.data.get_run().map(|run| &run.get_reference().key);
+            let mut stored_runs = other.get_runs().filter(|run| !run.is_in_memory());
+            if let Some(run) = stored_runs.find(|run| Some(&run.get_reference().key) == key) {
+                part.data = PartData::Run(run.clone());
+            }
+        }
+    }
+
     /// Frees the decoded headers of all runs. Reads load them again through the cache.
     pub fn release_headers(&self) {
         self.get_runs().for_each(Run::release_header);

@@ -82,6 +82,11 @@ impl Checkpoint {
         self.view.get_position()
     }
 
+    /// Returns the encoded snapshot of a published checkpoint, and the objects that it names.
+    pub fn get_encoding(&self) -> (Bytes, ObjectSet) {
+        self.encoded.clone().expect("a published checkpoint is encoded")
+    }
+
     pub fn is_published(&self) -> bool {
         self.is_published
     }
@@ -107,7 +112,7 @@ impl Checkpoint {
 
     /// Call only after a manifest write with this checkpoint and `pins` is known to have won.
     pub fn mark_published(&mut self, registry: &ObjectRegistry, pins: &BTreeMap<Position, Pin>) {
-        let (_, objects) = self.encoded.as_ref().expect("a published checkpoint is encoded");
+        let (_, objects) = &self.get_encoding();
         let linked_objects = hold_manifest_objects(registry, objects, pins);
         let old_objects = std::mem::replace(&mut self.linked_objects, linked_objects);
         for objects in self.new_objects.drain(..).chain([old_objects]) {

@@ -26,7 +26,9 @@ use crate::{
     error::Result,
     head::Head,
     job::Job,
+    objects::ObjectSet,
     replica::Replica,
+    replication::FeedCheckpoint,
     scope::TenantScope,
     view::View,
 };
@@ -47,7 +49,9 @@ fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<Par
 }
 
 struct Progress {
-    /// The pins and the number of runs of the last manifest.
+    /// The last manifest's snapshot, the objects of that, its pins and its number of runs.
+    published: FeedCheckpoint,
+    objects: ObjectSet,
     pins: BTreeMap<Position, Pin>,
     run_count: usize,
     /// The corruption that keeps checkpoints from finishing.
@@ -77,7 +81,14 @@ impl Checkpointer {
         checkpoint: Checkpoint,
         pins: BTreeMap<Position, Pin>,
     ) -> Arc<Self> {
+        let (encoded_snapshot, objects) = checkpoint.get_encoding();
         let progress = Mutex::new(Progress {
+            published: FeedCheckpoint {
+                number: 0,
+                position: checkpoint.get_position(),
+                encoded_snapshot,
+            },
+            objects,
             pins,
             run_count: checkpoint.get_view().snapshot.get_part_statistics().len(),
             failure: None,
@@ -89,6 +100,11 @@ impl Checkpointer {
 
     pub async fn lock_checkpoint(&self) -> MutexGuard<'_, Checkpoint> {
         self.checkpoint.lock().await
+    }
+
+    pub fn get_published_checkpoint(&self) -> (FeedCheckpoint, ObjectSet) {
+        let progress = self.progress.lock();
+        (progress.published.clone(), progress.objects.clone())
     }
 
     /// Returns the pins of the last manifest, expired ones included.
@@ -290,10 +306,16 @@ impl Checkpointer {
     fn record_publication(&self, checkpoint: &mut Checkpoint, pins: BTreeMap<Position, Pin>) {
         checkpoint.mark_published(self.scope.get_objects(), &pins);
         self.scope.get_context().counters.checkpoint_count.fetch_add(1, Relaxed);
-        self.head.lock_state().record_checkpoint(checkpoint.get_position());
+        let (position, (encoded_snapshot, objects)) =
+            (checkpoint.get_position(), checkpoint.get_encoding());
         let run_count = checkpoint.get_view().snapshot.get_part_statistics().len();
         let mut progress = self.progress.lock();
         (progress.pins, progress.run_count, progress.failure) = (pins, run_count, None);
+        progress.published =
+            FeedCheckpoint { number: progress.published.number + 1, position, encoded_snapshot };
+        progress.objects = objects;
+        drop(progress);
+        self.head.lock_state().record_checkpoint(position);
     }
 
     /// Deletes the tenant's present orphans after a delay. A pass that is running may list too

@@ -8,8 +8,9 @@ use lantern_index::codec::DecodeError;
 use lantern_log::TenantLog;
 use lantern_run::{RequestKey, Row, TenantSchema};
 use lantern_runtime::Runtime;
-use lantern_scheduler::{Class, MemoryLedger};
+use lantern_scheduler::{Class, MemoryLedger, MemoryUse};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 
 use crate::{
     error::Result,
@@ -18,6 +19,7 @@ use crate::{
     memory::MemtableSize,
     recent::RecentRecords,
     record::{RecordHeader, decode_header},
+    record_queue::RecordQueue,
     replica::RecordSource,
     request_meter::RequestMeter,
     scope::TenantScope,
@@ -27,6 +29,14 @@ use crate::{
 /// The newest fork of the applied view that includes unconfirmed records, from which the next one
 /// continues. Each applied view has a slot of its own, so a slow fork cannot outlive it there.
 type ForkSlot = Arc<Mutex<Option<View>>>;
+
+/// What a tenant keeps only while it has readers.
+struct FeedState {
+    feed_count: usize,
+    /// The records since the last checkpoint, or since the first feed was added if that is later.
+    records: RecordQueue,
+    append_event: Arc<Notify>,
+}
 
 pub(crate) struct HeadState {
     fork_slot: ForkSlot,
@@ -40,6 +50,7 @@ pub(crate) struct HeadState {
     record_count: u64,
     record_bytes: u64,
     memtable: MemtableSize,
+    feeds: Option<FeedState>,
     meter: RequestMeter,
 }
 
@@ -56,6 +67,7 @@ impl HeadState {
             record_count: 0,
             record_bytes: 0,
             memtable: MemtableSize::new(ledger),
+            feeds: None,
             meter: RequestMeter::default(),
         }
     }
@@ -113,6 +125,26 @@ impl HeadState {
     /// Call when the manifest has a checkpoint at `position`.
     pub fn record_checkpoint(&mut self, position: Position) {
         self.memtable.retain_newest_records(self.get_position().0 - position.0);
+        if let Some(feeds) = &mut self.feeds {
+            feeds.records.remove_until(position);
+        }
+    }
+
+    pub fn add_feed(&mut self) {
+        let records = RecordQueue::new(self.get_position());
+        let feeds = FeedState { feed_count: 0, records, append_event: Arc::default() };
+        self.feeds.get_or_insert(feeds).feed_count += 1;
+    }
+
+    pub fn remove_feed(&mut self) {
+        self.feeds.take_if(|feeds| {
+            feeds.feed_count -= 1;
+            feeds.feed_count == 0
+        });
+    }
+
+    pub fn find_feed_records(&self) -> Option<&RecordQueue> {
+        Some(&self.feeds.as_ref()?.records)
     }
 
     /// Moves the head past `record`. `request_key` saves parsing its request id again.
@@ -138,6 +170,10 @@ impl HeadState {
         self.record_count += 1;
         self.record_bytes += record.len() as u64;
         self.memtable.add_record(&record);
+        if let Some(feeds) = &mut self.feeds {
+            feeds.records.push_record(record.clone());
+            feeds.append_event.notify_waiters();
+        }
         self.recent.push_record(record, request_key);
         Ok(())
     }
@@ -198,8 +234,21 @@ pub(crate) struct Head {
 
 impl Head {
     pub fn new(scope: &TenantScope, log: TenantLog, mut state: HeadState) -> Arc<Self> {
-        state.memtable.assign_to_tenant(&scope.get_context().ledger, scope.get_tenant_key());
+        let ledger = &scope.get_context().ledger;
+        state
+            .memtable
+            .set_account(ledger.open_account(scope.get_tenant_key(), MemoryUse::Memtable));
         Arc::new(Self { log, state: state.into() })
+    }
+
+    /// Completes when the head is beyond `position`. The caller has a feed.
+    pub async fn wait_for_append(&self, position: Position) {
+        let append = {
+            let state = self.state.lock();
+            let feeds = state.feeds.as_ref().filter(|_| state.get_position() <= position);
+            feeds.map(|feeds| feeds.append_event.clone().notified_owned())
+        };
+        futures::future::OptionFuture::from(append).await;
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, HeadState> {

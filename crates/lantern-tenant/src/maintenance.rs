@@ -285,6 +285,11 @@ impl Maintenance {
             .await
     }
 
+    /// Returns the number of merges and checkpoints in progress.
+    pub fn count_builds(&self) -> usize {
+        self.merge_count.load(Relaxed) + usize::from(self.checkpoint_job.is_running())
+    }
+
     fn get_record_count(&self) -> u64 {
         self.head.lock_state().get_record_count()
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use lantern_run::{PartData, Row, RunError, attribute::get_max_cached_key_bytes};
-use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation, TenantKey};
+use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, Reservation, TenantKey};
 use lantern_snapshot::{PartId, Snapshot};
 
 use crate::record::visit_effect_fields;
@@ -46,9 +46,8 @@ impl MemtableSize {
         Self { record_sizes: VecDeque::new(), reservation }
     }
 
-    /// Makes the memory count towards the share of `tenant`.
-    pub fn assign_to_tenant(&mut self, ledger: &MemoryLedger, tenant: TenantKey) {
-        let account = ledger.open_account(tenant, MemoryUse::Memtable);
+    /// Moves the reservation to `account`.
+    pub fn set_account(&mut self, account: MemoryAccount) {
         self.reservation = account.record_bytes(self.reservation.get_bytes() as usize);
     }
 
@@ -56,10 +55,16 @@ impl MemtableSize {
         self.reservation.get_bytes() / MEMTABLE_MEMORY_FACTOR
     }
 
-    /// A record counts with its length, or with more if it has many small rows, values or terms.
+    /// Like [`Self::add_record`], but returns `false` and adds nothing if the ledger refuses.
+    pub fn reserve_record(&mut self, record: &[u8]) -> bool {
+        let size = measure_record(record);
+        let is_reserved = self.reservation.grow((size * MEMTABLE_MEMORY_FACTOR) as usize).is_ok();
+        self.record_sizes.extend(is_reserved.then_some(size));
+        is_reserved
+    }
+
     pub fn add_record(&mut self, record: &[u8]) {
-        let size =
-            (estimate_record_memory(record) / MEMTABLE_MEMORY_FACTOR).max(record.len() as u64);
+        let size = measure_record(record);
         self.record_sizes.push_back(size);
         self.reservation.set_bytes(self.reservation.get_bytes() + size * MEMTABLE_MEMORY_FACTOR);
     }
@@ -74,6 +79,11 @@ impl MemtableSize {
 /// Returns an empty reservation that counts towards no tenant's share.
 pub(crate) fn open_reservation(ledger: &MemoryLedger, memory_use: MemoryUse) -> Reservation {
     ledger.open_account(TenantKey::NODE, memory_use).record_bytes(0)
+}
+
+/// A record counts with its length, or with more if it has many small rows, values or terms.
+fn measure_record(record: &[u8]) -> u64 {
+    (estimate_record_memory(record) / MEMTABLE_MEMORY_FACTOR).max(record.len() as u64)
 }
 
 fn estimate_record_memory(record: &[u8]) -> u64 {

@@ -5,18 +5,20 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
-use lantern_api::{ApiError, ErrorCode, Position, QueryRequest, QueryResponse};
+use lantern_api::{ApiError, ErrorCode, Position, Query, QueryRequest, QueryResponse};
 use lantern_log::TenantLog;
 use lantern_query::get_cursor_position;
 
 use crate::{
     cursors::Cursors,
     error::{Result, verify_corruption},
+    mutation::Mutation,
     pins::Pins,
     replica::Replica,
+    replication::{FeedOrigin, ReadPosition},
     view::View,
 };
 
@@ -26,6 +28,8 @@ pub(crate) struct Reads {
     pins: Arc<Pins>,
     cursors: Arc<Cursors>,
     query_count: AtomicU64,
+    /// Excludes the queries that only wait for their barrier.
+    running_query_count: AtomicUsize,
 }
 
 impl Reads {
@@ -35,7 +39,14 @@ impl Reads {
         pins: Arc<Pins>,
         cursors: Arc<Cursors>,
     ) -> Arc<Self> {
-        Arc::new(Self { log, replica, pins, cursors, query_count: AtomicU64::new(0) })
+        Arc::new(Self {
+            log,
+            replica,
+            pins,
+            cursors,
+            query_count: 0.into(),
+            running_query_count: 0.into(),
+        })
     }
 
     pub fn get_query_count(&self) -> u64 {
@@ -50,11 +61,56 @@ impl Reads {
         verify_corruption(&self.log, result).await
     }
 
+    pub fn count_running_queries(&self) -> usize {
+        self.running_query_count.load(Relaxed)
+    }
+
+    /// Applies the rules of [`Self::start_query`] to a query that a reader will execute.
+    pub fn delegate_query(
+        &self,
+        request: &QueryRequest,
+    ) -> Option<(ReadPosition, impl Future<Output = Result<()>> + use<>)> {
+        let position = self.log.get_confirmed_position();
+        // The snapshots of pins and cursors are kept here, and most scans return a cursor.
+        let has_pages = request
+            .queries
+            .iter()
+            .any(|query| matches!(query, Query::Scan(_)) || query.get_cursor().is_some());
+        if has_pages || request.at_position.is_some() || request.min_position > Some(position) {
+            return None;
+        }
+        self.query_count.fetch_add(1, Relaxed);
+        let is_proven = request.min_position.is_some() && self.log.holds_read_lease()
+            || Mutation::DelegateWithoutProof.is_active();
+        let barrier =
+            futures::future::OptionFuture::from((!is_proven).then(|| self.log.take_barrier()));
+        let proof = async move { Ok(barrier.await.unwrap_or(Ok(()))?) };
+        Some((ReadPosition { origin: FeedOrigin::from_log(&self.log), position }, proof))
+    }
+
+    /// Counts the query as running from now on, so also while it waits for a thread.
     /// `barrier` was taken when the request arrived, if the request needs one in any case.
-    pub async fn query(
+    pub fn start_query<B>(
+        self: &Arc<Self>,
+        request: QueryRequest,
+        barrier: Option<B>,
+    ) -> impl Future<Output = Result<QueryResponse>> + use<B>
+    where
+        B: Future<Output = Result<(), lantern_log::LogError>>,
+    {
+        self.running_query_count.fetch_add(1, Relaxed);
+        let count_guard = scopeguard::guard(self.clone(), |reads| {
+            _ = reads.running_query_count.fetch_sub(1, Relaxed)
+        });
+        let reads = self.clone();
+        async move { reads.answer_query(&request, barrier, count_guard).await }
+    }
+
+    async fn answer_query(
         &self,
         request: &QueryRequest,
         barrier: Option<impl Future<Output = Result<(), lantern_log::LogError>>>,
+        count_guard: impl Sized,
     ) -> Result<QueryResponse> {
         let view = self.select_view(request).await;
         // A missing position or snapshot may exist at a successor, so no lease covers that error.
@@ -68,7 +124,10 @@ impl Reads {
             }
             Ok::<_, crate::TenantError>(())
         };
-        let execute = async { Ok(self.execute_query(view, request).await) };
+        let execute = async {
+            let _count_guard = count_guard;
+            Ok(self.execute_query(view, request).await)
+        };
         let ((), result) = futures::try_join!(check_ownership, execute)?;
         verify_corruption(&self.log, result).await
     }

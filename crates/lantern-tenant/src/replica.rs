@@ -8,11 +8,11 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use lantern_api::{Position, QueryRequest, QueryResponse};
+use lantern_api::{Position, Query, QueryRequest, QueryResponse};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
 use lantern_run::Destination;
 use lantern_runtime::{AbortOnDrop, yield_to_woken_task};
-use lantern_scheduler::{Class, CriticalSection, MemoryUse, Reservation, yield_if_due};
+use lantern_scheduler::{Class, CriticalSection, MemoryUse, Reservation, TaskSize, yield_if_due};
 use lantern_snapshot::{MergeOutput, PartId, PartKind};
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
@@ -21,6 +21,19 @@ use crate::{
     build::merge_parts, error::Result, job::Job, memory::open_reservation, scope::TenantScope,
     view::View,
 };
+
+/// A request that only gets at most this many rows takes about one time slice.
+const MAX_POINT_READ_ROW_COUNT: usize = 100;
+
+pub(crate) fn classify_query(request: &QueryRequest) -> TaskSize {
+    let count_ids =
+        |query: &Query| if let Query::Get(get) = query { Some(get.ids.len()) } else { None };
+    let id_count: Option<usize> = request.queries.iter().map(count_ids).sum();
+    match id_count {
+        Some(..=MAX_POINT_READ_ROW_COUNT) => TaskSize::Short,
+        _ => TaskSize::Unbounded,
+    }
+}
 
 /// The records that a [`Replica`] has not applied yet.
 pub(crate) trait RecordSource: Send + Sync {

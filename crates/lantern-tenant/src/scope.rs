@@ -10,7 +10,7 @@ use std::{
 
 use futures::FutureExt;
 use lantern_api::{ApiError, Epoch, ErrorCode, TenantName};
-use lantern_runtime::{AbortOnDrop, Runtime, Task};
+use lantern_runtime::{AbortOnDrop, Pool, Runtime, Task};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -70,6 +70,11 @@ impl TenantScope {
 
     pub fn cancel_tasks(&self) {
         self.cancellation.cancel();
+    }
+
+    /// Frees `value`, which may hold a memtable, where that delays no request.
+    pub fn drop_in_background(&self, value: impl Send + 'static) {
+        self.get_runtime().spawn_on(Pool::Background, async move { drop(value) });
     }
 
     pub fn report_failure(&self, task: &str, error: &TenantError) {

@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest,
-    PinnedSnapshot, Position, Query, QueryRequest, QueryResponse, RequestStatus, Schema,
-    SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantSettings, TenantUsage,
-    check_limit, limits::MAX_ID_BYTES,
+    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema, SettingsUpdate,
+    SnapshotList, TenantDescription, TenantGeneration, TenantSettings, TenantUsage, check_limit,
+    limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::{LogError, TenantLog};
@@ -15,25 +15,16 @@ use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    Recovery, SequencedCommit, TenantError,
+    Feed, ReadPosition, Recovery, SequencedCommit, TenantError,
     engine::Engine,
     error::{Result, verify_corruption},
     policy::RunSize,
+    replica::classify_query,
 };
 
 /// Recovered records are checkpointed after one to two times this delay, which leaves the CPU and
 /// the bucket to the first requests of all the tenants that were taken over together.
 const RECOVERY_CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
-
-/// A request that only gets at most this many rows takes about one time slice.
-const MAX_POINT_READ_ROW_COUNT: usize = 100;
-
-fn is_point_read(request: &QueryRequest) -> bool {
-    let count_ids =
-        |query: &Query| if let Query::Get(get) = query { Some(get.ids.len()) } else { None };
-    let id_count: Option<usize> = request.queries.iter().map(count_ids).sum();
-    id_count.is_some_and(|id_count| id_count <= MAX_POINT_READ_ROW_COUNT)
-}
 
 /// The size and activity of one tenant in this epoch.
 #[derive(Clone, Debug, Default)]
@@ -127,7 +118,7 @@ impl Tenant {
 
     /// Runs validated queries, within their `timeout_ms`.
     pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
-        self.query_and_encode(request, Ok).await
+        self.query_and_encode(request, Ok).await.inspect(|_| self.record_answered_query())
     }
 
     /// Like [`Self::query`], but calls `encode` in the query's task. The deadline of the current
@@ -137,7 +128,7 @@ impl Tenant {
         request: QueryRequest,
         encode: fn(QueryResponse) -> Result<T>,
     ) -> Result<T> {
-        let size = if is_point_read(&request) { TaskSize::Short } else { TaskSize::Unbounded };
+        let size = classify_query(&request);
         self.admit_task(Class::Query, size)?;
         let (timeout, now) = (request.get_timeout(), self.engine.scope.get_runtime().now());
         let remaining_time = WorkContext::get_current()
@@ -145,13 +136,35 @@ impl Tenant {
             .map_or(timeout, |deadline| deadline.saturating_sub(now));
         let needs_barrier = request.min_position.or(request.at_position).is_none();
         let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
-        let engine = self.engine.clone();
-        let query = async move { encode(engine.reads.query(&request, barrier).await?) };
+        let query = self.engine.reads.start_query(request, barrier);
+        let query = async move { encode(query.await?) };
         let task = self.engine.scope.spawn_request_task(Class::Query, size, query);
         let result = tokio::time::timeout(remaining_time, task).await;
-        let output = result.map_err(|_| ApiError::query_timeout(timeout))??;
+        result.map_err(|_| ApiError::query_timeout(timeout))?
+    }
+
+    /// Returns the position with which a reader may execute `request`, and the proof of ownership
+    /// that must complete before its answer is used. `None` means that only the owner can execute it.
+    pub fn delegate_query(
+        &self,
+        request: &QueryRequest,
+    ) -> Option<(ReadPosition, impl Future<Output = Result<()>> + use<>)> {
+        self.engine.reads.delegate_query(request)
+    }
+
+    /// Adds a query to the tenant's usage. [`Self::query_and_encode`] leaves that to its caller.
+    pub fn record_answered_query(&self) {
         self.engine.head.lock_state().add_answered_queries(1);
-        Ok(output)
+    }
+
+    /// Starts to collect the updates for one reader.
+    pub fn open_feed(&self) -> Feed {
+        Feed::new(self.engine.clone())
+    }
+
+    /// Returns the number of the tenant's queries, checkpoints and merges that have work left here.
+    pub fn count_running_tasks(&self) -> usize {
+        self.engine.reads.count_running_queries() + self.engine.maintenance.count_builds()
     }
 
     /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog.

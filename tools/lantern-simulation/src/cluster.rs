@@ -195,6 +195,7 @@ impl SimulatedCluster {
 
     /// Kills the node program on a host, and reports any panic that occurred in it.
     pub fn kill_node(&self, node: usize) {
+        self.recorder.add_count("queries answered by readers", self.count_reader_queries(node));
         let Some(instance) = self.hosts.lock()[node].instance.take() else { return };
         self.recorder.record_event(format_args!("node{node} exits"));
         instance.process.kill();
@@ -234,6 +235,12 @@ impl SimulatedCluster {
             self.get_instance(node).is_some_and(|instance| !instance.process.is_paused())
         };
         (0..self.count_hosts()).filter(is_running).collect()
+    }
+
+    /// Returns the number of queries that the running program of `node` has answered as a reader.
+    pub fn count_reader_queries(&self, node: usize) -> u64 {
+        let node = self.get_instance(node).and_then(|instance| instance.get_node());
+        node.map_or(0, |node| node.get_metrics().reader_queries_total)
     }
 
     pub(crate) fn count_hosts(&self) -> usize {

@@ -10,22 +10,22 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
-    PositionResponse, QueryRequest, QueryResponse, ResolveRequest, Schema, TenantIncarnation,
-    TenantOperation, check_request_id,
+    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantIncarnation, TenantOperation,
+    check_request_id,
 };
 use lantern_runtime::AbortOnDrop;
-use lantern_scheduler::{
-    Class, MemoryAccount, Reservation, ReservedBuffer, TaskSize, TenantKey, WorkContext,
-};
+use lantern_scheduler::{Class, MemoryAccount, Reservation, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     NodeReply, NodeRequest,
     admission::{Admission, MAX_INLINE_BODY_BYTES, classify_body},
     context::NodeContext,
+    encoding::encode_response,
     message::AttemptResult,
     ownership::{OpenTenant, Ownership},
+    readers::QueryDispatcher,
 };
 
 /// Returns whether the operation ends with `timeout` after `commit_timeout`. A query has its own
@@ -39,6 +39,7 @@ pub(crate) struct Executor {
     context: Arc<NodeContext>,
     admission: Arc<Admission>,
     ownership: Arc<Ownership>,
+    dispatcher: Arc<QueryDispatcher>,
 }
 
 impl Executor {
@@ -47,7 +48,12 @@ impl Executor {
         admission: Arc<Admission>,
         ownership: Arc<Ownership>,
     ) -> Arc<Self> {
-        Arc::new(Self { context, admission, ownership })
+        Arc::new(Self {
+            dispatcher: QueryDispatcher::new(context.clone()),
+            context,
+            admission,
+            ownership,
+        })
     }
 
     /// Returns `None` if the tenant is no longer served here and the request had no effect.
@@ -189,11 +195,14 @@ impl Executor {
             self.ownership.record_leased_read();
         }
         let deadline = Some(arrival_time.saturating_add(query.get_timeout()));
-        let execution = tenant.query_and_encode(query, encode_query_response);
+        let execution = self.dispatcher.dispatch_query(tenant, query, &request.body);
         let result =
             WorkContext { deadline, ..WorkContext::get_current() }.attach_to(execution).await;
         open.activity.lock().last_query_time = Some(self.context.runtime.now());
-        result.inspect(|_| self.context.counters.queries.increment())
+        result.inspect(|_| {
+            tenant.record_answered_query();
+            self.context.counters.queries.increment();
+        })
     }
 
     /// Runs a part of the current request on its tenant's share of the CPU.
@@ -330,23 +339,6 @@ fn mark_outcome_unknown(error: TenantError) -> ApiError {
         error => ApiError::new(ErrorCode::Unavailable, error.to_string()),
     };
     error.with_outcome(Outcome::Unknown)
-}
-
-fn encode_response(response: &impl Serialize) -> Result<Bytes, TenantError> {
-    Ok(serde_json::to_vec(response).map_err(report_encoding_error)?.into())
-}
-
-/// Unlike other responses, this one grows with the data, so its memory can be refused.
-fn encode_query_response(response: QueryResponse) -> Result<Bytes, TenantError> {
-    let mut buffer = ReservedBuffer::new(&MemoryAccount::get_current(), None);
-    serde_json::to_writer(&mut buffer, &response).map_err(|error| {
-        std::io::Error::from(error).downcast::<ApiError>().unwrap_or_else(report_encoding_error)
-    })?;
-    Ok(buffer.transfer_to_account())
-}
-
-fn report_encoding_error(error: impl std::fmt::Display) -> ApiError {
-    ApiError::new(ErrorCode::Internal, format!("cannot encode the response: {error}"))
 }
 
 fn encode_position(position: Position) -> Result<Bytes, TenantError> {

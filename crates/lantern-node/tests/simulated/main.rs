@@ -11,6 +11,7 @@ mod overload;
 mod pins;
 mod placement;
 mod quotas;
+mod readers;
 mod status;
 mod tenants;
 mod traffic;

@@ -8,6 +8,7 @@ mod merge_schedule;
 mod model;
 mod query_limits;
 mod ranking;
+mod readers;
 mod reads;
 mod recall;
 mod relevance;

@@ -1,6 +1,7 @@
 //! Fixed seeds, named scenarios and regressions of the deterministic simulation.
 
 mod partial_failures;
+mod readers;
 mod regressions;
 mod resending;
 mod scenarios;

@@ -1,0 +1,24 @@
+//! Encodes responses as JSON.
+
+use bytes::Bytes;
+use lantern_api::{ApiError, ErrorCode, QueryResponse};
+use lantern_scheduler::{MemoryAccount, ReservedBuffer};
+use lantern_tenant::TenantError;
+use serde::Serialize;
+
+pub(crate) fn encode_response(response: &impl Serialize) -> Result<Bytes, TenantError> {
+    Ok(serde_json::to_vec(response).map_err(report_encoding_error)?.into())
+}
+
+/// Unlike other responses, this one grows with the data, so its memory can be refused.
+pub(crate) fn encode_query_response(response: QueryResponse) -> Result<Bytes, TenantError> {
+    let mut buffer = ReservedBuffer::new(&MemoryAccount::get_current(), None);
+    serde_json::to_writer(&mut buffer, &response).map_err(|error| {
+        std::io::Error::from(error).downcast::<ApiError>().unwrap_or_else(report_encoding_error)
+    })?;
+    Ok(buffer.transfer_to_account())
+}
+
+fn report_encoding_error(error: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::Internal, format!("cannot encode the response: {error}"))
+}

@@ -1,0 +1,140 @@
+//! The owner's connection to one reader of one tenant: keeps it up to date, and sends it queries.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use lantern_api::TenantName;
+use lantern_cluster::{Peer, TransportError};
+use lantern_tenant::{Feed, ReadPosition, ReaderRefusal, ReaderStatus};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{context::NodeContext, message::Message};
+
+/// Without records, an update is sent this often. It carries new checkpoints and polls the status.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A reader gets queries for this long after the start of an update that left it up to date.
+const STATUS_LIFETIME: Duration = Duration::from_millis(300);
+
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A reader gets no queries for this long after it has failed one, or lost one to a hedge.
+const SUSPENSION_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Availability {
+    start_time: Duration,
+    end_time: Duration,
+}
+
+pub(super) struct ReaderLink {
+    context: Arc<NodeContext>,
+    tenant: TenantName,
+    peer: Peer,
+    availability: Mutex<Availability>,
+    pending_query_count: AtomicUsize,
+}
+
+impl PartialEq for ReaderLink {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+impl ReaderLink {
+    pub fn new(context: Arc<NodeContext>, tenant: TenantName, peer: Peer) -> Arc<Self> {
+        Arc::new(Self {
+            context,
+            tenant,
+            peer,
+            availability: Mutex::default(),
+            pending_query_count: 0.into(),
+        })
+    }
+
+    /// Returns the number of its unanswered queries, or `None` if it should get no query now.
+    pub fn find_load(&self, now: Duration) -> Option<usize> {
+        let Availability { start_time, end_time } = *self.availability.lock();
+        (start_time..end_time).contains(&now).then(|| self.pending_query_count.load(Relaxed))
+    }
+
+    pub fn suspend_queries(&self) {
+        self.availability.lock().start_time = self.context.runtime.now() + SUSPENSION_DURATION;
+    }
+
+    /// Sends one update at a time, for as long as the peer is an available reader in the plan.
+    pub async fn run_updates(&self, mut feed: Feed) {
+        let mut previous_position = None;
+        while self
+            .context
+            .cluster
+            .get_view()
+            .iterate_readers(&self.tenant)
+            .any(|peer| peer.id == self.peer.id)
+        {
+            let (start_time, position) = (self.context.runtime.now(), feed.get_position());
+            let status = self.send_update(&mut feed).await;
+            let reader_position = status.map(|status| status.position);
+            let is_serving = status.is_some_and(|status| status.is_serving());
+            if !is_serving {
+                self.availability.lock().end_time = Duration::ZERO;
+            }
+            match reader_position.filter(|reader_position| *reader_position >= position) {
+                Some(position) => {
+                    if is_serving {
+                        self.availability.lock().end_time = start_time + STATUS_LIFETIME;
+                    }
+                    if let Ok(Err(_deposed)) =
+                        timeout(HEARTBEAT_INTERVAL, feed.wait_for_record(position)).await
+                    {
+                        return;
+                    }
+                }
+                None if reader_position > previous_position => {}
+                // It did not answer, has no memory or waits for a checkpoint.
+                None => sleep(SUSPENSION_DURATION).await,
+            }
+            previous_position = reader_position;
+        }
+    }
+
+    async fn send_update(&self, feed: &mut Feed) -> Option<ReaderStatus> {
+        let message =
+            Message::UpdateReplica { tenant: self.tenant.clone(), update: feed.create_update() };
+        let reply =
+            timeout(UPDATE_TIMEOUT, self.context.call_peer(&self.peer, &message, &[])).await;
+        let status = reply.ok().and_then(Result::ok).and_then(|(status, _)| status);
+        feed.set_status(status);
+        status
+    }
+
+    /// Returns the JSON response to the query `body`. The query counts as load from the first poll.
+    pub async fn send_query(
+        &self,
+        position: ReadPosition,
+        body: &[u8],
+        deadline: Duration,
+    ) -> Result<Bytes, ReaderRefusal> {
+        self.pending_query_count.fetch_add(1, Relaxed);
+        scopeguard::defer! { self.pending_query_count.fetch_sub(1, Relaxed); }
+        let timeout = deadline.saturating_sub(self.context.runtime.now());
+        let message = Message::QueryReplica { tenant: self.tenant.clone(), position, timeout };
+        let refusal = match self.context.call_peer(&self.peer, &message, body).await {
+            Ok((Ok(()), response)) => return Ok(response),
+            Ok((Err(refusal), _)) => refusal,
+            Err(TransportError::MemoryRefused { .. }) => ReaderRefusal::Overloaded,
+            Err(_) => ReaderRefusal::NotReady,
+        };
+        if refusal == ReaderRefusal::NotReady {
+            self.suspend_queries();
+        }
+        Err(refusal)
+    }
+}

@@ -1,0 +1,255 @@
+//! One tenant whose queries need the CPU time of several nodes.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::future::join_all;
+use lantern_api::TenantOperation;
+use lantern_bucket::Connectivity;
+use lantern_node::Layout;
+use serde_json::{Value, json};
+
+use crate::harness::{Reply, TestCluster, create_options, get_address, sleep_seconds};
+
+const TENANT: &str = "hot";
+/// A node executes 50 queries a second and admits 14 at a time, so these clients need three nodes.
+const CLIENT_COUNT: usize = 32;
+const POLL_TIME: Duration = Duration::from_millis(20);
+
+struct HotTenant {
+    cluster: TestCluster,
+    owner: usize,
+    /// Each commit inserts one row, so this is also the number of rows.
+    acknowledged_position: Cell<u64>,
+}
+
+#[derive(Debug, Default)]
+struct LoadResult {
+    query_count: usize,
+    refusal_count: usize,
+    max_query_latency: Duration,
+    max_commit_latency: Duration,
+}
+
+impl HotTenant {
+    /// Returns after the load has run for long enough to get readers.
+    async fn start(node_count: usize) -> Self {
+        let mut options = create_options(Layout::Shared);
+        options.tenant.checkpoint_bytes = 4 << 10;
+        let cluster = TestCluster::start(node_count, options).await;
+        (0..node_count).for_each(|index| cluster.get_node(index).process.set_poll_time(POLL_TIME));
+        let owner = cluster.create_tenant(0, TENANT).await;
+        let tenant = Self { cluster, owner, acknowledged_position: Cell::new(0) };
+        tenant.run_load(30).await;
+        tenant
+    }
+
+    async fn send_query(&self, request: Value) -> Value {
+        let reply = self
+            .cluster
+            .send_request(self.owner, TENANT, TenantOperation::Query, &request)
+            .await
+            .unwrap();
+        assert_eq!(reply.status, 200, "{reply:?}");
+        reply.body
+    }
+
+    /// Returns the latency of each call of `send_request`, which is repeated until `end_time`.
+    async fn repeat_request(
+        &self,
+        end_time: Duration,
+        interval: Duration,
+        send_request: impl AsyncFn(),
+    ) -> Vec<Duration> {
+        let mut latencies = Vec::new();
+        while let start_time = self.cluster.runtime.now()
+            && start_time < end_time
+        {
+            send_request().await;
+            latencies.push(self.cluster.runtime.now() - start_time);
+            tokio::time::sleep(interval).await;
+        }
+        latencies
+    }
+
+    /// Every commit must succeed, and every query must see the commits before it or be refused.
+    async fn run_load(&self, seconds: u64) -> LoadResult {
+        let end_time = self.cluster.runtime.now() + Duration::from_secs(seconds);
+        let send_commit = async || {
+            let position = self.acknowledged_position.get() + 1;
+            let reply =
+                self.cluster.commit_row(self.owner, TENANT, &format!("row{position}")).await;
+            assert_eq!(reply.body["position"], position, "{reply:?}");
+            self.acknowledged_position.set(position);
+        };
+        let refusal_count = Cell::new(0);
+        let send_query = async || {
+            let min_position = self.acknowledged_position.get();
+            let request = json!({"queries": [{"type": "count"}], "min_position": 0});
+            let reply = self
+                .cluster
+                .send_request(self.owner, TENANT, TenantOperation::Query, &request)
+                .await;
+            let Reply { status, body, .. } = reply.unwrap();
+            if status == 429 {
+                refusal_count.update(|count| count + 1);
+                return tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            assert_eq!(status, 200, "{body}");
+            assert!(
+                body["position"].as_u64().unwrap() >= min_position,
+                "{body} is before {min_position}"
+            );
+            assert_eq!(body["results"][0]["count"], body["position"]);
+        };
+        let clients =
+            (0..CLIENT_COUNT).map(|_| self.repeat_request(end_time, Duration::ZERO, &send_query));
+        let writer = self.repeat_request(end_time, Duration::from_millis(200), send_commit);
+        let (queries, commits) = tokio::join!(join_all(clients), writer);
+        LoadResult {
+            query_count: queries.iter().map(Vec::len).sum::<usize>() - refusal_count.get(),
+            refusal_count: refusal_count.get(),
+            max_query_latency: queries.into_iter().flatten().max().unwrap(),
+            max_commit_latency: commits.into_iter().max().unwrap(),
+        }
+    }
+
+    fn count_replicas(&self) -> u64 {
+        self.cluster.sum_metric(|metrics| metrics.replica_count)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_nodes_answer_three_times_the_queries_of_one_and_readers_leave_with_the_load() {
+    let single = HotTenant::start(1).await.run_load(10).await;
+    let tenant = HotTenant::start(4).await;
+    let result = tenant.run_load(10).await;
+    println!("{single:?}, {result:?}");
+    assert!(result.query_count >= 3 * single.query_count);
+    assert!(single.refusal_count > 0);
+    assert_eq!((result.refusal_count, tenant.count_replicas()), (0, 3));
+    sleep_seconds(90).await;
+    assert_eq!(tenant.count_replicas(), 0);
+    tenant.cluster.assert_settled().await;
+}
+
+/// Injects a fault into one reader under load, and then undoes it.
+async fn check_reader_fault(
+    inject_fault: impl Fn(&TestCluster, usize, usize),
+    undo_fault: impl AsyncFn(&TestCluster, usize),
+) {
+    let tenant = HotTenant::start(4).await;
+    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 4);
+    assert!(cluster.get_metrics(reader).reader_queries_total > 0);
+    let inject_later = async {
+        sleep_seconds(1).await;
+        inject_fault(cluster, tenant.owner, reader);
+    };
+    let (result, ()) = tokio::join!(tenant.run_load(8), inject_later);
+    println!("{result:?}");
+    assert_eq!(result.refusal_count, 0);
+    assert!(result.max_query_latency < Duration::from_secs(1));
+    assert!(result.max_commit_latency < Duration::from_millis(500));
+    undo_fault(cluster, reader).await;
+    let query_count = cluster.get_metrics(reader).reader_queries_total;
+    // An evicted node gets no role for 120 s.
+    sleep_seconds(100).await;
+    tenant.run_load(30).await;
+    assert!(cluster.get_metrics(reader).reader_queries_total > query_count);
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_reader_fails_no_request() {
+    check_reader_fault(
+        |cluster, _, reader| cluster.kill_node(reader),
+        async |cluster, reader| {
+            cluster.start_nodes([reader]).await;
+            cluster.get_node(reader).process.set_poll_time(POLL_TIME);
+        },
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_reader_fails_no_request() {
+    check_reader_fault(
+        |cluster, _, reader| cluster.get_node(reader).process.pause(),
+        async |cluster, reader| cluster.get_node(reader).process.resume(),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_reader_fails_no_request() {
+    check_reader_fault(
+        |cluster, _, reader| cluster.get_node(reader).process.set_poll_time(100 * POLL_TIME),
+        async |cluster, reader| cluster.get_node(reader).process.set_poll_time(POLL_TIME),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_that_is_partitioned_from_the_owner_fails_no_request() {
+    check_reader_fault(
+        |cluster, owner, reader| {
+            cluster.network.block_link(&get_address(owner), &get_address(reader))
+        },
+        async |cluster, _| cluster.network.heal_partitions(),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_that_is_partitioned_from_the_bucket_fails_no_request() {
+    check_reader_fault(
+        |cluster, _, reader| {
+            cluster.get_node(reader).store.set_connectivity(Connectivity::Unreachable)
+        },
+        async |cluster, reader| {
+            cluster.get_node(reader).store.set_connectivity(Connectivity::Connected)
+        },
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cursors_and_pins_keep_their_snapshots_while_readers_move_on() {
+    let tenant = HotTenant::start(4).await;
+    let position = tenant.acknowledged_position.get();
+    let pin =
+        tenant.cluster.call_operation(tenant.owner, TENANT, TenantOperation::PinSnapshot).await;
+    assert_eq!(pin.body["position"], position);
+    tenant.run_load(2).await;
+    let row_count = tenant.acknowledged_position.get();
+    let first_page = json!({"queries": [{"type": "scan", "limit": 1}]});
+    let pages = join_all((0..8).map(|_| tenant.send_query(first_page.clone()))).await;
+    tenant.run_load(5).await;
+    for page in pages {
+        let scan =
+            json!({"type": "scan", "limit": 1000, "cursor": page["results"][0]["next_cursor"]});
+        let body = tenant.send_query(json!({"queries": [scan]})).await;
+        assert_eq!(body["results"][0]["rows"].as_array().unwrap().len() as u64, row_count - 1);
+        let body = tenant
+            .send_query(json!({"queries": [{"type": "count"}], "at_position": position}))
+            .await;
+        assert_eq!(body["results"][0]["count"], position);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_the_tenant_empties_the_memory_and_the_caches_of_its_readers() {
+    let tenant = HotTenant::start(4).await;
+    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 4);
+    assert!(cluster.get_metrics(reader).cache.memory_bytes > 0);
+    assert_eq!(
+        cluster.call_operation(tenant.owner, TENANT, TenantOperation::Delete).await.status,
+        200
+    );
+    sleep_seconds(7).await;
+    assert_eq!(
+        (tenant.count_replicas(), cluster.get_node(reader).node.get_ledger().get_total_bytes()),
+        (0, 0)
+    );
+    sleep_seconds(15 * 60).await;
+    assert_eq!(cluster.sum_metric(|metrics| metrics.cache.memory_bytes), 0);
+}
