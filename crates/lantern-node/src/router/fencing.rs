@@ -57,19 +57,17 @@ impl Router {
     }
 }
 
-/// The owner knows only the time that was left. A retry would disregard the caller's own
-/// `timeout_ms`; after the default one it can succeed, because the caches are warmer.
+/// A retry would disregard the caller's own `timeout_ms`. After the default one it can succeed,
+/// because the caches are warmer.
 fn create_query_timeout(body: &[u8]) -> ApiError {
     #[derive(Default, Deserialize)]
     struct QueryHeader {
         timeout_ms: Option<u64>,
     }
     let QueryHeader { timeout_ms } = serde_json::from_slice(body).unwrap_or_default();
-    let message = format!(
-        "the query exceeded its timeout_ms of {}",
-        timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)
-    );
-    let error = ApiError::new(ErrorCode::Timeout, message).with_outcome(Outcome::Refused);
+    let error = ApiError::query_timeout(std::time::Duration::from_millis(
+        timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS),
+    ));
     ApiError { retryable: timeout_ms.is_none(), ..error }
 }
 
