@@ -31,6 +31,8 @@ pub(crate) enum Message {
     GetStatus,
     /// Stop a tenant whose manifest is damaged. The reply says whether it is no longer served.
     StopDamagedTenant { tenant: TenantName },
+    /// The sender has recreated a tenant, so the incarnation that routers have cached is outdated.
+    RecordIncarnation { tenant: TenantName, incarnation: Epoch },
     /// The reply is a [`LoadReport`], or `None` just after the start.
     GetLoad,
     /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.

@@ -229,6 +229,10 @@ impl Node {
                     result.as_deref().unwrap_or_default(),
                 )
             }
+            Message::RecordIncarnation { tenant, incarnation } => {
+                self.0.router.record_incarnation(&tenant, incarnation);
+                envelope.encode_message(&(), &[])
+            }
             Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
         }
     }

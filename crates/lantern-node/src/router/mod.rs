@@ -28,8 +28,9 @@ pub(crate) struct Router {
     admission: Arc<Admission>,
     ownership: Arc<Ownership>,
     executor: Arc<Executor>,
-    /// The last known incarnations of other nodes' tenants. A wrong entry costs one round trip.
-    incarnations: BoundedMap<Epoch>,
+    /// The last known incarnations of other nodes' tenants, and when they were learned. A wrong entry
+    /// costs one round trip, or an unknown outcome if the owner fails during it.
+    incarnations: BoundedMap<(Epoch, Duration)>,
     pauses: Arc<PauseDetector>,
 }
 

@@ -12,7 +12,7 @@ use crate::{
     NodeReply, NodeRequest,
     errors::create_unavailable_error,
     execution::read_query_timeout,
-    message::{AttemptResult, Fence, RoutingContext},
+    message::{AttemptResult, Fence, Message, RoutingContext},
 };
 
 /// This many attempts follow each other at once: home, owner, fence, relay and successor.
@@ -39,7 +39,7 @@ impl Router {
                 attempt => first_attempt = attempt,
             }
         }
-        let incarnation = incarnation.or_else(|| self.incarnations.find_value(&request.tenant));
+        let incarnation = incarnation.or_else(|| self.find_incarnation(&request.tenant));
         let fence = create_fence(&request, incarnation);
         let query_timeout = read_query_timeout(&request);
         // Boxing the rest keeps the future of the owner's path small.
@@ -79,7 +79,7 @@ impl Router {
                 }
                 Some(AttemptResult::Fenced(value)) => {
                     if let Fence::Incarnation(_) = fence {
-                        self.incarnations.insert_value(&request.tenant, value);
+                        self.record_incarnation(&request.tenant, value);
                         if is_outcome_unknown {
                             // A retry would run in the new incarnation, perhaps a second time.
                             let reason = "an attempt on its deleted incarnation got no answer";
@@ -148,6 +148,30 @@ impl Router {
             attempt = Some(result);
         };
         if is_outcome_unknown { mark_outcome_unknown(reply) } else { reply }
+    }
+
+    pub fn record_incarnation(&self, tenant: &TenantName, incarnation: Epoch) {
+        self.incarnations.insert_value(tenant, (incarnation, self.context.runtime.now()));
+    }
+
+    /// A paused node may have missed the announcement of a recreation.
+    fn find_incarnation(&self, tenant: &TenantName) -> Option<Epoch> {
+        let (incarnation, update_time) = self.incarnations.find_value(tenant)?;
+        (!self.pauses.may_be_late(update_time)).then_some(incarnation)
+    }
+
+    /// Tells every member of a recreated tenant, without waiting for them.
+    pub(super) fn announce_incarnation(&self, tenant: &TenantName, incarnation: Epoch) {
+        self.record_incarnation(tenant, incarnation);
+        let view = self.context.cluster.get_view();
+        let peers = view.members.iter().map(|member| member.peer.clone());
+        for peer in peers.filter(|peer| peer != self.context.get_local()) {
+            let message = Message::RecordIncarnation { tenant: tenant.clone(), incarnation };
+            let context = self.context.clone();
+            self.context
+                .runtime
+                .spawn(async move { context.call_peer::<()>(&peer, &message, &[]).await });
+        }
     }
 
     /// Returns the node for the next attempt, and its role.

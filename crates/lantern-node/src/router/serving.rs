@@ -189,6 +189,7 @@ impl Router {
             Ok((schema, _reservation)) => schema,
             Err(error) => return Some(AttemptResult::Reply(error.into())),
         };
+        let is_recreation = tombstone.is_some();
         let intent = Intent { creation: Some((schema, tombstone)), ..Intent::default() };
         let (waiter, is_initiator) = self.ownership.start_acquisition(tenant, intent);
         if !is_initiator {
@@ -202,6 +203,9 @@ impl Router {
         };
         match result {
             Ok(Acquisition::Opened(open)) => {
+                if is_recreation {
+                    self.announce_incarnation(tenant, open.tenant.get_log().get_incarnation());
+                }
                 let request =
                     NodeRequest { operation: TenantOperation::Describe, ..request.clone() };
                 Some(

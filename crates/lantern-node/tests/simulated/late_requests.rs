@@ -206,3 +206,13 @@ async fn replaced_owner_reports_no_outcome_of_a_deleted_incarnation() {
         assert_ne!(reply.body["position"], 1, "{reply:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_forwarded_commit_after_a_recreation_survives_the_pause_of_the_owner() {
+    let (cluster, owner, other) = start_cluster().await;
+    cluster.commit_row(other, TENANT, "erased").await;
+    cluster.recreate_tenant(owner).await;
+    cluster.get_node(owner).process.pause_after_polls(0);
+    let reply = cluster.commit_row(other, TENANT, "a").await;
+    assert_eq!(reply.status, 200, "{reply:?}");
+}
