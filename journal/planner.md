@@ -55,8 +55,9 @@ tolerance, there were 397 and 35, and then 0.65 a round for 600 rounds: it does 
 | Move the largest tenants first | 145 moves instead of about 430. But under a light load a new node got seven times the mean real load, which would overload it at the next peak | Order by the hash of the name. The delayed requests depend on the load that moves, not on the number of moves |
 | Revise standbys largest first | A new node's cache was 86% full of large indexes before owners arrived, and its CPU stayed at 24% | Only new roles are assigned largest first |
 | A cache price four times as steep as the CPU's, which cache homes ignored | A slow node attracted roles that need no CPU, and ended 95% full | Ten times, and cache homes pay it too. Not measured apart |
+| Average the speed of a core, with each sample clamped to twice the average against preemptions | The average could fall only 1.7% a second. On simulated nodes, one of three being eight times slower, 3 of 14 moves came after 100 s | The median of 31 samples. The slow node goes from 19 tenants to 3 in 16 moves, all within 100 s |
 
 ## Not measured
 
-No real cluster has run this. Tenants are charged for their tasks and for the commits that I/O threads parse, but not for HTTP, forwarding
+No cluster of separate machines has run this. Tenants are charged for their tasks and for the commits that I/O threads parse, but not for HTTP, forwarding
 or the kernel, so utilizations are too low by an unknown factor. The speed of a core is that of one hash loop, which says nothing about SIMD or memory.

@@ -138,7 +138,7 @@ pub struct NodeDetails {
     pub uptime_seconds: u64,
     /// The number of open tenants.
     pub tenant_count: u64,
-    /// The quantity that placement balances, in commits of one chunk per second.
+    /// Its traffic, in commits of one chunk per second. A query counts as four.
     pub load: f64,
     pub commits_per_second: f64,
     pub queries_per_second: f64,

@@ -1,7 +1,7 @@
 //! Measures the CPU capacity of this node, and the CPU time of each tenant that it works for.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -19,7 +19,6 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// is shorter so that readers are added soon.
 const WRITE_SAMPLE_COUNT: u32 = 60;
 const QUERY_SAMPLE_COUNT: u32 = 15;
-const CALIBRATION_SAMPLE_COUNT: u32 = 60;
 
 /// A node whose I/O threads always lack CPU time reports this much less capacity. That accounts
 /// for the work that no tenant is charged for, such as the kernel's or another process's.
@@ -32,6 +31,9 @@ const STARVATION_FALL_TIME: Duration = Duration::from_secs(300);
 
 /// The speed of a core is measured on this many dependent hashes, which take about 0.1 ms.
 const CALIBRATION_HASH_COUNT: usize = 20_000;
+
+/// The median of this many measurements counts, since one preemption can take 100 times as long.
+const CALIBRATION_SAMPLE_COUNT: usize = 31;
 
 /// The result on virtual time, where computation takes none.
 const MIN_CALIBRATION_TIME: Duration = Duration::from_micros(10);
@@ -57,7 +59,7 @@ impl MovingAverage {
 #[derive(Default)]
 struct Measurements {
     starved_share: f64,
-    calibration_seconds: MovingAverage,
+    calibration_times: VecDeque<Duration>,
     /// The cores used for writes and for queries, until `sample_time`.
     tenants: BTreeMap<TenantName, [MovingAverage; 2]>,
     sample_time: Duration,
@@ -89,13 +91,9 @@ impl LoadMeter {
             if self.context.runtime.is_simulated() { 0 } else { CALIBRATION_HASH_COUNT };
         std::hint::black_box((0..hash_count).fold(std::hint::black_box(0), hash_again));
         let duration = self.context.runtime.now().saturating_sub(start_time);
-        let seconds = duration.max(MIN_CALIBRATION_TIME).as_secs_f64();
-        let average = &mut self.measurements.lock().calibration_seconds;
-        // One preemption takes a hundred times as long as the computation.
-        average.add_sample(
-            average.find_value().map_or(seconds, |value| seconds.min(2.0 * value)),
-            CALIBRATION_SAMPLE_COUNT,
-        );
+        let times = &mut self.measurements.lock().calibration_times;
+        times.truncate(CALIBRATION_SAMPLE_COUNT - 1);
+        times.push_front(duration.max(MIN_CALIBRATION_TIME));
     }
 
     /// Samples the CPU time of `tenants`, and forgets all others.
@@ -133,6 +131,8 @@ impl LoadMeter {
 
     /// Returns `None` before the first calibration.
     pub fn find_core_speed(&self) -> Option<f64> {
-        self.measurements.lock().calibration_seconds.find_value().map(f64::recip)
+        let mut times = Vec::from(self.measurements.lock().calibration_times.clone());
+        times.sort_unstable();
+        times.get(times.len() / 2).map(|time| time.as_secs_f64().recip())
     }
 }

@@ -1,6 +1,10 @@
 //! Planned moves, drains and the tail bound under load.
 
+use std::time::Duration;
+
+use lantern_api::TenantOperation;
 use lantern_node::{Layout, NodeOptions};
+use serde_json::json;
 
 use crate::{
     harness::{LAYOUTS, TestCluster, create_options, sleep_seconds},
@@ -121,4 +125,34 @@ async fn uneven_but_light_load_moves_nothing() {
     let loads: Vec<_> = nodes.iter().map(|node| node.details.as_ref().unwrap().load).collect();
     assert!(loads[0].max(loads[1]) > 1.6 * loads[0].min(loads[1]), "{loads:?}");
     assert_eq!(cluster.sum_metric(|metrics| metrics.moves_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_node_ends_with_fewer_tenants_and_then_nothing_moves() {
+    let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(3, options).await;
+    for (index, micros) in [8000, 1000, 1000].into_iter().enumerate() {
+        cluster.get_node(index).process.set_poll_time(Duration::from_micros(micros));
+    }
+    let traffic = Traffic::start(&cluster, 45).await;
+    let initial_count = cluster.get_metrics(0).open_tenant_count;
+    let query = json!({"min_position": 0, "queries": [{"type": "count"}]});
+    let query_tenant = async |index| {
+        let tenant = format!("tenant{index}");
+        let reply = cluster.send_request(1, &tenant, TenantOperation::Query, &query).await.unwrap();
+        assert_eq!(reply.status, 200, "{reply:?}");
+    };
+    let mut move_counts = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..300 {
+            let queries = futures::future::join_all((0..45).map(query_tenant));
+            tokio::join!(queries, tokio::time::sleep(Duration::from_millis(333)));
+        }
+        move_counts.push(cluster.sum_metric(|metrics| metrics.moves_total));
+    }
+    let final_count = cluster.get_metrics(0).open_tenant_count;
+    println!("{initial_count} tenants, then {final_count}; {move_counts:?} moves");
+    assert!((1..=initial_count * 2 / 3).contains(&final_count));
+    assert_eq!(move_counts, [initial_count - final_count; 2]);
+    traffic.finish().await.assert_no_errors(3.0);
 }
