@@ -253,3 +253,33 @@ async fn deletion_of_the_tenant_empties_the_memory_and_the_caches_of_its_readers
     sleep_seconds(15 * 60).await;
     assert_eq!(cluster.sum_metric(|metrics| metrics.cache.memory_bytes), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn readers_never_show_the_rows_of_a_deleted_tenant_to_its_successor() {
+    let tenant = HotTenant::start(4).await;
+    let (cluster, owner) = (&tenant.cluster, tenant.owner);
+    assert_eq!(cluster.call_operation(owner, TENANT, TenantOperation::Delete).await.status, 200);
+    cluster.create_tenant(owner, TENANT).await;
+    let query_count = cluster.sum_metric(|metrics| metrics.reader_queries_total);
+    for row_count in 1..10 {
+        assert_eq!(cluster.commit_row(owner, TENANT, &format!("new{row_count}")).await.status, 200);
+        let queries = (0..8).map(|_| tenant.send_query(json!({"queries": [{"type": "count"}]})));
+        for body in join_all(queries).await {
+            assert_eq!(body["results"][0]["count"], row_count);
+        }
+    }
+    assert!(cluster.sum_metric(|metrics| metrics.reader_queries_total) > query_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_without_the_bucket_releases_no_answer_of_its_readers() {
+    let HotTenant { cluster, owner, .. } = HotTenant::start(4).await;
+    cluster.get_node(owner).store.set_connectivity(Connectivity::Unreachable);
+    let request = json!({"queries": [{"type": "count"}]});
+    let send_query =
+        |_| cluster.send_request((owner + 1) % 4, TENANT, TenantOperation::Query, &request);
+    for reply in join_all((0..8).map(send_query)).await {
+        let reply = reply.unwrap();
+        assert!(reply.status == 200 && reply.owner != Some(owner), "{reply:?}");
+    }
+}
