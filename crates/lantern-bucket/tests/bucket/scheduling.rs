@@ -149,7 +149,7 @@ async fn bulk_reads_fill_a_link_without_duplicates_or_a_long_queue() {
             run_readers(&bucket, Priority::Query, "t", 500, 4 << 20),
             run_readers(&bucket, Priority::Log, "t", 1, PAGE_BYTES),
         );
-        assert!(bulk.bytes_per_second + fencing.bytes_per_second > 0.85 * link_bytes_per_second);
+        assert!(bulk.bytes_per_second + fencing.bytes_per_second > 0.92 * link_bytes_per_second);
         assert!(fencing.p99_latency_ms < 400);
         let capacity = link_bytes_per_second * LOAD_DURATION.as_secs_f64();
         let sent_bytes = store.get_statistics().bytes_out - (4 << 20);
