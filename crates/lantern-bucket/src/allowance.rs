@@ -1,4 +1,4 @@
-//! The bytes of merges and cache warming that the node's CPU can spare, in one direction.
+//! The bytes of cache misses, warming and merges that the node's CPU can spare, in one direction.
 //!
 //! A transfer costs kernel and I/O thread time that no thread priority covers. Unlimited, it takes
 //! that time from commits. The congestion window cannot prevent this, because one 4 MiB object in
@@ -9,6 +9,10 @@ use std::time::Duration;
 /// The rate starts at this, and returns to it while nothing is transferred.
 const INITIAL_BYTES_PER_SECOND: f64 = 400e6;
 const MIN_BYTES_PER_SECOND: f64 = 32e6;
+
+/// A takeover lowers the rate to this. The successor is about to replay the tail and execute the held
+/// commits, and starved samples would come too late for its own tenants.
+const TAKEOVER_BYTES_PER_SECOND: f64 = 100e6;
 
 /// The allowance is at least this multiple of the log's uploads, so merges keep up with commits.
 const MIN_LOG_BYTES_FACTOR: f64 = 2.5;
@@ -41,6 +45,11 @@ impl Default for BulkAllowance {
 impl BulkAllowance {
     pub(crate) fn is_exhausted(&self) -> bool {
         self.remaining_bytes <= 0.0
+    }
+
+    pub(crate) fn record_tail_read(&mut self) {
+        self.bytes_per_second = self.bytes_per_second.min(TAKEOVER_BYTES_PER_SECOND);
+        self.time_since_starvation = Duration::ZERO;
     }
 
     pub(crate) fn spend_bytes(&mut self, size: u64) {

@@ -16,6 +16,11 @@ const MAX_WINDOW_BYTES: f64 = (512 << 20) as f64;
 /// The window grows to this multiple of the bytes in flight, so that a steady load never waits.
 const HEADROOM_FACTOR: f64 = 4.0;
 
+/// While transfers show no queueing, it goes on growing slowly, to about a second of the traffic.
+/// The commits that were held during a takeover then go out at once.
+const BURST_FACTOR: f64 = 20.0;
+const BURST_GAIN: f64 = 0.25;
+
 /// Below its initial size, an underused window grows by this share of the transferred bytes.
 const RECOVERY_GAIN: f64 = 1.0 / 16.0;
 
@@ -23,7 +28,7 @@ const RECOVERY_GAIN: f64 = 1.0 / 16.0;
 const HEADER_BYTES: u64 = 1 << 10;
 
 /// One connection has no more than this in the network, however large its object is.
-pub(crate) const MAX_CHARGED_BYTES: u64 = 8 << 20;
+const MAX_CHARGED_BYTES: u64 = 8 << 20;
 
 /// The latency of a transfer up to this size is mostly the store's own.
 pub(crate) const SMALL_TRANSFER_BYTES: u64 = 64 << 10;
@@ -199,6 +204,8 @@ impl CongestionWindow {
         let is_in_use = sample.concurrent_bytes as f64 * HEADROOM_FACTOR >= self.window_bytes;
         let gain = if ratio < 1.0 || is_in_use {
             ratio - 1.0
+        } else if ratio > 2.0 && self.window_bytes < sample.concurrent_bytes as f64 * BURST_FACTOR {
+            BURST_GAIN
         } else if self.window_bytes < INITIAL_WINDOW_BYTES {
             RECOVERY_GAIN
         } else {

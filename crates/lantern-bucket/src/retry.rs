@@ -18,7 +18,7 @@ pub(crate) const SINGLE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The backoff after a 409 grows to this many latencies, which separates about as many writers.
 const MAX_CONFLICT_BACKOFF_FACTOR: u32 = 16;
 
-/// Bounds that backoff, and the delay of the next hedge.
+/// Bounds the delay of the next hedge, and that backoff. From the third failure on, it may be twice this.
 const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(3);
 
 /// Checkpoints, warming and merges get one connection's share of a slow link beside those of the
@@ -76,8 +76,8 @@ impl Bucket {
                 let latency = runtime.now().saturating_sub(start_time);
                 min_hedge_delay = min_hedge_delay.max(MAX_CONFLICT_DELAY.min(4 * latency));
                 let factor = (2 * (failure_count + 1)).min(MAX_CONFLICT_BACKOFF_FACTOR);
-                sleep(MAX_CONFLICT_DELAY.min(latency * factor).mul_f64(runtime.random_fraction()))
-                    .await;
+                let max_backoff = MAX_CONFLICT_DELAY * if failure_count < 2 { 1 } else { 2 };
+                sleep(max_backoff.min(latency * factor).mul_f64(runtime.random_fraction())).await;
             }
             self.back_off(demand.priority, failure_count).await;
             failure_count += 1;
@@ -122,7 +122,15 @@ impl Bucket {
                 self.0.monitor.lock().record_hedge(demand.kind, demand.size.unwrap_or(0));
                 permit.run_attempt(HEDGE_TIMEOUT, pin!(start_attempt())).await
             });
+            let hedge_start_time = self.0.runtime.now();
             match hedge.await {
+                // The store is slow, not the first attempt, so more hedges would only add conflicts.
+                Err(error)
+                    if error.kind == ErrorKind::Conflict
+                        && self.0.runtime.now() > hedge_start_time + delay =>
+                {
+                    return Err(error);
+                }
                 Err(error) if error.kind.is_retryable() => {
                     self.back_off(demand.priority, failure_count).await;
                     failure_count += 1;

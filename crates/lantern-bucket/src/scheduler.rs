@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | Latency | The bytes in flight | One transfer for each priority |
 //! | 503 responses | The requests in flight below the log | A few for each priority |
-//! | Starved I/O threads | The byte rate of warming and merges | What keeps up with the log |
+//! | Starved I/O threads | The byte rate of queries, warming and merges | In proportion to the log |
 
 use std::time::Duration;
 
@@ -18,8 +18,7 @@ use crate::{
     Permit, Priority, RequestKind,
     allowance::BulkAllowance,
     congestion::{
-        CongestionWindow, MAX_CHARGED_BYTES, RoundTrip, TransferSample, compute_overdue_delay,
-        get_charged_bytes,
+        CongestionWindow, RoundTrip, TransferSample, compute_overdue_delay, get_charged_bytes,
     },
     request_limit::RequestLimit,
 };
@@ -33,6 +32,16 @@ const FENCING_LATENCY: Duration = Duration::from_millis(150);
 
 /// No optional attempt is sent for this long after a checkpoint or a merge lacked bandwidth.
 const SHORTAGE_DURATION: Duration = Duration::from_secs(10);
+
+/// The bytes of tail reads in flight, about 450 MB/s. On a fast link, more would only queue on the
+/// I/O threads, ahead of the commits of the successor's own tenants.
+const MAX_TAIL_READ_BYTES: u64 = 25 << 20;
+
+/// The assumed size of a segment before any has been read.
+const TYPICAL_SEGMENT_BYTES: u64 = 320 << 10;
+
+/// Queries keep this many bytes in flight without an allowance, which is about 80 MB/s.
+const MIN_QUERY_BYTES: u64 = 4 << 20;
 
 /// What an attempt asks of the store.
 #[derive(Clone, Copy)]
@@ -52,7 +61,9 @@ impl Demand {
 
     /// Returns the bytes that count against the [`BulkAllowance`].
     fn get_bulk_bytes(&self) -> u64 {
-        self.size.filter(|_| self.priority >= Priority::Warming).unwrap_or(0)
+        self.size
+            .filter(|_| self.priority == Priority::Query || self.priority >= Priority::Warming)
+            .unwrap_or(0)
     }
 }
 
@@ -115,7 +126,8 @@ impl Budget {
     }
 
     fn estimate_size(&self, demand: Demand) -> u64 {
-        let initial_size = if demand.priority == Priority::Segment { MAX_CHARGED_BYTES } else { 0 };
+        let initial_size =
+            if demand.priority == Priority::Segment { TYPICAL_SEGMENT_BYTES } else { 0 };
         demand.size.or(self.object_sizes[demand.priority as usize]).unwrap_or(initial_size)
     }
 
@@ -137,9 +149,16 @@ impl Budget {
             }
         };
         let bytes = competing_bytes + get_charged_bytes(self.estimate_size(demand));
+        let max_bytes = match (priority, demand.kind) {
+            (Priority::Segment, RequestKind::Get) => MAX_TAIL_READ_BYTES,
+            _ => u64::MAX,
+        };
         own_count < policy.max_concurrency
-            && (demand.get_bulk_bytes() == 0 || !self.bulk_allowance.is_exhausted())
-            && (own_count == 0 || bytes <= self.window.get_byte_limit())
+            && (demand.get_bulk_bytes() == 0
+                || !self.bulk_allowance.is_exhausted()
+                || (priority == Priority::Query
+                    && self.charged_bytes[priority as usize] < MIN_QUERY_BYTES))
+            && (own_count == 0 || bytes <= self.window.get_byte_limit().min(max_bytes))
             && (own_count < policy.min_concurrency
                 || self.request_counts.iter().sum::<usize>() < self.request_limit.get_count())
     }
@@ -148,9 +167,15 @@ impl Budget {
         let size = self.estimate_size(demand);
         self.request_counts[demand.priority as usize] += 1;
         self.charged_bytes[demand.priority as usize] += get_charged_bytes(size);
-        self.bulk_allowance.spend_bytes(demand.get_bulk_bytes());
+        // The floor of queries creates no debt, which would stop warming and merges.
+        if !self.bulk_allowance.is_exhausted() {
+            self.bulk_allowance.spend_bytes(demand.get_bulk_bytes());
+        }
         if matches!(demand.priority, Priority::Segment | Priority::Blob) {
             self.log_bytes += size;
+        }
+        if (demand.priority, demand.kind) == (Priority::Segment, RequestKind::Get) {
+            self.bulk_allowance.record_tail_read();
         }
         let overdue_delay = demand.service_time
             + if demand.priority == Priority::Log {

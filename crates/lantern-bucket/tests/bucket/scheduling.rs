@@ -223,3 +223,49 @@ async fn sporadic_503_responses_do_not_slow_queries() {
         assert!(rates.reads_per_second > min_reads_per_second);
     }
 }
+
+/// The link stands for the I/O threads, through which the successor's commits pass too.
+#[tokio::test(start_paused = true)]
+async fn tail_reads_do_not_saturate_a_fast_link() {
+    let (_, [bucket]) = open_nodes(FaultProfile { link_bytes_per_second: 1e9, ..SLOW_LINK });
+    let tail = run_readers(&bucket, Priority::Segment, "t", 1200, 320 << 10).await;
+    assert!((400e6..550e6).contains(&tail.bytes_per_second));
+}
+
+async fn report_cpu_samples(bucket: &Bucket, is_starved: bool, sample_count: u32) {
+    let interval = Duration::from_millis(50);
+    for _ in 0..sample_count {
+        bucket.record_cpu_sample(interval, is_starved);
+        sleep(interval).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_misses_leave_a_starved_cpu_to_commits_and_keep_a_floor() {
+    let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
+    let (queries, merges, ()) = tokio::join!(
+        run_readers(&bucket, Priority::Query, "t", 200, 256 << 10),
+        run_readers(&bucket, Priority::Background, "t", 4, 256 << 10),
+        report_cpu_samples(&bucket, true, 400),
+    );
+    assert!((60e6..130e6).contains(&queries.bytes_per_second));
+    assert!(merges.bytes_per_second > 5e6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_misses_start_slowly_after_a_takeover() {
+    let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
+    bucket.get_range("object", 0..PAGE_BYTES, Priority::Segment).await.unwrap();
+    let measure_first_second = async {
+        report_cpu_samples(&bucket, false, 20).await;
+        let downloaded_bytes = bucket.get_metrics().downloaded_bytes;
+        report_cpu_samples(&bucket, false, 380).await;
+        downloaded_bytes
+    };
+    let (initial_bytes, queries) = tokio::join!(
+        measure_first_second,
+        run_readers(&bucket, Priority::Query, "t", 200, 256 << 10)
+    );
+    assert!(initial_bytes < 150_000_000, "{initial_bytes}");
+    assert!(queries.bytes_per_second > 700e6);
+}

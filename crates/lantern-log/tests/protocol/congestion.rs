@@ -190,3 +190,18 @@ async fn fixed_number_of_copies_is_kept_and_commits_on_any_store() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_that_were_held_during_a_takeover_do_not_delay_other_tenants() {
+    let [node] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
+    let names: Vec<String> = (0..=100).map(|index| format!("t{index}")).collect();
+    let logs = join_all(names.iter().map(|name| node.create_tenant(name))).await;
+    measure_goodput(&logs[..1], 75_000, 15).await;
+    logs[0].wait_confirmed(logs[0].get_last_position()).await.unwrap();
+    for log in &logs[1..] {
+        log.append(Bytes::from(vec![0; 200_000])).unwrap();
+    }
+    let (position, start_time) = (append_text(&logs[0], "a"), Instant::now());
+    logs[0].wait_confirmed(position).await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_millis(130), "{:?}", start_time.elapsed());
+}
