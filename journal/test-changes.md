@@ -168,3 +168,10 @@ Seeds now also draw the new simulator settings, which changes what each of them 
 The simulation no longer deletes the recreated tenant a second time when `orphan_collection_delay` is lowered, which makes its
 check stricter. The first version of `erasure_outlasts_stale_and_failing_listings` damaged the tenant, and its stale-listing case passed
 with the old delays too. It now deletes a healthy tenant, and also asserts that the early listings have missed the run.
+
+## A flood that took no time
+
+`flooding_tenant_is_refused_and_its_neighbours_are_not` sent 20 rounds without a pause. With the memory ledger a tenant's
+share is larger, so the memtable is full after 151 commits. Refusals take no virtual time, so the other rounds
+ended before any checkpoint could. The client now obeys `Retry-After` after a round without a commit, and gets 693
+commits. Every assertion and limit is unchanged.

@@ -63,7 +63,8 @@ def probe_tenant(port: int, tenant: str, pipe: Connection) -> None:
     results = []
     for index in range(MAX_PROBE_COUNT):
         commit = create_commit([{"op": "upsert", "id": "probe", "fields": {"index": index}}])
-        query = encode_json({"queries": [{"type": "get", "ids": ["probe"]}]})
+        # With min_position, the read lease replaces a round trip to the bucket.
+        query = encode_json({"min_position": 1, "queries": [{"type": "get", "ids": ["probe"]}]})
         for route, body in [("commit", commit), ("query", query)]:
             start_time = time.monotonic()
             status = send_request(port, f"{tenant}/{route}", body)
@@ -133,9 +134,7 @@ class Experiment:
         if status not in (200, 201):
             raise RuntimeError(f"{method} {path} returned status {status}")
 
-    def load_rows(
-        self, row_count: int, batch_size: int, create_fields: Callable[[int], Json]
-    ) -> None:
+    def load_rows(self, row_count: int, batch_size: int, create_fields: Callable[[int], Json]) -> None:
         def load_batch(start: int) -> None:
             indexes = range(start, min(start + batch_size, row_count))
             rows = [{"op": "upsert", "id": f"{i:08}", "fields": create_fields(i)} for i in indexes]

@@ -31,6 +31,10 @@ async fn flooding_tenant_is_refused_and_its_neighbours_are_not() {
         let (committed, refused): (Vec<_>, Vec<_>) =
             replies.iter().partition(|reply| reply.status == 200);
         committed_count += committed.len();
+        if committed.is_empty() {
+            // Refusals take no virtual time, so only `Retry-After` lets the checkpoint finish.
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
         assert!(!refused.is_empty());
         for reply in refused {
             assert_eq!((reply.status, &reply.body["error"]["outcome"]), (429, &json!("refused")));

@@ -28,11 +28,17 @@ struct AccountState {
 }
 
 impl AccountState {
-    /// Adds `difference`, in two's complement, to every total.
+    /// Adds `difference`, in two's complement, to the totals.
     fn add_bytes(&self, difference: u64) {
         if difference != 0 {
             self.byte_count.fetch_add(difference, Relaxed);
-            self.ledger.get_tenant_total(self.tenant).fetch_add(difference, Relaxed);
+            // Stored data counts towards no share, so a tenant that loads data can still read it.
+            if !matches!(
+                self.memory_use,
+                MemoryUse::Memtable | MemoryUse::Cursor | MemoryUse::Index
+            ) {
+                self.ledger.get_tenant_total(self.tenant).fetch_add(difference, Relaxed);
+            }
             self.ledger.0.bytes_by_use[self.memory_use as usize].fetch_add(difference, Relaxed);
         }
     }

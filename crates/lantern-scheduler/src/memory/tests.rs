@@ -21,13 +21,11 @@ fn each_tenant_takes_half_of_what_the_others_leave() {
 }
 
 #[test]
-fn memtable_counts_towards_the_share_of_its_tenant() {
+fn memtable_reduces_free_memory_without_blocking_its_tenant() {
     let ledger = MemoryLedger::new(1_000_000);
     let account = ledger.open_account(TenantKey::from_name("a"), MemoryUse::Memtable);
     let _memtable = account.record_bytes(600_000);
-    let error = open_request(&ledger, "a").reserve_bytes(1).err().unwrap();
-    assert_eq!(error.code, ErrorCode::Overloaded);
-    assert_eq!(reserve_until_refused(&ledger, "b", 1000).len(), 200);
+    assert_eq!(reserve_until_refused(&ledger, "a", 1000).len(), 200);
 }
 
 #[test]
