@@ -1,8 +1,13 @@
 //! The block framing: a payload followed by its little-endian CRC-32C.
+//!
+//! In an object with a checksum seed, the CRC is XORed with a hash of the seed and the block's
+//! offset. An intact block of another object, or from another offset, then fails verification.
 
 use std::ops::Range;
 
 use bytes::Bytes;
+
+use crate::ObjectHandle;
 
 /// The number of bytes that a block adds to its payload.
 pub const BLOCK_TRAILER_SIZE: usize = 4;
@@ -36,10 +41,34 @@ pub fn finish_block(object: &mut Vec<u8>, offset: usize) -> BlockRange {
     BlockRange { offset: offset as u64, length }
 }
 
-/// Returns the payload of a stored block, or `None` if its checksum does not match.
-pub fn verify_block(mut block: Bytes) -> Option<Bytes> {
+/// Makes the checksum of the block at `range` cover `seed` and its offset.
+pub fn apply_checksum_seed(object: &mut [u8], range: BlockRange, seed: u64) {
+    let trailer = &mut object[range.to_byte_range().end as usize - BLOCK_TRAILER_SIZE..];
+    let mask = compute_checksum_mask(seed, range.offset).to_le_bytes();
+    trailer.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+}
+
+fn compute_checksum_mask(seed: u64, offset: u64) -> u32 {
+    twox_hash::XxHash3_64::oneshot([seed, offset].map(u64::to_le_bytes).as_flattened()) as u32
+}
+
+impl ObjectHandle {
+    /// Returns the payload of `block`, or `None` unless it is this object's block at `offset`.
+    /// Without [a seed](Self::has_checksum_seed), any intact block passes.
+    pub fn verify_block(&self, offset: u64, block: Bytes) -> Option<Bytes> {
+        let mask = self.checksum_seed.map_or(0, |seed| compute_checksum_mask(seed, offset));
+        verify_masked_block(block, mask)
+    }
+}
+
+/// Returns the payload of a block without a seed, or `None` if its checksum does not match.
+pub fn verify_block(block: Bytes) -> Option<Bytes> {
+    verify_masked_block(block, 0)
+}
+
+fn verify_masked_block(mut block: Bytes, mask: u32) -> Option<Bytes> {
     let (payload, trailer) = block.split_last_chunk::<BLOCK_TRAILER_SIZE>()?;
-    if crc_fast::crc32_iscsi(payload) != u32::from_le_bytes(*trailer) {
+    if crc_fast::crc32_iscsi(payload) ^ mask != u32::from_le_bytes(*trailer) {
         return None;
     }
     block.truncate(payload.len());
@@ -51,6 +80,21 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn seeded_block_is_rejected_in_another_object_or_at_another_offset() {
+        let mut object = vec![0; 8];
+        let range = append_block(&mut object, b"payload");
+        apply_checksum_seed(&mut object, range, 1);
+        let block = Bytes::from(object).slice(8..);
+        let verify = |seed, offset| {
+            ObjectHandle::new("key", 19)
+                .with_checksum_seed(seed)
+                .verify_block(offset, block.clone())
+        };
+        assert_eq!(verify(Some(1), 8), Some("payload".into()));
+        assert_eq!([verify(Some(2), 8), verify(Some(1), 0), verify(None, 8)], [None, None, None]);
+    }
 
     proptest! {
         #[test]

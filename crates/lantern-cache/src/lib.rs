@@ -12,6 +12,8 @@ mod memory;
 mod object;
 mod read;
 
-pub use block::{BLOCK_TRAILER_SIZE, BlockRange, append_block, finish_block, verify_block};
+pub use block::{
+    BLOCK_TRAILER_SIZE, BlockRange, append_block, apply_checksum_seed, finish_block, verify_block,
+};
 pub use cache::{Cache, CacheMetrics, CacheOptions, ReadOptions};
 pub use object::{CacheError, ObjectHandle, StoredObject};

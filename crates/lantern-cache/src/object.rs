@@ -12,6 +12,9 @@ pub struct ObjectHandle {
     pub(crate) key: Arc<str>,
     pub(crate) size: u64,
     pub(crate) id: u128,
+    pub(crate) checksum_seed: Option<u64>,
+    /// The offset at which the payload starts, if the object separates it from the index.
+    pub(crate) index_end: Option<u64>,
 }
 
 /// An object of a tenant, divided into what searches rank with and the payload.
@@ -23,6 +26,12 @@ pub struct StoredObject {
 }
 
 impl StoredObject {
+    /// Describes an object whose payload starts at `index_end`.
+    pub fn new(handle: ObjectHandle, index_end: u64) -> Self {
+        let handle = ObjectHandle { index_end: Some(index_end), ..handle };
+        Self { handle, index_range: 0..index_end }
+    }
+
     /// Describes an object that has no separate payload.
     pub fn new_index(handle: ObjectHandle) -> Self {
         Self { index_range: 0..handle.size, handle }
@@ -33,7 +42,23 @@ impl ObjectHandle {
     /// Names the object of exactly `size` bytes that is stored under `key`.
     pub fn new(key: impl Into<Arc<str>>, size: u64) -> Self {
         let key = key.into();
-        Self { id: twox_hash::XxHash3_128::oneshot(key.as_bytes()), key, size }
+        Self {
+            id: twox_hash::XxHash3_128::oneshot(key.as_bytes()),
+            key,
+            size,
+            checksum_seed: None,
+            index_end: None,
+        }
+    }
+
+    /// Sets the seed that [`crate::apply_checksum_seed`] has applied to every block.
+    pub fn with_checksum_seed(self, checksum_seed: Option<u64>) -> Self {
+        Self { checksum_seed, ..self }
+    }
+
+    /// Returns whether [`Self::verify_block`] also proves the object and the offset of a block.
+    pub fn has_checksum_seed(&self) -> bool {
+        self.checksum_seed.is_some()
     }
 
     /// Returns the bucket key.

@@ -4,9 +4,7 @@ use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 
-use crate::{
-    BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions, verify_block,
-};
+use crate::{BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions};
 
 /// Blocks at most this far apart share one disk read. Copying the gap costs less than a system call.
 const MAX_SPAN_GAP: u64 = 4096;
@@ -175,8 +173,10 @@ impl BlockRead<'_> {
                 1 => std::mem::take(&mut bytes),
                 _ => bytes.slice(start..start + self.ranges[index].length as usize),
             };
-            let payload =
-                verify_block(block).ok_or_else(|| io::Error::other("checksum mismatch"))?;
+            let payload = self
+                .object
+                .verify_block(self.ranges[index].offset, block)
+                .ok_or_else(|| io::Error::other("checksum mismatch"))?;
             self.deliver_block(index, payload);
         }
         Ok(())
@@ -191,10 +191,12 @@ impl BlockRead<'_> {
             indexes.iter().map(|&index| ranges[index].to_byte_range()).collect();
         let downloads = cache.start_downloads(object, &byte_ranges, priority);
         for ((index, range), download) in indexes.into_iter().zip(byte_ranges).zip(downloads) {
-            let payload = match verify_block(download.read(range.clone()).await?) {
+            let offset = range.start;
+            let payload = match object.verify_block(offset, download.read(range.clone()).await?) {
                 Some(payload) => payload,
                 // A second read tells damage in transit from damage in the bucket.
-                None => verify_block(cache.get_exact_range(object, range, priority).await?)
+                None => object
+                    .verify_block(offset, cache.get_exact_range(object, range, priority).await?)
                     .ok_or_else(|| object.report_corruption(ranges[index]))?,
             };
             self.deliver_block(index, payload);

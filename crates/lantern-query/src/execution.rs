@@ -168,7 +168,7 @@ impl<'a> Execution<'a> {
     pub fn get_row_batch_size(&self) -> usize {
         let summaries = self.parts.iter().map(|part| part.get_data().get_summary());
         let row_sizes = summaries.filter_map(|summary| {
-            (summary.byte_count - summary.request_bytes).checked_div(summary.row_count.into())
+            summary.logical_size.row_bytes.checked_div(summary.row_count.into())
         });
         ((16 << 20) / row_sizes.max().unwrap_or(0).max(1) as usize).clamp(32, 256)
     }

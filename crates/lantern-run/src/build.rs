@@ -170,9 +170,11 @@ async fn build_sections(
         is_in_memory: matches!(options.destination, Destination::Memory),
         read_options,
     };
-    let row_bytes = rows::build_section(&context, writer).await?;
-    let (header, vector_bytes) = vector::build_section(&context, writer).await?;
-    summary.logical_size.row_bytes = row_bytes + vector_bytes;
+    let vector_fields = vector::train_quantizers(&context).await?;
+    let create_builder = |field| vector::IndexBuilder::new(&context, field, vector_fields.len());
+    let mut vector_builders: Vec<_> = vector_fields.iter().map(create_builder).collect();
+    summary.logical_size = rows::build_section(&context, &mut vector_builders, writer).await?;
+    let header = vector::finish_section(vector_builders, writer).await?;
     writer.set_section_header(SectionId::Vector, header).await?;
     let header = text::build_section(&context, writer).await?;
     writer.set_section_header(SectionId::Text, header).await?;
@@ -186,14 +188,14 @@ async fn build_sections(
         table.finish_section().await?;
     }
 
-    let requests_offset = writer.get_offset();
+    let requests_offset = writer.get_byte_count();
     let mut table = TableWriter::new(SectionId::Requests, Some(writer));
     let cutoff_ms = options.drop_requests_before_ms;
     let request_horizon_ms =
         requests::merge_requests(request_inputs, cutoff_ms, &mut summary, &mut table, read_options)
             .await?;
     table.finish_section().await?;
-    summary.request_bytes = writer.get_offset() - requests_offset;
+    summary.request_bytes = writer.get_byte_count() - requests_offset;
 
     let run = match summary.is_empty() {
         true => None,

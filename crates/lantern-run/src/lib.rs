@@ -33,7 +33,8 @@ pub use build::{
 pub use compact_str::CompactString;
 pub use container::{
     BLOCK_OVERHEAD_BYTES, BlockAddress, BlockList, BlockStream, Destination, QUERY_READ_OPTIONS,
-    Run, RunReference, RunStore, RunWriter, Section, SectionId, strip_object_prefix, verify_run,
+    Run, RunReference, RunReferenceV1, RunStore, RunWriter, Section, SectionId,
+    strip_object_prefix, verify_run,
 };
 pub use edges::{
     DeadEdges, Direction, Edge, EdgePattern, EdgePatternSet, EdgeScan, EdgeScanBatch, EdgeScanner,

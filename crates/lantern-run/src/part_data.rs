@@ -44,6 +44,8 @@ pub struct LogicalSize {
     pub row_bytes: u64,
     /// Sources, labels, targets and any JSON fields.
     pub edge_bytes: u64,
+    /// In a run, an upper bound on the share of `row_bytes` that one row has.
+    pub max_row_bytes: u64,
 }
 
 impl PartSummary {

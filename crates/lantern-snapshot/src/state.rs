@@ -10,8 +10,8 @@ use lantern_api::{Position, check_format_version};
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, StoredObject, verify_block};
 use lantern_run::{
-    DecodeError, LogicalSize, PartData, PartSummary, Run, RunError, RunReference, RunStore,
-    TenantSchema, TenantSchemaV1, verify_run,
+    DecodeError, LogicalSize, PartData, PartSummary, Run, RunError, RunReference, RunReferenceV1,
+    RunStore, TenantSchema, TenantSchemaV1, verify_run,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,20 +25,20 @@ const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
 const MAX_INLINE_MARK_BYTES: usize = 64 << 10;
 
-/// Version 1 has another schema, and no logical sizes.
+/// Version 1 has another schema, other run references, and no logical sizes.
 #[derive(Serialize, Deserialize)]
-struct StoredState<Schema = Arc<TenantSchema>, Sizes = Vec<LogicalSize>> {
+struct StoredState<Schema = Arc<TenantSchema>, Sizes = Vec<LogicalSize>, Reference = RunReference> {
     schema: Schema,
     request_horizon_ms: Option<u64>,
-    runs: Vec<StoredRun>,
+    runs: Vec<StoredRun<Reference>>,
     marks: MarksLocation,
     /// One for each run.
     logical_sizes: Sizes,
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredRun {
-    reference: RunReference,
+struct StoredRun<Reference = RunReference> {
+    reference: Reference,
     dead_row_count: u32,
     dead_edge_count: u32,
 }
@@ -56,9 +56,17 @@ impl StoredState {
     }
 }
 
-impl From<StoredState<TenantSchemaV1, ()>> for StoredState {
-    fn from(state: StoredState<TenantSchemaV1, ()>) -> Self {
+type StoredStateV1 = StoredState<TenantSchemaV1, (), RunReferenceV1>;
+
+impl From<StoredStateV1> for StoredState {
+    fn from(state: StoredStateV1) -> Self {
         let StoredState { schema, request_horizon_ms, runs, marks, .. } = state;
+        let convert_run = |run: StoredRun<RunReferenceV1>| StoredRun {
+            reference: run.reference.into(),
+            dead_row_count: run.dead_row_count,
+            dead_edge_count: run.dead_edge_count,
+        };
+        let runs: Vec<StoredRun> = runs.into_iter().map(convert_run).collect();
         let logical_sizes =
             runs.iter().map(|run| estimate_logical_size(&run.reference.summary)).collect();
         Self { schema: Arc::new(schema.into()), request_horizon_ms, runs, marks, logical_sizes }
@@ -74,7 +82,11 @@ fn estimate_logical_size(summary: &PartSummary) -> LogicalSize {
         0 => total_bytes,
         _ => (20 * u64::from(summary.edge_count)).min(total_bytes / 2),
     };
-    LogicalSize { row_bytes: total_bytes - edge_bytes, edge_bytes }
+    LogicalSize {
+        row_bytes: total_bytes - edge_bytes,
+        edge_bytes,
+        max_row_bytes: summary.byte_count,
+    }
 }
 
 /// Returns the state of a snapshot that has `schema` and no data.
@@ -224,7 +236,7 @@ pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
 fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
     let stored: StoredState = match state {
         [] => return Ok(None),
-        [1, encoded @ ..] => postcard::from_bytes::<StoredState<TenantSchemaV1, ()>>(encoded)
+        [1, encoded @ ..] => postcard::from_bytes::<StoredStateV1>(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?
             .into(),
         [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded)

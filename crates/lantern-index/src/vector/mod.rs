@@ -8,6 +8,7 @@
 mod centroids;
 mod codes;
 mod distance;
+mod packing;
 mod probe;
 mod quantizer;
 mod scan;
@@ -20,6 +21,7 @@ mod transform;
 
 pub use codes::{CHUNK_VECTOR_COUNT, EncodedChunk, ListEncoder, RowCode};
 pub use distance::QueryVector;
+pub use packing::{pack_floats, unpack_floats};
 pub use probe::{MIN_OBSERVED_ROW_COUNT, ProbePlan, count_common_rows};
 pub use quantizer::Quantizer;
 pub use scan::{CoarseChunk, CoarseMatch, ListQuery, RunQuery};

@@ -27,7 +27,11 @@ async fn start_cluster(node_count: usize, cache_limit: u64) -> (TestCluster, Tem
         ..create_options(Layout::Shared)
     };
     let cluster = TestCluster::start(1, options).await;
-    let create_upsert = |id| json!({"op": "upsert", "id": format!("{id}"), "fields": {"padding": "x".repeat(10_000)}});
+    // Runs compress hexadecimal digits to a half.
+    let padding: String =
+        (0..620).map(|_| format!("{:032x}", cluster.runtime.random_u128())).collect();
+    let create_upsert =
+        |id| json!({"op": "upsert", "id": format!("{id}"), "fields": {"padding": padding}});
     let operations: Vec<_> = (0..ROW_COUNT).map(create_upsert).collect();
     let commit = json!({"request_id": "rows", "operations": operations});
     for tenant in (0..TENANT_COUNT).map(|index| format!("tenant{index}")) {

@@ -158,7 +158,7 @@ async fn timeout_covers_queueing_and_routing_and_names_the_callers_value() {
     check_timeout(forwarder).await;
 }
 
-/// The busy tenant's queries need 2,000 GETs at once, and the bucket allows 200 a second.
+/// The busy tenant's queries need 2,000 GETs within a second, and the bucket allows 200 a second.
 #[tokio::test(start_paused = true)]
 async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
     const TIMEOUT: Duration = Duration::from_secs(5);
@@ -166,12 +166,16 @@ async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
     for (tenant, row_count) in [("busy", 2000), ("cold", 5), ("cached", 5)] {
         cluster.create_tenant(0, tenant).await;
         let create_upsert = |index| {
+            // Runs compress hexadecimal digits to a half.
             let padding: String =
-                (0..500).map(|_| format!("{:032x}", cluster.runtime.random_u128())).collect();
+                (0..1000).map(|_| format!("{:032x}", cluster.runtime.random_u128())).collect();
             json!({"op": "upsert", "id": format!("{index:04}"), "fields": {"padding": padding}})
         };
-        let commit = json!({"request_id": "rows", "operations": Vec::from_iter((0..row_count).map(create_upsert))});
-        assert_eq!(measure_request(&cluster, 0, tenant, Commit, commit).await.0.status, 200);
+        let operations = Vec::from_iter((0..row_count).map(create_upsert));
+        for (index, batch) in operations.chunks(500).enumerate() {
+            let commit = json!({"request_id": format!("rows{index}"), "operations": batch});
+            assert_eq!(measure_request(&cluster, 0, tenant, Commit, commit).await.0.status, 200);
+        }
         cluster.call_operation(0, tenant, TenantOperation::Compact).await;
     }
     cluster.drain_and_stop_node(0).await;
@@ -192,7 +196,11 @@ async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
         .set_profile(FaultProfile { max_reads_per_second: 200.0, ..FaultProfile::STANDARD });
     let (busy_results, [cached_result, cold_result]) = tokio::join!(
         biased;
-        join_all((0..400).map(|index| get_rows("busy", index))),
+        join_all((0..400).map(async |index| {
+            // The reads of simultaneous queries would share a few large GETs.
+            sleep(Duration::from_millis(2 * index as u64)).await;
+            get_rows("busy", index).await
+        })),
         async {
             sleep(Duration::from_secs(2)).await;
             [get_rows("cached", 0).await, get_rows("cold", 0).await]

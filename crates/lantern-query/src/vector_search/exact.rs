@@ -190,9 +190,9 @@ impl<'a> VectorSearch<'a> {
                     |&ordinal: &u32| part.get_rows()[ordinal as usize].get_vector(self.field.id);
                 self.query.compute_keys(&ordinals.iter().map(get_vector).collect::<Vec<_>>())
             }
-            (PartData::Run(run), Some(index)) => {
-                self.query.compute_keys(&index.read_vectors(run, &ordinals, options).await?)
-            }
+            (PartData::Run(run), Some(index)) => self
+                .query
+                .compute_keys(&index.read_vectors(run, self.field, &ordinals, options).await?),
             (PartData::Run(_), None) => vec![None; ordinals.len()],
         })
     }

@@ -1,13 +1,16 @@
 //! The run container: checksummed blocks, and a header that locates them.
 //!
 //! ```text
-//! object = magic:"LRUN" version:u32 block*
-//! block  = payload checksum:u32
-//! header = a block with the location of each section header, the last one of the last object
+//! object = magic:"LRUN" version:u32 index_block* payload_block*
+//! block  = content checksum:u32
+//! header = the last index block, with the location of each section header
 //! ```
 //!
-//! A block address is an offset into the concatenation of all the run's blocks, so sections need
-//! not know how the run was divided into objects.
+//! The *index* is what queries rank, filter and traverse with. The *payload* is what they read only
+//! for a few rows. A small run is one object with both, and a large one has separate objects.
+//!
+//! A block address is an offset into the concatenation of all index blocks, or of all payload
+//! blocks, so sections need not know how the run was divided into objects.
 
 mod block;
 mod header;
@@ -19,12 +22,15 @@ mod writer;
 
 pub use block::{BLOCK_OVERHEAD_BYTES, BlockAddress, BlockList};
 pub use header::{Section, SectionId};
-pub use reference::RunReference;
+pub use reference::{RunReference, RunReferenceV1};
 pub use run::{QUERY_READ_OPTIONS, Run, RunStore};
 pub use stream::BlockStream;
 pub(crate) use stream::count_blocks_within;
 pub use verify::{strip_object_prefix, verify_run};
 pub use writer::{Destination, RunWriter};
+
+/// The address of the first payload block.
+const PAYLOAD_BASE: u64 = 1 << 48;
 
 /// The magic number and the format version.
 const OBJECT_PREFIX: &[u8; 8] = b"LRUN\x02\0\0\0";

@@ -17,34 +17,75 @@ pub struct RunReference {
     pub summary: PartSummary,
     /// The drop generation of the schema that the run was built with.
     pub drop_generation: u64,
+    /// The hash of the key that the run was written under, so a copy of the run stays valid under
+    /// another key. Runs of version 1 have none.
+    pub(super) checksum_seed: Option<u64>,
+}
+
+/// A [`RunReference`] as Lantern 0.1 stored it.
+#[derive(Deserialize)]
+pub struct RunReferenceV1 {
+    key: String,
+    /// The size of the blocks and the checksum of each object.
+    objects: Vec<(u32, u64)>,
+    header: BlockAddress,
+    summary: PartSummary,
+    drop_generation: u64,
+}
+
+impl From<RunReferenceV1> for RunReference {
+    fn from(reference: RunReferenceV1) -> Self {
+        let RunReferenceV1 { key, objects, header, summary, drop_generation } = reference;
+        let convert_object =
+            |(index_bytes, checksum)| ObjectDescriptor { index_bytes, payload_bytes: 0, checksum };
+        let objects = objects.into_iter().map(convert_object).collect();
+        Self { key, objects, header, summary, drop_generation, checksum_seed: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ObjectDescriptor {
-    /// The size of the object's blocks, without its prefix.
-    pub block_bytes: u32,
+    /// The size of the index blocks. In version 1, all blocks count as such.
+    pub index_bytes: u32,
+    pub payload_bytes: u32,
     /// XXH3 of the whole object, for `verify_run`. Readers rely on the block checksums.
     pub checksum: u64,
 }
 
 impl ObjectDescriptor {
     pub fn get_length(&self) -> u64 {
-        OBJECT_PREFIX.len() as u64 + u64::from(self.block_bytes)
+        OBJECT_PREFIX.len() as u64 + u64::from(self.index_bytes) + u64::from(self.payload_bytes)
     }
 }
 
 impl RunReference {
-    /// Returns the run's objects. Only its header locates the payload, so all counts as index.
+    /// Returns the format version of the run's objects.
+    pub fn get_version(&self) -> u32 {
+        if self.checksum_seed.is_some() { 2 } else { 1 }
+    }
+
+    /// Returns the run's objects with their index ranges.
     pub fn iterate_objects(&self) -> impl Iterator<Item = StoredObject> {
-        let objects = self.get_object_keys().zip(&self.objects);
-        objects.map(|(key, object)| {
-            StoredObject::new_index(ObjectHandle::new(key, object.get_length()))
+        self.get_object_keys().zip(&self.objects).enumerate().map(|(index, (key, object))| {
+            let seed = self.checksum_seed.map(|seed| derive_object_seed(seed, index));
+            let handle = ObjectHandle::new(key, object.get_length()).with_checksum_seed(seed);
+            match (seed, object.index_bytes) {
+                (None, _) => StoredObject::new_index(handle),
+                (_, 0) => StoredObject::new(handle, 0),
+                (_, size) => {
+                    StoredObject::new(handle, OBJECT_PREFIX.len() as u64 + u64::from(size))
+                }
+            }
         })
     }
 
     pub fn get_object_keys(&self) -> impl Iterator<Item = String> {
         (0..self.objects.len()).map(|index| format_object_key(&self.key, index))
     }
+}
+
+pub(super) fn derive_object_seed(run_seed: u64, object_index: usize) -> u64 {
+    run_seed.wrapping_add(object_index as u64)
 }
 
 pub(super) fn format_object_key(run_key: &str, object_index: usize) -> String {

@@ -1,6 +1,7 @@
 //! Reads the blocks and section headers of a run.
 
 use std::any::Any;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +14,10 @@ use lantern_scheduler::{MemoryAccount, Reservation};
 use parking_lot::RwLock;
 
 use super::header::{RunHeader, SectionLocation};
-use super::{BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, RunReference, Section, SectionId};
+use super::{
+    BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, PAYLOAD_BASE, RunReference, Section,
+    SectionId,
+};
 use crate::RunError;
 
 /// For reads that a client waits for, and whose blocks are likely to be read again.
@@ -36,20 +40,25 @@ enum Objects {
 #[derive(Clone)]
 pub struct Run(Arc<RunState>);
 
+/// The index blocks or the payload blocks of one object.
+struct Extent {
+    addresses: Range<u64>,
+    object_index: usize,
+    object_offset: u64,
+}
+
 struct RunState {
     reference: RunReference,
     objects: Objects,
-    /// The block offset at which each object ends.
-    object_ends: Vec<u64>,
+    /// In the order of their addresses.
+    extents: Vec<Extent>,
     header: RwLock<Option<Arc<RunHeader>>>,
 }
 
 impl Run {
     /// Returns a handle to a run in the bucket. Nothing is read until it is used.
     pub fn open(store: &RunStore, reference: RunReference) -> Self {
-        let handles = (reference.get_object_keys().zip(&reference.objects))
-            .map(|(key, object)| ObjectHandle::new(key, object.get_length()))
-            .collect();
+        let handles = reference.iterate_objects().map(|object| object.handle).collect();
         Self::new(reference, Objects::Bucket { cache: store.cache.clone(), handles })
     }
 
@@ -58,12 +67,18 @@ impl Run {
     }
 
     fn new(reference: RunReference, objects: Objects) -> Self {
-        let object_ends = reference.objects.iter().scan(0, |end, object| {
-            *end += u64::from(object.block_bytes);
-            Some(*end)
-        });
-        let object_ends = object_ends.collect();
-        Self(Arc::new(RunState { reference, objects, object_ends, header: RwLock::default() }))
+        let (mut extents, mut ends) = (Vec::new(), [0, PAYLOAD_BASE]);
+        for (object_index, object) in reference.objects.iter().enumerate() {
+            let mut object_offset = OBJECT_PREFIX.len() as u64;
+            let sizes = [object.index_bytes, object.payload_bytes].map(u64::from);
+            for (end, size) in ends.iter_mut().zip(sizes).filter(|(_, size)| *size > 0) {
+                extents.push(Extent { addresses: *end..*end + size, object_index, object_offset });
+                *end += size;
+                object_offset += size;
+            }
+        }
+        extents.sort_unstable_by_key(|extent| extent.addresses.start);
+        Self(Arc::new(RunState { reference, objects, extents, header: RwLock::default() }))
     }
 
     pub fn get_reference(&self) -> &RunReference {
@@ -237,16 +252,16 @@ impl Run {
 
     /// Returns the index of the object that holds a block, and the block's range in it.
     fn locate_block(&self, address: BlockAddress) -> Result<(usize, BlockRange), RunError> {
-        let ends = &self.0.object_ends;
-        let index = ends.partition_point(|&end| end <= address.offset);
-        if ends.get(index).is_none_or(|&end| address.get_end() > end)
-            || address.length < BLOCK_OVERHEAD_BYTES
-        {
+        let extents = &self.0.extents;
+        let index = extents.partition_point(|extent| extent.addresses.start <= address.offset);
+        let is_valid = |extent: &&Extent| {
+            address.get_end() <= extent.addresses.end && address.length >= BLOCK_OVERHEAD_BYTES
+        };
+        let Some(extent) = extents[..index].last().filter(is_valid) else {
             return Err(self.report_corruption(DecodeError("block address is outside the run")));
-        }
-        let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
-        let offset = address.offset - start + OBJECT_PREFIX.len() as u64;
-        Ok((index, BlockRange { offset, length: address.length }))
+        };
+        let offset = address.offset - extent.addresses.start + extent.object_offset;
+        Ok((extent.object_index, BlockRange { offset, length: address.length }))
     }
 }
 

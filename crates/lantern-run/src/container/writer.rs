@@ -4,21 +4,22 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use lantern_bucket::{BucketError, Priority};
-use lantern_cache::{ObjectHandle, ReadOptions, append_block};
+use lantern_cache::{BlockRange, ObjectHandle, ReadOptions, append_block, apply_checksum_seed};
 use lantern_index::codec::DecodeError;
 use lantern_runtime::{AbortOnDrop, Pool};
 use lantern_scheduler::{WorkContext, yield_if_due};
 
 use super::header::{SectionLocation, SectionLocations, encode_header};
-use super::reference::{ObjectDescriptor, format_object_key};
+use super::reference::{ObjectDescriptor, derive_object_seed, format_object_key};
 use super::{
-    BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, Run, RunReference, RunStore, SectionId,
+    BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, PAYLOAD_BASE, Run, RunReference, RunStore,
+    SectionId,
 };
 use crate::{PartSummary, RunError};
 
 /// Only an object with a single, larger block exceeds this size.
 const MAX_OBJECT_BYTES: usize = 16 << 20;
-/// With the object being filled, a build buffers at most five objects. Four uploads at 90 MB/s
+/// With the two being filled, a build buffers at most six objects. Four uploads at 90 MB/s
 /// keep up with a merge on one core.
 const MAX_CONCURRENT_UPLOADS: usize = 4;
 /// A build yields about every 3 ms, so that a long merge shares its thread with checkpoints.
@@ -42,15 +43,46 @@ impl Destination {
         };
         ReadOptions { priority, retain_in_memory: false }
     }
+
+    fn get_key(&self) -> &str {
+        match self {
+            Self::Memory => "(memory)",
+            Self::Bucket { key, .. } => key,
+        }
+    }
+
+    fn compute_checksum_seed(&self) -> u64 {
+        twox_hash::XxHash3_64::oneshot(self.get_key().as_bytes())
+    }
+}
+
+#[derive(Clone, Copy)]
+enum BlockKind {
+    Index,
+    Payload,
+}
+
+/// An object that is being filled with blocks of one kind.
+#[derive(Default)]
+struct ObjectBuffer {
+    /// Empty, or the object's prefix and its blocks.
+    bytes: Vec<u8>,
+    block_lengths: Vec<u32>,
+}
+
+impl ObjectBuffer {
+    fn get_blocks(&self) -> &[u8] {
+        self.bytes.get(OBJECT_PREFIX.len()..).unwrap_or_default()
+    }
 }
 
 /// The output of a build. Dropping it cancels the uploads.
 pub struct RunWriter {
     store: RunStore,
     destination: Destination,
-    /// The object being filled.
-    buffer: Vec<u8>,
-    offset: u64,
+    /// By [`BlockKind`], as is `byte_counts`.
+    buffers: [ObjectBuffer; 2],
+    byte_counts: [u64; 2],
     size_hint: u64,
     descriptors: Vec<ObjectDescriptor>,
     memory_objects: Vec<Bytes>,
@@ -64,8 +96,8 @@ impl RunWriter {
         Self {
             store,
             destination,
-            buffer: Vec::new(),
-            offset: 0,
+            buffers: Default::default(),
+            byte_counts: [0; 2],
             size_hint: size_hint.saturating_add(size_hint / 2),
             descriptors: Vec::new(),
             memory_objects: Vec::new(),
@@ -74,32 +106,50 @@ impl RunWriter {
         }
     }
 
-    /// Returns the offset that the next block gets.
-    pub fn get_offset(&self) -> u64 {
-        self.offset
+    /// Returns the total size of the blocks so far.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_counts.iter().sum()
     }
 
-    /// Appends a block with this `payload`. Waits only when uploads have fallen behind.
-    pub async fn write_block(&mut self, payload: &[u8]) -> Result<BlockAddress, RunError> {
-        let length = payload.len() + BLOCK_OVERHEAD_BYTES as usize;
+    /// Appends an index block. Waits only when uploads have fallen behind.
+    pub async fn write_block(&mut self, content: &[u8]) -> Result<BlockAddress, RunError> {
+        self.append_block(BlockKind::Index, content).await
+    }
+
+    /// Appends a block that queries need only for a few rows, and that not every cache holds.
+    pub async fn write_payload_block(&mut self, content: &[u8]) -> Result<BlockAddress, RunError> {
+        let address = self.append_block(BlockKind::Payload, content).await?;
+        Ok(BlockAddress { offset: PAYLOAD_BASE + address.offset, ..address })
+    }
+
+    async fn append_block(
+        &mut self,
+        kind: BlockKind,
+        content: &[u8],
+    ) -> Result<BlockAddress, RunError> {
+        let length = content.len() + BLOCK_OVERHEAD_BYTES as usize;
         if length > i32::MAX as usize {
             return Err(RunError::TooLarge(DecodeError("block exceeds 2 GiB")));
         }
-        if !self.buffer.is_empty() && self.buffer.len() + length > MAX_OBJECT_BYTES {
-            Box::pin(self.finish_object()).await?;
+        if self.buffers[kind as usize].bytes.len() + length > MAX_OBJECT_BYTES {
+            Box::pin(self.finish_object(&[kind])).await?;
         }
-        if self.buffer.is_empty() {
-            // A run that outgrows its hint by a whole object is large anyway.
-            let capacity = if self.offset == 0 { self.size_hint } else { u64::MAX };
-            self.buffer.reserve(capacity.min(MAX_OBJECT_BYTES as u64) as usize);
-            self.buffer.extend_from_slice(OBJECT_PREFIX);
+        let (buffer, offset) = (&mut self.buffers[kind as usize], self.byte_counts[kind as usize]);
+        if buffer.bytes.is_empty() {
+            let capacity = match (offset, kind) {
+                (0, BlockKind::Index) => self.size_hint / 4,
+                (0, BlockKind::Payload) => self.size_hint,
+                // A run that has filled an object is large, whatever its hint.
+                _ => u64::MAX,
+            };
+            buffer.bytes.reserve(capacity.min(MAX_OBJECT_BYTES as u64) as usize);
+            buffer.bytes.extend_from_slice(OBJECT_PREFIX);
         }
-        let address = BlockAddress {
-            offset: self.offset,
-            length: append_block(&mut self.buffer, payload).length,
-        };
-        self.offset = address.get_end();
-        if address.offset / YIELD_INTERVAL_BYTES != self.offset / YIELD_INTERVAL_BYTES {
+        let address =
+            BlockAddress { offset, length: append_block(&mut buffer.bytes, content).length };
+        buffer.block_lengths.push(address.length);
+        self.byte_counts[kind as usize] = address.get_end();
+        if offset / YIELD_INTERVAL_BYTES != address.get_end() / YIELD_INTERVAL_BYTES {
             yield_if_due().await;
         }
         Ok(address)
@@ -122,18 +172,40 @@ impl RunWriter {
         Ok(())
     }
 
-    async fn finish_object(&mut self) -> Result<(), RunError> {
-        let mut object = std::mem::take(&mut self.buffer);
+    /// Makes one object of the buffered blocks of `kinds`, if there are any.
+    async fn finish_object(&mut self, kinds: &[BlockKind]) -> Result<(), RunError> {
+        let mut buffers = <[ObjectBuffer; 2]>::default();
+        for &kind in kinds {
+            buffers[kind as usize] = std::mem::take(&mut self.buffers[kind as usize]);
+        }
+        let [index_bytes, payload_bytes] =
+            buffers.each_ref().map(|buffer| buffer.get_blocks().len() as u32);
+        let [index, mut payload] = buffers;
+        let mut object = match (index_bytes, payload_bytes) {
+            (0, 0) => return Ok(()),
+            (_, 0) => index.bytes,
+            _ => {
+                let start = OBJECT_PREFIX.len();
+                payload.bytes.splice(start..start, index.get_blocks().iter().copied());
+                payload.bytes
+            }
+        };
         let object_index = self.descriptors.len();
-        let block_bytes = (object.len() - OBJECT_PREFIX.len()) as u32;
         let Destination::Bucket { key, priority } = &self.destination else {
             object.shrink_to_fit();
-            self.descriptors.push(ObjectDescriptor { block_bytes, checksum: 0 });
+            self.descriptors.push(ObjectDescriptor { index_bytes, payload_bytes, checksum: 0 });
             self.memory_objects.push(object.into());
             return Ok(());
         };
+        // A block's object and offset are known only now.
+        let seed = derive_object_seed(self.destination.compute_checksum_seed(), object_index);
+        let mut offset = OBJECT_PREFIX.len() as u64;
+        for length in index.block_lengths.into_iter().chain(payload.block_lengths) {
+            apply_checksum_seed(&mut object, BlockRange { offset, length }, seed);
+            offset += u64::from(length);
+        }
         let checksum = twox_hash::XxHash3_64::oneshot(&object);
-        self.descriptors.push(ObjectDescriptor { block_bytes, checksum });
+        self.descriptors.push(ObjectDescriptor { index_bytes, payload_bytes, checksum });
         if self.uploads.len() >= MAX_CONCURRENT_UPLOADS
             && let Some(oldest) = self.uploads.pop_front()
         {
@@ -157,21 +229,24 @@ impl RunWriter {
         let mut header_block = Vec::new();
         encode_header(&self.locations, &mut header_block);
         let header = self.write_block(&header_block).await?;
-        self.finish_object().await?;
+        // Caches keep, evict and distribute objects of one kind more simply, but each costs a PUT.
+        if self.get_byte_count() > MAX_OBJECT_BYTES as u64 {
+            self.finish_object(&[BlockKind::Payload]).await?;
+        }
+        self.finish_object(&[BlockKind::Index, BlockKind::Payload]).await?;
         while let Some(upload) = self.uploads.pop_front() {
             upload.await?;
         }
         let objects = std::mem::take(&mut self.descriptors);
         summary.byte_count = objects.iter().map(ObjectDescriptor::get_length).sum();
-        let create_reference =
-            |key| RunReference { key, objects, header, summary, drop_generation };
+        let key = self.destination.get_key().to_owned();
+        let checksum_seed = Some(self.destination.compute_checksum_seed());
+        let reference =
+            RunReference { key, objects, header, summary, drop_generation, checksum_seed };
         let run = match &self.destination {
-            Destination::Bucket { key, .. } => {
-                Run::open(&self.store, create_reference(key.clone()))
-            }
+            Destination::Bucket { .. } => Run::open(&self.store, reference),
             Destination::Memory => {
-                let objects = std::mem::take(&mut self.memory_objects);
-                Run::from_memory(create_reference("(memory)".to_owned()), objects)
+                Run::from_memory(reference, std::mem::take(&mut self.memory_objects))
             }
         };
         run.set_header(&header_block)?;

@@ -11,6 +11,6 @@ mod writer;
 
 pub(crate) use merge::TableMerger;
 pub use reader::FilterUse;
-pub(crate) use reader::{Entry, Probe, TableReader};
+pub(crate) use reader::{Entry, MIN_TRACKED_READ_BYTES, Probe, TableReader};
 pub(crate) use scan::TableScan;
 pub(crate) use writer::TableWriter;

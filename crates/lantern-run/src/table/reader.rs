@@ -17,7 +17,7 @@ use crate::{BlockAddress, BlockList, Run, RunError, SectionId};
 const MAX_BLOCKS_PER_READ: usize = 8192;
 
 /// A smaller read is not worth an allocation for each block to track its memory.
-const MIN_TRACKED_READ_BYTES: u64 = 256 << 10;
+pub(crate) const MIN_TRACKED_READ_BYTES: u64 = 256 << 10;
 
 /// Which Bloom filters a lookup consults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +118,13 @@ impl<'a> TableReader<'a> {
 
     pub(super) fn find_block_by_ordinal(&self, ordinal: u32) -> usize {
         self.get_directory().map_or(0, |directory| directory.find_block_by_ordinal(ordinal))
+    }
+
+    /// Returns the mean size of the entries in the block of `ordinal`, or 0 in a memory part.
+    pub fn estimate_entry_bytes(&self, ordinal: u32) -> usize {
+        let index = self.find_block_by_ordinal(ordinal);
+        let address = self.get_directory().and_then(|directory| directory.blocks.get(index));
+        address.map_or(0, |address| address.length as usize / self.get_ordinals(index).len().max(1))
     }
 
     /// Returns the blocks that can hold a key that starts with `prefix`.

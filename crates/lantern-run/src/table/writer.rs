@@ -29,12 +29,11 @@ fn get_filter_bits_per_key(section_id: SectionId) -> usize {
     if section_id == SectionId::Requests { 24 } else { 12 }
 }
 
-/// Returns the part of `key` that the table's filters hold, or `None` if it has no filters.
-fn get_filter_key(section_id: SectionId, key: &[u8]) -> Option<&[u8]> {
+/// Returns the part of `key` that the table's filters hold.
+fn get_filter_key(section_id: SectionId, key: &[u8]) -> &[u8] {
     match section_id {
-        SectionId::Rows => None,
-        SectionId::OutgoingEdges | SectionId::IncomingEdges => Some(edge::get_prefix(key, 1)),
-        _ => Some(key),
+        SectionId::OutgoingEdges | SectionId::IncomingEdges => edge::get_prefix(key, 1),
+        _ => key,
     }
 }
 
@@ -70,15 +69,12 @@ impl<'a> TableWriter<'a> {
         if self.run_writer.is_some() {
             if self.block.get_byte_count() >= get_block_bytes(self.section_id) {
                 self.write_block(false).await?;
-                // Rows are found by ordinal only, so their separators stay empty.
-                if self.section_id != SectionId::Rows {
-                    let length = measure_common_prefix(key, self.block.get_last_key()) + 1;
-                    self.separator = key[..length.min(key.len())].to_vec();
-                }
+                let length = measure_common_prefix(key, self.block.get_last_key()) + 1;
+                self.separator = key[..length.min(key.len())].to_vec();
             }
-            let hash = get_filter_key(self.section_id, key).map(hash_key);
-            if hash.is_some() && hash.as_ref() != self.filter_hashes.last() {
-                self.filter_hashes.extend(hash);
+            let hash = hash_key(get_filter_key(self.section_id, key));
+            if Some(&hash) != self.filter_hashes.last() {
+                self.filter_hashes.push(hash);
             }
         }
         self.block.add_entry(key, value);
@@ -94,7 +90,12 @@ impl<'a> TableWriter<'a> {
         directory
             .add_block(&self.separator, self.block.get_entry_count() as u32)
             .map_err(RunError::TooLarge)?;
-        directory.blocks.0.push(run_writer.write_block(self.block.finish_block()).await?);
+        let block = self.block.finish_block();
+        directory.blocks.0.push(match self.section_id {
+            // Only a retry, or a false positive of the filter, reads a request.
+            SectionId::Requests => run_writer.write_payload_block(block).await?,
+            _ => run_writer.write_block(block).await?,
+        });
         self.block.clear();
 
         if self.filter_hashes.len() < if is_last { 1 } else { KEYS_PER_FILTER } {

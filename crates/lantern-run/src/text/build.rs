@@ -112,7 +112,7 @@ async fn build_index(
         for block in merged {
             index.first_terms.push(block.first_term);
             index.postings.0.push(writer.write_block(&block.postings).await?);
-            index.positions.0.push(writer.write_block(&block.positions).await?);
+            index.positions.0.push(writer.write_payload_block(&block.positions).await?);
         }
         yield_if_due().await;
     }

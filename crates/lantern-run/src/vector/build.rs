@@ -1,4 +1,4 @@
-//! Copies the vectors of a build's inputs and encodes them anew.
+//! Encodes the vectors of a build's inputs anew.
 //!
 //! The vectors pass through the build anyway, and encoding one costs a few microseconds. So every
 //! run gets centroids that fit its own rows, however the tenant's data has drifted.
@@ -8,34 +8,130 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
+use lantern_index::codec::DecodeError;
 use lantern_index::vector::{ListEncoder, Quantizer, Trainer};
 use lantern_scheduler::yield_if_due;
 
 use super::{ChunkAddress, ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
+use crate::rows::StoredRow;
 use crate::{BuildContext, PartData, RunError, RunWriter, VectorField};
 
 /// The vectors that one step reads.
 const BATCH_BYTES: usize = 4 << 20;
+/// The vectors that are decompressed and encoded at once, which fit into the L2 cache.
+const ENCODED_ROW_COUNT: usize = 256;
 /// The codes that are buffered before they are written: a million vectors of 768 dimensions. Each
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
 const MAX_BUFFERED_CODE_BYTES: usize = 512 << 20;
 
-/// Writes the section's blocks and returns its header, and the total size of the vectors.
-pub(crate) async fn build_section(
+/// A vector field that rows of the new run have.
+pub(crate) struct TrainedField {
+    field: VectorField,
+    rows: FixedBitSet,
+    quantizer: Quantizer,
+}
+
+pub(crate) async fn train_quantizers(
     context: &BuildContext<'_>,
-    writer: &mut RunWriter,
-) -> Result<(Vec<u8>, u64), RunError> {
-    let (mut header, mut vector_bytes) = (Vec::new(), 0);
+) -> Result<Vec<TrainedField>, RunError> {
+    let mut fields = Vec::new();
     for field in context.schema.vectors.values() {
         let inputs = VectorInputs::open(context, field).await?;
         let rows = inputs.find_rows();
-        vector_bytes += (4 * field.dimensions * rows.count_ones(..)) as u64;
-        if !rows.is_clear() {
-            append_field_index(&mut header, field.id, &build_index(&inputs, rows, writer).await?);
+        let ordinals: Vec<u32> = rows.ones().map(|ordinal| ordinal as u32).collect();
+        if !ordinals.is_empty() {
+            let quantizer = train_quantizer(&inputs, &ordinals).await?;
+            fields.push(TrainedField { field: *field, rows, quantizer });
         }
     }
-    Ok((header, vector_bytes))
+    Ok(fields)
+}
+
+/// Encodes the vectors of one field while the row section copies them.
+pub(crate) struct IndexBuilder<'a> {
+    context: &'a BuildContext<'a>,
+    trained: &'a TrainedField,
+    encoder: ListEncoder<'a>,
+    lists: Vec<Vec<ChunkAddress>>,
+    max_buffered_bytes: usize,
+}
+
+impl<'a> IndexBuilder<'a> {
+    /// The `field_count` builders of a build share its buffer space.
+    pub fn new(
+        context: &'a BuildContext<'a>,
+        trained: &'a TrainedField,
+        field_count: usize,
+    ) -> Self {
+        Self {
+            context,
+            trained,
+            encoder: ListEncoder::new(&trained.quantizer),
+            lists: vec![Vec::new(); trained.quantizer.get_list_count()],
+            max_buffered_bytes: MAX_BUFFERED_CODE_BYTES / field_count,
+        }
+    }
+
+    /// Returns the size of the vector of the new row `ordinal`, or 0 if it has none.
+    pub fn get_vector_bytes(&self, ordinal: usize) -> usize {
+        if self.trained.rows.contains(ordinal) { 4 * self.trained.field.dimensions } else { 0 }
+    }
+
+    /// Adds the new rows from `first_ordinal` on.
+    pub async fn add_rows(
+        &mut self,
+        first_ordinal: usize,
+        rows: &[StoredRow],
+        writer: &mut RunWriter,
+    ) -> Result<(), RunError> {
+        if self.encoder.get_buffered_bytes() >= self.max_buffered_bytes {
+            self.write_chunks(writer).await?;
+        }
+        for (start, rows) in
+            (first_ordinal..).step_by(ENCODED_ROW_COUNT).zip(rows.chunks(ENCODED_ROW_COUNT))
+        {
+            let (mut ordinals, mut vectors) = (Vec::new(), Vec::new());
+            for (ordinal, row) in (start..).zip(rows) {
+                let report = |cause| report_corruption(self.context, ordinal, cause);
+                if let Some(vector) = row.decompress_vector(&self.trained.field).map_err(report)? {
+                    ordinals.push(ordinal as u32);
+                    vectors.push(vector);
+                }
+            }
+            self.encoder.add_vectors(&ordinals, &borrow_vectors(&vectors));
+            yield_if_due().await;
+        }
+        Ok(())
+    }
+
+    /// Writes the buffered chunks list by list, so that one GET reads a list.
+    async fn write_chunks(&mut self, writer: &mut RunWriter) -> Result<(), RunError> {
+        for (list_index, addresses) in self.lists.iter_mut().enumerate() {
+            for chunk in self.encoder.take_chunks(list_index) {
+                let coarse = writer.write_block(&chunk.coarse).await?;
+                addresses
+                    .push(ChunkAddress { coarse, fine: writer.write_block(&chunk.fine).await? });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes the remaining blocks of the section and returns its header.
+pub(crate) async fn finish_section(
+    builders: Vec<IndexBuilder<'_>>,
+    writer: &mut RunWriter,
+) -> Result<Vec<u8>, RunError> {
+    let mut header = Vec::new();
+    for mut builder in builders {
+        builder.write_chunks(writer).await?;
+        let TrainedField { field, rows, quantizer } = builder.trained;
+        let values = ValueDirectory::new(rows.clone(), field.dimensions);
+        let index = VectorIndex { quantizer: quantizer.clone(), values, lists: builder.lists };
+        append_field_index(&mut header, field.id, &index);
+    }
+    Ok(header)
 }
 
 /// The vectors of one field, by new ordinal.
@@ -95,10 +191,12 @@ impl<'a> VectorInputs<'a> {
         let mut columns: Vec<_> =
             try_join_all(reads).await?.into_iter().map(Vec::into_iter).collect();
         let take_vector = |ordinal| {
-            let vector = columns[get_source(ordinal).input_index as usize].next().flatten();
-            (vector.filter(|vector| vector.len() == 4 * self.field.dimensions)).ok_or(
-                RunError::InvalidArgument("a vector does not have its field's dimension count"),
-            )
+            let input_index = get_source(ordinal).input_index as usize;
+            let vector = columns[input_index].next().flatten();
+            vector.filter(|vector| vector.len() == 4 * self.field.dimensions).ok_or_else(|| {
+                let cause = DecodeError("vector is missing or has the wrong dimension count");
+                report_corruption(self.context, *ordinal as usize, cause)
+            })
         };
         ordinals.iter().map(take_vector).collect()
     }
@@ -115,10 +213,18 @@ impl<'a> VectorInputs<'a> {
                 ordinals.iter().map(get_vector).collect()
             }
             (PartData::Run(run), Some(index)) => {
-                index.read_vectors(run, ordinals, self.context.read_options).await
+                index.read_vectors(run, self.field, ordinals, self.context.read_options).await
             }
             (PartData::Run(_), None) => Ok(Vec::new()),
         }
+    }
+}
+
+/// Returns the error for the input of the new row `ordinal`.
+fn report_corruption(context: &BuildContext, ordinal: usize, cause: DecodeError) -> RunError {
+    match context.inputs[context.row_sources[ordinal].input_index as usize].data.get_run() {
+        Some(run) => run.report_corruption(cause),
+        None => RunError::from_memory_corruption(cause),
     }
 }
 
@@ -142,45 +248,4 @@ async fn train_quantizer(
         yield_if_due().await;
     }
     Ok(trainer.finish())
-}
-
-async fn build_index(
-    inputs: &VectorInputs<'_>,
-    rows: FixedBitSet,
-    writer: &mut RunWriter,
-) -> Result<VectorIndex, RunError> {
-    let ordinals: Vec<u32> = rows.ones().map(|ordinal| ordinal as u32).collect();
-    let quantizer = train_quantizer(inputs, &ordinals).await?;
-    let mut values = ValueDirectory::new(rows, inputs.field.dimensions);
-    let mut lists = vec![Vec::new(); quantizer.get_list_count()];
-    let mut encoder = ListEncoder::new(&quantizer);
-    for batch in
-        ordinals.chunks(inputs.get_batch_size().next_multiple_of(values.get_vectors_per_block()))
-    {
-        if encoder.get_buffered_bytes() >= MAX_BUFFERED_CODE_BYTES {
-            write_chunks(&mut encoder, &mut lists, writer).await?;
-        }
-        let vectors = inputs.read_vectors(batch).await?;
-        let vectors = borrow_vectors(&vectors);
-        values.write_vectors(&vectors, writer).await?;
-        encoder.add_vectors(batch, &vectors);
-        yield_if_due().await;
-    }
-    write_chunks(&mut encoder, &mut lists, writer).await?;
-    Ok(VectorIndex { quantizer, values, lists })
-}
-
-/// Writes the buffered chunks list by list, so that one GET reads a list.
-async fn write_chunks(
-    encoder: &mut ListEncoder<'_>,
-    lists: &mut [Vec<ChunkAddress>],
-    writer: &mut RunWriter,
-) -> Result<(), RunError> {
-    for (list_index, addresses) in lists.iter_mut().enumerate() {
-        for chunk in encoder.take_chunks(list_index) {
-            let coarse = writer.write_block(&chunk.coarse).await?;
-            addresses.push(ChunkAddress { coarse, fine: writer.write_block(&chunk.fine).await? });
-        }
-    }
-    Ok(())
 }

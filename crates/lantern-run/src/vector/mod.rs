@@ -1,5 +1,5 @@
-//! The vector section of a run: for each vector field, the `f32` vectors in ordinal order and the
-//! codes of [`lantern_index::vector`] in list order.
+//! The vector section of a run: for each vector field, the codes of [`lantern_index::vector`] in
+//! list order. The `f32` vectors are in the row section.
 //!
 //! ```text
 //! index = quantizer values chunk_count:varint* chunks:block_list
@@ -19,7 +19,7 @@ use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
 use lantern_index::vector::Quantizer;
 
-pub(crate) use build::build_section;
+pub(crate) use build::{IndexBuilder, finish_section, train_quantizers};
 pub use row_codes::RowCache;
 use values::ValueDirectory;
 
@@ -83,9 +83,13 @@ impl VectorIndex {
     pub async fn read_vectors(
         &self,
         run: &Run,
+        field: &VectorField,
         ordinals: &[u32],
         options: ReadOptions,
     ) -> Result<Vec<Option<Bytes>>, RunError> {
+        if run.get_reference().get_version() > 1 {
+            return crate::rows::read_vectors(run, field, ordinals, options).await;
+        }
         let locations: Vec<_> = ordinals.iter().map(|&o| self.values.locate_vector(o)).collect();
         let mut addresses: Vec<_> = locations.iter().flatten().map(|location| location.0).collect();
         addresses.dedup();
@@ -143,7 +147,7 @@ pub async fn read_vectors(
     options: ReadOptions,
 ) -> Result<Vec<Option<Bytes>>, RunError> {
     match VectorIndex::load(run, field, options).await? {
-        Some(index) => index.read_vectors(run, ordinals, options).await,
+        Some(index) => index.read_vectors(run, field, ordinals, options).await,
         None => Ok(vec![None; ordinals.len()]),
     }
 }

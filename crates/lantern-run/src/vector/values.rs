@@ -1,7 +1,7 @@
-//! Locates the `f32` vector of a row.
+//! Which rows have a vector and, in a run of version 1, where it is.
 //!
-//! Vectors are stored in ordinal order in blocks of about 4 KiB, because a rerank reads scattered
-//! single vectors. Block addresses are computed, since a list of them would dominate the header.
+//! Version 1 stores the vectors in ordinal order in blocks of about 4 KiB, whose addresses are
+//! computed from extents. Version 2 has them in the row section, and no extents.
 //!
 //! ```text
 //! values = row_count:varint bitmap:u64* extent_count:varint (first_block:varint offset:varint)*
@@ -12,7 +12,7 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
 
-use crate::{BLOCK_OVERHEAD_BYTES, BlockAddress, RunError, RunWriter};
+use crate::{BLOCK_OVERHEAD_BYTES, BlockAddress};
 
 const TARGET_BLOCK_BYTES: usize = 4 << 10;
 const WORD_BITS: usize = 64;
@@ -31,7 +31,6 @@ pub(super) struct ValueDirectory {
     /// The number of vectors before each word of `rows`, and finally their total.
     ranks: Vec<u32>,
     extents: Vec<Extent>,
-    block_count: u64,
 }
 
 impl ValueDirectory {
@@ -40,7 +39,7 @@ impl ValueDirectory {
         for (index, word) in rows.as_slice().iter().enumerate() {
             ranks.push(ranks[index] + word.count_ones());
         }
-        Self { vector_bytes: dimension_count * 4, rows, ranks, extents: Vec::new(), block_count: 0 }
+        Self { vector_bytes: dimension_count * 4, rows, ranks, extents: Vec::new() }
     }
 
     pub fn get_rows(&self) -> &FixedBitSet {
@@ -51,32 +50,12 @@ impl ValueDirectory {
         self.rows.len()
     }
 
-    pub fn get_vectors_per_block(&self) -> usize {
+    fn get_vectors_per_block(&self) -> usize {
         (TARGET_BLOCK_BYTES / self.vector_bytes).max(1)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(self.rows.as_slice()) + size_of_val(&*self.ranks)
-    }
-
-    /// Writes the next `vectors`. Except in the last call, they must fill whole blocks.
-    pub async fn write_vectors(
-        &mut self,
-        vectors: &[&[u8]],
-        writer: &mut RunWriter,
-    ) -> Result<(), RunError> {
-        let offset = writer.get_offset();
-        if self.get_block_offset(self.block_count) != Some(offset) {
-            self.extents.push(Extent { first_block: self.block_count, offset });
-        }
-        for block in vectors.chunks(self.get_vectors_per_block()) {
-            match block {
-                [vector] => writer.write_block(vector).await?,
-                _ => writer.write_block(&block.concat()).await?,
-            };
-            self.block_count += 1;
-        }
-        Ok(())
     }
 
     fn get_block_offset(&self, block_index: u64) -> Option<u64> {
@@ -125,7 +104,7 @@ impl ValueDirectory {
         }
         let has_extra_bits =
             directory.ranks.last() != Some(&(directory.rows.count_ones(..) as u32));
-        if has_extra_bits || directory.get_block_offset(0).is_none() {
+        if has_extra_bits {
             return Err(DecodeError("vector value directory is inconsistent"));
         }
         Ok(directory)

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_api::Position;
-use lantern_cache::{BLOCK_TRAILER_SIZE, append_block, verify_block};
+use lantern_cache::{BLOCK_TRAILER_SIZE, ObjectHandle, append_block};
 use lantern_run::{Direction, Row, RunError, TenantSchema};
-use lantern_snapshot::{Change, Effect, Snapshot};
+use lantern_snapshot::{Change, Effect, Snapshot, list_state_objects};
 use serde_json::json;
 
 use crate::fixture::{
@@ -47,10 +47,12 @@ impl SampleCheckpoint {
             let snapshot = commit(&snapshot, deletions).await;
             let key = snapshot.get_object_keys().remove(0);
             let object = fixture.bucket.inspect_object(&key).unwrap();
+            let state = fixture.checkpoint(&snapshot).await;
+            let handle = list_state_objects(&state).unwrap().remove(0).handle;
             Self {
                 position: snapshot.get_position(),
-                state: fixture.checkpoint(&snapshot).await,
-                payload_ranges: find_payload_ranges(&object),
+                state,
+                payload_ranges: find_payload_ranges(&handle, &object),
                 row_count: snapshot.get_row_count() as usize,
                 key,
                 object,
@@ -63,7 +65,7 @@ impl SampleCheckpoint {
     pub fn mutate_object(&self, mutations: &[(u8, u16, u8)]) -> Bytes {
         let mut payloads: Vec<Vec<u8>> =
             self.payload_ranges.iter().map(|range| self.object[range.clone()].to_vec()).collect();
-        // Most blocks are 12-byte vectors, so the larger ones get a share of their own.
+        // The largest blocks get a share of their own.
         let mut by_size: Vec<usize> = (0..payloads.len()).collect();
         by_size.sort_by_key(|&index| std::cmp::Reverse(payloads[index].len()));
         for &(block, offset, byte) in mutations {
@@ -75,8 +77,14 @@ impl SampleCheckpoint {
             }
         }
         let mut object = self.object[..OBJECT_PREFIX_BYTES].to_vec();
-        for payload in &payloads {
+        for (payload, range) in payloads.iter().zip(&self.payload_ranges) {
             append_block(&mut object, payload);
+            // The stored checksum differs from the plain one by the mask of the object's seed.
+            let mut plain_block = Vec::new();
+            append_block(&mut plain_block, &self.object[range.clone()]);
+            for (offset, plain_byte) in (range.end..).zip(&plain_block[range.len()..]) {
+                object[offset] ^= plain_byte ^ self.object[offset];
+            }
         }
         object.into()
     }
@@ -103,14 +111,13 @@ fn create_change(schema: &TenantSchema, number: u64) -> Change {
 }
 
 /// Finds the blocks of an intact object by trying each end until the checksum matches.
-fn find_payload_ranges(object: &Bytes) -> Vec<Range<usize>> {
+fn find_payload_ranges(handle: &ObjectHandle, object: &Bytes) -> Vec<Range<usize>> {
     let mut ranges = Vec::new();
     let mut start = OBJECT_PREFIX_BYTES;
     while start < object.len() {
-        let is_block_end = |end: &usize| verify_block(object.slice(start..*end)).is_some();
-        // Four zero bytes are a valid empty block, but are more often the start of a payload.
-        let empty_end = start + BLOCK_TRAILER_SIZE;
-        let end = (empty_end + 1..=object.len()).chain([empty_end]).find(is_block_end).unwrap();
+        let is_block_end =
+            |end: &usize| handle.verify_block(start as u64, object.slice(start..*end)).is_some();
+        let end = (start..=object.len()).find(is_block_end).unwrap();
         ranges.push(start..end - BLOCK_TRAILER_SIZE);
         start = end;
     }

@@ -1,0 +1,195 @@
+//! Copies the live rows of a build's inputs, and passes their vectors to the vector section.
+
+use std::collections::VecDeque;
+
+use futures::future::try_join_all;
+use lantern_scheduler::yield_if_due;
+
+use super::directory::RowGroup;
+use super::read::{find_groups, read_stored_rows};
+use super::{StoredRow, version_1};
+use crate::vector::IndexBuilder;
+use crate::{BuildContext, DEAD_ORDINAL, LogicalSize, PartData, RunError, RunWriter, VectorField};
+
+/// The stored bytes that one step reads from all inputs.
+const BATCH_BYTES: usize = 8 << 20;
+/// The memory of a row in a batch, besides its blocks.
+const ROW_OVERHEAD_BYTES: usize = 256;
+/// The sizes of this many rows of an input are looked up at once.
+const SIZE_LOOKUP_ROW_COUNT: usize = 1024;
+/// A group of several rows has at most this size, since searches read scattered single rows.
+const MAX_GROUP_BYTES: usize = 4 << 10;
+/// Bounds the entries that a read skips.
+const MAX_GROUP_ROW_COUNT: u32 = 64;
+
+struct RowInput<'a> {
+    context: &'a BuildContext<'a>,
+    index: usize,
+    /// The stored sizes of the next live rows, which end before `next_ordinal`.
+    row_sizes: VecDeque<usize>,
+    next_ordinal: u32,
+    /// The rows of the current batch.
+    ordinals: Vec<u32>,
+}
+
+impl RowInput<'_> {
+    async fn load_row_sizes(&mut self) -> Result<(), RunError> {
+        let (map, options) = (&self.context.row_maps[self.index], self.context.read_options);
+        let ordinals: Vec<u32> = (self.next_ordinal..map.len() as u32)
+            .filter(|&ordinal| map[ordinal as usize] != DEAD_ORDINAL)
+            .take(SIZE_LOOKUP_ROW_COUNT)
+            .collect();
+        self.next_ordinal = ordinals.last().map_or(0, |ordinal| ordinal + 1);
+        self.row_sizes = match &self.context.inputs[self.index].data {
+            PartData::Memory(part) => {
+                ordinals.iter().map(|&o| part.get_rows()[o as usize].get_byte_count()).collect()
+            }
+            PartData::Run(run) if run.get_reference().get_version() == 1 => {
+                let table = version_1::open_table(run, options).await?;
+                ordinals.iter().map(|&ordinal| table.estimate_entry_bytes(ordinal)).collect()
+            }
+            PartData::Run(run) => (find_groups(run, &ordinals, options).await?.iter())
+                .map(|group| {
+                    let length = group.vectors_length.saturating_add(group.fields_length);
+                    (length / group.row_count) as usize
+                })
+                .collect(),
+        };
+        Ok(())
+    }
+
+    /// Returns the rows of the current batch without their dropped fields.
+    async fn read_batch(&self, vector_fields: &[VectorField]) -> Result<Vec<StoredRow>, RunError> {
+        let run = match &self.context.inputs[self.index].data {
+            _ if self.ordinals.is_empty() => return Ok(Vec::new()),
+            PartData::Memory(part) => {
+                let convert_row = |&ordinal| Ok(StoredRow::new(part.get_row(ordinal)?));
+                return self.ordinals.iter().map(convert_row).collect();
+            }
+            PartData::Run(run) => run,
+        };
+        let (mut rows, _) =
+            read_stored_rows(run, &self.ordinals, vector_fields, self.context.read_options).await?;
+        let masked_fields = self.context.get_masked_fields(self.index);
+        for stored_row in &mut rows {
+            stored_row.vectors.retain(|(id, _)| vector_fields.iter().any(|field| field.id == *id));
+            if !masked_fields.is_empty() {
+                let row = std::mem::take(stored_row).decompress_row(&masked_fields, vector_fields);
+                *stored_row = StoredRow::new(&row.map_err(|cause| run.report_corruption(cause))?);
+                stored_row.compress_values();
+                yield_if_due().await;
+            }
+        }
+        Ok(rows)
+    }
+}
+
+#[derive(Default)]
+struct GroupWriter {
+    header: Vec<u8>,
+    previous_group: RowGroup,
+    row_count: u32,
+    fields_block: Vec<u8>,
+    vectors_block: Vec<u8>,
+}
+
+impl GroupWriter {
+    async fn add_row(&mut self, row: &StoredRow, writer: &mut RunWriter) -> Result<(), RunError> {
+        let byte_count = self.fields_block.len() + self.vectors_block.len();
+        if byte_count + row.count_stored_bytes() > MAX_GROUP_BYTES
+            || self.row_count == MAX_GROUP_ROW_COUNT
+        {
+            self.write_group(writer).await?;
+        }
+        row.encode(&mut self.fields_block, &mut self.vectors_block);
+        self.row_count += 1;
+        Ok(())
+    }
+
+    async fn write_group(&mut self, writer: &mut RunWriter) -> Result<(), RunError> {
+        let row_count = std::mem::take(&mut self.row_count);
+        if row_count == 0 {
+            return Ok(());
+        }
+        let mut vectors_length = 0;
+        // A row without vectors takes one byte.
+        if self.vectors_block.len() > row_count as usize {
+            vectors_length = writer.write_payload_block(&self.vectors_block).await?.length;
+        }
+        let fields = writer.write_payload_block(&self.fields_block).await?;
+        let group = RowGroup {
+            offset: fields.offset - u64::from(vectors_length),
+            first_ordinal: self.previous_group.get_ordinals().end,
+            row_count,
+            vectors_length,
+            fields_length: fields.length,
+        };
+        group.encode(&self.previous_group, &mut self.header);
+        self.previous_group = group;
+        self.fields_block.clear();
+        self.vectors_block.clear();
+        Ok(())
+    }
+}
+
+/// Writes the section, and returns the size of its rows.
+pub(crate) async fn build_section(
+    context: &BuildContext<'_>,
+    vector_builders: &mut [IndexBuilder<'_>],
+    writer: &mut RunWriter,
+) -> Result<LogicalSize, RunError> {
+    let vector_fields: Vec<_> = context.schema.vectors.values().copied().collect();
+    let create_input = |index| RowInput {
+        context,
+        index,
+        row_sizes: VecDeque::new(),
+        next_ordinal: 0,
+        ordinals: Vec::new(),
+    };
+    let mut inputs: Vec<_> = (0..context.inputs.len()).map(create_input).collect();
+    let (mut groups, mut size, mut end) = (GroupWriter::default(), LogicalSize::default(), 0);
+    while end < context.row_sources.len() {
+        let (start, mut batch_bytes) = (end, 0);
+        inputs.iter_mut().for_each(|input| input.ordinals.clear());
+        while let Some(source) = context.row_sources.get(end).filter(|_| batch_bytes < BATCH_BYTES)
+        {
+            let input = &mut inputs[source.input_index as usize];
+            if input.row_sizes.is_empty() {
+                input.load_row_sizes().await?;
+            }
+            // The sizes of version 1 exclude the vectors.
+            let vector_bytes = vector_builders.iter().map(|builder| builder.get_vector_bytes(end));
+            let row_bytes = input.row_sizes.pop_front().unwrap_or(0).max(vector_bytes.sum());
+            batch_bytes += ROW_OVERHEAD_BYTES + row_bytes;
+            input.ordinals.push(source.ordinal);
+            end += 1;
+        }
+        let mut reads = Vec::new();
+        for input in &inputs {
+            reads.push(input.read_batch(&vector_fields));
+        }
+        let mut input_rows: Vec<_> =
+            try_join_all(reads).await?.into_iter().map(Vec::into_iter).collect();
+        let mut rows = Vec::with_capacity(end - start);
+        for source in &context.row_sources[start..end] {
+            rows.extend(input_rows[source.input_index as usize].next());
+        }
+        for builder in &mut *vector_builders {
+            builder.add_rows(start, &rows, writer).await?;
+        }
+        for mut row in rows {
+            let vector_bytes: usize = row.vectors.iter().map(|(_, vector)| vector.length).sum();
+            let row_bytes = (row.id.len() + row.fields.length + vector_bytes) as u64;
+            size.row_bytes += row_bytes;
+            size.max_row_bytes = size.max_row_bytes.max(row_bytes);
+            if !context.is_in_memory {
+                row.compress_values();
+            }
+            groups.add_row(&row, writer).await?;
+            yield_if_due().await;
+        }
+    }
+    groups.write_group(writer).await?;
+    writer.set_section_header(crate::SectionId::Rows, groups.header).await?;
+    Ok(size)
+}

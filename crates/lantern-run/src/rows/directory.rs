@@ -1,0 +1,132 @@
+//! The header of the row section: where the blocks of each row group are.
+//!
+//! ```text
+//! header = first_offset:varint group*
+//! group  = (fields_length << 1 | has_new_shape):varint (row_count:varint vectors_length:varint)?
+//! ```
+//!
+//! A typical group is one row, so the header stays in this form in memory, at 2 bytes a group.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lantern_index::codec::{DecodeError, Reader, write_varint};
+
+use crate::{BlockAddress, Section};
+
+/// A lookup decodes half this many groups on average. Each restart point takes 32 bytes.
+const RESTART_INTERVAL: usize = 32;
+
+/// Consecutive rows: a block of their vectors, if they have any, and then a block of their fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct RowGroup {
+    pub offset: u64,
+    pub first_ordinal: u32,
+    pub row_count: u32,
+    pub vectors_length: u32,
+    pub fields_length: u32,
+}
+
+impl RowGroup {
+    pub fn get_ordinals(&self) -> Range<u32> {
+        self.first_ordinal..self.first_ordinal.saturating_add(self.row_count)
+    }
+
+    pub fn get_vectors_address(&self) -> Option<BlockAddress> {
+        let address = BlockAddress { offset: self.offset, length: self.vectors_length };
+        (address.length > 0).then_some(address)
+    }
+
+    pub fn get_fields_address(&self) -> BlockAddress {
+        let offset = self.offset.saturating_add(self.vectors_length.into());
+        BlockAddress { offset, length: self.fields_length }
+    }
+
+    /// Appends this group to `header`. It must directly follow `previous`, unless it is the first.
+    pub fn encode(&self, previous: &Self, header: &mut Vec<u8>) {
+        if header.is_empty() {
+            write_varint(header, self.offset);
+        }
+        let has_new_shape =
+            (self.row_count, self.vectors_length) != (previous.row_count, previous.vectors_length);
+        write_varint(header, u64::from(self.fields_length) << 1 | u64::from(has_new_shape));
+        if has_new_shape {
+            write_varint(header, self.row_count.into());
+            write_varint(header, self.vectors_length.into());
+        }
+    }
+
+    /// Replaces this group with its successor.
+    #[inline]
+    fn decode_next(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
+        self.offset = self.get_fields_address().get_end();
+        self.first_ordinal = self.get_ordinals().end;
+        let tagged_length = reader.read_varint_u32()?;
+        self.fields_length = tagged_length >> 1;
+        if tagged_length & 1 == 1 {
+            self.row_count = reader.read_varint_u32()?;
+            self.vectors_length = reader.read_varint_u32()?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct RowDirectory {
+    header: Bytes,
+    /// Decoded groups, each with the offset of its successor in `header`.
+    restart_points: Vec<(RowGroup, usize)>,
+    pub row_count: u32,
+}
+
+impl RowDirectory {
+    pub fn create_cursor(&self) -> GroupCursor<'_> {
+        GroupCursor { directory: self, group: RowGroup::default(), reader: Reader::new(&[]) }
+    }
+}
+
+impl Section for RowDirectory {
+    fn decode(header: Bytes) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(&header);
+        let mut group = RowGroup { offset: reader.read_varint()?, ..RowGroup::default() };
+        let (mut restart_points, mut group_count) = (Vec::new(), 0);
+        while !reader.is_empty() {
+            group.decode_next(reader)?;
+            if group_count % RESTART_INTERVAL == 0 {
+                restart_points.push((group, header.len() - reader.get_remaining().len()));
+            }
+            group_count += 1;
+        }
+        restart_points.shrink_to_fit();
+        Ok(Self { header, restart_points, row_count: group.get_ordinals().end })
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        size_of_val(&*self.restart_points)
+    }
+}
+
+/// Finds groups in any order, and without a search if the ordinals ascend in small steps.
+pub(super) struct GroupCursor<'a> {
+    directory: &'a RowDirectory,
+    group: RowGroup,
+    reader: Reader<'a>,
+}
+
+impl GroupCursor<'_> {
+    pub fn find_group(&mut self, ordinal: u32) -> Result<RowGroup, DecodeError> {
+        let distance = ordinal.wrapping_sub(self.group.first_ordinal) as usize;
+        if distance >= RESTART_INTERVAL * self.group.row_count as usize
+            || ordinal < self.group.first_ordinal
+        {
+            let RowDirectory { header, restart_points, .. } = self.directory;
+            let count = restart_points.partition_point(|(group, _)| group.first_ordinal <= ordinal);
+            let &(group, offset) =
+                restart_points[..count].last().ok_or(DecodeError("row directory is empty"))?;
+            (self.group, self.reader) = (group, Reader::new(&header[offset..]));
+        }
+        while self.group.get_ordinals().end <= ordinal {
+            self.group.decode_next(&mut self.reader)?;
+        }
+        Ok(self.group)
+    }
+}

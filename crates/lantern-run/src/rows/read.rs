@@ -1,0 +1,173 @@
+//! Reads rows and vectors by ordinal.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_cache::ReadOptions;
+use lantern_index::codec::{DecodeError, Reader};
+use lantern_scheduler::{MemoryAccount, Reservation, attach_guard, yield_if_due};
+
+use super::directory::{RowDirectory, RowGroup};
+use super::{StoredRow, version_1};
+use crate::table::MIN_TRACKED_READ_BYTES;
+use crate::{BlockAddress, PartData, Row, Run, RunError, SectionId, TenantSchema, VectorField};
+
+/// A block holds all vector fields of its rows, so a read of one field holds at most this much.
+const MAX_VECTOR_READ_BYTES: usize = 16 << 20;
+/// About 0.3 ms of decompression for typical rows.
+const ROWS_PER_YIELD: usize = 64;
+
+impl PartData {
+    /// Returns each row in `ordinals`, which may be in any order, without its dropped fields.
+    /// The rows have at least their vectors of `vector_fields`, which take no further read.
+    pub async fn get_rows(
+        &self,
+        schema: &TenantSchema,
+        ordinals: &[u32],
+        vector_fields: &[VectorField],
+        options: ReadOptions,
+    ) -> Result<Vec<Arc<Row>>, RunError> {
+        let run = match self {
+            _ if ordinals.is_empty() => return Ok(Vec::new()),
+            Self::Memory(part) => {
+                return ordinals.iter().map(|&ordinal| part.get_row(ordinal).cloned()).collect();
+            }
+            Self::Run(run) => run,
+        };
+        let (stored_rows, block_reservation) =
+            read_stored_rows(run, ordinals, vector_fields, options).await?;
+        let count_decompressed_bytes = |row: &StoredRow| -> usize {
+            let values = row.vectors.iter().map(|(_, vector)| vector).chain([&row.fields]);
+            values.filter(|value| value.is_compressed()).map(|value| value.length).sum()
+        };
+        let byte_count: usize = stored_rows.iter().map(count_decompressed_bytes).sum();
+        let mut reservations = None;
+        if block_reservation.get_bytes() + byte_count as u64 >= MIN_TRACKED_READ_BYTES {
+            let reservation = (MemoryAccount::get_current().reserve_bytes(byte_count))
+                .map_err(|error| RunError::MemoryRefused(error.into()))?;
+            reservations = Some(Arc::new([reservation, block_reservation]));
+        }
+        let masked_fields = self.get_masked_fields(schema);
+        let mut rows = Vec::with_capacity(ordinals.len());
+        for stored_row in stored_rows {
+            let mut row = (stored_row.decompress_row(&masked_fields, vector_fields))
+                .map_err(|cause| run.report_corruption(cause))?;
+            if let Some(reservations) = &reservations {
+                row.fields = attach_guard(row.fields, reservations.clone());
+            }
+            rows.push(Arc::new(row));
+            if rows.len() % ROWS_PER_YIELD == 0 {
+                yield_if_due().await;
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// Returns each row in `ordinals` with at least its vectors of `vector_fields`, and the reservation
+/// for the blocks.
+pub(super) async fn read_stored_rows(
+    run: &Run,
+    ordinals: &[u32],
+    vector_fields: &[VectorField],
+    options: ReadOptions,
+) -> Result<(Vec<StoredRow>, Reservation), RunError> {
+    if run.get_reference().get_version() == 1 {
+        let rows = Box::pin(version_1::read_rows(run, ordinals, vector_fields, options)).await?;
+        return Ok((rows, Reservation::default()));
+    }
+    let groups = find_groups(run, ordinals, options).await?;
+    let columns = if vector_fields.is_empty() { &[FIELDS][..] } else { &[VECTORS, FIELDS] };
+    read_columns(run, ordinals, &groups, columns, options).await
+}
+
+/// Returns the vector of each row in `ordinals` of a run of version 2.
+pub(crate) async fn read_vectors(
+    run: &Run,
+    field: &VectorField,
+    ordinals: &[u32],
+    options: ReadOptions,
+) -> Result<Vec<Option<Bytes>>, RunError> {
+    let groups = find_groups(run, ordinals, options).await?;
+    let row_sizes = groups.iter().map(|group| (group.vectors_length / group.row_count) as usize);
+    let window_size = MAX_VECTOR_READ_BYTES.div_ceil(row_sizes.fold(1, usize::max));
+    let has_several_windows = ordinals.len() > window_size;
+    let mut vectors = Vec::with_capacity(ordinals.len());
+    for (ordinals, groups) in ordinals.chunks(window_size).zip(groups.chunks(window_size)) {
+        for row in read_columns(run, ordinals, groups, &[VECTORS], options).await?.0 {
+            let vector = row.decompress_vector(field).map_err(|cause| run.report_corruption(cause));
+            vectors.push(match vector? {
+                // A slice would keep its block alive.
+                Some(vector) if has_several_windows => Some(Bytes::copy_from_slice(&vector)),
+                vector => vector,
+            });
+        }
+    }
+    Ok(vectors)
+}
+
+async fn load_directory(run: &Run, options: ReadOptions) -> Result<Arc<RowDirectory>, RunError> {
+    let directory = run.get_section::<RowDirectory>(SectionId::Rows, options).await?;
+    match directory.row_count == run.get_row_count() {
+        true => Ok(directory),
+        false => Err(run.report_corruption(DecodeError("row directory has the wrong row count"))),
+    }
+}
+
+/// Returns the group of each of `ordinals`.
+pub(super) async fn find_groups(
+    run: &Run,
+    ordinals: &[u32],
+    options: ReadOptions,
+) -> Result<Vec<RowGroup>, RunError> {
+    let directory = load_directory(run, options).await?;
+    let mut cursor = directory.create_cursor();
+    let groups: Result<_, _> = ordinals.iter().map(|&ordinal| cursor.find_group(ordinal)).collect();
+    groups.map_err(|cause| run.report_corruption(cause))
+}
+
+/// One of the two blocks of a group.
+struct Column {
+    get_address: fn(&RowGroup) -> Option<BlockAddress>,
+    decode_entry: fn(&mut StoredRow, &mut Reader, &Bytes, u32) -> Result<(), DecodeError>,
+}
+
+const VECTORS: Column =
+    Column { get_address: RowGroup::get_vectors_address, decode_entry: StoredRow::decode_vectors };
+const FIELDS: Column = Column {
+    get_address: |group| Some(group.get_fields_address()),
+    decode_entry: StoredRow::decode_fields,
+};
+
+/// Reads `columns` of the rows `ordinals`, which are in `groups`, in one round trip.
+async fn read_columns(
+    run: &Run,
+    ordinals: &[u32],
+    groups: &[RowGroup],
+    columns: &[Column],
+    options: ReadOptions,
+) -> Result<(Vec<StoredRow>, Reservation), RunError> {
+    let mut addresses = Vec::with_capacity(columns.len() * groups.len());
+    for group in groups {
+        addresses.extend(columns.iter().filter_map(|column| (column.get_address)(group)));
+    }
+    addresses.sort_unstable();
+    addresses.dedup();
+    let (blocks, reservation) = run.read_reserved_blocks(&addresses, options).await?;
+    let mut rows: Vec<_> = ordinals.iter().map(|_| StoredRow::default()).collect();
+    for column in columns {
+        // `reader` is at the entry of `next_ordinal` in `blocks[block_index]`.
+        let (mut reader, mut block_index, mut next_ordinal) = (Reader::new(&[]), 0, u32::MAX);
+        for ((row, &ordinal), group) in rows.iter_mut().zip(ordinals).zip(groups) {
+            let Some(address) = (column.get_address)(group) else { continue };
+            if next_ordinal > ordinal || next_ordinal <= group.first_ordinal {
+                block_index = addresses.partition_point(|other| *other < address);
+                (reader, next_ordinal) = (Reader::new(&blocks[block_index]), group.first_ordinal);
+            }
+            (column.decode_entry)(row, &mut reader, &blocks[block_index], ordinal - next_ordinal)
+                .map_err(|cause| run.report_corruption(cause))?;
+            next_ordinal = ordinal + 1;
+        }
+    }
+    Ok((rows, reservation))
+}
