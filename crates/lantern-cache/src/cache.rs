@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use crate::{
     BlockRange, CacheError, ObjectHandle,
-    disk::DiskTier,
+    disk::{DiskTier, PAGE_SIZE},
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
 };
@@ -156,11 +156,16 @@ impl Cache {
         pieces.map(|piece| piece.end - piece.start).sum()
     }
 
-    /// Has the disk tier evict all other objects before `objects`, until the next call.
-    pub fn retain_objects<'a>(&self, objects: impl Iterator<Item = &'a ObjectHandle>) {
-        if let Some(disk) = &self.0.disk {
-            disk.set_retained_ids(objects.map(|object| object.id).collect());
+    /// Has the disk tier evict everything else first, until the next call. Each of `prefixes` is an
+    /// object and the offset up to which it is retained.
+    pub fn retain_prefixes<'a>(&self, prefixes: impl Iterator<Item = (&'a ObjectHandle, u64)>) {
+        let Some(disk) = &self.0.disk else { return };
+        let mut retained_ends = foldhash::HashMap::default();
+        for (object, end) in prefixes {
+            let retained_end = retained_ends.entry(object.id).or_default();
+            *retained_end = end.next_multiple_of(PAGE_SIZE).max(*retained_end);
         }
+        disk.set_retained_ends(retained_ends);
     }
 
     /// Caches an object that this process has built, so that it is never downloaded.

@@ -1,8 +1,9 @@
-//! The disk tier: one sparse file for each object, evicted whole in CLOCK order.
+//! The disk tier: one sparse file for each object, evicted in CLOCK order. A file whose index
+//! is retained loses only its payload.
 //!
 //! Nothing is synced and nothing read from here is trusted: the caller verifies every block.
-//! Files that were written whole are reused after a restart; the others are deleted. A block's
-//! checksum does not say which object it belongs to, so a whole file ends with the object's id.
+//! Files that were written whole are reused after a restart; the others are deleted. Not every
+//! block's checksum covers its object, so a whole file ends with the object's id.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -40,8 +41,9 @@ pub(crate) struct DiskTier {
     usage: Mutex<Usage>,
     /// The sum of the files' charges. Both change only under `usage`.
     size: AtomicU64,
-    /// Evicted last, whether they are read or not. A standby's copies are not until a takeover.
-    retained_ids: Mutex<Arc<foldhash::HashSet<u128>>>,
+    /// By object id, the length of the prefix that is evicted last, whether it is read or not. A
+    /// standby's copies are not read until a takeover.
+    retained_ends: Mutex<Arc<foldhash::HashMap<u128, u64>>>,
     descriptors: quick_cache::sync::Cache<u64, Arc<File>>,
 }
 
@@ -88,7 +90,7 @@ impl DiskTier {
             files: RwLock::default(),
             usage: Mutex::default(),
             size: AtomicU64::new(0),
-            retained_ids: Mutex::default(),
+            retained_ends: Mutex::default(),
             descriptors: quick_cache::sync::Cache::new(descriptor_count as usize),
         };
         let mut paths: Vec<_> = entries.iter().map(fs::DirEntry::path).collect();
@@ -195,8 +197,8 @@ impl DiskTier {
         self.size.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn set_retained_ids(&self, ids: foldhash::HashSet<u128>) {
-        *self.retained_ids.lock() = Arc::new(ids);
+    pub(crate) fn set_retained_ends(&self, ends: foldhash::HashMap<u128, u64>) {
+        *self.retained_ends.lock() = Arc::new(ends);
     }
 
     /// Evicts files until `range` fits and returns the file to write, unless that is unnecessary
@@ -211,29 +213,54 @@ impl DiskTier {
             return Ok(None);
         }
         let mut usage = self.usage.lock();
-        let (mut evicted_files, retained_ids) = (Vec::new(), self.retained_ids.lock().clone());
+        let (mut evicted_files, retained_ends) = (Vec::new(), self.retained_ends.lock().clone());
         // Two passes over the queue evict every file that is not retained.
         let mut remaining_skip_count = 2 * usage.eviction_queue.len();
         while self.get_size() + charge > self.limit
             && let Some((key, number)) = usage.eviction_queue.pop_front()
         {
-            match usage.files_by_key.get(&key).filter(|file| file.number == number) {
-                Some(file)
-                    if remaining_skip_count > 0
-                        && (file.is_referenced.swap(false, Ordering::Relaxed)
-                            || retained_ids.contains(&file.object.id)) =>
-                {
-                    remaining_skip_count -= 1;
-                    usage.eviction_queue.push_back((key, number));
-                }
-                Some(_) => evicted_files.extend(self.unregister_file(&mut usage, &key)),
-                None => {}
+            let Some(file) = usage.files_by_key.get(&key).filter(|file| file.number == number)
+            else {
+                continue;
+            };
+            let keep_prefix = |&end: &u64| self.truncate_file(file, end).is_ok();
+            if remaining_skip_count > 0
+                && (file.is_referenced.swap(false, Ordering::Relaxed)
+                    || retained_ends.get(&file.object.id).is_some_and(keep_prefix))
+            {
+                remaining_skip_count -= 1;
+                usage.eviction_queue.push_back((key, number));
+            } else {
+                evicted_files.extend(self.unregister_file(&mut usage, &key));
             }
         }
         let reservation = self.charge_file(&mut usage, object, charge);
         drop(usage);
         self.delete_files(evicted_files);
         reservation.map(Some)
+    }
+
+    /// Evicts the pages from the offset `end` on. The caller holds `usage`. A concurrent read or
+    /// write of them ends in a failed verification, which discards the file.
+    fn truncate_file(&self, file: &CachedFile, end: u64) -> io::Result<()> {
+        let charge = file.charge.load(Ordering::Relaxed);
+        if charge <= end {
+            return Ok(());
+        }
+        let descriptor = self.open_descriptor(file)?;
+        let was_complete = file.is_complete.load(Ordering::Acquire);
+        for (first_page, word) in (0..).step_by(64).zip(&file.pages) {
+            let page_count = (end / PAGE_SIZE).saturating_sub(first_page).min(64);
+            let pages = if was_complete { u64::MAX } else { word.load(Ordering::Acquire) };
+            word.store(pages & !u64::MAX.unbounded_shl(page_count as u32), Ordering::Release);
+        }
+        if was_complete {
+            fs::rename(self.get_path(file), self.format_path(file, PARTIAL_EXTENSION))?;
+            file.is_complete.store(false, Ordering::Release);
+        }
+        file.charge.store(end, Ordering::Relaxed);
+        self.size.fetch_sub(charge - end, Ordering::Relaxed);
+        descriptor.set_len(end)
     }
 
     fn charge_file(

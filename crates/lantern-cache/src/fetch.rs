@@ -138,6 +138,11 @@ impl Cache {
         if object.size <= if has_disk { MAX_SMALL_OBJECT_SIZE } else { MAX_WHOLE_OBJECT_SIZE } {
             return 0..object.size;
         }
+        // A search reads over half of a small index, in several GETs and two round trips.
+        let range = match object.index_end {
+            Some(end) if has_disk && range.end <= end && end <= MAX_COALESCED_SIZE => &(0..end),
+            _ => range,
+        };
         range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object.size)
     }
 

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use lantern_cache::{
-    BlockRange, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, append_block,
+    BlockRange, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, StoredObject,
+    append_block,
 };
 use lantern_runtime::Runtime;
 use tempfile::TempDir;
@@ -242,7 +243,8 @@ async fn retained_object_is_evicted_only_if_no_other_is_left() {
     let handles = objects.each_ref().map(|object| &object.handle);
     let list_cached =
         || handles.map(|handle| cache.count_missing_bytes(handle, 0..handle.get_size()) == 0);
-    cache.retain_objects(handles.into_iter().take(1));
+    let prefixes = handles.map(|handle| (handle, handle.get_size()));
+    cache.retain_prefixes(prefixes.into_iter().take(1));
     for object in &objects {
         cache.insert_object(&object.handle, object.content.clone()).await;
         object
@@ -254,7 +256,7 @@ async fn retained_object_is_evicted_only_if_no_other_is_left() {
             .await;
     }
     assert_eq!(list_cached(), [true, false, true]);
-    cache.retain_objects(handles.into_iter());
+    cache.retain_prefixes(prefixes.into_iter());
     cache.insert_object(handles[1], objects[1].content.clone()).await;
     assert_eq!(list_cached(), [false, true, true]);
 }
@@ -279,4 +281,35 @@ async fn capacity_excludes_a_disk_that_is_disabled_or_accepts_no_writes() {
     fs::create_dir(&path).unwrap();
     insert_object(8).await;
     assert_eq!(cache.get_capacity(), 1 << 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn payload_is_evicted_while_the_retained_index_of_its_object_stays() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(1_500_000);
+    let [run, other] = ["run", "other"].map(|key| fixture.store_object(key, 100));
+    cache.retain_prefixes([(&run.handle, run.ranges[20].offset)].into_iter());
+    for object in [&run, &other] {
+        cache.insert_object(&object.handle, object.content.clone()).await;
+    }
+    run.assert_blocks(&cache, &[0, 19], TRANSIENT).await;
+    other.assert_blocks(&cache, &[0, 99], TRANSIENT).await;
+    assert_eq!(fixture.count_downloads(), 0);
+    let file_sizes = fixture.list_files().into_iter().map(|path| fs::metadata(path).unwrap().len());
+    assert!(file_sizes.sum::<u64>() <= 1_500_000);
+    run.assert_blocks(&cache, &[50], TRANSIENT).await;
+    assert_eq!((fixture.count_downloads(), cache.get_metrics().disk_error_count), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_index_is_downloaded_in_one_request_without_its_payload() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(10 << 20);
+    let mut run = fixture.store_object("run", 200);
+    run.handle = StoredObject::new(run.handle, run.ranges[80].offset).handle;
+    for index in [79, 0, 40] {
+        run.assert_blocks(&cache, &[index], TRANSIENT).await;
+    }
+    assert_eq!(fixture.count_downloads(), 1);
+    assert!(!cache.is_block_cached(&run.handle, run.ranges[90]));
 }

@@ -79,7 +79,7 @@ impl Placement {
         let (cache, announcements) = (&self.context.cache, self.list_announcements());
         let mut extents = self.list_extents(&announcements);
         select_extents(&mut extents, cache.get_capacity() / 100 * MAX_FILL_PERCENT);
-        cache.retain_objects(extents.iter().map(|extent| &extent.object));
+        cache.retain_prefixes(extents.iter().map(|extent| (&extent.object, extent.range.end)));
         extents.retain(|extent| extent.missing_bytes > 0);
         extents.sort_by_key(|extent| !extent.is_queried);
 
