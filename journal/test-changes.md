@@ -175,3 +175,11 @@ with the old delays too. It now deletes a healthy tenant, and also asserts that 
 share is larger, so the memtable is full after 151 commits. Refusals take no virtual time, so the other rounds
 ended before any checkpoint could. The client now obeys `Retry-After` after a round without a commit, and gets 693
 commits. Every assertion and limit is unchanged.
+
+## Two new tests of placement
+
+No second reader has checked these yet. Both changed before their first commit.
+
+- `slow_node_ends_with_fewer_tenants_and_then_nothing_moves` had copied a limit of 1.5 s for a commit from tests whose nodes need no CPU time. With one of three
+  seeds, a move off its saturated node took 1.63 s. The limit is 3 s. Its assertions on moves and errors are unchanged.
+- A test that compared search latencies with and without standbys [was dropped](standbys.md#what-failed) for one that allows no cache miss.

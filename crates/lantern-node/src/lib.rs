@@ -36,6 +36,7 @@ mod replica_server;
 mod request;
 mod router;
 mod status;
+mod traffic;
 
 pub use lantern_cluster::{
     ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions, PeerTransport, TransportError,

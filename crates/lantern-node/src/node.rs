@@ -25,7 +25,7 @@ use crate::{
     placement::Placement,
     replica_server::ReplicaServer,
     router::Router,
-    status::TrafficMeter,
+    traffic::TrafficMeter,
 };
 
 /// One node of a cluster. Its background tasks run for the life of the process.

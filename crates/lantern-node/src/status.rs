@@ -1,6 +1,5 @@
 //! Assembles the cluster status from the reports of all members.
 
-mod traffic;
 mod verdict;
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
@@ -14,18 +13,14 @@ use lantern_cluster::{Health, MemberView};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use self::{
-    traffic::{RequestTimer, TrafficCounts},
-    verdict::compute_verdict,
-};
+use self::verdict::compute_verdict;
 use crate::{
     Node,
     failure_log::{FailureRecords, MIN_BUCKET_STALL},
     message::Message,
     ownership::OpenTenant,
+    traffic::{RequestTimer, TrafficCounts},
 };
-
-pub(crate) use self::traffic::TrafficMeter;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BUSIEST_TENANT_COUNT: usize = 20;
