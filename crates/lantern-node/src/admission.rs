@@ -121,10 +121,11 @@ impl Admission {
         body: &[u8],
     ) -> Result<Option<TaskSize>, TenantError> {
         tenant.charge_rate_quota(class)?;
-        let size = classify_body(body);
-        if size == TaskSize::Short && !self.is_io_saturated.load(Relaxed) {
-            return Ok(None);
-        }
+        let size = match classify_body(body) {
+            TaskSize::Short if !self.is_io_saturated.load(Relaxed) => return Ok(None),
+            TaskSize::Short if class == Class::Commit => TaskSize::Offloaded,
+            size => size,
+        };
         tenant.admit_task(class, size).map(|()| Some(size))
     }
 
@@ -144,7 +145,7 @@ impl Admission {
                 std::mem::replace(&mut park_count, self.context.runtime.get_park_count(Pool::Io));
             let is_busy = park_count.is_some() && park_count == previous_count;
             report_sample(duration, is_busy || delay > MAX_TIMER_DELAY);
-            if is_busy || self.cpu.count_waiting_tasks(Class::Commit) == 0 {
+            if is_busy || self.cpu.count_waiting_tasks(TaskSize::Offloaded) == 0 {
                 self.is_io_saturated.store(is_busy, Relaxed);
             }
         }

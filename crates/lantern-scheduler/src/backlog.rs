@@ -17,7 +17,7 @@ const MIN_QUEUE_LENGTH: f64 = 2.0;
 /// Returns the wait of an admitted task under overload. Short tasks arrive in tens of thousands a
 /// second, and a longer queue of them would exhaust request memory and HTTP/2 streams.
 fn get_target_delay(size: TaskSize) -> Duration {
-    Duration::from_millis(if size == TaskSize::Short { 40 } else { 250 })
+    Duration::from_millis(if size.is_short() { 40 } else { 250 })
 }
 
 #[derive(Default)]
@@ -33,6 +33,10 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
+    pub fn get_waiting_count(&self) -> usize {
+        self.waiting_count
+    }
+
     pub fn add_waiter(&mut self, now: Duration) {
         if self.waiting_count == 0 {
             self.start_time = now;

@@ -25,6 +25,15 @@ pub enum TaskSize {
     Unbounded,
     /// Has long polls, such as the parsing of megabytes, so it runs on the background pool.
     Bulk,
+    /// Short work that the I/O threads do themselves unless they are saturated. It runs on the
+    /// background pool, so that they keep the CPU time for refusals (journal/scheduler.md).
+    Offloaded,
+}
+
+impl TaskSize {
+    pub(crate) fn is_short(self) -> bool {
+        matches!(self, Self::Short | Self::Offloaded)
+    }
 }
 
 /// Shares the CPU time of a node among classes and tenants. Clones are cheap.
@@ -72,9 +81,10 @@ impl CpuScheduler {
         })
     }
 
-    /// Returns the number of tasks of `class` that wait for a thread of the query pool.
-    pub fn count_waiting_tasks(&self, class: Class) -> usize {
-        self.query_threads.count_waiting_tasks(class)
+    /// Returns the number of tasks of `size` that wait for a thread.
+    pub fn count_waiting_tasks(&self, size: TaskSize) -> usize {
+        self.query_threads.count_waiting_tasks(size)
+            + self.background_threads.count_waiting_tasks(size)
     }
 
     /// Runs `future` with `context`. Each poll waits in the fair queue, except for [`Class::Log`]
@@ -122,7 +132,7 @@ impl CpuScheduler {
         size: TaskSize,
     ) -> (Pool, &Arc<PoolThreads>, GroupKey) {
         let group = GroupKey { tenant: context.tenant, class: context.class, size };
-        match context.class > Class::Query || size == TaskSize::Bulk {
+        match context.class > Class::Query || matches!(size, TaskSize::Bulk | TaskSize::Offloaded) {
             true => (Pool::Background, &self.background_threads, group),
             false => (Pool::Query, &self.query_threads, group),
         }

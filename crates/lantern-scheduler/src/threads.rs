@@ -65,6 +65,7 @@ struct PoolState {
     queue: FairQueue<Arc<TaskState>>,
     groups: BTreeMap<GroupKey, Group>,
     running_count: usize,
+    running_bulk_count: usize,
     spawned_count: u64,
 }
 
@@ -75,6 +76,7 @@ impl PoolState {
 
     fn grant_thread(&mut self, task: &TaskState) {
         self.running_count += 1;
+        self.running_bulk_count += usize::from(task.group.size == TaskSize::Bulk);
         self.get_group(task).running_count += 1;
         task.has_thread.store(true, Relaxed);
     }
@@ -82,6 +84,7 @@ impl PoolState {
     fn release_thread(&mut self, task: &TaskState, poll_time: Duration) {
         if task.has_thread.swap(false, Relaxed) {
             self.running_count -= 1;
+            self.running_bulk_count -= usize::from(task.group.size == TaskSize::Bulk);
             self.get_group(task).running_count -= 1;
             let cost = poll_time.min(MAX_POLL_CHARGE).as_nanos() as u64;
             self.queue.charge(task.group.class, task.group.tenant, cost.max(1));
@@ -107,8 +110,13 @@ impl PoolState {
 impl PoolThreads {
     pub fn new(runtime: &Runtime, pool: Pool) -> Arc<Self> {
         let queue = FairQueue::new(CPU_WEIGHTS);
-        let state =
-            PoolState { queue, groups: BTreeMap::new(), running_count: 0, spawned_count: 0 };
+        let state = PoolState {
+            queue,
+            groups: BTreeMap::new(),
+            running_count: 0,
+            running_bulk_count: 0,
+            spawned_count: 0,
+        };
         Arc::new(Self {
             runtime: runtime.clone(),
             core_count: runtime.get_core_count(),
@@ -124,8 +132,10 @@ impl PoolThreads {
             .is_none_or(|group| group.backlog.admit_task(key.size, self.runtime.now()))
     }
 
-    pub fn count_waiting_tasks(&self, class: Class) -> usize {
-        self.state.lock().queue.count_items(class)
+    pub fn count_waiting_tasks(&self, size: TaskSize) -> usize {
+        let state = self.state.lock();
+        let groups = state.groups.iter().filter(|(key, _)| key.size == size);
+        groups.map(|(_, group)| group.backlog.get_waiting_count()).sum()
     }
 
     /// Applies `update`, and then grants the threads that are free.
@@ -141,13 +151,18 @@ impl PoolThreads {
 
     /// A poll cannot be preempted, except by the kernel. So the threads beyond the core count are
     /// reserved for groups that have none, which then do not wait for another group's long poll.
+    /// For the same reason, bulk tasks leave one thread to the others.
     fn dispatch_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
         if state.running_count >= self.thread_count || state.queue.is_empty() {
             return None;
         }
         let has_free_core = state.running_count < self.core_count;
+        let is_bulk_at_limit = state.running_bulk_count >= (self.thread_count - 1).max(1);
         let (_, task) = state.queue.pop_eligible(|_, task| {
             match has_free_core || state.groups[&task.group].running_count == 0 {
+                _ if is_bulk_at_limit && task.group.size == TaskSize::Bulk => {
+                    Eligibility::SkipTenant
+                }
                 true => Eligibility::Ready,
                 false => Eligibility::SkipTenant,
             }
@@ -181,7 +196,7 @@ impl Registration {
         let (rank, queue_key) = pool.update_state(|state, now| {
             state.spawned_count += 1;
             state.get_group(&task).task_count += 1;
-            let rank = if group.size == TaskSize::Short { 0 } else { state.spawned_count };
+            let rank = if group.size.is_short() { 0 } else { state.spawned_count };
             (rank, state.request_thread(&task, rank, now))
         });
         Self { pool, task, rank, is_thread_requested: true, queue_key, poll_start_time: None }

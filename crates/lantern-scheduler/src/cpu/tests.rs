@@ -109,7 +109,7 @@ async fn cancelled_and_panicking_tasks_release_their_threads() {
         .for_each(Task::abort);
     cpu.spawn(context, TaskSize::Unbounded, async { panic!("expected by the test") });
     sleep(5 * POLL_TIME).await;
-    assert_eq!(cpu.count_waiting_tasks(Class::Query), 0);
+    assert_eq!(cpu.count_waiting_tasks(TaskSize::Unbounded), 0);
     let latencies = join_all((0..2).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
     assert_eq!(latencies.await, [10, 10]);
 }
@@ -153,4 +153,16 @@ async fn immediate_retries_of_refusals_do_not_lower_goodput() {
         admitted_counts[4..].iter().all(|count| (490..=510).contains(count)),
         "{admitted_counts:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_tasks_leave_a_thread_to_an_offloaded_commit() {
+    let cpu = create_scheduler();
+    spawn_backlog(&cpu, Class::Commit, TaskSize::Bulk, 5).await;
+    let task = spawn_polls(&cpu, create_context(Class::Commit, 0), TaskSize::Offloaded, 1);
+    assert_eq!(
+        [TaskSize::Bulk, TaskSize::Offloaded].map(|size| cpu.count_waiting_tasks(size)),
+        [99, 0]
+    );
+    assert_eq!(task.await, 1);
 }
