@@ -153,6 +153,17 @@ No second reader has checked these yet. They were rewritten with the placement t
 | `node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more` | 6 tenants of 4 MB that are in use, instead of 24 idle ones of 1 MB: idle tenants no longer move, and 24 would also move to fill the new node. It still requires exact counts |
 | `node_with_an_unusable_disk_is_not_given_the_tenants_that_the_disk_would_hold` | The same tenants. The node may get one of them instead of two, where it was two instead of five |
 
+## The CPU scheduler
+
+The unit tests of the gates and throttles were deleted with [those types](scheduler.md).
+
+| Tests of | Replacement |
+|---|---|
+| The query gate, and a busy tenant beside a quiet one | `excess_queries_are_refused_at_once_and_delay_no_other_request`, the same for commits, and `burst_is_admitted_and_overload_is_refused_at_full_goodput` |
+| The cold gate | `cold_queries_finish_in_order_and_delay_no_other_tenant`. A query that cannot be served now gets `timeout` at its deadline, not `overloaded` at 80% of it |
+| Retries that wind the limit down | `immediate_retries_of_refusals_do_not_lower_goodput`. Unlike the old test, it gives refusals no CPU cost |
+| The thresholds of the throttle | None |
+
 ## The bucket scheduler
 
 | Test | Why it changed | Replacement |
