@@ -2,11 +2,12 @@ import pickle
 import subprocess
 import time
 import uuid
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
 
-from lantern_client import AbortedError, Client, RefusedError, Transaction, decode_vector, generate_request_id
+from lantern_client import AbortedError, Client, LanternError, RefusedError, Transaction, decode_vector, generate_request_id
 from local_cluster import create_credentials, run_lantern, start_cluster
 
 
@@ -148,13 +149,39 @@ def test_snapshots_maintenance_and_deletion(notes, create_client, cluster):
 def test_settings_quotas_and_usage(notes):
     notes.put_settings({"quotas": {"logical_bytes": 5, "queries_per_second": 1}})
     settings = notes.put_settings({"quotas": {"queries_per_second": None}})
-    expected = {"quotas": {"commits_per_second": None, "queries_per_second": None, "logical_bytes": 5}}
+    quotas = {"commits_per_second": None, "queries_per_second": None, "logical_bytes": 5}
+    expected = {"retention_seconds": 0, "quotas": quotas}
     assert settings == notes.get_settings() == expected
     notes.commit(Transaction().upsert("a", {}))
     with pytest.raises(RefusedError, match="quota logical_bytes of 5"):
         notes.commit(Transaction().upsert("b", {}))
     usage = notes.get_usage()
     assert (usage["logical_bytes"], usage["commit_count"]) == (3, 1)
+
+
+def test_history(create_client, cluster):
+    client = create_client(cluster.urls)
+    tenant, copy = client.get_tenant("history"), client.get_tenant("history-copy")
+    tenant.put_schema()
+    tenant.put_settings({"retention_seconds": 3600})
+    position = tenant.commit(Transaction().upsert("a", {}))["position"]
+    tenant.commit(Transaction().delete("a"))
+    [change] = tenant.get_changes(tenant.get_history()["earliest_position"], limit=1)["changes"]
+    assert change["operations"] == [{"op": "upsert", "id": "a", "fields": {}}]
+    assert tenant.query({"type": "count"}, at_time=datetime(2999, 1, 1, tzinfo=UTC))["position"] == position + 1
+    tenant.copy(copy.name, position=position)
+    assert tenant.query({"type": "count"})["results"][0]["count"] == 0
+    assert tenant.restore(position=position) == {"position": position + 2}
+    tenant.delete()
+    tenant.restore()
+    assert [reply["row_count"] for reply in (tenant.describe(), tenant.describe_at(position), copy.describe())] == [1] * 3
+    tenant.compact(purge=True)
+    with pytest.raises(RefusedError, match="snapshot_expired"):
+        tenant.restore(position=position)
+    tenant.delete()
+    tenant.delete(purge=True)
+    with pytest.raises(LanternError, match="tenant_not_found"):
+        tenant.restore()
 
 
 def test_tokens_and_tls(create_client, tmp_path):

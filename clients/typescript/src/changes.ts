@@ -14,11 +14,14 @@ export class ChangeSender {
     readonly tenantPath: string,
   ) {}
 
-  /** Sends a change that has no request id, with the generation that the tenant has now. */
-  async sendWithGeneration<T>(call: Call, createsTenant = false): Promise<T> {
+  /**
+   * Sends a change other than a commit, with the generation that the tenant has now. If the tenant is absent,
+   * `absentIncarnationKey` of that error names the incarnation.
+   */
+  async sendWithGeneration<T>(call: Call, absentIncarnationKey?: string): Promise<T> {
     const deadline = performance.now() + call.timeoutMs;
     const generation = await this.#lookUp("/generation", call, deadline).catch((error: unknown) => {
-      const incarnation = createsTenant && error instanceof LanternError && error.details.next_incarnation;
+      const incarnation = absentIncarnationKey && error instanceof LanternError && error.details[absentIncarnationKey];
       if (typeof incarnation !== "number") throw error;
       return { incarnation, drop_generation: 0 };
     });

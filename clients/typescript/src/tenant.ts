@@ -56,7 +56,7 @@ export class Tenant {
 
   /** Creates the tenant, or adds the fields of `schema` to it. */
   async putSchema(schema: api.Schema = {}): Promise<api.TenantDescription> {
-    return this.#changes.sendWithGeneration(this.#createCall("PUT", "", { body: encodeJson(schema) }), true);
+    return this.#changes.sendWithGeneration(this.#createCall("PUT", "", { body: encodeJson(schema) }), "next_incarnation");
   }
 
   /** Returns the tenant's schema, position, epoch, owner and row count. */
@@ -64,9 +64,36 @@ export class Tenant {
     return this.#sendCall("GET", "");
   }
 
-  /** Deletes the tenant and all of its data. */
-  async delete(): Promise<api.PositionResponse> {
-    return this.#sendChange("DELETE", "");
+  /** Deletes the tenant. `restore` undoes that within its retention, unless `purge` is set now or later. */
+  async delete({ purge = false } = {}): Promise<api.PositionResponse> {
+    if (!purge) return this.#sendChange("DELETE", "");
+    return this.#changes.sendWithGeneration(this.#createCall("DELETE", "?purge=true", {}), "retained_incarnation");
+  }
+
+  /** Makes the state at `position` or `time` the present one. With neither, it undeletes the tenant. */
+  async restore(options: api.RestoreOptions = {}): Promise<api.PositionResponse> {
+    return this.#sendRestore(`${this.#path}/restore`, options);
+  }
+
+  /** Creates the independent tenant `target` with the present state, or that at `position` or `time`. */
+  async copy(target: string, options: api.RestoreOptions = {}): Promise<api.PositionResponse> {
+    return this.#client.getTenant(target).#sendRestore(`${this.#path}/copy`, { ...options, target });
+  }
+
+  /** Returns the changes after the position `after`. It waits up to `waitMs` if there are none. */
+  async getChanges(after: number, { limit = 1000, waitMs = 0 } = {}): Promise<api.ChangePage> {
+    const timeoutMs = this.#client.timeoutMs + waitMs;
+    return this.#sendCall("GET", `/changes?after=${after}&limit=${limit}&wait_ms=${waitMs}`, { timeoutMs });
+  }
+
+  /** Returns the range of positions that can be read and restored. */
+  async getHistory(): Promise<api.HistoryRange> {
+    return this.#sendCall("GET", "/history");
+  }
+
+  /** Returns the schema and the row count at a position that is pinned or within the retention. */
+  async describeAt(position: number): Promise<api.TenantDescription> {
+    return this.#sendCall("GET", `/history/${position}`);
   }
 
   /** Drops a field and its values. */
@@ -121,7 +148,7 @@ export class Tenant {
     queries: Queries,
     { linearizable, ...options }: api.QueryOptions = {},
   ): Promise<api.QueryResponse<Queries>> {
-    if (options.at_position === undefined && !linearizable) {
+    if ((options.at_position ?? options.at_time) === undefined && !linearizable) {
       options.min_position = Math.max(options.min_position ?? 0, this.position);
     }
     const minTimeoutMs = options.timeout_ms ? options.timeout_ms + QUERY_TIMEOUT_MARGIN_MS : 0;
@@ -151,8 +178,13 @@ export class Tenant {
     return this.#runMaintenance("/checkpoint");
   }
 
-  /** Merges all runs, which removes deleted and overwritten data once all of `retained_by` have ended. */
-  async compact(): Promise<api.CompactResponse> {
+  /**
+   * Merges all runs, which removes deleted and overwritten data once all of `retained_by` have ended. `purge` also
+   * erases the history and the pins.
+   */
+  async compact({ purge = false } = {}): Promise<api.CompactResponse> {
+    const timeoutMs = this.#client.maintenanceTimeoutMs;
+    if (purge) return this.#sendChange("POST", "/compact", { body: encodeJson({ purge }), timeoutMs });
     return this.#runMaintenance("/compact");
   }
 
@@ -194,7 +226,15 @@ export class Tenant {
     return this.#sendChange("DELETE", `/snapshots/${position}`, { ignoresPosition: true });
   }
 
-  #runMaintenance<T>(path: string, body?: string): Promise<T> {
+  /** Sends a request that replaces the state of this tenant. That of a copy has the `path` of its source. */
+  #sendRestore<T>(path: string, options: api.RestoreOptions & { target?: string }): Promise<T> {
+    const { requestId = generateRequestId(), ...request } = options;
+    const body = encodeJson({ request_id: requestId, ...request });
+    const call = this.#createCall("POST", "", { path, body, requestId, timeoutMs: this.#client.maintenanceTimeoutMs });
+    return this.#changes.sendWithGeneration(call, "next_incarnation");
+  }
+
+#runMaintenance<T>(path: string, body?: string): Promise<T> {
     return this.#sendCall("POST", path, { body, timeoutMs: this.#client.maintenanceTimeoutMs });
   }
 

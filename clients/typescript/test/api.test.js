@@ -149,13 +149,35 @@ test("snapshots, maintenance and deletion", async () => {
 test("settings, quotas and usage", async () => {
   const tenant = await createTenant();
   await tenant.putSettings({ quotas: { logical_bytes: 5, queries_per_second: 1 } });
-  const expected = { quotas: { commits_per_second: null, queries_per_second: null, logical_bytes: 5 } };
+  const expected = { retention_seconds: 0, quotas: { commits_per_second: null, queries_per_second: null, logical_bytes: 5 } };
   assert.deepEqual(await tenant.putSettings({ quotas: { queries_per_second: null } }), expected);
   assert.deepEqual(await tenant.getSettings(), expected);
   await tenant.commit(new Transaction().upsert("a", {}));
   await assert.rejects(tenant.commit(new Transaction().upsert("b", {})), /quota logical_bytes of 5/);
   const usage = await tenant.getUsage();
   assert.deepEqual([usage.logical_bytes, usage.commit_count], [3, 1]);
+});
+
+test("history", async () => {
+  const tenant = await createTenant();
+  await tenant.putSettings({ retention_seconds: 3600 });
+  const { position } = await tenant.commit(new Transaction().upsert("a", {}));
+  await tenant.commit(new Transaction().delete("a"));
+  const { changes } = await tenant.getChanges((await tenant.getHistory()).earliest_position, { limit: 1 });
+  assert.deepEqual(changes[0].operations, [{ op: "upsert", id: "a", fields: {} }]);
+  assert.equal((await tenant.query([{ type: "count" }], { at_time: new Date("2999") })).position, position + 1);
+  await tenant.copy("history-copy", { position });
+  await assert.rejects(tenant.copy("history-copy"), { code: "tenant_exists" });
+  assert.equal((await tenant.query([{ type: "count" }])).results[0].count, 0);
+  assert.deepEqual(await tenant.restore({ position }), { position: position + 2 });
+  await tenant.delete();
+  await tenant.restore();
+  assert.deepEqual([(await tenant.describe()).row_count, (await tenant.describeAt(position + 1)).row_count], [1, 0]);
+  await tenant.compact({ purge: true });
+  await assert.rejects(tenant.restore({ position }), { code: "snapshot_expired" });
+  await tenant.delete();
+  await tenant.delete({ purge: true });
+  await assert.rejects(tenant.restore(), { code: "tenant_not_found" });
 });
 
 test("tokens and TLS", async (context) => {

@@ -114,6 +114,12 @@ impl ApiError {
         Some(TenantGeneration { incarnation, drop_generation: 0 })
     }
 
+    /// Returns the generation that a purge needs, if the tenant is deleted and can be restored.
+    pub fn find_retained_generation(&self) -> Option<TenantGeneration> {
+        let incarnation = Epoch(self.details.get("retained_incarnation")?.as_u64()?);
+        Some(TenantGeneration { incarnation, drop_generation: 0 })
+    }
+
     /// Returns the tenant's present incarnation, if the request named one that had ended before
     /// the attempt began. Otherwise a proxy may have delivered a copy of the attempt to that one.
     pub fn find_replacement_incarnation(&self, attempt_duration: Duration) -> Option<Epoch> {

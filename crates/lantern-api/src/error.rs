@@ -35,6 +35,8 @@ pub enum ErrorCode {
     Timeout,
     /// Stored data is intact, but a later release of Lantern has written it.
     NewerFormat,
+    /// The target of a copy exists.
+    TenantExists,
 }
 
 impl ErrorCode {
@@ -46,7 +48,10 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::TenantNotFound | Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
-            Self::SchemaConflict | Self::RequestIdReused | Self::PositionNotReached => 409,
+            Self::SchemaConflict
+            | Self::TenantExists
+            | Self::RequestIdReused
+            | Self::PositionNotReached => 409,
             Self::SnapshotExpired | Self::RequestExpired => 410,
             Self::PreconditionFailed | Self::RequestAborted => 412,
             Self::LimitExceeded => 413,

@@ -27,9 +27,12 @@ pub struct QueryRequest {
     /// Reads at this position or later, without a bucket round trip.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_position: Option<Position>,
-    /// Reads the pinned snapshot at this position.
+    /// Reads this position, which must be pinned or within the retention.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub at_position: Option<Position>,
+    /// Reads the position that the tenant had at this RFC 3339 time, within the retention.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at_time: Option<String>,
     /// Hides the rows that fail it, and their edges, from every query.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<Filter>,
@@ -41,6 +44,11 @@ pub struct QueryRequest {
 }
 
 impl QueryRequest {
+    /// Returns whether `at_position` or `at_time` selects the position.
+    pub fn has_fixed_position(&self) -> bool {
+        self.at_position.is_some() || self.at_time.is_some()
+    }
+
     /// Returns `timeout_ms` or its default.
     pub fn get_timeout(&self) -> std::time::Duration {
         std::time::Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS))

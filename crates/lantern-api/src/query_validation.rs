@@ -12,6 +12,14 @@ impl Validate for QueryRequest {
         if self.min_position.is_some() && self.at_position.is_some() {
             return Err(ApiError::invalid_request("give min_position or at_position, not both"));
         }
+        if let Some(time) = &self.at_time {
+            crate::parse_time_ms("at_time", time)?;
+            if self.min_position.or(self.at_position).is_some() {
+                return Err(ApiError::invalid_request(
+                    "at_time excludes min_position and at_position",
+                ));
+            }
+        }
         if let Some(timeout_ms) = self.timeout_ms {
             check_count("timeout_ms", timeout_ms as usize, MAX_TIMEOUT_MS as usize)?;
         }

@@ -5,6 +5,9 @@ use utoipa::ToSchema;
 
 use crate::{ApiError, Validate};
 
+/// Ten years.
+pub const MAX_RETENTION_SECONDS: usize = 10 * 366 * 86_400;
+
 /// The limits on a tenant. `null` is no limit, which is the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Quotas {
@@ -16,6 +19,9 @@ pub struct Quotas {
 /// The settings of a tenant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantSettings {
+    /// How long a replaced state can be read and restored.
+    #[serde(default)]
+    pub retention_seconds: u64,
     pub quotas: Quotas,
 }
 
@@ -25,6 +31,9 @@ pub enum SettingKey {
     CommitsPerSecond,
     QueriesPerSecond,
     LogicalBytes,
+    RetentionSeconds,
+    /// The position of the last purge, which only a purge sets.
+    PurgePosition,
 }
 
 /// Changes the quotas that it names. `null` removes one.
@@ -44,6 +53,8 @@ pub struct QuotasUpdate {
 #[serde(deny_unknown_fields)]
 pub struct SettingsUpdate {
     #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
+    pub retention_seconds: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "parse_present", skip_serializing_if = "Option::is_none")]
     pub quotas: Option<Option<QuotasUpdate>>,
 }
 
@@ -57,8 +68,9 @@ fn parse_present<'a, T: Deserialize<'a>, D: Deserializer<'a>>(
 impl SettingsUpdate {
     /// Returns the new value of each setting that is named; `None` is the default.
     pub fn list_changes(&self) -> Vec<(SettingKey, Option<u64>)> {
-        let Some(quotas) = self.quotas else { return Vec::new() };
+        let quotas = self.quotas.unwrap_or(Some(QuotasUpdate::default()));
         let changes = [
+            (SettingKey::RetentionSeconds, Some(self.retention_seconds)),
             (SettingKey::CommitsPerSecond, quotas.map(|quotas| quotas.commits_per_second)),
             (SettingKey::QueriesPerSecond, quotas.map(|quotas| quotas.queries_per_second)),
             (SettingKey::LogicalBytes, quotas.map(|quotas| quotas.logical_bytes)),
@@ -72,14 +84,14 @@ impl SettingsUpdate {
 
 impl From<QuotasUpdate> for SettingsUpdate {
     fn from(quotas: QuotasUpdate) -> Self {
-        Self { quotas: Some(Some(quotas)) }
+        Self { quotas: Some(Some(quotas)), ..Self::default() }
     }
 }
 
 impl Validate for SettingsUpdate {
-    /// Every unsigned integer is a valid quota.
     fn validate(&self) -> Result<(), ApiError> {
-        Ok(())
+        let seconds = self.retention_seconds.flatten().unwrap_or(0);
+        crate::check_limit("retention_seconds", seconds as usize, MAX_RETENTION_SECONDS)
     }
 }
 

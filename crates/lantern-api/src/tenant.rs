@@ -12,7 +12,7 @@ pub enum TenantOperation {
     PutSchema,
     /// `GET`: returns [`TenantDescription`].
     Describe,
-    /// `DELETE`: returns [`PositionResponse`].
+    /// `DELETE`: may take [`crate::PurgeOptions`]; returns [`PositionResponse`].
     Delete,
     /// `DELETE /fields/{name}`: returns [`PositionResponse`].
     DropField { name: String },
@@ -52,6 +52,19 @@ pub enum TenantOperation {
     PutSettings,
     /// `GET /usage`: returns [`crate::TenantUsage`].
     GetUsage,
+    /// `POST /compact` with `purge`: returns [`CompactResponse`].
+    Purge,
+    /// `POST /restore`: takes [`crate::RestoreRequest`]; returns [`PositionResponse`].
+    Restore,
+    /// `POST /copy` of `source`, as a request to its target: takes [`crate::CopyRequest`]; returns
+    /// [`PositionResponse`].
+    CopyFrom { source: TenantName },
+    /// `GET /changes`: takes [`crate::ChangesRequest`]; returns [`crate::ChangePage`].
+    GetChanges,
+    /// `GET /history`: returns [`crate::HistoryRange`].
+    GetHistory,
+    /// `GET /history/{position}`: returns [`TenantDescription`].
+    DescribeAt { position: Position },
 }
 
 /// The state of a tenant.
@@ -156,6 +169,10 @@ pub enum DataHolder {
     Cursor {
         position: Position,
         expires_at: u64,
+    },
+    /// The history, until it expires or is purged.
+    History {
+        retention_seconds: u64,
     },
     /// Requests that were still running. They end within their timeouts.
     Request,

@@ -29,6 +29,12 @@ pub trait Backend: Send + Sync + 'static {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, BackendError>;
 
+    /// Copies `source_key` to `key` inside the store, and returns whether `source_key` exists.
+    /// `None` means that the store has no such request.
+    async fn copy(&self, _source_key: &str, _key: &str) -> Result<Option<bool>, BackendError> {
+        Ok(None)
+    }
+
     /// Reads the metadata of an object.
     async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError>;
 

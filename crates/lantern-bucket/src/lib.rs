@@ -13,6 +13,7 @@ mod backend;
 mod bucket;
 mod conditional;
 mod congestion;
+mod copy;
 mod error;
 mod listing_probe;
 mod monitor;

@@ -219,6 +219,17 @@ impl Backend for S3Backend {
         Ok(Some(Object { bytes, etag: require_etag(etag)?, size }))
     }
 
+    async fn copy(&self, source_key: &str, key: &str) -> Result<Option<bool>, BackendError> {
+        let (source, path) = (self.resolve_key(source_key)?, self.resolve_key(key)?);
+        let request = self.run_request(|store| async move {
+            store.copy_opts(&source, &path, Default::default()).await
+        });
+        match request.await? {
+            Err(error) if matches!(find_response(&error), Some((501, _))) => Ok(None),
+            result => Ok(Some(allow_missing_key(result, RequestKind::Put)?.is_some())),
+        }
+    }
+
     async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {
         let path = self.resolve_key(key)?;
         let options = GetOptions { head: true, ..GetOptions::default() };

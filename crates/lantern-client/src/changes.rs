@@ -50,11 +50,19 @@ impl Client {
                 result
             }
             (CallKind::Change, Some(session)) => {
-                let creates_tenant = call.method == Method::PUT && call.path_segments.len() == 3;
+                let creates_tenant = match call.path_segments[3..] {
+                    [] => call.method == Method::PUT,
+                    [route] => ["restore", "copy"].contains(&route),
+                    _ => false,
+                };
+                let is_purge = call.parameters.iter().any(|(name, _)| *name == "purge");
                 let generation: TenantGeneration =
                     match self.send_lookup(&call, "generation", deadline).await {
                         Err(Error::Api(error)) if creates_tenant => {
                             error.find_next_generation().ok_or(error)?
+                        }
+                        Err(Error::Api(error)) if is_purge => {
+                            error.find_retained_generation().ok_or(error)?
                         }
                         result => result?,
                     };
@@ -72,7 +80,8 @@ impl Client {
         route: &str,
         deadline: Instant,
     ) -> Result<T, Error> {
-        let path_segments = [&call.path_segments[..3], &[route]].concat();
+        let path_segments =
+            vec!["v1", "tenants", call.target.unwrap_or(call.path_segments[2]), route];
         let mut lookup =
             Call { session: call.session, ..self.create_call(Method::GET, path_segments) };
         self.send_attempts(&mut lookup, deadline).await

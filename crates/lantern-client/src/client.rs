@@ -86,7 +86,9 @@ struct ClientState {
 pub(crate) struct Call<'a> {
     pub(crate) method: Method,
     pub(crate) path_segments: Vec<&'a str>,
-    pub(crate) cursor: Option<&'a str>,
+    pub(crate) parameters: Vec<(&'static str, String)>,
+    /// The tenant that the call changes, if that is not the one in its path.
+    pub(crate) target: Option<&'a str>,
     pub(crate) body: Bytes,
     pub(crate) timeout: Duration,
     pub(crate) session: Option<&'a Mutex<TenantSession>>,
@@ -149,7 +151,8 @@ impl Client {
 
     /// Returns one page of the tenant names that the token may see.
     pub async fn list_tenants(&self, cursor: Option<&str>) -> Result<TenantList, Error> {
-        self.send(Call { cursor, ..self.create_call(Method::GET, vec!["v1", "tenants"]) }).await
+        let parameters = Vec::from_iter(cursor.map(|cursor| ("cursor", cursor.to_owned())));
+        self.send(Call { parameters, ..self.create_call(Method::GET, vec!["v1", "tenants"]) }).await
     }
 
     /// Returns the reply of `GET /v1/cluster`.
@@ -167,7 +170,8 @@ impl Client {
         Call {
             method,
             path_segments,
-            cursor: None,
+            parameters: Vec::new(),
+            target: None,
             body: Bytes::new(),
             timeout,
             session: None,
@@ -264,8 +268,8 @@ impl Client {
         (url.path_segments_mut().expect("an HTTP URL has a path"))
             .pop_if_empty()
             .extend(&call.path_segments);
-        if let Some(cursor) = call.cursor {
-            url.query_pairs_mut().append_pair("cursor", cursor);
+        for (name, value) in &call.parameters {
+            url.query_pairs_mut().append_pair(name, value);
         }
         let (request, send_time) =
             (self.0.http_client.request(call.method.clone(), url), Instant::now());

@@ -12,7 +12,7 @@ pub struct QueryPages {
 
 impl QueryPages {
     pub(crate) fn new(tenant: TenantClient, mut request: QueryRequest) -> Self {
-        if request.at_position.is_none() {
+        if !request.has_fixed_position() {
             request.min_position = request.min_position.max(Some(tenant.get_position()));
         }
         Self { tenant, next_request: Some(request) }

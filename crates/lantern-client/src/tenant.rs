@@ -1,5 +1,7 @@
 //! The calls under `/v1/tenants/{tenant}`.
 
+mod history;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -65,7 +67,7 @@ impl TenantClient {
         Ok(description)
     }
 
-    /// Deletes the tenant and all of its data.
+    /// Deletes the tenant, and after its retention all of its data.
     pub async fn delete(&self) -> Result<Position, Error> {
         self.send_for_position(self.create_call(Method::DELETE, &[])).await
     }
@@ -130,9 +132,9 @@ impl TenantClient {
         Ok(self.observe_status(self.client.send(call).await?))
     }
 
-    /// Runs `request` at this client's position or later, unless it has `at_position`.
+    /// Runs `request` at this client's position or later, unless it has `at_position` or `at_time`.
     pub async fn query(&self, mut request: QueryRequest) -> Result<QueryResponse, Error> {
-        if request.at_position.is_none() {
+        if !request.has_fixed_position() {
             request.min_position = request.min_position.max(Some(self.get_position()));
         }
         self.query_unchanged(&request).await

@@ -24,10 +24,10 @@ use crate::{
 
 /// A tenant needs 12 years at 25,000 commits a second to use up an era. The first 900 eras end
 /// below 2^53, which every JSON parser keeps exact.
-const POSITIONS_PER_ERA: u64 = 10_000_000_000_000;
+pub(crate) const POSITIONS_PER_ERA: u64 = 10_000_000_000_000;
 
 /// That is one takeover a second for 31 years.
-const EPOCHS_PER_ERA: u64 = 1_000_000_000;
+pub(crate) const EPOCHS_PER_ERA: u64 = 1_000_000_000;
 
 /// The right to replace a damaged manifest with a tombstone. No earlier owner can write it any more.
 pub struct PlaceholderClaim {

@@ -56,6 +56,7 @@ mod stream;
 mod tail;
 mod takeover;
 mod tenant_log;
+mod unowned;
 mod unreferenced;
 mod upload;
 

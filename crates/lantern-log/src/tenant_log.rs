@@ -233,22 +233,30 @@ impl TenantLog {
 
     /// Publishes the final checkpoint and clears the binding, so that the next owner needs no
     /// seal and no lease wait. Once the write is issued, this epoch is never served again.
+    ///
+    /// `position` is the last one, or the next for a state that no record leads to. The manifest
+    /// write is then the record at that position, as that of a creation is.
     pub async fn release(&self, position: Position, state: Bytes) -> Result<(), LogError> {
         let last_position = self.close_admission();
-        if position != last_position {
+        if position != last_position && position != last_position.next() {
             let reason = format!("release at position {position}, but the last is {last_position}");
             return Err(self.new_argument_error(reason));
         }
-        self.wait_confirmed(position).await?;
+        self.wait_confirmed(last_position).await?;
         self.spawn_manifest_write(ManifestState::Released, position, state).await
     }
 
     /// Confirms every record and writes the tombstone. After success, the tenant's runs of epochs
     /// up to this one may be deleted. Once the write is issued, this epoch is never served again.
     pub async fn delete(&self) -> Result<(), LogError> {
+        self.delete_with_state(Bytes::new()).await
+    }
+
+    /// Like [`Self::delete`], but the tombstone keeps `state`, whose objects must not be deleted.
+    pub async fn delete_with_state(&self, state: Bytes) -> Result<(), LogError> {
         let position = self.close_admission();
         self.wait_confirmed(position).await?;
-        self.spawn_manifest_write(ManifestState::Deleted, position, Bytes::new()).await
+        self.spawn_manifest_write(ManifestState::Deleted, position, state).await
     }
 
     async fn spawn_manifest_write(

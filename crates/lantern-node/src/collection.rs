@@ -1,5 +1,7 @@
 //! Collects the streams and the tenants that former members have left behind.
 
+mod reminders;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -41,6 +43,7 @@ impl Collector {
         let runtime = context.runtime.clone();
         let collector = Arc::new(Self { context, ownership, router });
         runtime.spawn_critical(Pool::Io, collector.clone().run_collection());
+        runtime.spawn_critical(Pool::Io, collector.clone().run_reminders());
         runtime.spawn_critical(Pool::Io, collector.run_manifest_sweeps());
     }
 

@@ -1,7 +1,7 @@
 //! Encodes responses as JSON.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, ErrorCode, QueryResponse};
+use lantern_api::{ApiError, ErrorCode};
 use lantern_scheduler::{MemoryAccount, ReservedBuffer};
 use lantern_tenant::TenantError;
 use serde::Serialize;
@@ -11,7 +11,7 @@ pub(crate) fn encode_response(response: &impl Serialize) -> Result<Bytes, Tenant
 }
 
 /// Unlike other responses, this one grows with the data, so its memory can be refused.
-pub(crate) fn encode_query_response(response: QueryResponse) -> Result<Bytes, TenantError> {
+pub(crate) fn encode_query_response(response: impl Serialize) -> Result<Bytes, TenantError> {
     let mut buffer = ReservedBuffer::new(&MemoryAccount::get_current(), None);
     serde_json::to_writer(&mut buffer, &response).map_err(|error| {
         std::io::Error::from(error).downcast::<ApiError>().unwrap_or_else(report_encoding_error)

@@ -53,6 +53,8 @@ pub struct TenantSchema {
     dropped_fields: BTreeMap<String, u64>,
     /// The value of each setting that was ever changed, and the generation that this started.
     settings: BTreeMap<SettingKey, (Option<u64>, u64)>,
+    /// The generation that the last restore of this incarnation started.
+    restore_generation: u64,
 }
 
 impl TenantSchema {
@@ -87,6 +89,32 @@ impl TenantSchema {
         schema.drop_generation += 1;
         schema.dropped_fields.insert(name.to_owned(), schema.drop_generation);
         schema
+    }
+
+    /// Returns a schema with the fields of `source`, whose runs stay valid, and with these settings.
+    pub fn restore_fields(&self, source: &Self, is_new_incarnation: bool) -> Self {
+        let drop_generation = self.drop_generation.max(source.drop_generation) + 1;
+        Self {
+            next_field_id: self.next_field_id.max(source.next_field_id),
+            drop_generation,
+            settings: self.settings.clone(),
+            restore_generation: if is_new_incarnation { 0 } else { drop_generation },
+            ..source.clone()
+        }
+    }
+
+    /// Returns whether a restore has undone every change of the fields that began in `generation`.
+    pub fn is_restored_after(&self, generation: u64) -> bool {
+        self.restore_generation > generation
+    }
+
+    /// Gives a new tenant a setting, without starting a generation.
+    pub fn initialize_setting(&mut self, key: SettingKey, value: u64) {
+        self.settings.insert(key, (Some(value), 0));
+    }
+
+    pub fn get_retention_ms(&self) -> u64 {
+        self.get_setting(SettingKey::RetentionSeconds).unwrap_or(0).saturating_mul(1000)
     }
 
     /// Returns `None` if the setting has its default.
@@ -172,6 +200,7 @@ impl From<TenantSchemaV1> for TenantSchema {
             drop_generation,
             dropped_fields,
             settings: BTreeMap::new(),
+            restore_generation: 0,
         }
     }
 }

@@ -8,6 +8,7 @@ mod access;
 mod body;
 mod console;
 mod credentials;
+mod history;
 mod listener;
 mod metrics;
 mod openapi;

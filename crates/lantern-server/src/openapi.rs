@@ -2,10 +2,12 @@
 
 use std::{borrow::Cow, collections::BTreeMap};
 
-use lantern_api::{ClusterStatus, ErrorResponse, TenantList, TenantName};
+use lantern_api::{
+    ChangesRequest, ClusterStatus, ErrorResponse, PurgeOptions, TenantList, TenantName,
+};
 use serde_json::{Value, json};
 use utoipa::{
-    ToSchema,
+    PartialSchema, ToSchema,
     openapi::{RefOr, Schema},
 };
 
@@ -45,7 +47,7 @@ fn describe_body(description: &str, content_type: &str, schema: Value) -> Value 
 fn describe_headers(route_name: &str) -> impl Iterator<Item = Value> {
     let incarnation = ("Lantern-Incarnation", "integer", "Apply only to this incarnation");
     let other_header = match route_name {
-        "put_tenant" | "drop_field" | "put_settings" => Some((
+        "compact" | "put_tenant" | "drop_field" | "put_settings" => Some((
             "Lantern-Drop-Generation",
             "integer",
             "Skip fields dropped, and settings changed, after this generation",
@@ -56,6 +58,16 @@ fn describe_headers(route_name: &str) -> impl Iterator<Item = Value> {
     [incarnation].into_iter().chain(other_header).map(|(name, value_type, description)| {
         json!({"name": name, "in": "header", "description": description, "schema": {"type": value_type}})
     })
+}
+
+fn describe_query_parameters(route_name: &str) -> impl Iterator<Item = Value> {
+    let schema = match route_name {
+        "get_changes" => json!(ChangesRequest::schema()),
+        "delete_tenant" => json!(PurgeOptions::schema()),
+        _ => Value::Null,
+    };
+    let properties = schema["properties"].as_object().cloned().into_iter().flatten();
+    properties.map(|(name, schema)| json!({"name": name, "in": "query", "schema": schema}))
 }
 
 /// Returns the OpenAPI 3.1 document of the HTTP API.
@@ -86,13 +98,17 @@ pub fn create_openapi_document() -> Value {
             };
             json!({"name": name, "in": "path", "required": true, "schema": schema})
         };
-        operation["parameters"] =
-            names.map(describe_parameter).chain(describe_headers(route.name)).collect();
+        operation["parameters"] = names
+            .map(describe_parameter)
+            .chain(describe_headers(route.name))
+            .chain(describe_query_parameters(route.name))
+            .collect();
         let creates_resource = route.method == "PUT" && route.name != "put_settings";
         if let Some(request) = route.request {
             let schema = request.register(&mut schemas);
             operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, schema);
-            operation["requestBody"]["required"] = (!creates_resource).into();
+            operation["requestBody"]["required"] =
+                (!creates_resource && route.name != "compact").into();
         }
         if creates_resource {
             operation["responses"]["201"] = operation["responses"]["200"].clone();

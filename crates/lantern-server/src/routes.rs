@@ -172,7 +172,7 @@ async fn execute_route(
             let mut values = parameters.iter().map(|(_, value)| value);
             let tenant = TenantName::new(values.next().unwrap_or_default())?;
             claims.authorize(route.scope, Some(&tenant))?;
-            let operation = (route.create_operation)(values.next().unwrap_or_default())?;
+            let operation = (route.create_operation)(values.next().unwrap_or(tenant.as_str()))?;
             let find_header = |name| Some(request.headers.get(name)?.to_str().unwrap_or_default());
             let conditions = RequestConditions::parse_headers(find_header)?;
             let account = state.node.open_request_account(&tenant);
@@ -181,7 +181,9 @@ async fn execute_route(
             if operation == TenantOperation::PutSettings {
                 authorize_settings(&claims, &body)?;
             }
-            let request = NodeRequest { tenant, operation, body, conditions, trace_id };
+            let uri = &request.uri;
+            let mut request = NodeRequest { tenant, operation, body, conditions, trace_id };
+            crate::history::adapt_request(&mut request, uri, &claims)?;
             let mut reply = execution_account.attach_to(state.node.handle_request(request)).await;
             let body = std::mem::take(&mut reply.body);
             Ok(attach_body(convert_reply(reply), body, account))

@@ -16,7 +16,7 @@ pub(crate) struct TenantRoute {
     pub(crate) summary: &'static str,
     pub(crate) request: Option<SchemaReference>,
     pub(crate) response: SchemaReference,
-    /// Takes the decoded parameter of `path_suffix`.
+    /// Takes the last decoded parameter of the path.
     pub(crate) create_operation: fn(&str) -> Result<TenantOperation, ApiError>,
 }
 
@@ -71,10 +71,22 @@ define_routes! {
         (SettingsUpdate) -> TenantSettings, |_| Ok(TenantOperation::PutSettings);
     "get_usage": GET "/usage", Read, "Return the tenant's size and request counts",
         () -> TenantUsage, |_| Ok(TenantOperation::GetUsage);
+    "restore": POST "/restore", Admin, "Make an earlier state the present one, or undelete",
+        (RestoreRequest) -> PositionResponse, |_| Ok(TenantOperation::Restore);
+    "copy": POST "/copy", Read, "Create an independent tenant; needs `admin` on the target",
+        (CopyRequest) -> PositionResponse,
+        |tenant| Ok(TenantOperation::CopyFrom { source: TenantName::new(tenant)? });
+    "get_changes": GET "/changes", Read, "Return the changes after a position",
+        () -> ChangePage, |_| Ok(TenantOperation::GetChanges);
+    "get_history": GET "/history", Read, "Return the range of readable positions",
+        () -> HistoryRange, |_| Ok(TenantOperation::GetHistory);
+    "get_past_tenant": GET "/history/{position}", Read, "Describe the tenant at a position",
+        () -> TenantDescription,
+        |text| Ok(TenantOperation::DescribeAt { position: parse_position(text)? });
     "checkpoint": POST "/checkpoint", Admin, "Write the memtable to the bucket",
         () -> PositionResponse, |_| Ok(TenantOperation::Checkpoint);
     "compact": POST "/compact", Admin, "Merge all runs and remove dead data",
-        () -> CompactResponse, |_| Ok(TenantOperation::Compact);
+        (PurgeOptions) -> CompactResponse, |_| Ok(TenantOperation::Compact);
     "warm": POST "/warm", Admin, "Load the tenant into its owner's cache",
         () -> PositionResponse, |_| Ok(TenantOperation::Warm);
     "create_pin": PUT "/pins/{id}", Admin, "Pin the present state, unless this pin exists",
@@ -91,13 +103,13 @@ define_routes! {
     "list_snapshots": GET "/snapshots", Read, "List the pins",
         () -> SnapshotList, |_| Ok(TenantOperation::ListSnapshots);
     "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Remove the pin without an id",
-        () -> PositionResponse, parse_unpin_operation;
+        () -> PositionResponse,
+        |text| Ok(TenantOperation::UnpinSnapshot { position: parse_position(text)? });
 }
 
-fn parse_unpin_operation(position: &str) -> Result<TenantOperation, ApiError> {
-    let position = position.parse().map(Position).map_err(|_| {
+fn parse_position(position: &str) -> Result<Position, ApiError> {
+    position.parse().map(Position).map_err(|_| {
         let position = abbreviate_text(position);
         ApiError::invalid_request(format!("position {position:?} is not an unsigned integer"))
-    })?;
-    Ok(TenantOperation::UnpinSnapshot { position })
+    })
 }

@@ -17,6 +17,7 @@ mod edge_marks;
 mod merge;
 mod part;
 mod read;
+mod restore;
 mod snapshot;
 mod state;
 mod stored_marks;
@@ -26,6 +27,9 @@ pub use change::{Change, Effect};
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::RowLocation;
+
 pub use snapshot::{MemoryUsage, Snapshot};
-pub use state::{EncodedState, encode_empty_state, list_state_objects, verify_state};
+pub use state::{
+    EncodedState, encode_empty_state, list_state_objects, verify_new_objects, verify_state,
+};
 pub use usage::DataUsage;

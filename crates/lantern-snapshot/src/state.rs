@@ -2,6 +2,7 @@
 //!
 //! It is a format version byte followed by a postcard encoding; the manifest has the checksum.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -212,13 +213,24 @@ pub fn list_state_objects(state: &[u8]) -> Result<Vec<StoredObject>, RunError> {
 /// Reads every object that the checkpoint `state` references from the bucket, and returns one
 /// error for each that is missing, unreadable or damaged.
 pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
+    verify_new_objects(bucket, state, &mut BTreeSet::new()).await
+}
+
+/// Like [`verify_state`], but skips the runs in `verified_keys`, and adds the others.
+pub async fn verify_new_objects(
+    bucket: &Bucket,
+    state: &[u8],
+    verified_keys: &mut BTreeSet<String>,
+) -> Vec<RunError> {
     let stored = match decode_state(state) {
         Ok(Some(stored)) => stored,
         other => return other.err().into_iter().collect(),
     };
     let mut errors = Vec::new();
     for run in &stored.runs {
-        errors.extend(verify_run(bucket, &run.reference).await);
+        if verified_keys.insert(run.reference.key.clone()) {
+            errors.extend(verify_run(bucket, &run.reference).await);
+        }
     }
     if let MarksLocation::Object { key, .. } = stored.marks {
         errors.extend(match bucket.get(&key, Priority::Background).await {

@@ -29,6 +29,11 @@ impl StoredMarks {
         Self { object, parts: OnceCell::new() }
     }
 
+    /// Returns the marks in a copy of the object at `key`.
+    pub fn with_key(&self, key: String) -> Self {
+        Self::new(ObjectHandle::new(key, self.object.get_size()))
+    }
+
     pub fn get_key(&self) -> &str {
         self.object.get_key()
     }

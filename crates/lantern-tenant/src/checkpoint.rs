@@ -48,6 +48,11 @@ pub(crate) struct Checkpoint {
     /// The objects that have been written since the last manifest.
     new_objects: Vec<ObjectSet>,
     schedule: MergeSchedule,
+    /// Those of `linked_objects` that the history may name. Only the orphan collection, which reads
+    /// the history, deletes them.
+    retained_keys: BTreeSet<String>,
+    /// A history that starts before this position has been purged.
+    pub min_history_position: Position,
 }
 
 impl Checkpoint {
@@ -65,6 +70,8 @@ impl Checkpoint {
             view,
             is_published: true,
             new_objects: Vec::new(),
+            retained_keys: BTreeSet::new(),
+            min_history_position: Position(0),
         }
     }
 
@@ -110,25 +117,46 @@ impl Checkpoint {
         Ok(encoded.bytes)
     }
 
+    /// Call if the history of the manifest that opened this epoch is not empty.
+    pub fn retain_linked_objects(&mut self) {
+        self.retained_keys.extend(self.linked_objects.iterate_keys().map(str::to_owned));
+    }
+
+    /// Call when this checkpoint has become a root of the history.
+    pub fn retain_snapshot_objects(&mut self) {
+        self.retained_keys.extend(self.get_encoding().1.iterate_keys().map(str::to_owned));
+    }
+
     /// Call only after a manifest write with this checkpoint and `pins` is known to have won.
     pub fn mark_published(&mut self, registry: &ObjectRegistry, pins: &BTreeMap<Position, Pin>) {
         let (_, objects) = &self.get_encoding();
         let linked_objects = hold_manifest_objects(registry, objects, pins);
         let old_objects = std::mem::replace(&mut self.linked_objects, linked_objects);
+        let linked_keys = BTreeSet::from_iter(self.linked_objects.iterate_keys());
+        let retained_keys = self.retained_keys.iter().map(String::as_str);
+        let kept_objects = registry.hold_objects(retained_keys.chain(linked_keys.iter().copied()));
         for objects in self.new_objects.drain(..).chain([old_objects]) {
-            objects.unlink_except(&self.linked_objects);
+            objects.unlink_except(&kept_objects);
         }
+        self.retained_keys.retain(|key| linked_keys.contains(key.as_str()));
         self.is_published = true;
     }
 
-    /// Deletes those of `listed_keys` that nothing holds. The caller has locked the checkpoint, so
-    /// none is being built. Every other object that a manifest names or may come to name is held,
-    /// and a running merge holds the key of its first object.
-    pub fn unlink_orphans(&self, registry: &ObjectRegistry, listed_keys: Vec<String>) {
+    /// Returns those of `listed_keys` that the manifest does not name: first those that something
+    /// holds, then the others. The caller has locked the checkpoint, so none is being built. Every
+    /// object that a checkpoint may come to name is held, and a running merge holds the key of its
+    /// first object.
+    pub fn partition_unlinked_keys(
+        &self,
+        registry: &ObjectRegistry,
+        mut listed_keys: Vec<String>,
+    ) -> (Vec<String>, Vec<String>) {
         let held_keys = BTreeSet::from_iter(registry.list_keys());
-        let candidates = (listed_keys.into_iter())
-            .filter(|key| !held_keys.contains(key) && !held_keys.contains(strip_key_suffix(key)));
-        registry.hold_objects(candidates).unlink_except(&self.linked_objects);
+        let linked_keys = BTreeSet::from_iter(self.linked_objects.iterate_keys());
+        listed_keys.retain(|key| !linked_keys.contains(key.as_str()));
+        listed_keys
+            .into_iter()
+            .partition(|key| held_keys.contains(key) || held_keys.contains(strip_key_suffix(key)))
     }
 }
 

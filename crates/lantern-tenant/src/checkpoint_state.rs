@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Position, Schema, check_format_version};
+use lantern_api::{ApiError, Position, Schema, TenantName, check_format_version};
 use lantern_bucket::Bucket;
 use lantern_run::{DecodeError, RunError, TenantSchema};
 use lantern_snapshot::{encode_empty_state, verify_state};
 use serde::{Deserialize, Serialize};
 
-use crate::fingerprint::VectorFieldHistory;
+use crate::{fingerprint::VectorFieldHistory, history::History};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -18,9 +18,13 @@ const FORMAT_VERSION: u8 = 2;
 /// pin that all holders without an id share.
 pub(crate) type PinHolders = BTreeMap<Option<String>, u64>;
 
-/// Version 1 has one expiry time in place of `Holders`, and no `Counts`.
+/// Version 1 has one expiry time in place of `Holders`, and neither `Counts` nor `Past`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CheckpointState<Holders = PinHolders, Counts = RequestCounts> {
+pub(crate) struct CheckpointState<
+    Holders = PinHolders,
+    Counts = RequestCounts,
+    Past = Option<History>,
+> {
     /// The schema, runs and dead marks, as `lantern-snapshot` encodes them.
     pub snapshot: Bytes,
     /// The position of the last record that had an effect.
@@ -29,6 +33,7 @@ pub(crate) struct CheckpointState<Holders = PinHolders, Counts = RequestCounts> 
     /// Each pinned position, with its pins and its encoded snapshot.
     pub pins: Vec<(Position, Holders, Bytes)>,
     pub counts: Counts,
+    pub history: Past,
 }
 
 /// The requests since the tenant's creation.
@@ -40,8 +45,8 @@ pub(crate) struct RequestCounts {
     pub query_count: u64,
 }
 
-impl From<CheckpointState<u64, ()>> for CheckpointState {
-    fn from(state: CheckpointState<u64, ()>) -> Self {
+impl From<CheckpointState<u64, (), ()>> for CheckpointState {
+    fn from(state: CheckpointState<u64, (), ()>) -> Self {
         let CheckpointState { snapshot, last_write_position, vector_history, pins, .. } = state;
         let pins = (pins.into_iter()).map(|(position, expires_at, snapshot)| {
             (position, [(None, expires_at)].into(), snapshot)
@@ -52,11 +57,19 @@ impl From<CheckpointState<u64, ()>> for CheckpointState {
             vector_history,
             pins: pins.collect(),
             counts: RequestCounts::default(),
+            history: None,
         }
     }
 }
 
 impl CheckpointState {
+    /// Returns the first state of a tenant, whose `snapshot` declares the fields of `schema`.
+    pub fn new(snapshot: Bytes, schema: &Schema) -> Self {
+        let mut state = Self { snapshot, ..Default::default() };
+        state.vector_history.record_schema(Position::default(), schema);
+        state
+    }
+
     pub fn encode(&self) -> Bytes {
         let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
         bytes.expect("postcard can encode a checkpoint state").into()
@@ -68,7 +81,7 @@ impl CheckpointState {
         check_format_version("checkpoint state", version, FORMAT_VERSION)
             .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
         let state = match version {
-            1 => postcard::from_bytes::<CheckpointState<u64, ()>>(encoded).ok().map(Self::from),
+            1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
             FORMAT_VERSION => postcard::from_bytes(encoded).ok(),
             _ => None,
         };
@@ -82,9 +95,7 @@ impl CheckpointState {
 /// Returns the checkpoint state of a new tenant with `schema`.
 pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
     let snapshot = encode_empty_state(TenantSchema::default().add_fields(schema)?);
-    let mut state: CheckpointState = CheckpointState { snapshot, ..Default::default() };
-    state.vector_history.record_schema(Position::default(), schema);
-    Ok(state.encode())
+    Ok(CheckpointState::new(snapshot, schema).encode())
 }
 
 /// Returns whether `checkpoint_state` has pins, which expire only while the tenant is open.
@@ -92,9 +103,13 @@ pub fn has_pins(checkpoint_state: &[u8]) -> bool {
     CheckpointState::decode(checkpoint_state).is_ok_and(|state| !state.pins.is_empty())
 }
 
-/// Reads every object that `checkpoint_state` references, those of pinned snapshots included, and
+/// Reads every object that `checkpoint_state` references, its pins and history included, and
 /// returns an error for each reference to a missing or damaged one.
-pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<RunError> {
+pub async fn verify_checkpoint(
+    bucket: &Bucket,
+    tenant: &TenantName,
+    checkpoint_state: &[u8],
+) -> Vec<RunError> {
     let state = match CheckpointState::decode(checkpoint_state) {
         Ok(state) => state,
         Err(error) => return vec![error],
@@ -105,6 +120,10 @@ pub async fn verify_checkpoint(bucket: &Bucket, checkpoint_state: &[u8]) -> Vec<
     let mut errors = Vec::new();
     for snapshot in snapshots {
         errors.extend(verify_state(bucket, &snapshot).await);
+    }
+    if let Some(history) = state.history {
+        let result = history.verify_objects(bucket, tenant, &mut errors).await;
+        errors.extend(result.err());
     }
     errors
 }

@@ -1,12 +1,13 @@
 //! Writes the memtable as runs, and publishes them in the manifest.
 
+mod history;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lantern_api::{ApiError, Position};
 use lantern_bucket::Priority;
@@ -22,9 +23,10 @@ use crate::{
     build::merge_parts,
     checkpoint::{Checkpoint, Pin},
     checkpoint_state::{CheckpointState, RequestCounts},
-    collection::{create_object_key, list_orphan_candidates},
+    collection::create_object_key,
     error::Result,
     head::Head,
+    history::History,
     job::Job,
     objects::ObjectSet,
     replica::Replica,
@@ -34,7 +36,7 @@ use crate::{
 };
 
 /// Divides `parts` into groups of similar size, about `group_bytes` each.
-fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<PartId>> {
+pub(crate) fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<PartId>> {
     let total_bytes: u64 = parts.iter().map(|part| part.summary.byte_count).sum();
     let group_count = (total_bytes.div_ceil(group_bytes) as usize).min(parts.len());
     let mut groups = vec![(0, Vec::new()); group_count];
@@ -54,6 +56,9 @@ struct Progress {
     objects: ObjectSet,
     pins: BTreeMap<Position, Pin>,
     run_count: usize,
+    history: Option<Arc<History>>,
+    /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
+    has_had_history: bool,
     /// The corruption that keeps checkpoints from finishing.
     failure: Option<ApiError>,
     /// When the present memtable began to fill.
@@ -78,9 +83,14 @@ impl Checkpointer {
         log: TenantLog,
         head: Arc<Head>,
         replica: Arc<Replica>,
-        checkpoint: Checkpoint,
+        mut checkpoint: Checkpoint,
         pins: BTreeMap<Position, Pin>,
+        history: Option<History>,
     ) -> Arc<Self> {
+        if let Some(history) = &history {
+            checkpoint.retain_linked_objects();
+            head.lock_state().get_unarchived_records().advance_time(history.get_last_time_ms());
+        }
         let (encoded_snapshot, objects) = checkpoint.get_encoding();
         let progress = Mutex::new(Progress {
             published: FeedCheckpoint {
@@ -91,6 +101,8 @@ impl Checkpointer {
             objects,
             pins,
             run_count: checkpoint.get_view().snapshot.get_part_statistics().len(),
+            has_had_history: history.is_some(),
+            history: history.map(Arc::new),
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
@@ -247,23 +259,36 @@ impl Checkpointer {
 
     /// Writes `checkpoint` and `pins` to the manifest.
     pub async fn publish_checkpoint(
-        &self,
+        self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
         pins: BTreeMap<Position, Pin>,
     ) -> Result<()> {
-        let state = self.encode_manifest_state(checkpoint, &pins).await?;
-        let result = self.log.publish_checkpoint(checkpoint.get_position(), state).await;
+        let state = self.create_manifest_state(checkpoint, &pins).await?;
+        let result = self.log.publish_checkpoint(checkpoint.get_position(), state.encode()).await;
         // The write may have won, so this epoch no longer knows what the manifest references.
         result.inspect_err(|_| {
             self.log.abandon();
             self.scope.cancel_tasks();
         })?;
-        self.record_publication(checkpoint, pins);
+        self.record_publication(checkpoint, pins, state.history);
         Ok(())
     }
 
     /// Checkpoints every record and gives the tenant up.
     pub async fn release(self: &Arc<Self>) -> Result<()> {
+        let (mut checkpoint, mut state) = self.close_log().await?;
+        self.schedule_reminder(&mut state).await?;
+        self.log.release(checkpoint.get_position(), state.encode()).await?;
+        let mut pins = self.get_published_pins();
+        pins.retain(|position, _| state.pins.iter().any(|pin| pin.0 == *position));
+        self.record_publication(&mut checkpoint, pins, state.history);
+        Ok(())
+    }
+
+    /// Closes admission, and returns the state after the last record without publishing it.
+    pub async fn close_log(
+        self: &Arc<Self>,
+    ) -> Result<(MutexGuard<'_, Checkpoint>, CheckpointState)> {
         let position = self.log.close_admission();
         self.log.wait_confirmed(position).await?;
         let mut checkpoint = self.checkpoint.lock().await;
@@ -273,24 +298,24 @@ impl Checkpointer {
         self.progress.lock().memtable_start_time = self.scope.get_runtime().now();
         self.flush_memtable(&mut checkpoint).await?;
         let pins = self.get_unexpired_pins();
-        let state = self.encode_manifest_state(&mut checkpoint, &pins).await?;
-        self.log.release(position, state).await?;
-        self.record_publication(&mut checkpoint, pins);
-        Ok(())
+        let state = self.create_manifest_state(&mut checkpoint, &pins).await?;
+        Ok((checkpoint, state))
     }
 
-    async fn encode_manifest_state(
-        &self,
+    async fn create_manifest_state(
+        self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
         pins: &BTreeMap<Position, Pin>,
-    ) -> Result<Bytes> {
+    ) -> Result<CheckpointState> {
         let snapshot = checkpoint.encode_snapshot(&self.scope).await?;
+        let history = self.advance_history(checkpoint, snapshot.clone()).await?;
         let pins = pins
             .iter()
             .map(|(&position, pin)| (position, pin.holders.clone(), pin.encoded_snapshot.clone()));
         let vector_history = self.head.lock_state().get_vector_history().clone();
-        let state = CheckpointState {
+        Ok(CheckpointState {
             snapshot,
+            history,
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),
             pins: pins.collect(),
@@ -298,12 +323,17 @@ impl Checkpointer {
                 commit_count: checkpoint.get_view().commit_count,
                 query_count: self.head.lock_state().get_answered_query_count(),
             },
-        };
-        Ok(state.encode())
+        })
     }
 
     /// Call only after a manifest write with `checkpoint` and `pins` is known to have won.
-    fn record_publication(&self, checkpoint: &mut Checkpoint, pins: BTreeMap<Position, Pin>) {
+    fn record_publication(
+        self: &Arc<Self>,
+        checkpoint: &mut Checkpoint,
+        pins: BTreeMap<Position, Pin>,
+        history: Option<History>,
+    ) {
+        self.record_history(checkpoint, history);
         checkpoint.mark_published(self.scope.get_objects(), &pins);
         self.scope.get_context().counters.checkpoint_count.fetch_add(1, Relaxed);
         let (position, (encoded_snapshot, objects)) =
@@ -326,11 +356,5 @@ impl Checkpointer {
 
     pub fn is_collecting_orphans(&self) -> bool {
         self.orphan_job.is_running()
-    }
-
-    async fn collect_orphans(self: Arc<Self>) -> Result<()> {
-        let keys = list_orphan_candidates(&self.scope).await;
-        self.checkpoint.lock().await.unlink_orphans(self.scope.get_objects(), keys);
-        Ok(())
     }
 }

@@ -26,6 +26,11 @@ pub(crate) fn strip_key_suffix(key: &str) -> &str {
     key[name_offset..].find('.').map_or(key, |offset| &key[..name_offset + offset])
 }
 
+/// Returns the name that all objects of the run of `key` share, without the tenant's prefix.
+pub(crate) fn get_object_name(key: &str) -> &str {
+    strip_key_suffix(key).rsplit('/').next().unwrap_or(key)
+}
+
 impl TenantContext {
     /// Lists the objects of `tenant` whose epoch is at most `max_epoch`.
     async fn list_objects(

@@ -17,6 +17,7 @@ use crate::{
     cursors::Cursors,
     error::{Result, verify_corruption},
     head::{Head, HeadState},
+    history::{History, Retention},
     maintenance::Maintenance,
     objects::ObjectRegistry,
     pins::Pins,
@@ -34,6 +35,7 @@ pub(crate) struct RestoredState {
     pub checkpoint: Checkpoint,
     pub pins: BTreeMap<Position, Pin>,
     pub head: HeadState,
+    pub history: Option<History>,
 }
 
 pub(crate) struct Engine {
@@ -46,13 +48,14 @@ pub(crate) struct Engine {
     pub sequencer: Arc<Sequencer>,
     pub pins: Arc<Pins>,
     pub cursors: Arc<Cursors>,
+    pub retention: Arc<Retention>,
     pub reads: Arc<Reads>,
 }
 
 impl Engine {
     /// Returns the engine, and a guard that cancels its tasks when it is dropped.
     pub fn new(log: TenantLog, restored: RestoredState) -> Result<(Self, DropGuard), ApiError> {
-        let RestoredState { context, objects, checkpoint, pins, head } = restored;
+        let RestoredState { context, objects, checkpoint, pins, head, history } = restored;
         let (head_position, last_position) = (head.get_position(), log.get_last_position());
         if head_position != last_position {
             let message = format!("records end at position {head_position}, not {last_position}");
@@ -69,6 +72,7 @@ impl Engine {
             replica.clone(),
             checkpoint,
             pins,
+            history,
         );
         let maintenance = Maintenance::new(
             scope.clone(),
@@ -86,7 +90,20 @@ impl Engine {
         );
         let pins = Pins::new(scope.clone(), log.clone(), checkpointer.clone());
         let cursors = Cursors::new(scope.clone());
-        let reads = Reads::new(log.clone(), replica.clone(), pins.clone(), cursors.clone());
+        let retention = Retention::new(
+            scope.clone(),
+            log.clone(),
+            head.clone(),
+            checkpointer.clone(),
+            cursors.clone(),
+        );
+        let reads = Reads::new(
+            log.clone(),
+            replica.clone(),
+            pins.clone(),
+            cursors.clone(),
+            retention.clone(),
+        );
         let engine = Self {
             scope,
             log,
@@ -97,6 +114,7 @@ impl Engine {
             sequencer,
             pins,
             cursors,
+            retention,
             reads,
         };
         Ok((engine, guard))
@@ -147,6 +165,9 @@ impl Engine {
                 holders.push(DataHolder::Cursor { position: view.get_position(), expires_at });
             }
         }
+        let history = self.checkpointer.get_history().filter(|history| history.has_past());
+        let retention_seconds = current_view.snapshot.get_schema().get_retention_ms() / 1000;
+        holders.extend(history.map(|_| DataHolder::History { retention_seconds }));
         holders.extend((!request_keys.is_empty()).then_some(DataHolder::Request));
         holders
     }

@@ -16,6 +16,7 @@ use crate::{
     error::Result,
     evaluation::{ReadSet, has_filter},
     fingerprint::VectorFieldHistory,
+    history::UnarchivedRecords,
     memory::MemtableSize,
     recent::RecentRecords,
     record::{RecordHeader, decode_header},
@@ -50,6 +51,7 @@ pub(crate) struct HeadState {
     record_count: u64,
     record_bytes: u64,
     memtable: MemtableSize,
+    unarchived: UnarchivedRecords,
     feeds: Option<FeedState>,
     meter: RequestMeter,
 }
@@ -68,6 +70,7 @@ impl HeadState {
             record_bytes: 0,
             memtable: MemtableSize::new(ledger),
             feeds: None,
+            unarchived: UnarchivedRecords::default(),
             meter: RequestMeter::default(),
         }
     }
@@ -78,6 +81,10 @@ impl HeadState {
 
     pub fn get_recent_records(&self) -> &RecentRecords {
         &self.recent
+    }
+
+    pub fn get_unarchived_records(&mut self) -> &mut UnarchivedRecords {
+        &mut self.unarchived
     }
 
     pub fn get_fork_slot(&self) -> ForkSlot {
@@ -124,6 +131,7 @@ impl HeadState {
 
     /// Call when the manifest has a checkpoint at `position`.
     pub fn record_checkpoint(&mut self, position: Position) {
+        self.unarchived.remove_until(position);
         self.memtable.retain_newest_records(self.get_position().0 - position.0);
         if let Some(feeds) = &mut self.feeds {
             feeds.records.remove_until(position);
@@ -174,6 +182,7 @@ impl HeadState {
             feeds.records.push_record(record.clone());
             feeds.append_event.notify_waiters();
         }
+        self.unarchived.push_record(position, &record);
         self.recent.push_record(record, request_key);
         Ok(())
     }

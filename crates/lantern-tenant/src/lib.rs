@@ -31,6 +31,7 @@ mod evaluation;
 mod feed;
 mod fingerprint;
 mod head;
+mod history;
 mod job;
 mod maintenance;
 mod memory;
@@ -60,6 +61,9 @@ pub use collection::format_object_prefix;
 pub use context::{TenantContext, TenantMetrics};
 pub use error::TenantError;
 pub use feed::Feed;
+pub use history::{
+    PreparedRestore, REMINDER_PREFIX, RestorePlan, format_copied_key, parse_reminder_key,
+};
 pub use options::TenantOptions;
 pub use policy::CompactionPolicy;
 pub use reader::Replicas;

@@ -8,13 +8,16 @@ use std::sync::{
     atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
-use lantern_api::{ApiError, ErrorCode, Position, Query, QueryRequest, QueryResponse};
+use lantern_api::{
+    ApiError, ErrorCode, Position, Query, QueryRequest, QueryResponse, parse_time_ms,
+};
 use lantern_log::TenantLog;
 use lantern_query::get_cursor_position;
 
 use crate::{
     cursors::Cursors,
     error::{Result, verify_corruption},
+    history::Retention,
     mutation::Mutation,
     pins::Pins,
     replica::Replica,
@@ -27,6 +30,7 @@ pub(crate) struct Reads {
     replica: Arc<Replica>,
     pins: Arc<Pins>,
     cursors: Arc<Cursors>,
+    retention: Arc<Retention>,
     query_count: AtomicU64,
     /// Excludes the queries that only wait for their barrier.
     running_query_count: AtomicUsize,
@@ -38,12 +42,14 @@ impl Reads {
         replica: Arc<Replica>,
         pins: Arc<Pins>,
         cursors: Arc<Cursors>,
+        retention: Arc<Retention>,
     ) -> Arc<Self> {
         Arc::new(Self {
             log,
             replica,
             pins,
             cursors,
+            retention,
             query_count: 0.into(),
             running_query_count: 0.into(),
         })
@@ -76,7 +82,7 @@ impl Reads {
             .queries
             .iter()
             .any(|query| matches!(query, Query::Scan(_)) || query.get_cursor().is_some());
-        if has_pages || request.at_position.is_some() || request.min_position > Some(position) {
+        if has_pages || request.has_fixed_position() || request.min_position > Some(position) {
             return None;
         }
         self.query_count.fetch_add(1, Relaxed);
@@ -140,7 +146,7 @@ impl Reads {
         let view = view?;
         let response = self.replica.execute_query(&view, request).await?;
         let has_cursor = response.results.iter().any(|result| result.next_cursor.is_some());
-        if has_cursor && request.at_position.is_none() {
+        if has_cursor && !request.has_fixed_position() {
             self.cursors.retain_view(view, self.log.get_checkpoint_position());
         }
         Ok(response)
@@ -149,19 +155,26 @@ impl Reads {
     async fn select_view(&self, request: &QueryRequest) -> Result<View> {
         self.query_count.fetch_add(1, Relaxed);
         let cursor_position = get_cursor_position(self.log.get_tenant(), request)?;
-        let view = match (request.at_position, cursor_position) {
+        let at_position = match (&request.at_time, cursor_position) {
+            (Some(time), None) => {
+                Some(self.retention.find_position(parse_time_ms("at_time", time)?).await?)
+            }
+            (Some(_), position) => position,
+            (None, _) => request.at_position,
+        };
+        let view = match (at_position, cursor_position) {
             (Some(at_position), Some(position)) if position != at_position => {
                 let message =
                     format!("at_position is {at_position}, but the cursor is at {position}");
                 return Err(ApiError::invalid_request(message).into());
             }
-            (Some(position), _) => self.pins.get_pinned_view(position)?,
+            (Some(position), _) => self.read_past_view(position).await?,
             (None, Some(position)) => self.get_cursor_view(position).await?,
             // A position that is assigned but unconfirmed was never acknowledged.
             (None, None) => self.replica.prepare_query_view().await?,
         };
         // A cursor stays at its first page, whatever the client has written since.
-        let reached_position = match request.at_position.or(cursor_position) {
+        let reached_position = match at_position.or(cursor_position) {
             Some(_) => self.log.get_confirmed_position(),
             None => view.get_position(),
         };
@@ -176,6 +189,14 @@ impl Reads {
         }
     }
 
+    /// Returns the view at `position`, which must be pinned or within the retention.
+    pub async fn read_past_view(&self, position: Position) -> Result<View> {
+        match self.pins.get_pinned_view(position) {
+            Ok(view) => Ok(view),
+            Err(_) => Box::pin(self.retention.read_view(position)).await,
+        }
+    }
+
     /// Returns the view for a cursor at `position`.
     async fn get_cursor_view(&self, position: Position) -> Result<View> {
         if let Some(view) = self.cursors.renew_view(position) {
@@ -187,6 +208,9 @@ impl Reads {
         // After a takeover, a tenant that nobody has written is still at the cursor's position.
         let view = self.replica.apply_confirmed().await?;
         if view.get_position() != position {
+            if view.snapshot.get_schema().get_retention_ms() > 0 {
+                return self.read_past_view(position).await;
+            }
             let message = format!("the snapshot of the cursor at position {position} has expired");
             return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         }

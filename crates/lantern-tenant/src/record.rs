@@ -5,6 +5,7 @@
 //! record  = 0x01 request_id:bytes fingerprint:16 effect* 0x00 outcome
 //!         | 0x02 schema                                    postcard; written by 0.1
 //!         | 0x03 schema                                    postcard
+//!         | 0x04 unix_time_ms:u64 record                   while the tenant has a retention
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -33,7 +34,8 @@ use crate::fingerprint::Fingerprint;
 const REQUEST_RECORD: u8 = 1;
 const SCHEMA_V1_RECORD: u8 = 2;
 const SCHEMA_RECORD: u8 = 3;
-const MAX_RECORD_TYPE: u8 = SCHEMA_RECORD;
+const TIMESTAMPED_RECORD: u8 = 4;
+const MAX_RECORD_TYPE: u8 = TIMESTAMPED_RECORD;
 const END_OF_LIST: u8 = 0;
 const PUT_ROW: u8 = 1;
 const DELETE_ROW: u8 = 2;
@@ -53,7 +55,7 @@ pub(crate) enum RequestOutcome {
 }
 
 impl RequestOutcome {
-    fn encode(&self, output: &mut Vec<u8>) {
+    pub fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Committed { epoch, affected } => {
                 output.push(0);
@@ -194,6 +196,18 @@ pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
     record.expect("postcard can encode a schema").into()
 }
 
+pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
+    [&[TIMESTAMPED_RECORD][..], &time_ms.to_le_bytes(), record].concat().into()
+}
+
+/// Returns the timestamp of `record`, if it has one, and the rest.
+pub(crate) fn split_timestamp(record: &[u8]) -> (Option<u64>, &[u8]) {
+    match record.split_first_chunk::<9>() {
+        Some(([TIMESTAMPED_RECORD, time @ ..], rest)) => (Some(u64::from_le_bytes(*time)), rest),
+        _ => (None, record),
+    }
+}
+
 /// What the sequencer needs to know about a record, read without decoding its effects.
 pub(crate) enum RecordHeader<'a> {
     Request { id: &'a str, has_effects: bool },
@@ -201,7 +215,7 @@ pub(crate) enum RecordHeader<'a> {
 }
 
 pub(crate) fn decode_header(record: &[u8]) -> Result<RecordHeader<'_>, DecodeError> {
-    let mut reader = Reader::new(record);
+    let mut reader = Reader::new(split_timestamp(record).1);
     match reader.read_u8()? {
         REQUEST_RECORD => {
             let id = reader.read_str()?;
@@ -226,7 +240,7 @@ pub(crate) fn decode_record(position: Position, record: &Bytes) -> Result<Change
                 request: None,
             });
         }
-        let reader = &mut Reader::new(&record[1..]);
+        let reader = &mut Reader::new(&split_timestamp(record).1[1..]);
         let (id, fingerprint) = (reader.read_str()?.into(), reader.read_array()?);
         let effects = decode_effects(reader, record, position)?;
         let outcome = record.slice_ref(reader.get_remaining());
@@ -265,7 +279,7 @@ pub(crate) fn visit_effect_fields(
     record: &[u8],
     mut visit: impl FnMut(Option<&[u8]>),
 ) -> Result<(), DecodeError> {
-    let reader = &mut Reader::new(record);
+    let reader = &mut Reader::new(split_timestamp(record).1);
     if reader.read_u8()? != REQUEST_RECORD {
         return Ok(());
     }

@@ -76,7 +76,7 @@ impl Recovery {
     pub fn prefetch_query(&self, tenant: TenantName, request: QueryRequest) -> AbortOnDrop<()> {
         let snapshot = self.restored.checkpoint.get_view().snapshot.clone();
         let prefetch = async move {
-            let is_at_head = request.at_position.is_none()
+            let is_at_head = !request.has_fixed_position()
                 && matches!(get_cursor_position(&tenant, &request), Ok(None));
             if is_at_head && !snapshot.get_store().cache.has_download_backlog() {
                 let context = QueryContext { tenant: &tenant, memory_limit: DEFAULT_MEMORY_LIMIT };
@@ -156,6 +156,13 @@ impl RestoredState {
             (head.advance_head(record.clone(), None))
                 .map_err(|cause| report_undecodable_record(*position, record, cause))?;
         }
-        Ok(Self { context: context.clone(), objects, checkpoint, pins, head })
+        Ok(Self {
+            context: context.clone(),
+            objects,
+            checkpoint,
+            pins,
+            head,
+            history: stored.history,
+        })
     }
 }

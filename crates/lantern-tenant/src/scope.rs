@@ -52,6 +52,10 @@ impl TenantScope {
         &self.context.store.runtime
     }
 
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.get_runtime().get_unix_time().as_millis() as u64
+    }
+
     pub fn get_tenant(&self) -> &TenantName {
         &self.tenant
     }

@@ -36,7 +36,7 @@ use crate::{
     job::Job,
     maintenance::Maintenance,
     recent::RetentionGuard,
-    record::{RecordWriter, RequestOutcome, decode_record, report_corrupt_record},
+    record::{RecordWriter, RequestOutcome, add_timestamp, decode_record, report_corrupt_record},
     replica::Replica,
     scope::TenantScope,
     view::View,
@@ -87,6 +87,21 @@ fn is_small_blind_write(request: &CommitRequest) -> bool {
     request.operations.len() + request.preconditions.len() <= MAX_INLINE_OPERATION_COUNT
         && !has_filter(request)
         && collect_read_ids(request).is_empty()
+}
+
+/// Fails if the request `id`, which `snapshot` lacks, may have been dropped from it.
+pub(crate) fn check_request_horizon(snapshot: &Snapshot, id: &str, key: &RequestKey) -> Result<()> {
+    if let (Some(timestamp_ms), Some(horizon_ms)) =
+        (key.get_timestamp_ms(), snapshot.get_request_horizon_ms())
+        && timestamp_ms <= horizon_ms
+    {
+        let message = format!(
+            "request_id {id:?} has the timestamp {timestamp_ms} ms, and outcomes up to \
+             {horizon_ms} ms are no longer kept"
+        );
+        return Err(ApiError::new(ErrorCode::RequestExpired, message).into());
+    }
+    Ok(())
 }
 
 /// A commit that has a record, and its reply, which must not be sent before that is confirmed.
@@ -219,16 +234,7 @@ impl Sequencer {
         {
             return Ok((Some(Decision::from_request_record(record)?), base));
         }
-        if let (Some(timestamp_ms), Some(horizon_ms)) =
-            (key.get_timestamp_ms(), snapshot.get_request_horizon_ms())
-            && timestamp_ms <= horizon_ms
-        {
-            let message = format!(
-                "request_id {id:?} has the timestamp {timestamp_ms} ms, and outcomes up to \
-                 {horizon_ms} ms are no longer kept"
-            );
-            return Err(ApiError::new(ErrorCode::RequestExpired, message).into());
-        }
+        check_request_horizon(snapshot, id, key)?;
         Ok((None, base))
     }
 
@@ -434,10 +440,15 @@ impl Sequencer {
     fn append_record(
         self: &Arc<Self>,
         state: &mut HeadState,
-        record: Bytes,
+        mut record: Bytes,
         request_key: Option<RequestKey>,
     ) -> Result<Position> {
         self.maintenance.check_backlog(state.get_memtable_bytes())?;
+        if state.get_schema().get_retention_ms() > 0 {
+            let time_ms =
+                state.get_unarchived_records().advance_time(self.scope.get_unix_time_ms());
+            record = add_timestamp(&record, time_ms);
+        }
         let position = self.log.append(record.clone())?;
         state.advance_head(record, request_key).expect("this process has encoded the record");
 

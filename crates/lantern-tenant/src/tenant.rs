@@ -1,5 +1,7 @@
 //! The public handle of a tenant.
 
+mod history;
+
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
@@ -9,13 +11,13 @@ use lantern_api::{
     limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
-use lantern_log::{LogError, TenantLog};
+use lantern_log::TenantLog;
 use lantern_scheduler::{Class, TaskSize, WorkContext};
 use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    Feed, ReadPosition, Recovery, SequencedCommit, TenantError,
+    Feed, ReadPosition, Recovery, SequencedCommit,
     engine::Engine,
     error::{Result, verify_corruption},
     policy::RunSize,
@@ -70,6 +72,7 @@ impl Tenant {
         let (engine, guard) = recovery.finish(log)?;
         let has_records = engine.head.lock_state().get_record_count() > 0;
         engine.pins.start_expiry();
+        engine.retention.start_expiry();
         engine.maintenance.start_idle_cleaning();
         if !is_new {
             engine.checkpointer.start_orphan_collection();
@@ -182,14 +185,18 @@ impl Tenant {
         let view = self
             .run_task(|engine| async move { engine.reads.read_linearizable_view().await })
             .await?;
-        Ok(TenantDescription {
+        Ok(self.describe_view(&view, owner))
+    }
+
+    fn describe_view(&self, view: &crate::view::View, owner: &str) -> TenantDescription {
+        TenantDescription {
             name: self.engine.log.get_tenant().clone(),
             schema: view.snapshot.get_schema().get_declarations(),
             position: view.get_position(),
             epoch: self.engine.log.get_epoch(),
             owner: owner.to_owned(),
             row_count: view.snapshot.get_row_count(),
-        })
+        }
     }
 
     /// Declares the fields of `additions` that are new, and returns a position that has them all.
@@ -231,7 +238,19 @@ impl Tenant {
         update: SettingsUpdate,
         drop_generation: u64,
     ) -> Result<TenantSettings> {
-        self.engine.sequencer.update_settings(update, drop_generation).await
+        let settings = self.engine.sequencer.update_settings(update, drop_generation).await?;
+        if update.retention_seconds.is_some() {
+            // A history starts, ends and changes its retention with a checkpoint.
+            let apply_retention = |engine: Arc<Engine>| async move {
+                engine.retention.start_expiry();
+                engine.maintenance.write_checkpoint().await
+            };
+            self.run_task(apply_retention).await.map_err(|error| {
+                ApiError::new(lantern_api::ErrorCode::Unavailable, error.to_string())
+                    .with_outcome(lantern_api::Outcome::Unknown)
+            })?;
+        }
+        Ok(settings)
     }
 
     pub async fn read_usage(&self) -> Result<TenantUsage> {
@@ -326,33 +345,7 @@ impl Tenant {
     /// whatever the result.
     pub async fn release(&self) -> Result<()> {
         let engine = self.engine.clone();
-        let release = async move {
-            let result = engine.checkpointer.release().await;
-            engine.stop();
-            result
-        };
-        let context = WorkContext::new(Class::Log, self.engine.scope.get_tenant_key());
-        self.engine.scope.get_context().cpu.spawn(context, TaskSize::Unbounded, release).await
-    }
-
-    /// Writes the tombstone and returns the last position. The runs are deleted in the background.
-    pub async fn delete(&self) -> Result<Position> {
-        let engine = self.engine.clone();
-        let delete = async move {
-            let result = engine.log.delete().await;
-            engine.stop();
-            if let Err(LogError::Corruption { .. }) = result {
-                // The manifest is damaged, so the next attempt deletes the tenant unopened.
-                return Err(TenantError::NotOwner);
-            }
-            result?;
-            engine
-                .scope
-                .get_context()
-                .collect_deleted_tenant(engine.log.get_tenant(), engine.log.get_epoch());
-            Ok(engine.log.get_last_position())
-        };
-        self.engine.scope.get_runtime().spawn(delete).await
+        self.end_epoch(async move { engine.checkpointer.release().await }).await
     }
 
     /// Starts a checkpoint in the background, unless one is running or there is nothing to write.

@@ -32,14 +32,17 @@ impl View {
         encoded_snapshot: &[u8],
     ) -> Result<Self, ApiError> {
         let snapshot = Snapshot::open(context.store.clone(), position, encoded_snapshot)?;
-        let objects = registry.hold_objects(snapshot.get_object_keys());
-        Ok(Self {
+        Ok(Self::from_snapshot(registry, snapshot))
+    }
+
+    pub fn from_snapshot(registry: &ObjectRegistry, snapshot: Snapshot) -> Self {
+        Self {
+            objects: registry.hold_objects(snapshot.get_object_keys()),
+            last_write_position: snapshot.get_position(),
             snapshot,
-            objects,
-            last_write_position: position,
             record_bytes: 0,
             commit_count: 0,
-        })
+        }
     }
 
     pub fn get_position(&self) -> Position {

@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use lantern_api::{
-    EdgesQuery, Operation, Position, Query, QueryRequest, QueryResult, ScanQuery, Schema,
-    TenantName, Upsert, UpsertEdge, VectorEncoding,
+    EdgesQuery, ErrorCode, Operation, Position, Query, QueryRequest, QueryResult, ScanQuery,
+    Schema, TenantName, Upsert, UpsertEdge, VectorEncoding,
     limits::{MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
 };
 use lantern_client::{TenantClient, generate_request_id};
@@ -40,21 +40,28 @@ pub(crate) struct ExportTrailer {
     pub(crate) record_count: u64,
 }
 
-/// Writes `tenant` to `output` as JSON Lines, read from a pinned snapshot.
-pub(crate) async fn export_snapshot(tenant: &TenantClient, output: impl Write) -> Result<()> {
-    let schema = tenant.describe().await?.schema;
+/// Writes `tenant` at `position`, or else at its present position, to `output` as JSON Lines.
+pub(crate) async fn export_snapshot(
+    tenant: &TenantClient,
+    position: Option<Position>,
+    output: impl Write,
+) -> Result<()> {
+    let output = BufWriter::with_capacity(1 << 20, output);
+    if position.is_some() {
+        return write_export(tenant, position, output).await;
+    }
     let pin_id = format!("export-{}", generate_request_id());
-    let position = tenant.create_pin(&pin_id, PIN_TTL_SECONDS).await?.position;
+    let position = match tenant.create_pin(&pin_id, PIN_TTL_SECONDS).await {
+        // Cursors keep the position too, but through a takeover only if the tenant has a retention.
+        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
+            return write_export(tenant, None, output).await;
+        }
+        result => result?.position,
+    };
     // A task of its own goes on while a slow reader blocks `output`.
     let mut renewal = JoinSet::new();
     renewal.spawn(renew_pin_periodically(tenant.clone(), pin_id.clone()));
-    let header = ExportHeader {
-        format_version: EXPORT_FORMAT_VERSION,
-        tenant: tenant.get_name().clone(),
-        position,
-        schema,
-    };
-    let result = write_export(tenant, header, BufWriter::with_capacity(1 << 20, output)).await;
+    let result = write_export(tenant, Some(position), output).await;
     renewal.shutdown().await;
     if let Err(error) = tenant.delete_pin(&pin_id).await {
         eprintln!("warning: snapshot {position} stays pinned until it expires: {error}");
@@ -73,33 +80,71 @@ async fn renew_pin_periodically(tenant: TenantClient, pin_id: String) {
 
 async fn write_export(
     tenant: &TenantClient,
-    header: ExportHeader,
+    at_position: Option<Position>,
     mut output: impl Write,
 ) -> Result<()> {
-    ensure!(
-        tenant.describe().await?.schema == header.schema,
-        "the schema changed while the snapshot was being pinned; run the export again"
-    );
+    let read_schema = async || match at_position {
+        Some(position) => tenant.describe_at(position).await.map(|description| description.schema),
+        None => tenant.describe().await.map(|description| description.schema),
+    };
+    let create_request = |queries| QueryRequest {
+        at_position,
+        vector_encoding: VectorEncoding::Base64,
+        timeout_ms: Some(MAX_TIMEOUT_MS / 10),
+        queries,
+        ..Default::default()
+    };
+    let query_factories: [fn(Option<String>) -> Query; 2] = [
+        |cursor| {
+            ScanQuery {
+                cursor,
+                select: Some(vec!["*".to_owned()]),
+                limit: Some(ROW_PAGE_SIZE),
+                ..Default::default()
+            }
+            .into()
+        },
+        |cursor| {
+            EdgesQuery {
+                limit: Some(if cursor.is_some() { MAX_RESULT_COUNT } else { 1 }),
+                cursor,
+                ..Default::default()
+            }
+            .into()
+        },
+    ];
+    let schema = read_schema().await?;
+    // One request gives both cursors the same position.
+    let first_pages = tenant
+        .query(create_request(query_factories.map(|create_query| create_query(None)).into()))
+        .await?;
+    ensure!(read_schema().await? == schema, "the schema changed as the export began; run it again");
+    let header = ExportHeader {
+        format_version: EXPORT_FORMAT_VERSION,
+        tenant: tenant.get_name().clone(),
+        position: first_pages.position,
+        schema,
+    };
     write_line(&mut output, &header)?;
     let progress_bar = ProgressBar::new_spinner();
     let mut record_count = 0;
-    let select = Some(vec!["*".to_owned()]);
-    let rows = ScanQuery { select, limit: Some(ROW_PAGE_SIZE), ..Default::default() };
-    let edges = EdgesQuery { limit: Some(MAX_RESULT_COUNT), ..Default::default() };
-    for query in [Query::from(rows), edges.into()] {
-        let mut pages = tenant.query_pages(QueryRequest {
-            at_position: Some(header.position),
-            vector_encoding: VectorEncoding::Base64,
-            timeout_ms: Some(MAX_TIMEOUT_MS / 10),
-            queries: vec![query],
-            ..Default::default()
-        });
-        while let Some(page) = pages.read_next_page().await? {
+    for (mut page, create_query) in first_pages.results.into_iter().zip(query_factories) {
+        loop {
+            let cursor = page.next_cursor.take();
             for operation in convert_page(page) {
                 write_line(&mut output, &operation)?;
                 record_count += 1;
             }
             progress_bar.set_message(format!("{record_count} records"));
+            if cursor.is_none() {
+                break;
+            }
+            page = tenant
+                .query(create_request(vec![create_query(cursor)]))
+                .await?
+                .results
+                .pop()
+                .context("the reply has no result")?;
         }
     }
     write_line(&mut output, &ExportTrailer { record_count })?;

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use lantern_api::Position;
 use lantern_client::TenantClient;
 
 use crate::{
@@ -22,6 +23,9 @@ pub struct ExportArguments {
     /// The output file (.jsonl, .jsonl.gz, .jsonl.zst or .parquet), which is replaced only by a
     /// complete export [default: JSON Lines on standard output]
     file: Option<PathBuf>,
+    /// Export this position, which must be pinned or within the retention [default: the present one]
+    #[arg(long)]
+    position: Option<u64>,
 }
 
 enum ExportFormat {
@@ -29,21 +33,22 @@ enum ExportFormat {
     Parquet,
 }
 
-/// Writes the schema, rows, vectors and edges of `tenant`, read from a pinned snapshot.
+/// Writes the schema, rows, vectors and edges of `tenant`, at one position.
 pub async fn export_tenant(tenant: TenantClient, arguments: ExportArguments) -> Result<()> {
+    let position = arguments.position.map(Position);
     let Some(path) = arguments.file.filter(|path| path != "-") else {
-        return export_snapshot(&tenant, io::stdout()).await;
+        return export_snapshot(&tenant, position, io::stdout()).await;
     };
     let describe_failure = || format!("cannot write {}", path.display());
     let format = select_format(&path).with_context(describe_failure)?;
     if path.exists() && !path.is_file() {
         let device = File::create(&path).with_context(describe_failure)?;
-        return write_file(&tenant, format, &device, &std::env::temp_dir()).await;
+        return write_file(&tenant, position, format, &device, &std::env::temp_dir()).await;
     }
     let absolute_path = std::path::absolute(&path)?;
     let directory = absolute_path.parent().unwrap_or(&path);
     let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;
-    write_file(&tenant, format, file.as_file(), directory).await?;
+    write_file(&tenant, position, format, file.as_file(), directory).await?;
     file.as_file().sync_all().with_context(describe_failure)?;
     file.persist(&path).map(drop).with_context(describe_failure)
 }
@@ -62,27 +67,28 @@ fn select_format(path: &Path) -> Result<ExportFormat> {
 
 async fn write_file(
     tenant: &TenantClient,
+    position: Option<Position>,
     format: ExportFormat,
     file: &File,
     spool_directory: &Path,
 ) -> Result<()> {
     match format {
-        ExportFormat::Jsonl(None) => export_snapshot(tenant, file).await?,
+        ExportFormat::Jsonl(None) => export_snapshot(tenant, position, file).await?,
         ExportFormat::Jsonl(Some(Compression::Gzip)) => {
             let mut encoder = flate2::write::GzEncoder::new(file, flate2::Compression::default());
-            export_snapshot(tenant, &mut encoder).await?;
+            export_snapshot(tenant, position, &mut encoder).await?;
             encoder.finish()?;
         }
         ExportFormat::Jsonl(Some(Compression::Zstd)) => {
             let mut encoder = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
             encoder.include_checksum(true)?;
-            export_snapshot(tenant, &mut encoder).await?;
+            export_snapshot(tenant, position, &mut encoder).await?;
             encoder.finish()?;
         }
         ExportFormat::Parquet => {
             // The column types depend on all records, and precede the first one in the file.
             let spool = tempfile::tempfile_in(spool_directory)?;
-            export_snapshot(tenant, &spool).await?;
+            export_snapshot(tenant, position, &spool).await?;
             convert_to_parquet(&spool, file)?;
         }
     }

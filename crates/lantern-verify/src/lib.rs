@@ -187,7 +187,7 @@ impl Verifier<'_> {
         Ok(())
     }
 
-    /// Returns the readable manifests of the live `tenants`.
+    /// Returns the readable manifests of the live and the restorable `tenants`.
     async fn read_manifests(
         &mut self,
         tenants: BTreeSet<TenantName>,
@@ -203,7 +203,12 @@ impl Verifier<'_> {
             }
             // A manifest is never deleted, so a listed one must exist.
             match result.unwrap_or_else(|| Err(Finding::new_missing(get_manifest_key(&tenant)))) {
-                Ok(manifest) if manifest.state == ManifestState::Deleted => self.progress.inc(1),
+                Ok(manifest)
+                    if manifest.state == ManifestState::Deleted
+                        && !manifest.is_retaining_tombstone() =>
+                {
+                    self.progress.inc(1)
+                }
                 Ok(manifest) => manifests.push(manifest),
                 Err(finding) => {
                     self.report.add_finding(finding, Some(&tenant));

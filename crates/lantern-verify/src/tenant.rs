@@ -78,7 +78,7 @@ pub(crate) async fn check_tenant(
         check.follow_extent(manifest, binding, scan, binding.first_slot..Slot(u64::MAX));
     }
     check.read_blobs(bucket, &manifest.tenant).await?;
-    for error in verify_checkpoint(bucket, &manifest.checkpoint_state).await {
+    for error in verify_checkpoint(bucket, &manifest.tenant, &manifest.checkpoint_state).await {
         check.findings.push(match error {
             RunError::Bucket(error) => return Err(error),
             RunError::NotFound { key } => Finding::new_missing(key),

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod allocator;
+mod backup;
 mod check_store;
 mod connection;
 #[cfg(feature = "tools")]
@@ -53,7 +54,7 @@ enum Command {
     Export(TenantCommand<lantern_transfer::ExportArguments>),
     /// Query a tenant and print a table or JSON
     Query(TenantCommand<query::QueryArguments>),
-    /// Print a tenant's settings, or change its quotas
+    /// Print a tenant's settings, or change its retention and quotas
     Settings(TenantCommand<settings::SettingsArguments>),
     /// Print a tenant's size, and its commits and queries so far
     Usage(TenantCommand<settings::UsageArguments>),
@@ -62,6 +63,10 @@ enum Command {
     /// Run a workload, check every answer, and report latency, cost and CPU
     #[cfg(feature = "tools")]
     Bench(lantern_bench::BenchArguments),
+    /// Copy a running database to another prefix, bucket or store, incrementally
+    Backup(backup::BackupArguments),
+    /// Bring a database or single tenants back from a backup
+    Restore(backup::RestoreArguments),
     /// Check the objects in a bucket, without changing it, and name the damaged ones
     Verify {
         #[command(flatten)]
@@ -111,6 +116,8 @@ fn run_command(command: Command) -> Result<()> {
             let bucket = location.create_bucket(&lantern_runtime::Runtime::from_current())?;
             anyhow::Ok(lantern_verify::run_command(&bucket, options).await?)
         }),
+        Command::Backup(arguments) => run_async(backup::run_backup(arguments)),
+        Command::Restore(arguments) => run_async(backup::run_restore(arguments)),
         Command::CheckStore(arguments) => run_async(check_store::run_command(arguments)),
         Command::Token(command) => token::run_command(command),
     }

@@ -64,6 +64,9 @@ pub struct ServeArguments {
     /// The number of cores to size the thread pools for [default: all available]
     #[arg(long, env = "LANTERN_CORES", value_name = "COUNT")]
     cores: Option<NonZeroUsize>,
+    /// How long a new tenant keeps its history, such as 7d, for past reads, restores and its change feed
+    #[arg(long, env = "LANTERN_RETENTION", value_name = "DURATION", default_value = "0", value_parser = crate::settings::parse_retention)]
+    retention: u64,
     /// How long after SIGTERM the node fails /readyz but still accepts requests; SIGINT ends the wait
     #[arg(long, env = "LANTERN_SHUTDOWN_GRACE", value_name = "DURATION", default_value = "10s")]
     shutdown_grace: humantime::Duration,
@@ -87,6 +90,11 @@ pub struct BucketArguments {
 }
 
 impl BucketArguments {
+    /// Returns another bucket with the same credentials, by default on the same store.
+    pub fn with_location(&self, bucket: String, endpoint: Option<String>) -> Self {
+        Self { bucket, endpoint: endpoint.or_else(|| self.endpoint.clone()), ..*self }
+    }
+
     pub fn create_bucket(self, runtime: &Runtime) -> Result<Bucket> {
         Ok(Bucket::new(self.create_backend(runtime)?, runtime.clone()))
     }
@@ -181,6 +189,8 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         SegmentCopiesName::One => SegmentCopies::One,
         SegmentCopiesName::Two => SegmentCopies::Two,
     };
+    options.node_options.tenant.default_retention =
+        std::time::Duration::from_secs(arguments.retention);
     let core_count = arguments.cores.map_or_else(std::thread::available_parallelism, Ok)?;
     let pools = ThreadPools::start(core_count.get())?;
     let runtime = pools.get_runtime();

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use lantern_api::QuotasUpdate;
+use lantern_api::{MAX_RETENTION_SECONDS, QuotasUpdate, SettingsUpdate, check_limit};
 use lantern_client::TenantClient;
 
 use crate::output::print_json;
@@ -13,6 +13,9 @@ type Quota = Option<u64>;
 
 #[derive(Args)]
 pub struct SettingsArguments {
+    /// Set how long history is kept, such as 7d; 0 erases it
+    #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
+    retention: Option<u64>,
     /// Set the quota of commits a second, or remove it with `none`
     #[arg(long, value_name = "COUNT", value_parser = parse_rate_quota)]
     commits_per_second: Option<Quota>,
@@ -27,6 +30,13 @@ pub struct SettingsArguments {
 #[derive(Args)]
 pub struct UsageArguments {}
 
+/// Returns a duration in seconds.
+pub fn parse_retention(text: &str) -> Result<u64> {
+    let seconds = humantime::parse_duration(text)?.as_secs();
+    check_limit("the retention in seconds", seconds as usize, MAX_RETENTION_SECONDS)?;
+    Ok(seconds)
+}
+
 fn parse_rate_quota(text: &str) -> Result<Quota, std::num::ParseIntError> {
     (text != "none").then(|| text.parse()).transpose()
 }
@@ -39,11 +49,14 @@ pub async fn run_settings_command(
     tenant: TenantClient,
     arguments: SettingsArguments,
 ) -> Result<()> {
-    let SettingsArguments { commits_per_second, queries_per_second, logical_bytes } = arguments;
+    let SettingsArguments { retention, commits_per_second, queries_per_second, logical_bytes } =
+        arguments;
     let quotas = QuotasUpdate { commits_per_second, queries_per_second, logical_bytes };
-    let settings = match quotas == QuotasUpdate::default() {
+    let quotas = (quotas != QuotasUpdate::default()).then_some(Some(quotas));
+    let update = SettingsUpdate { retention_seconds: retention.map(Some), quotas };
+    let settings = match update == SettingsUpdate::default() {
         true => tenant.get_settings().await?,
-        false => tenant.put_settings(&quotas.into()).await?,
+        false => tenant.put_settings(&update).await?,
     };
     Ok(print_json(&settings)?)
 }

@@ -58,6 +58,12 @@ impl Gateway {
         request: Request<Incoming>,
     ) -> anyhow::Result<HttpResponse> {
         let (mut head, body) = request.into_parts();
+        // The source of a copy may be on another shard.
+        if head.headers.contains_key("x-amz-copy-source") {
+            return Ok(
+                s3s::s3_error!(NotImplemented, "a gateway has no CopyObject").to_http_response()?
+            );
+        }
         let path: Vec<u8> = percent_encoding::percent_decode_str(head.uri.path()).collect();
         let key = path.splitn(3, |byte| *byte == b'/').nth(2).unwrap_or_default();
         let is_admin = path.starts_with(b"/_admin/");

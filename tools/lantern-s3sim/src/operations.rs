@@ -106,6 +106,31 @@ impl S3 for Operations {
         Ok(S3Response::new(output))
     }
 
+    /// Counts as one HEAD and one PUT of the whole object.
+    async fn copy_object(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> S3Result<S3Response<CopyObjectOutput>> {
+        let CopySource::Bucket { bucket, key, .. } = &request.input.copy_source else {
+            return Err(s3_error!(NotImplemented, "the source must be in a bucket"));
+        };
+        let admitted = self.admit(&request, RequestKind::Head, 0).await?;
+        let result = self.store.read(admitted, &format_key(bucket, key), |_| 0).await;
+        let source = result.map_err(|error| report_error(&request, error))?;
+        let source = source.ok_or_else(|| s3_error!(NoSuchKey))?;
+        let content = source.body.read_range(0..source.size).await.map_err(report_disk_error)?;
+        let body =
+            self.store.get_persistence().write_body(content).await.map_err(report_disk_error)?;
+        let object = StoredObject { body, modification_time: SystemTime::now(), ..source };
+        let copy_object_result =
+            Some(CopyObjectResult { e_tag: format_etag(&object), ..Default::default() });
+        let admitted = self.admit(&request, RequestKind::Put, object.size).await?;
+        let key = format_key(&request.input.bucket, &request.input.key);
+        let result = self.store.put(admitted, key, object, Condition::None).await;
+        result.map_err(|error| report_error(&request, error))?;
+        Ok(S3Response::new(CopyObjectOutput { copy_object_result, ..Default::default() }))
+    }
+
     async fn get_object(
         &self,
         request: S3Request<GetObjectInput>,

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_api::{Position, TenantName};
+use lantern_api::{Epoch, Position, TenantName};
 use lantern_log::{
     Manifest, ManifestState, STREAM_PREFIX, Slot, StreamId,
     format::{Segment, SlotObject, StoredRecord, decode_trim},
@@ -14,7 +14,7 @@ use lantern_log::{
 };
 use parking_lot::Mutex;
 
-use crate::SimulatedCluster;
+use crate::{SimulatedCluster, mirrored_history::HISTORY_TENANT};
 
 /// The highest position of each tenant that the bucket has ever been able to recover.
 pub(crate) type DurablePositions = Mutex<BTreeMap<TenantName, Position>>;
@@ -52,12 +52,18 @@ impl SimulatedCluster {
 
     /// A manifest may cover only durable records, and may not bind beyond an empty or sealed slot.
     pub(crate) fn check_manifest_write(&self, manifest: &Manifest) {
-        // The manifest that replaces a tombstone is itself the record at its position.
+        // The manifest of a creation or a restore is itself the record at its position, and that of
+        // a name that is only reserved covers no record.
         let current = self.inspect_manifest(&manifest.tenant);
-        let own_record_count =
-            u64::from(current.is_some_and(|current| current.state == ManifestState::Deleted));
-        let position = Position(manifest.checkpoint_position.0.saturating_sub(own_record_count));
-        self.check_reported_position(&manifest.tenant, position, "a manifest");
+        let is_absent = current.is_none_or(|current| current.state == ManifestState::Deleted);
+        let is_own_record = is_absent
+            || (manifest.state == ManifestState::Released
+                && manifest.tenant.as_str() == HISTORY_TENANT);
+        let position =
+            Position(manifest.checkpoint_position.0.saturating_sub(is_own_record.into()));
+        if manifest.incarnation > Epoch(0) {
+            self.check_reported_position(&manifest.tenant, position, "a manifest");
+        }
         let Some(binding) = manifest.binding else { return };
         let mut skipped_slots = self.read_trim(binding.stream).iterate_until(binding.first_slot);
         if let Some(slot) =
@@ -76,7 +82,11 @@ impl SimulatedCluster {
                     || (slot > trim
                         && matches!(self.read_slot(stream, trim), Some(SlotObject::Seal)))
             }
-            None => crate::trap::is_data_key(key) || key.starts_with("probes/"),
+            None => {
+                crate::trap::is_data_key(key)
+                    || key.starts_with("probes/")
+                    || key.starts_with("expiry/")
+            }
         };
         if !is_allowed {
             self.report_violation(format!("{key} is deleted although it may be needed"));

@@ -17,6 +17,7 @@ mod invariants;
 mod lifecycle;
 mod maintenance;
 mod mirrored;
+mod mirrored_history;
 mod recorder;
 mod resending;
 mod schedule;
@@ -29,5 +30,7 @@ pub use configuration::Configuration;
 pub use faults::Fault;
 pub use recorder::Report;
 pub use resending::ResendingOptions;
-pub use simulation::{MAX_OUTAGE, Simulation, run_resending_scenario, run_scenario, run_seed};
+pub use simulation::{
+    MAX_OUTAGE, Simulation, run_history_seed, run_resending_scenario, run_scenario, run_seed,
+};
 pub use trap::{Step, Trap, TrapAction};

@@ -71,7 +71,8 @@ impl MirroredClient {
 
     async fn send_commit(&self) {
         let random = &self.cluster.recorder;
-        let operations: Vec<_> = (0..random.draw(1..6)).map(|_| self.draw_operation()).collect();
+        let operations: Vec<_> =
+            (0..random.draw(1..6)).map(|_| draw_operation(random, self.id_count)).collect();
         let body = json!({"request_id": format!("{:?}", random.now()), "operations": operations})
             .to_string();
         self.transcript.lock().open_commit_count += 1;
@@ -134,37 +135,7 @@ impl MirroredClient {
     }
 
     fn draw_id(&self) -> String {
-        format!("row{}", self.cluster.recorder.draw(0..self.id_count))
-    }
-
-    fn draw_operation(&self) -> Value {
-        let random = &self.cluster.recorder;
-        let (id, target, label) =
-            (self.draw_id(), self.draw_id(), random.choose(&["cites", "links"]));
-        let edges = random.choose(&["all", "out", "none"]);
-        let unset = [random.choose(&["absent", "body", "embedding"])];
-        let set = json!({"year": random.draw(0..10)});
-        match random.draw(0..20) {
-            0..5 => {
-                let body = draw_text(random, random.draw(1..8));
-                let fields = json!({"tag": random.choose(&WORDS), "year": random.draw(0..10), "body": body, "embedding": draw_vector(random)});
-                json!({"op": "upsert", "id": id, "fields": fields})
-            }
-            5..7 => json!({"op": "patch", "id": id, "set": set, "unset": unset, "create": true}),
-            7 => json!({"op": "delete", "id": id, "edges": edges}),
-            8 => {
-                json!({"op": "patch_where", "filter": draw_filter(random), "set": set, "unset": unset})
-            }
-            9 => {
-                json!({"op": "delete_where", "filter": {"year": random.draw(0..10)}, "edges": edges})
-            }
-            10 => json!({"op": "delete_edges", "source": id}),
-            11 => json!({"op": "delete_edges", "target": target, "label": label}),
-            12 => json!({"op": "delete_edges", "source": id, "target": target}),
-            _ => {
-                json!({"op": "upsert_edge", "source": id, "label": label, "target": target, "fields": set})
-            }
-        }
+        draw_id(&self.cluster.recorder, self.id_count)
     }
 
     /// Waits for the open commits, and reads the final state.
@@ -222,7 +193,40 @@ impl MirroredClient {
     }
 }
 
-fn create_schema() -> String {
+pub(crate) fn draw_operation(random: &Recorder, id_count: u32) -> Value {
+    let (id, target, label) =
+        (draw_id(random, id_count), draw_id(random, id_count), random.choose(&["cites", "links"]));
+    let edges = random.choose(&["all", "out", "none"]);
+    let unset = [random.choose(&["absent", "body", "embedding"])];
+    let set = json!({"year": random.draw(0..10)});
+    match random.draw(0..20) {
+        0..5 => {
+            let body = draw_text(random, random.draw(1..8));
+            let fields = json!({"tag": random.choose(&WORDS), "year": random.draw(0..10), "body": body, "embedding": draw_vector(random)});
+            json!({"op": "upsert", "id": id, "fields": fields})
+        }
+        5..7 => json!({"op": "patch", "id": id, "set": set, "unset": unset, "create": true}),
+        7 => json!({"op": "delete", "id": id, "edges": edges}),
+        8 => {
+            json!({"op": "patch_where", "filter": draw_filter(random), "set": set, "unset": unset})
+        }
+        9 => {
+            json!({"op": "delete_where", "filter": {"year": random.draw(0..10)}, "edges": edges})
+        }
+        10 => json!({"op": "delete_edges", "source": id}),
+        11 => json!({"op": "delete_edges", "target": target, "label": label}),
+        12 => json!({"op": "delete_edges", "source": id, "target": target}),
+        _ => {
+            json!({"op": "upsert_edge", "source": id, "label": label, "target": target, "fields": set})
+        }
+    }
+}
+
+fn draw_id(random: &Recorder, id_count: u32) -> String {
+    format!("row{}", random.draw(0..id_count))
+}
+
+pub(crate) fn create_schema() -> String {
     let vectors = json!({"embedding": {"dimensions": 2, "metric": "euclidean"}});
     json!({"vectors": vectors, "text": {"body": {"language": "english"}}}).to_string()
 }

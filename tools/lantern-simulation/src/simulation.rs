@@ -18,6 +18,7 @@ use crate::{
     lifecycle::LifecycleClient,
     maintenance::MaintenanceClient,
     mirrored::MirroredClient,
+    mirrored_history::HistoryClient,
     recorder::Recorder,
     resending::{ResendingClient, ResendingOptions},
     schedule::BUCKET_PARTITIONS,
@@ -52,6 +53,25 @@ pub fn run_seed(seed: u64) -> Report {
             _ => {}
         }
     })
+}
+
+/// Like [`run_seed`], with one more tenant that is restored, undeleted, copied and read in the past.
+pub fn run_history_seed(seed: u64) -> Report {
+    run_on_virtual_time(
+        seed,
+        |random| (Configuration::draw(random), None),
+        async |simulation| {
+            let (cluster, stop) = (&simulation.cluster, CancellationToken::new());
+            let client = HistoryClient::create_tenant(cluster).await;
+            let run_faults = async {
+                cluster.run_random_faults().await;
+                cluster.heal();
+                stop.cancel();
+            };
+            futures::join!(client.run_calls(&stop), run_faults);
+            client.finish().await;
+        },
+    )
 }
 
 /// Starts a loaded cluster, lets `scenario` inject faults, heals the cluster and runs all checks.

@@ -9,7 +9,7 @@ use lantern_log::{STREAM_PREFIX, Slot, StreamId};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Fault, Simulation, clients::TenantClient, invariants::parse_slot_key,
+    Fault, SimulatedCluster, Simulation, clients::TenantClient, invariants::parse_slot_key,
     maintenance::MaintenanceClient, mirrored::MirroredClient, trap::is_data_key,
 };
 
@@ -38,7 +38,7 @@ impl Simulation {
                 self.replace_all_nodes();
             }
             self.audit_tenants(&mut maintenance_clients).await;
-            self.verify_bucket().await;
+            cluster.verify_tenants(self.list_lasting_tenants()).await;
         }
         if is_intact && !random.has_failures() {
             self.wait_for_collection("trimmed", || self.find_untrimmed_segment()).await;
@@ -98,20 +98,6 @@ impl Simulation {
             recorder.record_failure(format!(
                 "liveness: the audit did not end within {AUDIT_TIMEOUT:?}"
             ));
-        }
-    }
-
-    /// Runs `lantern verify` beside the live cluster. It reads every object that a manifest needs.
-    async fn verify_bucket(&self) {
-        let bucket = self.cluster.store.create_client("verify").open_bucket(&self.cluster.runtime);
-        let result = lantern_verify::verify_bucket(
-            &bucket,
-            self.list_lasting_tenants(),
-            &ProgressBar::hidden(),
-        )
-        .await;
-        if !result.as_ref().is_ok_and(|report| report.damaged_objects.is_empty()) {
-            self.cluster.recorder.record_failure(format!("verify: {result:?}"));
         }
     }
 
@@ -193,5 +179,16 @@ impl Simulation {
                 .find(|key| is_data_key(key) || holds_records(key))
         };
         self.wait_for_collection("deleted", find_data_key).await;
+    }
+}
+
+impl SimulatedCluster {
+    /// Runs `lantern verify` beside the live cluster. It reads every object that a manifest needs.
+    pub(crate) async fn verify_tenants(&self, tenants: Vec<TenantName>) {
+        let bucket = self.store.create_client("verify").open_bucket(&self.runtime);
+        let result = lantern_verify::verify_bucket(&bucket, tenants, &ProgressBar::hidden()).await;
+        if !result.as_ref().is_ok_and(|report| report.damaged_objects.is_empty()) {
+            self.recorder.record_failure(format!("verify: {result:?}"));
+        }
     }
 }

@@ -5,6 +5,7 @@ import os
 import ssl
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Coroutine, Sequence
+from datetime import datetime
 from typing import Any, Concatenate, Literal, ParamSpec, Protocol, TypeVar, Unpack, cast, overload
 from urllib.parse import quote, urlencode
 
@@ -13,9 +14,11 @@ from ._routing import Call, CallKind, Router
 from ._sessions import TenantSession
 from ._transaction import Transaction, generate_request_id
 from .types import (
+    ChangePage,
     CommitResponse,
     CompactResponse,
     DeletedPin,
+    HistoryRange,
     Pin,
     PinnedSnapshot,
     PositionResponse,
@@ -96,7 +99,7 @@ class BaseClient(ABC):
             token: The bearer token.
             ca_file: PEM certificates to trust in addition to the system's.
             timeout: The seconds for a call and its retries.
-            maintenance_timeout: The same for `checkpoint`, `compact`, `warm` and `pin_snapshot`.
+            maintenance_timeout: The same for `checkpoint`, `compact`, `warm`, `restore`, `copy` and `pin_snapshot`.
             follow_owner: Sends a tenant's requests to the node named by `Lantern-Owner`, which saves a hop. It is off
                 by default because the nodes' own URLs can be unreachable behind a load balancer; turn it on if the
                 client reaches every node directly (journal/client-libraries.md).
@@ -159,7 +162,9 @@ class BaseTenant:
     @define_method
     def put_schema(self, schema: Schema | None = None) -> Call[TenantDescription]:
         """Creates the tenant, or adds the fields of `schema` to it."""
-        return self._create_call("PUT", "", encode_json(schema or {}))
+        call = self._create_call("PUT", "", encode_json(schema or {}))
+        call.absent_incarnation_key = "next_incarnation"
+        return call
 
     @define_method
     def describe(self) -> Call[TenantDescription]:
@@ -167,9 +172,55 @@ class BaseTenant:
         return self._create_call("GET", "")
 
     @define_method
-    def delete(self) -> Call[PositionResponse]:
-        """Deletes the tenant and all of its data."""
-        return self._create_call("DELETE", "")
+    def delete(self, *, purge: bool = False) -> Call[PositionResponse]:
+        """Deletes the tenant. `restore` undoes that within its retention, unless `purge` is set now or later."""
+        call = self._create_call("DELETE", "?purge=true" if purge else "")
+        call.absent_incarnation_key = "retained_incarnation" if purge else None
+        return call
+
+    @define_method
+    def restore(
+        self, *, position: int | None = None, time: datetime | str | None = None, request_id: str | None = None
+    ) -> Call[PositionResponse]:
+        """Makes the state at `position` or `time` the present one. With neither, it undeletes the tenant."""
+        request = {"request_id": request_id or generate_request_id(), "position": position, "time": time}
+        call = self._create_maintenance_call("/restore", encode_json(request), "change")
+        call.request_id, call.absent_incarnation_key = str(request["request_id"]), "next_incarnation"
+        return call
+
+    @define_method
+    def copy(
+        self,
+        target: str,
+        *,
+        position: int | None = None,
+        time: datetime | str | None = None,
+        request_id: str | None = None,
+    ) -> Call[PositionResponse]:
+        """Creates the independent tenant `target` with the present state, or that at `position` or `time`."""
+        request_id = request_id or generate_request_id()
+        request = {"request_id": request_id, "target": target, "position": position, "time": time}
+        call = self._create_maintenance_call("/copy", encode_json(request), "change")
+        call.session = BaseTenant(self._client, target)._session
+        call.request_id, call.absent_incarnation_key = request_id, "next_incarnation"
+        return call
+
+    @define_method
+    def get_changes(self, after: int, *, limit: int = 1000, wait_ms: int = 0) -> Call[ChangePage]:
+        """Returns the changes after the position `after`. It waits up to `wait_ms` if there are none."""
+        call = self._create_call("GET", f"/changes?after={after:d}&limit={limit:d}&wait_ms={wait_ms:d}")
+        call.timeout += wait_ms / 1000
+        return call
+
+    @define_method
+    def get_history(self) -> Call[HistoryRange]:
+        """Returns the range of positions that can be read and restored."""
+        return self._create_call("GET", "/history")
+
+    @define_method
+    def describe_at(self, position: int) -> Call[TenantDescription]:
+        """Returns the schema and the row count at a position that is pinned or within the retention."""
+        return self._create_call("GET", f"/history/{position:d}")
 
     @define_method
     def drop_field(self, field_name: str) -> Call[PositionResponse]:
@@ -230,8 +281,13 @@ class BaseTenant:
         return self._create_maintenance_call("/checkpoint")
 
     @define_method
-    def compact(self) -> Call[CompactResponse]:
-        """Merges all runs, which removes deleted and overwritten data once all of `retained_by` have ended."""
+    def compact(self, *, purge: bool = False) -> Call[CompactResponse]:
+        """Merges all runs, which removes deleted and overwritten data once all of `retained_by` have ended.
+
+        `purge` also erases the history and the pins.
+        """
+        if purge:
+            return self._create_maintenance_call("/compact", encode_json({"purge": True}), "change")
         return self._create_maintenance_call("/compact")
 
     @define_method
@@ -276,7 +332,7 @@ class BaseTenant:
         return call
 
     def _add_min_position(self, options: QueryOptions) -> QueryOptions:
-        if options.get("at_position") is not None or options.get("linearizable"):
+        if options.get("at_position") is not None or options.get("at_time") or options.get("linearizable"):
             return options
         return {**options, "min_position": max(options.get("min_position") or 0, self.position)}
 

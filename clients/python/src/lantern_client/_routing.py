@@ -47,6 +47,8 @@ class Call(Generic[T]):
     kind: CallKind = "read"
     pending_requests: PendingRequests | None = None
     observes_position: bool = True
+    # The key that names the incarnation if the lookup finds the tenant absent. Without it, the call fails then.
+    absent_incarnation_key: str | None = None
 
 
 @dataclass(slots=True)
@@ -139,12 +141,11 @@ class RetryState(Generic[T]):
             self._call.session.incarnation = self._incarnation
 
     def handle_lookup_error(self, error: LanternError) -> None:
-        """Raises `error`, unless it says that the tenant is absent and this call creates it."""
-        call = self._call
-        creates_tenant = call.method == "PUT" and call.session and call.path == call.session.path
-        if not (creates_tenant and "next_incarnation" in error.details):
+        """Raises `error`, unless it says that the tenant is absent and this call creates or purges it."""
+        key = self._call.absent_incarnation_key
+        if key is None or key not in error.details:
             raise error
-        self.set_generation({"incarnation": error.details["next_incarnation"], "drop_generation": 0})
+        self.set_generation({"incarnation": error.details[key], "drop_generation": 0})
 
     def prepare_attempt(self, client_headers: Mapping[str, str]) -> tuple[str, dict[str, str]]:
         """Returns the base URL and the headers of the next attempt."""

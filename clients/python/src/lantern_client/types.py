@@ -1,6 +1,7 @@
 """The JSON objects of the HTTP API, under the same keys."""
 
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from typing import Any, Literal, NotRequired, Required, TypeAlias, TypedDict
 
 import numpy as np
@@ -129,6 +130,7 @@ class QueryOptions(TypedDict, total=False):
     filter: Filter | None
     min_position: int
     at_position: int
+    at_time: datetime | str
     linearizable: bool
     vector_encoding: Literal["array", "base64"]
     timeout_ms: int
@@ -199,10 +201,12 @@ class Quotas(TypedDict, total=False):
 
 
 class SettingsUpdate(TypedDict, total=False):
+    retention_seconds: int | None
     quotas: Quotas | None
 
 
 class TenantSettings(TypedDict):
+    retention_seconds: int
     quotas: Quotas
 
 
@@ -237,10 +241,27 @@ class DeletedPin(TypedDict):
 class DataHolder(TypedDict):
     """Something that still holds data from before a compaction."""
 
-    type: Literal["pin", "cursor", "request"]
+    type: Literal["pin", "cursor", "history", "request"]
+    retention_seconds: NotRequired[int]
     id: NotRequired[str]
     position: NotRequired[int]
     expires_at: NotRequired[int]
+
+
+class HistoryRange(PositionResponse):
+    earliest_position: int
+    earliest_time: str | None
+
+
+class Change(PositionResponse):
+    time: str
+    operations: list[dict[str, Any]]
+
+
+class ChangePage(PositionResponse):
+    """`position` is the `after` of the next page."""
+
+    changes: list[Change]
 
 
 class CompactResponse(PositionResponse):

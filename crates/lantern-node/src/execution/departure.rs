@@ -46,8 +46,8 @@ impl Executor {
         tokio::select! {
             biased;
             () = self.context.wait_until_failed() => {}
-            // A deletion stops the tenant itself, before it writes the tombstone.
-            () = open.tenant.wait_stopped(), if *operation != TenantOperation::Delete => {}
+            // These stop the tenant themselves, before they write the manifest.
+            () = open.tenant.wait_stopped(), if !matches!(operation, TenantOperation::Delete | TenantOperation::Restore) => {}
         }
         sleep(GRACE_PERIOD).await;
     }

@@ -3,6 +3,7 @@
 mod clock_echo;
 mod conditions;
 mod departure;
+mod history;
 
 use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
 
@@ -18,11 +19,12 @@ use lantern_scheduler::{Class, MemoryAccount, Reservation, TaskSize, TenantKey, 
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
 use serde::Deserialize;
 
+pub(crate) use self::history::is_purge;
 use crate::{
     NodeReply, NodeRequest,
     admission::{Admission, MAX_INLINE_BODY_BYTES, classify_body},
     context::NodeContext,
-    encoding::encode_response,
+    encoding::{encode_query_response, encode_response},
     message::AttemptResult,
     ownership::{OpenTenant, Ownership},
     readers::QueryDispatcher,
@@ -33,6 +35,7 @@ use crate::{
 pub(crate) fn has_commit_timeout(operation: &TenantOperation) -> bool {
     use TenantOperation::*;
     !matches!(operation, Query | Checkpoint | Compact | Warm | PinSnapshot | CreatePin { .. })
+        && !matches!(operation, Purge | Restore | CopyFrom { .. } | GetChanges)
 }
 
 pub(crate) struct Executor {
@@ -255,7 +258,21 @@ impl Executor {
                 incarnation: tenant.get_log().get_incarnation(),
             }),
             TenantOperation::GetGeneration => encode_response(&tenant.read_generation().await?),
-            TenantOperation::Delete => encode_position(self.delete_tenant(open).await?),
+            TenantOperation::Delete => encode_position(self.delete_tenant(open, request).await?),
+            TenantOperation::Restore => encode_position(self.restore_tenant(open, request).await?),
+            TenantOperation::CopyFrom { source } => {
+                let (copy, _reservation) = self.admission.parse_body(request)?;
+                encode_position(tenant.replay_copy(source, copy).await?)
+            }
+            TenantOperation::GetChanges => {
+                let (changes, _reservation) = self.admission.parse_body(request)?;
+                encode_query_response(tenant.read_changes(changes).await?)
+            }
+            TenantOperation::GetHistory => encode_response(&tenant.read_history_range().await?),
+            TenantOperation::DescribeAt { position } => {
+                encode_response(&tenant.describe_at(*position, address).await?)
+            }
+            TenantOperation::Purge => encode_response(&tenant.purge(drop_generation).await?),
             TenantOperation::DropField { name } => {
                 encode_position(tenant.drop_field_once(name, drop_generation).await?)
             }
@@ -282,28 +299,6 @@ impl Executor {
                 encode_position(tenant.unpin_snapshot(*position).await?)
             }
         }
-    }
-
-    async fn delete_tenant(&self, open: &Arc<OpenTenant>) -> Result<Position, TenantError> {
-        let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
-        let (ownership, open) = (self.ownership.clone(), open.clone());
-        // A detached task finishes the deletion even if the client disconnects.
-        let deletion = self.context.runtime.spawn(async move {
-            let result = open.tenant.delete().await;
-            match &result {
-                Ok(_) => {
-                    let epoch = open.tenant.get_log().get_epoch();
-                    ownership.record_tombstone(&open.name, epoch);
-                }
-                Err(error) => {
-                    ownership.abandon_tenant(&open, &format!("its deletion failed: {error}"))
-                }
-            }
-            drop(transition);
-            // The tombstone may have been written before another node replaced it.
-            result.map_err(|error| mark_outcome_unknown(error).into())
-        });
-        deletion.await
     }
 
     fn record_error(&self, request: &NodeRequest, error: &ApiError) {

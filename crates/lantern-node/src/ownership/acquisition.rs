@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, Schema, TakeoverStatus, TenantName};
+use bytes::Bytes;
+use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, TakeoverStatus, TenantName};
 use lantern_cluster::{Health, NodeId, Peer};
 use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
 use lantern_scheduler::{Class, TenantKey, WorkContext};
-use lantern_tenant::{Recovery, Tenant, encode_initial_state};
+use lantern_tenant::{Recovery, Tenant};
 use parking_lot::Mutex;
 
 use super::{
@@ -20,6 +21,12 @@ use crate::{
     errors::{convert_log_error, create_retryable_error},
 };
 
+/// The checkpoint state of a new tenant, and the tombstone that it replaces.
+pub(crate) struct Creation {
+    pub state: Bytes,
+    pub tombstone: Option<Arc<StoredManifest>>,
+}
+
 /// Why an acquisition is started.
 #[derive(Default)]
 pub(crate) struct Intent {
@@ -29,8 +36,7 @@ pub(crate) struct Intent {
     pub is_move: bool,
     /// A query that waits for the tenant. If the tenant is released, its reads overlap the open.
     pub query: Option<NodeRequest>,
-    /// Create the tenant with this schema, in place of this tombstone.
-    pub creation: Option<(Schema, Option<Arc<StoredManifest>>)>,
+    pub creation: Option<Creation>,
     /// Delete this incarnation of the tenant, which cannot be opened.
     pub erasure: Option<Epoch>,
 }
@@ -83,10 +89,10 @@ impl Ownership {
         if let Some(incarnation) = intent.erasure {
             return self.erase_tenant(tenant, incarnation).await;
         }
-        if let Some((schema, tombstone)) = intent.creation {
+        if let Some(Creation { state, tombstone }) = intent.creation {
             return match self.context.is_draining() {
                 true => Ok(Acquisition::Declined),
-                false => self.create_tenant(tenant, &schema, tombstone.as_deref()).await,
+                false => self.create_tenant(tenant, state, tombstone.as_deref()).await,
             };
         }
         let start_time = self.context.runtime.now();
@@ -229,12 +235,11 @@ impl Ownership {
     async fn create_tenant(
         &self,
         tenant: &TenantName,
-        schema: &Schema,
+        state: Bytes,
         tombstone: Option<&StoredManifest>,
     ) -> Result<Acquisition, ApiError> {
         let shared_stream = self.find_shared_stream(tenant).await?;
         let stream = shared_stream.unwrap_or_else(|| self.context.log.create_dedicated_stream());
-        let state = encode_initial_state(schema)?;
         let log =
             match self.context.log.create_tenant(tenant, tombstone, state.clone(), &stream).await {
                 Ok(log) => log,

@@ -36,7 +36,7 @@ use self::{
 use crate::{admission::Admission, bounded_map::BoundedMap, context::NodeContext};
 
 pub(crate) use self::{
-    acquisition::Intent,
+    acquisition::{Creation, Intent},
     activity::QUERY_RETENTION,
     table::{Acquisition, OpenTenant},
 };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lantern_api::{Epoch, TenantName};
-use lantern_log::StoredManifest;
+use lantern_log::{LogError, StoredManifest};
 
 use super::Ownership;
 
@@ -14,11 +14,25 @@ impl Ownership {
     /// Deletes what the owner of a deleted tenant may have left, once for each tombstone.
     pub fn collect_tombstone(&self, tombstone: &StoredManifest) {
         let (tenant, epoch) = (&tombstone.tenant, tombstone.epoch);
-        if self.collected_tombstones.find_value(tenant) != Some(epoch) {
+        if !tombstone.is_retaining_tombstone()
+            && self.collected_tombstones.find_value(tenant) != Some(epoch)
+        {
             self.record_tombstone(tenant, epoch);
             self.context.tenant_context.collect_deleted_tenant(tenant, epoch);
             self.context.log.schedule_blob_sweep(tenant);
         }
+    }
+
+    /// Makes a deletion final, and only then deletes the objects, so no undelete can lose them.
+    pub async fn expire_tombstone(
+        &self,
+        tombstone: &StoredManifest,
+    ) -> Result<StoredManifest, LogError> {
+        self.context
+            .log
+            .expire_tombstone(tombstone)
+            .await
+            .inspect(|expired| self.collect_tombstone(expired))
     }
 
     /// Records that this process has started to delete the objects of a tombstone.

@@ -29,20 +29,27 @@ impl Router {
     }
 }
 
+pub(super) fn may_create_tenant(operation: &TenantOperation) -> bool {
+    matches!(
+        operation,
+        TenantOperation::PutSchema | TenantOperation::Restore | TenantOperation::CopyFrom { .. }
+    )
+}
+
 /// Returns the reply for a tenant that does not exist, or `None` if `request` may create it.
 pub(crate) fn answer_absent_tenant(
     request: &NodeRequest,
     tombstone: Option<&StoredManifest>,
 ) -> Option<NodeReply> {
     let next_incarnation = tombstone.map(|manifest| manifest.epoch).unwrap_or_default().next();
+    let retained = tombstone.filter(|tombstone| tombstone.is_retaining_tombstone());
+    let creates_tenant = may_create_tenant(&request.operation)
+        && (request.operation != TenantOperation::Restore || retained.is_some());
     let error = match (&request.operation, request.conditions.incarnation, tombstone) {
-        (TenantOperation::PutSchema, None, _) => return None,
-        (TenantOperation::PutSchema, Some(expected), _) if expected == next_incarnation => {
-            return None;
-        }
-        (TenantOperation::PutSchema, Some(expected), _) => {
+        (_, Some(expected), _) if creates_tenant && expected != next_incarnation => {
             create_incarnation_error(&request.tenant, expected)
         }
+        _ if creates_tenant => return None,
         (TenantOperation::Delete, Some(expected), Some(tombstone))
             if expected == tombstone.incarnation =>
         {
@@ -51,7 +58,10 @@ pub(crate) fn answer_absent_tenant(
         }
         (operation, ..) => {
             let message = format!("tenant {} does not exist", request.tenant);
-            let error = ApiError::new(ErrorCode::TenantNotFound, message);
+            let mut error = ApiError::new(ErrorCode::TenantNotFound, message);
+            if let Some(tombstone) = retained {
+                error = error.with_detail("retained_incarnation", tombstone.incarnation.0);
+            }
             match operation {
                 TenantOperation::GetGeneration => {
                     error.with_detail("next_incarnation", next_incarnation.0)
@@ -63,7 +73,7 @@ pub(crate) fn answer_absent_tenant(
     Some(error.into())
 }
 
-fn create_json_reply(response: &impl Serialize) -> NodeReply {
+pub(super) fn create_json_reply(response: &impl Serialize) -> NodeReply {
     let body = serde_json::to_vec(response).expect("response types have only string keys");
     NodeReply { status: 200, body: body.into(), owner: None, clock: None }
 }

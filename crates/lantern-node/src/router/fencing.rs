@@ -10,8 +10,8 @@ use lantern_api::{
 };
 use serde::Deserialize;
 
-use super::Router;
-use crate::{NodeReply, NodeRequest, errors::create_unavailable_error};
+use super::{Router, absent_tenants::may_create_tenant};
+use crate::{NodeReply, NodeRequest, errors::create_unavailable_error, execution::is_purge};
 
 /// How often a change starts again because the tenant was deleted just after the lookup.
 const MAX_LOOKUP_COUNT: u32 = 3;
@@ -21,7 +21,16 @@ impl Router {
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
         use TenantOperation::*;
         if request.conditions.incarnation.is_none()
-            && matches!(request.operation, PutSchema | Delete | DropField { .. } | PutSettings)
+            && matches!(
+                request.operation,
+                PutSchema
+                    | Purge
+                    | Restore
+                    | CopyFrom { .. }
+                    | Delete
+                    | DropField { .. }
+                    | PutSettings
+            )
         {
             return Box::pin(self.deliver_with_generation(request)).await;
         }
@@ -41,13 +50,23 @@ impl Router {
             let reply = self.deliver_request(lookup.clone(), arrival_time).await;
             let generation = match parse_error(&reply) {
                 None => serde_json::from_slice(&reply.body).ok(),
-                Some(error) => (error.find_next_generation())
-                    .filter(|_| request.operation == TenantOperation::PutSchema),
+                Some(error) => match request.operation {
+                    TenantOperation::Delete if is_purge(&request) => {
+                        error.find_retained_generation()
+                    }
+                    _ => error
+                        .find_next_generation()
+                        .filter(|_| may_create_tenant(&request.operation)),
+                },
             };
             let Some(generation) = generation else { return reply };
             let change = NodeRequest { conditions: generation.into(), ..request.clone() };
             let reply = self.deliver_request(change, arrival_time).await;
-            if !parse_error(&reply).is_some_and(|error| {
+            // These report a missing source or history in the same way.
+            if matches!(
+                request.operation,
+                TenantOperation::Restore | TenantOperation::CopyFrom { .. }
+            ) || !parse_error(&reply).is_some_and(|error| {
                 error.code == ErrorCode::TenantNotFound && error.outcome == Outcome::Refused
             }) {
                 return reply;
@@ -71,7 +90,7 @@ fn create_query_timeout(body: &[u8]) -> ApiError {
     ApiError { retryable: timeout_ms.is_none(), ..error }
 }
 
-fn parse_error(reply: &NodeReply) -> Option<ApiError> {
+pub(super) fn parse_error(reply: &NodeReply) -> Option<ApiError> {
     let body = (reply.status >= 400).then_some(&reply.body)?;
     serde_json::from_slice::<ErrorResponse>(body).ok().map(|response| response.error)
 }

@@ -6,6 +6,7 @@
 //! attempt has an unknown outcome. `serving` runs on the picked node.
 
 mod absent_tenants;
+mod creation;
 mod fencing;
 mod forwarding;
 mod pauses;
@@ -82,6 +83,7 @@ fn has_effect(operation: &TenantOperation) -> bool {
     use TenantOperation::*;
     matches!(operation, Commit | Resolve | PutSchema | Delete | DropField { .. } | PutSettings)
         || matches!(operation, CreatePin { .. } | RenewPin { .. } | DeletePin { .. })
+        || matches!(operation, Purge | Restore | CopyFrom { .. })
         || !is_repeatable(operation)
 }
 

@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use lantern_api::{ErrorCode, Schema, TenantOperation};
+use lantern_api::{ErrorCode, TenantOperation};
 use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
+use lantern_tenant::TenantError;
 use tokio::time::timeout;
 
-use super::{Router, absent_tenants::answer_absent_tenant};
+use super::{Router, absent_tenants::answer_absent_tenant, creation::CreationPlan};
 use crate::{
     NodeReply, NodeRequest,
     admission::MAX_INLINE_BODY_BYTES,
@@ -183,14 +184,29 @@ impl Router {
     ) -> Option<AttemptResult> {
         let tenant = &request.tenant;
         if let Some(reply) = answer_absent_tenant(request, tombstone.as_deref()) {
+            if let Some(tombstone) =
+                tombstone.filter(|tombstone| tombstone.is_retaining_tombstone())
+                && reply.status == 200
+                && crate::execution::is_purge(request)
+                && let Err(error) = self.ownership.expire_tombstone(&tombstone).await
+            {
+                return Some(AttemptResult::Interrupted { reason: error.to_string() });
+            }
             return Some(AttemptResult::Reply(reply));
         }
-        let schema = match self.admission.parse_body::<Schema>(request) {
-            Ok((schema, _reservation)) => schema,
-            Err(error) => return Some(AttemptResult::Reply(error.into())),
-        };
         let is_recreation = tombstone.is_some();
-        let intent = Intent { creation: Some((schema, tombstone)), ..Intent::default() };
+        let plan = tokio::select! {
+            biased;
+            plan = Box::pin(self.plan_creation(request, tombstone)) => plan,
+            () = self.context.wait_until_failed() => return Some(AttemptResult::Declined),
+        };
+        let creation = match plan {
+            Ok(CreationPlan::Create(creation)) => Some(creation),
+            Ok(CreationPlan::Reply(reply)) => return Some(AttemptResult::Reply(reply)),
+            Err(TenantError::Api(error)) => return Some(AttemptResult::Reply(error.into())),
+            Err(TenantError::NotOwner) => return None,
+        };
+        let intent = Intent { creation, ..Intent::default() };
         let (waiter, is_initiator) = self.ownership.start_acquisition(tenant, intent);
         if !is_initiator {
             let _ = timeout(TRANSITION_TIMEOUT, waiter).await;
@@ -205,6 +221,17 @@ impl Router {
             Ok(Acquisition::Opened(open)) => {
                 if is_recreation {
                     self.announce_incarnation(tenant, open.tenant.get_log().get_incarnation());
+                }
+                if request.operation != TenantOperation::PutSchema {
+                    // The new tenant has the outcome of the request id.
+                    let attempt = self
+                        .executor
+                        .execute_request(&open, request, self.context.runtime.now())
+                        .await;
+                    let attempt = attempt.filter(|attempt| matches!(attempt, AttemptResult::Reply(reply) if reply.status == 200));
+                    return attempt.or(Some(AttemptResult::Interrupted {
+                        reason: "its owner changed at once".to_owned(),
+                    }));
                 }
                 let request =
                     NodeRequest { operation: TenantOperation::Describe, ..request.clone() };

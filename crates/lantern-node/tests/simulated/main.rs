@@ -6,6 +6,7 @@ mod erasure;
 mod failures;
 mod harness;
 mod held_requests;
+mod history;
 mod late_requests;
 mod overload;
 mod pins;

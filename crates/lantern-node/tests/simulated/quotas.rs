@@ -45,7 +45,7 @@ async fn crash_and_restart(cluster: &TestCluster) {
 }
 
 fn create_settings([commits, queries, bytes]: [Option<u64>; 3]) -> Value {
-    json!({"quotas": {
+    json!({"retention_seconds": 0, "quotas": {
         "commits_per_second": commits, "queries_per_second": queries, "logical_bytes": bytes,
     }})
 }

@@ -95,7 +95,9 @@ impl Sequencer {
             let _section = CriticalSection::enter();
             let _shared_guard = self.append_gate.read().await;
             let mut state = self.head.lock_state();
-            if state.get_schema().get_fields_dropped_after(drop_generation).contains(&name) {
+            if state.get_schema().is_restored_after(drop_generation)
+                || state.get_schema().get_fields_dropped_after(drop_generation).contains(&name)
+            {
                 (state.get_schema_position(), true)
             } else {
                 let record = encode_schema_record(&state.get_schema().drop_field(name));
@@ -110,12 +112,15 @@ impl Sequencer {
     }
 }
 
-/// A declaration that began before a drop of its field is ordered before that drop.
+/// A declaration that began before a drop of its field, or before a restore, is ordered before that.
 fn remove_dropped_fields(
     additions: &Schema,
     schema: &TenantSchema,
     drop_generation: u64,
 ) -> Schema {
+    if schema.is_restored_after(drop_generation) {
+        return Schema::default();
+    }
     let mut additions = additions.clone();
     for name in schema.get_fields_dropped_after(drop_generation) {
         additions.vectors.remove(name);

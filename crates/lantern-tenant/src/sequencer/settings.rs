@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, CommitRequest, Operation, Quotas, SettingKey, SettingsUpdate, TenantSettings,
+    ApiError, CommitRequest, Operation, Position, Quotas, SettingKey, SettingsUpdate,
+    TenantSettings,
 };
 use lantern_run::TenantSchema;
 use lantern_scheduler::{Class, CriticalSection, TaskSize};
@@ -95,11 +96,30 @@ impl Sequencer {
         self.scope.spawn_request_task(class, TaskSize::Unbounded, measure).await
     }
 
+    /// Returns the position before which a purge that began in `generation` erases the history. A
+    /// late copy gets the position of the first, and so erases nothing newer.
+    pub async fn sequence_purge(self: &Arc<Self>, generation: u64) -> Result<Position> {
+        let position = {
+            let _guards = (CriticalSection::enter(), self.append_gate.read().await);
+            let mut state = self.head.lock_state();
+            let change = (SettingKey::PurgePosition, Some(state.get_position().next().0));
+            if let Some(schema) = state.get_schema().change_settings(&[change], generation) {
+                self.append_record(&mut state, encode_schema_record(&schema), None)?;
+            }
+            Position(state.get_schema().get_setting(SettingKey::PurgePosition).unwrap_or(0))
+        };
+        self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?;
+        Ok(position)
+    }
+
     pub async fn update_settings(
         self: &Arc<Self>,
-        update: SettingsUpdate,
+        mut update: SettingsUpdate,
         generation: u64,
     ) -> Result<TenantSettings> {
+        if let Some(seconds) = &mut update.retention_seconds {
+            seconds.get_or_insert(self.scope.get_options().default_retention.as_secs());
+        }
         let (position, settings, is_appended) = {
             let _guards = (CriticalSection::enter(), self.append_gate.read().await);
             let mut state = self.head.lock_state();
@@ -123,5 +143,5 @@ fn get_settings(schema: &TenantSchema) -> TenantSettings {
         queries_per_second: schema.get_setting(SettingKey::QueriesPerSecond),
         logical_bytes: schema.get_setting(SettingKey::LogicalBytes),
     };
-    TenantSettings { quotas }
+    TenantSettings { retention_seconds: schema.get_retention_ms() / 1000, quotas }
 }

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use crate::harness::{TestCluster, create_command, run_command, send_request};
 use crate::support::wait_until;
 
-async fn start_secured_cluster(mut flags: Vec<String>) -> TestCluster {
+pub async fn start_secured_cluster(mut flags: Vec<String>) -> TestCluster {
     let directory = tempfile::tempdir().unwrap();
     let mut command =
         create_command(directory.path(), "token add-key --auth-keys keys --key-id old");
@@ -14,11 +14,11 @@ async fn start_secured_cluster(mut flags: Vec<String>) -> TestCluster {
     TestCluster::start_in(directory, 2, flags).await
 }
 
-async fn create_token(cluster: &TestCluster, flags: &str) -> String {
+pub async fn create_token(cluster: &TestCluster, flags: &str) -> String {
     cluster.run_lantern(&format!("token create --auth-keys keys {flags}")).await.unwrap()
 }
 
-async fn call_with_token(
+pub async fn call_with_token(
     cluster: &TestCluster,
     token: &str,
     route: &str,
@@ -70,7 +70,7 @@ async fn every_documented_route_enforces_its_scope_and_tenant() {
             }
         }
     }
-    assert_eq!(tenant_route_count, 22);
+    assert_eq!(tenant_route_count, 27);
     assert_eq!(
         call_with_token(&cluster, &foreign_token, "GET /v1/cluster", Value::Null).await.0,
         403

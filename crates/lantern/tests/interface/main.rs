@@ -8,6 +8,7 @@ mod documentation;
 mod harness;
 mod limits;
 mod pins;
+mod recovery;
 mod shutdown;
 #[path = "../support/mod.rs"]
 mod support;

@@ -137,6 +137,12 @@ impl ReferenceTenant {
         self.position
     }
 
+    /// Makes the state at `position` the present one. Request ids keep their outcomes.
+    pub fn restore_position(&mut self, position: Position) -> Position {
+        self.append_state(self.get_state(position).1.clone());
+        self.position
+    }
+
     /// Runs the queries. Every past position counts as pinned, and cursors are the model's own.
     pub fn query(&self, request: &QueryRequest) -> Result<QueryResponse, ApiError> {
         request.validate()?;

@@ -1,5 +1,6 @@
 //! Fixed seeds, named scenarios and regressions of the deterministic simulation.
 
+mod history;
 mod partial_failures;
 mod readers;
 mod regressions;

@@ -1,0 +1,147 @@
+//! One side of a transfer, and the copying of objects to it.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use lantern_api::TenantName;
+use lantern_bucket::{Bucket, CasOutcome, Etag, Priority};
+use lantern_cache::{Cache, CacheOptions};
+use lantern_log::{
+    Log, LogOptions, MANIFEST_PREFIX, Manifest, ManifestState, NodeIdentity, parse_manifest_key,
+};
+use lantern_runtime::Runtime;
+use lantern_tenant::{TenantContext, TenantOptions};
+use tokio::sync::Semaphore;
+
+use crate::CATALOG_KEY;
+
+/// The lowest priority backs off first on a 503, which leaves the request limit to the cluster.
+pub(crate) const PRIORITY: Priority = Priority::Background;
+
+/// An object has up to 16 MiB, so this bounds their memory to 512 MiB.
+const OBJECT_CONCURRENCY: usize = 32;
+
+/// The prefix of a database or of a backup.
+pub struct Database {
+    pub(crate) bucket: Bucket,
+    pub(crate) log: Log,
+    pub(crate) context: TenantContext,
+    copy_permits: Semaphore,
+}
+
+/// What a backup or a restore has done.
+#[derive(Debug, Default)]
+pub struct TransferSummary {
+    pub written_tenant_count: usize,
+    /// The tenants that the target had already.
+    pub unchanged_tenant_count: usize,
+    pub uploaded_bytes: u64,
+}
+
+impl Database {
+    /// Makes no request.
+    pub fn new(bucket: Bucket, runtime: &Runtime) -> Self {
+        let identity = NodeIdentity { address: "backup".to_owned(), instance_id: 0 };
+        let cache = Cache::new(bucket.clone(), runtime.clone(), CacheOptions::default());
+        Self {
+            log: Log::new(bucket.clone(), runtime.clone(), identity, LogOptions::default()),
+            context: TenantContext::new(runtime.clone(), cache, TenantOptions::default()),
+            bucket,
+            copy_permits: Semaphore::new(OBJECT_CONCURRENCY),
+        }
+    }
+
+    pub(crate) async fn list_tenants(&self) -> Result<BTreeSet<TenantName>> {
+        let objects = self.bucket.list(MANIFEST_PREFIX, PRIORITY).await?;
+        Ok(objects.iter().filter_map(|object| parse_manifest_key(&object.key)).collect())
+    }
+
+    /// Returns the tenants of this backup, or `None` if it is no backup.
+    pub(crate) async fn read_catalog(&self) -> Result<Option<(BTreeSet<TenantName>, Etag)>> {
+        let Some(object) = self.bucket.get(CATALOG_KEY, PRIORITY).await? else { return Ok(None) };
+        let names = String::from_utf8_lossy(&object.bytes)
+            .lines()
+            .map(TenantName::new)
+            .collect::<Result<_, _>>();
+        Ok(Some((names.with_context(|| format!("object {CATALOG_KEY} is damaged"))?, object.etag)))
+    }
+
+    /// Adds `new_names` to the tenants of this backup.
+    pub(crate) async fn extend_catalog(&self, new_names: BTreeSet<TenantName>) -> Result<()> {
+        let (old_names, etag) = self.read_catalog().await?.unzip();
+        let names = &old_names.clone().unwrap_or_default() | &new_names;
+        if Some(&names) != old_names.as_ref() {
+            let text = String::from_iter(names.iter().map(|name| format!("{name}\n")));
+            let outcome = self
+                .bucket
+                .compare_and_swap(CATALOG_KEY, etag.as_ref(), text.into(), PRIORITY)
+                .await?;
+            ensure!(
+                matches!(outcome, CasOutcome::Won(_)),
+                "another backup is writing to the target"
+            );
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn contains_key(&self, key: &str) -> Result<bool> {
+        Ok(self.bucket.get(key, PRIORITY).await?.is_some())
+    }
+
+    /// Copies those objects of the checkpoint of `manifest` that `copied_keys` lacks, and adds them.
+    pub(crate) async fn copy_objects(
+        &self,
+        source: &Database,
+        manifest: &Manifest,
+        copied_keys: &mut BTreeSet<String>,
+        get_new_key: impl Fn(&str) -> String,
+    ) -> Result<()> {
+        let copy_object = async |key: String| {
+            let _permit = self.copy_permits.acquire().await?;
+            let object = source.bucket.get(&key, PRIORITY).await?;
+            let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
+            self.bucket.create_unique(&get_new_key(&key), bytes, PRIORITY).await?;
+            anyhow::Ok(key)
+        };
+        let missing_keys = &list_object_keys(manifest)? - copied_keys;
+        let results = join_all(missing_keys.into_iter().map(&copy_object)).await;
+        copied_keys.extend(results.iter().flatten().cloned());
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Takes whether each tenant was written. Fails if any of them failed.
+    pub(crate) fn summarize_results(
+        &self,
+        results: Vec<(TenantName, Result<bool>)>,
+    ) -> Result<TransferSummary> {
+        let uploaded_bytes = self.bucket.get_metrics().uploaded_bytes;
+        let (mut summary, mut failures) =
+            (TransferSummary { uploaded_bytes, ..Default::default() }, Vec::new());
+        for (tenant, result) in &results {
+            match result {
+                Ok(true) => summary.written_tenant_count += 1,
+                Ok(false) => summary.unchanged_tenant_count += 1,
+                Err(error) => failures.push(format!("{tenant}: {error:#}")),
+            }
+        }
+        if !failures.is_empty() {
+            bail!(
+                "{} of {} tenants failed:\n{}",
+                failures.len(),
+                results.len(),
+                failures.join("\n")
+            );
+        }
+        Ok(summary)
+    }
+}
+
+/// Returns the objects of the tenant's present state.
+pub(crate) fn list_object_keys(manifest: &Manifest) -> Result<BTreeSet<String>> {
+    if manifest.state == ManifestState::Deleted {
+        return Ok(BTreeSet::new());
+    }
+    let objects = TenantContext::list_checkpoint_objects(&manifest.checkpoint_state)?;
+    Ok(objects.iter().map(|object| object.handle.get_key().to_owned()).collect())
+}

@@ -1,0 +1,72 @@
+//! The calls that read, restore, copy and erase a tenant's history.
+
+use std::time::Duration;
+
+use lantern_api::{
+    ChangePage, ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position, PurgeOptions,
+    RestoreRequest, TenantDescription,
+};
+use reqwest::Method;
+
+use super::{TenantClient, encode_body};
+use crate::{Error, client::Call};
+
+impl TenantClient {
+    /// Returns the range of positions that can be read and restored.
+    pub async fn get_history(&self) -> Result<HistoryRange, Error> {
+        self.send(Method::GET, &["history"]).await
+    }
+
+    /// Returns the schema and the row count at a position that is pinned or within the retention.
+    pub async fn describe_at(&self, position: Position) -> Result<TenantDescription, Error> {
+        self.send(Method::GET, &["history", &position.to_string()]).await
+    }
+
+    /// Returns a page of the change feed.
+    pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangePage, Error> {
+        let mut call = self.create_call(Method::GET, &["changes"]);
+        call.parameters = vec![
+            ("after", request.after.to_string()),
+            ("limit", request.limit.to_string()),
+            ("wait_ms", request.wait_ms.to_string()),
+        ];
+        call.timeout += Duration::from_millis(request.wait_ms);
+        self.client.send(call).await
+    }
+
+    /// Makes an earlier state the present one, also of a deleted tenant, and returns its new position.
+    pub async fn restore(&self, request: &RestoreRequest) -> Result<Position, Error> {
+        self.send_for_position(self.create_long_change("restore", request)).await
+    }
+
+    /// Creates the independent tenant `request.target`, and returns its first position.
+    pub async fn copy(&self, request: &CopyRequest) -> Result<Position, Error> {
+        let target = self.client.get_tenant(request.target.clone());
+        let mut call = self.create_long_change("copy", request);
+        (call.session, call.target) = (Some(&*target.session), Some(target.name.as_str()));
+        target.send_for_position(call).await
+    }
+
+    /// Like [`Self::compact`], but also erases the history and the pins.
+    pub async fn compact_and_purge(&self) -> Result<CompactResponse, Error> {
+        let call = self.create_long_change("compact", &PurgeOptions { purge: true });
+        let response: CompactResponse = self.client.send(call).await?;
+        self.observe_position(response.position);
+        Ok(response)
+    }
+
+    /// Like [`Self::delete`], but the tenant cannot be restored. It may be deleted already.
+    pub async fn delete_and_purge(&self) -> Result<Position, Error> {
+        let parameters = vec![("purge", true.to_string())];
+        self.send_for_position(Call { parameters, ..self.create_call(Method::DELETE, &[]) }).await
+    }
+
+    fn create_long_change<'a>(
+        &'a self,
+        route: &'a str,
+        request: &impl serde::Serialize,
+    ) -> Call<'a> {
+        let timeout = self.client.get_options().maintenance_timeout;
+        Call { body: encode_body(request), timeout, ..self.create_call(Method::POST, &[route]) }
+    }
+}

@@ -1,0 +1,87 @@
+//! Writes the manifests of tenants that have no writer.
+//!
+//! Neither the old nor the new version has a binding, so there is nothing to fence or replay. The
+//! conditional write orders each of these with a creation, and positions and epochs only rise.
+
+use bytes::Bytes;
+use lantern_api::{Epoch, Position, TenantName};
+
+use crate::{
+    Log, LogError, Manifest, ManifestState, StoredManifest,
+    erase::{EPOCHS_PER_ERA, POSITIONS_PER_ERA},
+};
+
+impl Manifest {
+    /// Returns whether this is a tombstone whose tenant can be restored, and so keeps its objects.
+    pub fn is_retaining_tombstone(&self) -> bool {
+        self.state == ManifestState::Deleted && !self.checkpoint_state.is_empty()
+    }
+}
+
+impl Log {
+    /// Writes a tombstone at `min_position` or later in place of `tombstone`, or for an unused name.
+    /// Objects of the next epoch can then be stored without being taken for those of a lost manifest.
+    pub async fn reserve_name(
+        &self,
+        tenant: &TenantName,
+        tombstone: Option<&StoredManifest>,
+        min_position: Position,
+        min_epoch: Epoch,
+    ) -> Result<StoredManifest, LogError> {
+        let (epoch, incarnation, position) = tombstone
+            .map(|old| (old.epoch, old.incarnation, old.checkpoint_position))
+            .unwrap_or_default();
+        if tombstone.is_some_and(|old| old.state != ManifestState::Deleted) {
+            let reason = "the manifest to replace is not a tombstone".to_owned();
+            return Err(LogError::InvalidArgument { tenant: tenant.clone(), reason });
+        }
+        let manifest = Manifest {
+            tenant: tenant.clone(),
+            counter: 0,
+            nonce: 0,
+            epoch: epoch.max(min_epoch),
+            incarnation,
+            owner: None,
+            state: ManifestState::Deleted,
+            binding: None,
+            closed_extents: Vec::new(),
+            checkpoint_position: position.max(min_position),
+            checkpoint_state: Bytes::new(),
+        };
+        self.replace_manifest(tombstone, manifest).await
+    }
+
+    /// Makes the deletion of a tenant final. The new tombstone takes the next epoch, so it also
+    /// covers the objects of an unfinished copy or undelete, which it fences.
+    pub async fn expire_tombstone(
+        &self,
+        tombstone: &StoredManifest,
+    ) -> Result<StoredManifest, LogError> {
+        self.reserve_name(&tombstone.tenant, Some(tombstone), Position(0), tombstone.epoch.next())
+            .await
+    }
+
+    /// Returns a position and an epoch above those of any lost bucket: the Unix time in
+    /// microseconds, which rises faster than any log, and the epoch of the same era.
+    pub fn get_recovery_origin(&self) -> (Position, Epoch) {
+        let position = self.0.runtime.get_unix_time().as_micros() as u64;
+        (Position(position), Epoch(position / (POSITIONS_PER_ERA / EPOCHS_PER_ERA)))
+    }
+
+    /// Replaces `current`, which must have no writer, by `next` without its owner and streams.
+    pub async fn write_unowned_manifest(
+        &self,
+        current: Option<&StoredManifest>,
+        next: Manifest,
+    ) -> Result<StoredManifest, LogError> {
+        if current.is_some_and(|current| current.binding.is_some()) {
+            let reason = "the manifest to replace has a writer".to_owned();
+            return Err(LogError::InvalidArgument { tenant: next.tenant, reason });
+        }
+        let state =
+            if next.state == ManifestState::Deleted { next.state } else { ManifestState::Released };
+        let next =
+            Manifest { state, owner: None, binding: None, closed_extents: Vec::new(), ..next };
+        self.replace_manifest(current, next).await
+    }
+}

@@ -1,0 +1,67 @@
+//! Executes the requests that end an epoch with a manifest write: a restore and a deletion.
+
+use std::sync::Arc;
+
+use lantern_api::{Position, PurgeOptions};
+use lantern_tenant::{RestorePlan, TenantError};
+
+use super::{Executor, mark_outcome_unknown};
+use crate::{NodeRequest, ownership::OpenTenant};
+
+/// Returns whether a deletion also erases the history.
+pub(crate) fn is_purge(request: &NodeRequest) -> bool {
+    serde_json::from_slice(&request.body).is_ok_and(|options: PurgeOptions| options.purge)
+}
+
+impl Executor {
+    pub(super) async fn restore_tenant(
+        &self,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+    ) -> Result<Position, TenantError> {
+        let (restore, _reservation) = self.admission.parse_body(request)?;
+        let restore = match open.tenant.prepare_restore(restore).await? {
+            RestorePlan::Replayed(position) => return Ok(position),
+            RestorePlan::Pending(restore) => restore,
+        };
+        let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
+        let (ownership, open) = (self.ownership.clone(), open.clone());
+        // A detached task finishes the release even if the client disconnects.
+        let release = self.context.runtime.spawn(async move {
+            let result = open.tenant.release_restored(restore).await;
+            if let Err(error) = &result {
+                ownership.abandon_tenant(&open, &format!("its restore failed: {error}"));
+            }
+            drop(transition);
+            result?
+        });
+        release.await
+    }
+
+    pub(super) async fn delete_tenant(
+        &self,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+    ) -> Result<Position, TenantError> {
+        let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
+        let (ownership, open, is_purge) = (self.ownership.clone(), open.clone(), is_purge(request));
+        // A detached task finishes the deletion even if the client disconnects.
+        let deletion = self.context.runtime.spawn(async move {
+            let result = open.tenant.delete_with_options(PurgeOptions { purge: is_purge }).await;
+            let log = open.tenant.get_log();
+            match &result {
+                Ok(_) if log.get_checkpoint_state().is_empty() => {
+                    ownership.record_tombstone(&open.name, log.get_epoch())
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    ownership.abandon_tenant(&open, &format!("its deletion failed: {error}"))
+                }
+            }
+            drop(transition);
+            // The tombstone may have been written before another node replaced it.
+            result.map_err(|error| mark_outcome_unknown(error).into())
+        });
+        deletion.await
+    }
+}

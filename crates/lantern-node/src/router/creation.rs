@@ -1,0 +1,173 @@
+//! Builds the first state of a tenant that is created, undeleted or copied.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use lantern_api::{
+    ApiError, CopyRequest, Epoch, ErrorCode, Outcome, PinRequest, Position, PositionResponse,
+    RestoreRequest, Schema, TenantName, TenantOperation,
+};
+use lantern_log::{Manifest, StoredManifest};
+use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
+use lantern_tenant::{RestorePlan, TenantError};
+
+use super::{Router, absent_tenants::create_json_reply, fencing::parse_error};
+use crate::{NodeReply, NodeRequest, ownership::Creation};
+
+/// A copy pins its source. After a crash, that keeps replaced data in the bucket for this long.
+const PIN_TTL_SECONDS: u64 = 300;
+const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(super) enum CreationPlan {
+    Create(Creation),
+    Reply(NodeReply),
+}
+
+impl Router {
+    /// Writes the objects of the tenant that `request` creates. `NotOwner` means that its manifest
+    /// has changed meanwhile.
+    pub(super) async fn plan_creation(
+        &self,
+        request: &NodeRequest,
+        tombstone: Option<Arc<StoredManifest>>,
+    ) -> Result<CreationPlan, TenantError> {
+        let context = self.context.tenant_context.clone();
+        let state = match (&request.operation, tombstone.clone()) {
+            (TenantOperation::CopyFrom { source }, tombstone) => {
+                return self
+                    .copy_tenant(source, request, tombstone)
+                    .await
+                    .map(CreationPlan::Create);
+            }
+            (TenantOperation::Restore, Some(tombstone)) => {
+                let (restore, _reservation) = self.admission.parse_body(request)?;
+                let build =
+                    async move { context.encode_undeleted_state(&tombstone, restore).await };
+                match self.run_build(&request.tenant, build).await? {
+                    RestorePlan::Pending(state) => state,
+                    RestorePlan::Replayed(position) => {
+                        return Ok(CreationPlan::Reply(create_json_reply(&PositionResponse {
+                            position,
+                        })));
+                    }
+                }
+            }
+            (_, tombstone) => {
+                let (schema, _reservation) = self.admission.parse_body::<Schema>(request)?;
+                context
+                    .encode_created_state(
+                        &request.tenant,
+                        tombstone.as_ref().map(|old| &***old),
+                        &schema,
+                    )
+                    .await?
+            }
+        };
+        Ok(CreationPlan::Create(Creation { state, tombstone }))
+    }
+
+    /// Runs `build`, which replays records, away from the I/O threads.
+    async fn run_build<T: Send + 'static>(
+        &self,
+        tenant: &TenantName,
+        build: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let context = WorkContext::new(Class::Checkpoint, TenantKey::from_name(tenant.as_str()));
+        let build = Box::pin(MemoryAccount::get_current().attach_to(build));
+        let cpu = self.context.tenant_context.get_cpu_scheduler();
+        cpu.spawn(context, TaskSize::Unbounded, build).abort_on_drop().await
+    }
+
+    async fn copy_tenant(
+        &self,
+        source: &TenantName,
+        request: &NodeRequest,
+        tombstone: Option<Arc<StoredManifest>>,
+    ) -> Result<Creation, TenantError> {
+        let (copy, _reservation) = self.admission.parse_body::<CopyRequest>(request)?;
+        if tombstone.as_ref().is_some_and(|tombstone| tombstone.is_retaining_tombstone()) {
+            let message =
+                format!("the deleted tenant {} can still be restored; purge it first", copy.target);
+            return Err(ApiError::new(ErrorCode::TenantExists, message).into());
+        }
+        let id = format!("copy-{:032x}", self.context.runtime.random_u128());
+        let pin = self.call_pin(source, TenantOperation::CreatePin { id: id.clone() }).await?;
+        let renew_pin = async {
+            loop {
+                tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
+                self.call_pin(source, TenantOperation::RenewPin { id: id.clone() }).await?;
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.copy_pinned_tenant(source, pin, copy, tombstone) => result,
+            failure = renew_pin => failure,
+        };
+        // A pin that cannot be deleted expires.
+        let _ = self.call_pin(source, TenantOperation::DeletePin { id }).await;
+        result
+    }
+
+    async fn copy_pinned_tenant(
+        &self,
+        source: &TenantName,
+        pin: PositionResponse,
+        copy: CopyRequest,
+        tombstone: Option<Arc<StoredManifest>>,
+    ) -> Result<Creation, TenantError> {
+        let (log, context) = (&self.context.log, self.context.tenant_context.clone());
+        let manifest = log.read_manifest(source).await?.ok_or(TenantError::NotOwner)?;
+        let target = &copy.target.clone();
+        let tombstone = match tombstone {
+            Some(tombstone) => tombstone,
+            None => Arc::new(log.reserve_name(target, None, Position(0), Epoch(0)).await?),
+        };
+        // The tombstone gets this position only at the end, so that of two concurrent attempts the
+        // first to finish wins.
+        let checkpoint_position = manifest.checkpoint_position.max(tombstone.checkpoint_position);
+        let reserved = Manifest { checkpoint_position, ..Manifest::clone(&tombstone) };
+        let (counter, request) = (manifest.counter, RestoreRequest::from(copy));
+        let build = async move {
+            context.encode_copied_state(&manifest, pin.position, &reserved, &request).await
+        };
+        match self.run_build(target, build).await {
+            Ok(state) => {
+                let tombstone = log
+                    .reserve_name(target, Some(&tombstone), checkpoint_position, Epoch(0))
+                    .await?;
+                Ok(Creation { state, tombstone: Some(Arc::new(tombstone)) })
+            }
+            // The source may have been deleted, or its history may have expired.
+            Err(TenantError::Api(error))
+                if error.code == ErrorCode::Corruption
+                    && log
+                        .read_manifest(source)
+                        .await?
+                        .is_some_and(|current| current.counter != counter) =>
+            {
+                Err(ApiError::new(ErrorCode::Unavailable, error.message).into())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The future is boxed because it is a part of the one that it calls.
+    fn call_pin(
+        &self,
+        tenant: &TenantName,
+        operation: TenantOperation,
+    ) -> BoxFuture<'_, Result<PositionResponse, ApiError>> {
+        let body: Bytes = create_json_reply(&PinRequest { ttl_seconds: PIN_TTL_SECONDS }).body;
+        let request = NodeRequest::new(tenant.clone(), operation, body);
+        async move {
+            let reply = self.handle_request(request).await;
+            match parse_error(&reply) {
+                Some(error) => Err(error.with_outcome(Outcome::Refused)),
+                None => Ok(serde_json::from_slice(&reply.body)
+                    .unwrap_or(PositionResponse { position: Default::default() })),
+            }
+        }
+        .boxed()
+    }
+}

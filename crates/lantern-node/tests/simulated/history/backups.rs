@@ -1,0 +1,128 @@
+//! Backups of a running database, and restores from them.
+
+use std::{cell::Cell, time::Duration};
+
+use indicatif::ProgressBar;
+use lantern_api::TenantOperation::*;
+use lantern_backup::{Database, TransferSummary, back_up_database, restore_database};
+use lantern_bucket::{FaultProfile, MemoryBucket};
+use serde_json::json;
+
+use super::{DAY_SECONDS, TestTenant};
+use crate::harness::sleep_seconds;
+
+impl TestTenant {
+    fn open_databases(&self, backup: &MemoryBucket) -> [Database; 2] {
+        let runtime = &self.cluster.runtime;
+        [&self.cluster.store, backup]
+            .map(|store| Database::new(store.open_bucket(runtime), runtime))
+    }
+
+    async fn write_backup(&self, backup: &MemoryBucket) -> Result<TransferSummary, String> {
+        let [database, backup] = &self.open_databases(backup);
+        back_up_database(database, backup, &[], Duration::from_secs(30), &ProgressBar::hidden())
+            .await
+            .map_err(|error| error.to_string())
+    }
+
+    async fn restore_backup(
+        &self,
+        backup: &MemoryBucket,
+        names: &[&str],
+    ) -> Result<TransferSummary, String> {
+        let [database, backup] = &self.open_databases(backup);
+        let names = Vec::from_iter(names.iter().map(|name| name.parse().unwrap()));
+        restore_database(backup, database, &names, &ProgressBar::hidden())
+            .await
+            .map_err(|error| error.to_string())
+    }
+
+    /// Replaces the bucket by one that is restored from `backup`.
+    async fn lose_bucket(&mut self, backup: &MemoryBucket) {
+        self.cluster.kill_node(0);
+        self.cluster.store = MemoryBucket::new(FaultProfile::STANDARD, 3);
+        sleep_seconds(60).await;
+        self.restore_backup(backup, &[]).await.unwrap();
+        self.cluster.start_nodes([0]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_under_writes_merges_and_crashes_has_every_earlier_commit() {
+    let mut tenant = TestTenant::start(0).await;
+    let backups = [1, 2, 3, 4].map(|seed| MemoryBucket::new(FaultProfile::HOSTILE, seed));
+    let (row_count, is_finished) = (Cell::new(0), Cell::new(false));
+    let write_rows = async {
+        while !is_finished.get() {
+            let text = "x".repeat(if row_count.get() % 40 == 1 { 600_000 } else { 1 });
+            row_count.set(tenant.upsert_row(&format!("{:04}", row_count.get()), &text).await);
+            match row_count.get() % 60 {
+                10 | 30 => _ = tenant.call_operation(Compact, json!({})).await,
+                50 => tenant.crash_node().await,
+                _ => {}
+            }
+        }
+    };
+    let write_backups = async {
+        let mut min_row_counts = [0; 4];
+        for index in (0..4).cycle().take(8) {
+            sleep_seconds(2).await;
+            min_row_counts[index] = row_count.get();
+            tenant.write_backup(&backups[index]).await.unwrap();
+        }
+        is_finished.set(true);
+        min_row_counts
+    };
+    let ((), min_row_counts) = tokio::join!(write_rows, write_backups);
+    let mut seen_position = row_count.get();
+    for (backup, min_row_count) in backups.iter().zip(min_row_counts) {
+        tenant.lose_bucket(backup).await;
+        let ids = tenant.list_ids(json!({"min_position": seen_position + 1})).await;
+        let expected_count = ids.as_array().unwrap().len().max(min_row_count as usize);
+        assert_eq!(
+            ids,
+            json!(Vec::from_iter((0..expected_count).map(|index| format!("{index:04}"))))
+        );
+        assert_eq!(tenant.upsert_row("0000", "x").await, 1);
+        seen_position = tenant.upsert_row("lost", "x").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_is_incremental_and_restores_one_tenant_into_a_running_cluster() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let backup = MemoryBucket::new(FaultProfile::STANDARD, 2);
+    let random_words = (0..20_000).map(|_| format!("{:x}", tenant.cluster.runtime.random_u64()));
+    tenant.upsert_row("a", &random_words.collect::<String>()).await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    assert!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes > 100_000);
+    tenant.upsert_row("b", "in the log").await;
+    assert!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes < 10_000);
+    assert_eq!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes, 0);
+
+    assert!(
+        tenant
+            .write_backup(&tenant.cluster.store)
+            .await
+            .unwrap_err()
+            .contains("neither empty nor a backup")
+    );
+    assert!(tenant.restore_backup(&backup, &[]).await.unwrap_err().contains("holds a database"));
+    for options in [json!({}), json!({"purge": true})] {
+        assert!(
+            tenant
+                .restore_backup(&backup, &["tenant"])
+                .await
+                .unwrap_err()
+                .contains("delete it with purge")
+        );
+        tenant.call_operation(Delete, options).await;
+    }
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    sleep_seconds(900).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(backup.inspect_keys("runs/"), Vec::<String>::new());
+}

@@ -1,0 +1,113 @@
+//! History leaves the bucket when it expires or is purged.
+
+use lantern_api::{TenantGeneration, TenantOperation::*};
+use serde_json::json;
+
+use super::{DAY_SECONDS, TestTenant};
+use crate::harness::sleep_seconds;
+
+/// An id, because no stored format compresses a single one.
+const SECRET_ID: &str = "q7Zk2Vx9Lm4Rt8Wb";
+const ERASURE_SECONDS: u64 = 900;
+
+async fn create_tenant_with_secret(retention_seconds: u64) -> TestTenant {
+    let tenant = TestTenant::start(retention_seconds).await;
+    for operation in ["upsert", "delete"] {
+        tenant.call_operation(Commit, json!({"request_id": operation, "operations": [{"op": operation, "id": SECRET_ID}]})).await;
+        tenant.call_operation(Checkpoint, json!({})).await;
+        // This makes the checkpoint a root.
+        let position = tenant.call_operation(Describe, json!({})).await["position"].take();
+        tenant
+            .call_operation(
+                Restore,
+                json!({"request_id": position.to_string(), "position": position}),
+            )
+            .await;
+    }
+    tenant.upsert_row("a", "kept").await;
+    tenant
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_expires_without_requests_for_idle_and_for_deleted_tenants() {
+    const RETENTION_SECONDS: u64 = 4000;
+    for (operation, expected_ids) in [(Compact, json!(["a"])), (Delete, json!("tenant_not_found"))]
+    {
+        let tenant = create_tenant_with_secret(RETENTION_SECONDS).await;
+        tenant.call_operation(operation, json!({})).await;
+        tenant.crash_node().await;
+        sleep_seconds(RETENTION_SECONDS / 2).await;
+        let read_manifest = || tenant.cluster.store.inspect_object("tenants/tenant/manifest");
+        let idle_manifest = read_manifest();
+        sleep_seconds(RETENTION_SECONDS / 2 - 60).await;
+        assert_eq!(read_manifest(), idle_manifest);
+        assert!(tenant.is_stored(SECRET_ID));
+        sleep_seconds(60 + RETENTION_SECONDS / 4 + ERASURE_SECONDS).await;
+        assert!(!tenant.is_stored(SECRET_ID));
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert_eq!(tenant.cluster.store.inspect_keys("expiry/"), Vec::<String>::new());
+        assert_eq!(tenant.list_ids(json!({})).await, expected_ids);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_erases_history_and_pins_but_its_late_copy_nothing_newer() {
+    let tenant = create_tenant_with_secret(DAY_SECONDS).await;
+    tenant.call_operation(CreatePin { id: "old".into() }, json!({})).await;
+    assert_eq!(tenant.list_ids(json!({"at_position": 2})).await, json!([SECRET_ID]));
+    let holders = tenant.call_operation(Compact, json!({})).await["retained_by"].take();
+    assert!(
+        holders
+            .as_array()
+            .unwrap()
+            .contains(&json!({"type": "history", "retention_seconds": DAY_SECONDS}))
+    );
+    let generation: TenantGeneration =
+        serde_json::from_value(tenant.call_operation(GetGeneration, json!({})).await).unwrap();
+    let purge = async || {
+        let reply = tenant
+            .cluster
+            .send_conditional_request(0, "tenant", Purge, &json!({}), generation.into())
+            .await;
+        assert_eq!(reply.unwrap().status, 200);
+    };
+    purge().await;
+    assert_eq!(tenant.list_ids(json!({"at_position": 2})).await, "snapshot_expired");
+    let position = tenant.upsert_row("b", "kept").await;
+    tenant.upsert_row("c", "kept").await;
+    purge().await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(!tenant.is_stored(SECRET_ID));
+    assert_eq!(tenant.list_ids(json!({"at_position": position})).await, json!(["a", "b"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn purging_deletion_is_final_also_for_a_deleted_tenant() {
+    for first_operation in [Describe, Delete] {
+        let tenant = create_tenant_with_secret(DAY_SECONDS).await;
+        tenant.call_operation(first_operation, json!({})).await;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        assert_eq!(
+            tenant.get_error_code(Restore, json!({"request_id": "undelete"})).await,
+            "tenant_not_found"
+        );
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert!(!tenant.is_stored(SECRET_ID));
+        assert_eq!(tenant.cluster.store.inspect_keys("runs/"), Vec::<String>::new());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_of_zero_erases_the_history_although_the_owner_leaves() {
+    let tenant = create_tenant_with_secret(DAY_SECONDS).await;
+    tenant.call_operation(Compact, json!({})).await;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 0})).await;
+    tenant.cluster.drain_and_stop_node(0).await;
+    tenant.cluster.start_nodes([0]).await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(!tenant.is_stored(SECRET_ID));
+    assert_eq!(
+        tenant.call_operation(PutSettings, json!({"retention_seconds": null})).await["retention_seconds"],
+        DAY_SECONDS
+    );
+}

@@ -1,0 +1,186 @@
+//! Past reads, restores, undeletes, copies and the change feed.
+
+use lantern_api::{TenantGeneration, TenantOperation::*};
+use serde_json::{Value, json};
+
+use super::{DAY_SECONDS, TestTenant};
+use crate::harness::sleep_seconds;
+
+#[tokio::test(start_paused = true)]
+async fn every_position_and_time_is_readable_across_roots_pages_and_a_crash() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let mut times = Vec::new();
+    for index in 0..80 {
+        tenant.upsert_row(&index.to_string(), &"x".repeat(70_000)).await;
+        times.push(tenant.format_present_time());
+        sleep_seconds(1).await;
+        if index < 77 {
+            tenant.call_operation(Checkpoint, json!({})).await;
+        }
+    }
+    tenant.crash_node().await;
+    tenant.call_operation(Compact, json!({})).await;
+    sleep_seconds(200).await;
+    for (position, time) in (1..).zip(times) {
+        for key in [json!({"at_position": position}), json!({"at_time": time})] {
+            let mut request = key.clone();
+            request["queries"] = json!([{"type": "count"}]);
+            let reply = tenant.call_operation(Query, request).await;
+            assert_eq!([&reply["position"], &reply["results"][0]["count"]], [position; 2], "{key}");
+        }
+    }
+    assert_eq!(tenant.list_ids(json!({"at_position": 81})).await, "position_not_reached");
+    assert_eq!(
+        tenant.list_ids(json!({"at_time": "2001-01-01T00:00:00Z"})).await,
+        "snapshot_expired"
+    );
+    assert_eq!(tenant.list_ids(json!({"at_time": "yesterday"})).await, "invalid_request");
+    assert!(tenant.cluster.store.inspect_object("tenants/tenant/manifest").unwrap().len() < 4096);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_brings_back_a_dropped_field_and_takes_effect_once() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let position = tenant.upsert_row("a", "kept").await;
+    let expected_rows = tenant.scan_rows(json!({})).await;
+    let generation: TenantGeneration =
+        serde_json::from_value(tenant.call_operation(GetGeneration, json!({})).await).unwrap();
+    let drop_fields = async || {
+        for name in ["text", "vector"] {
+            let operation = DropField { name: name.into() };
+            let reply = tenant
+                .cluster
+                .send_conditional_request(0, "tenant", operation, &json!({}), generation.into())
+                .await;
+            assert_eq!(reply.unwrap().status, 200);
+        }
+    };
+    drop_fields().await;
+    tenant
+        .call_operation(
+            PutSchema,
+            json!({"vectors": {"vector": {"dimensions": 2, "metric": "cosine"}}}),
+        )
+        .await;
+    let undone_position = tenant.upsert_row("b", "undone").await;
+    tenant.call_operation(Compact, json!({})).await;
+    sleep_seconds(200).await;
+
+    let request = json!({"request_id": "undo", "position": position});
+    let reply = tenant.call_operation(Restore, request.clone()).await;
+    assert_eq!(reply, json!({"position": undone_position + 1}));
+    drop_fields().await;
+    assert_eq!(tenant.scan_rows(json!({})).await, expected_rows);
+    tenant.upsert_row("c", "later").await;
+    for operation in [Checkpoint, Compact] {
+        tenant.crash_node().await;
+        tenant.call_operation(operation, json!({})).await;
+        assert_eq!(tenant.call_operation(Restore, request.clone()).await, reply);
+        assert_eq!(tenant.upsert_row("a", "kept").await, position);
+        assert_eq!(tenant.upsert_row("b", "undone").await, undone_position);
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "c"]));
+        assert_eq!(tenant.scan_rows(json!({})).await[0], expected_rows[0]);
+    }
+    assert_eq!(tenant.list_ids(json!({"at_position": undone_position})).await, json!(["a", "b"]));
+    for (request, expected_code) in [
+        (json!({"request_id": "undo", "position": 0}), "request_id_reused"),
+        (json!({"request_id": "other"}), "invalid_request"),
+        (json!({"request_id": "other", "position": 99}), "position_not_reached"),
+    ] {
+        assert_eq!(tenant.get_error_code(Restore, request).await, expected_code);
+    }
+    let error =
+        tenant.send_request(GetChanges, json!({"after": undone_position})).await["error"].take();
+    assert_eq!(
+        (&error["code"], &error["resume_position"]),
+        (&json!("snapshot_expired"), &reply["position"])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_tenant_is_restored_also_after_its_name_was_created_again() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let position = tenant.upsert_row("a", "kept").await;
+    tenant.call_operation(Delete, json!({})).await;
+    assert_eq!(tenant.list_ids(json!({})).await, "tenant_not_found");
+    let reply = tenant.call_operation(Restore, json!({"request_id": "undelete"})).await;
+    sleep_seconds(900).await;
+    tenant.crash_node().await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+
+    tenant.call_operation(Delete, json!({})).await;
+    assert_eq!(tenant.call_operation(Restore, json!({"request_id": "undelete"})).await, reply);
+    assert_eq!(tenant.list_ids(json!({})).await, "tenant_not_found");
+    tenant.call_operation(PutSchema, json!({"text": {"text": {"language": "english"}}})).await;
+    tenant.upsert_row("b", "undone").await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
+    sleep_seconds(900).await;
+    tenant.call_operation(Restore, json!({"request_id": "undo", "position": position})).await;
+    tenant.call_operation(Compact, json!({})).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_is_independent_of_its_source() {
+    let source = TestTenant::start(0).await;
+    let target = source.with_name("target");
+    source.upsert_row("a", "copied").await;
+    let expected_rows = source.scan_rows(json!({})).await;
+    let copy_tenant = async |name: &str, request_id| {
+        let operation = CopyFrom { source: name.parse().unwrap() };
+        target.send_request(operation, json!({"request_id": request_id, "target": "target"})).await
+    };
+    assert_eq!(copy_tenant("absent", "first").await["error"]["code"], "tenant_not_found");
+    let (reply, duplicate) =
+        tokio::join!(copy_tenant("tenant", "first"), copy_tenant("tenant", "first"));
+    assert_eq!([&reply, &duplicate], [&json!({"position": 2}); 2]);
+    assert_eq!(source.call_operation(ListSnapshots, json!({})).await["snapshots"], json!([]));
+    source.call_operation(Delete, json!({})).await;
+    sleep_seconds(900).await;
+    source.crash_node().await;
+    assert_eq!(copy_tenant("tenant", "first").await, reply);
+    assert_eq!(copy_tenant("tenant", "second").await["error"]["code"], "tenant_exists");
+    assert_eq!(target.scan_rows(json!({})).await, expected_rows);
+    assert_eq!(target.upsert_row("a", "the source's request ids are free").await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_has_commits_and_schema_changes_and_waits_for_the_next() {
+    let tenant = TestTenant::start(0).await;
+    assert_eq!(tenant.get_error_code(GetChanges, json!({})).await, "snapshot_expired");
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 60})).await;
+    tenant.upsert_row("a", "first").await;
+    tenant.call_operation(Resolve, json!({"request_id": "aborted"})).await;
+    tenant.call_operation(DropField { name: "vector".into() }, json!({})).await;
+    let schema = json!({"vectors": {}, "text": {"title": {"language": "english"}}});
+    tenant.call_operation(PutSchema, schema.clone()).await;
+    let read_changes = async |request| {
+        let page = tenant.call_operation(GetChanges, request).await;
+        let changes = page["changes"].as_array().unwrap().iter();
+        json!([
+            Value::from_iter(
+                changes.map(|change| json!([change["position"], change["operations"]]))
+            ),
+            page["position"]
+        ])
+    };
+    let expected = [
+        json!([2, [{"op": "upsert", "id": "a", "fields": {"text": "first", "vector": [1.0, 2.0]}}]]),
+        json!([4, [{"op": "drop_field", "name": "vector"}]]),
+        json!([5, [{"op": "put_schema", "schema": schema}]]),
+    ];
+    assert_eq!(read_changes(json!({"after": 1})).await, json!([expected, 5]));
+    assert_eq!(read_changes(json!({"after": 2, "limit": 1})).await, json!([[expected[1]], 4]));
+    let commit_later = async {
+        sleep_seconds(25).await;
+        tenant.upsert_row("b", "second").await
+    };
+    let (page, position) =
+        tokio::join!(read_changes(json!({"after": 5, "wait_ms": 30_000})), commit_later);
+    assert_eq!(page[0][0][0], position);
+    sleep_seconds(45).await;
+    assert_eq!(tenant.get_error_code(GetChanges, json!({"after": 4})).await, "snapshot_expired");
+    assert_eq!(tenant.list_ids(json!({"at_position": 4})).await, "snapshot_expired");
+    assert_eq!(tenant.call_operation(GetHistory, json!({})).await["earliest_position"], 5);
+    assert_eq!(tenant.list_ids(json!({"at_position": 5})).await, json!(["a"]));
+}

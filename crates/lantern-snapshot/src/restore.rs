@@ -1,0 +1,81 @@
+//! Combines the data of one snapshot with the request ids of another, without rewriting a run.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use lantern_run::{DeadEdges, PartData, PartSummary, Run, RunError, TenantSchema};
+use roaring::RoaringBitmap;
+
+use crate::{Part, Snapshot, edge_marks::EdgeMarks};
+
+fn get_run_key(part: &Part) -> Option<&str> {
+    part.data.get_run().map(|run| run.get_reference().key.as_str())
+}
+
+impl Snapshot {
+    /// Returns a snapshot with the rows and edges of `source`, and the position and the request
+    /// ids of this one. Neither may have a frozen run, nor request ids in a memory part.
+    pub async fn restore_data(
+        &self,
+        source: &Self,
+        schema: Arc<TenantSchema>,
+    ) -> Result<Self, RunError> {
+        let (mut state, source_parts) = futures::try_join!(self.fork_state(), source.load_parts())?;
+        let mut request_parts = std::mem::take(&mut state.parts);
+        request_parts.retain(|part| part.data.get_summary().request_count > 0);
+        for source_part in source_parts {
+            let index =
+                request_parts.iter().position(|part| get_run_key(part) == get_run_key(source_part));
+            let data = match (index, &source_part.data) {
+                (Some(index), _) => request_parts.remove(index).data,
+                (None, PartData::Run(run)) => PartData::Run(self.hide_requests(run)),
+                (None, data) => data.clone(),
+            };
+            if !data.get_summary().is_empty() {
+                let Part { id, data, shared, .. } = state.lineage.create_part(data);
+                state.parts.push(Part { id, data, shared, ..source_part.clone() });
+            }
+        }
+        for request_part in request_parts {
+            let mut part = state.lineage.create_part(request_part.data);
+            let &PartSummary { row_count, edge_count, .. } = part.data.get_summary();
+            let mut ordinals = RoaringBitmap::new();
+            ordinals.insert_range(0..edge_count);
+            part.mark_rows_dead(0..row_count);
+            part.edge_marks =
+                EdgeMarks::new(DeadEdges { outgoing: ordinals.clone(), incoming: ordinals });
+            part.shared.dead_edge_count.store(edge_count.into(), Ordering::Relaxed);
+            state.parts.push(part);
+        }
+        state.schema = schema;
+        Ok(Self(Arc::new(state)))
+    }
+
+    /// Returns this snapshot with each object's key replaced by the key of its copy.
+    pub fn rename_objects(&self, get_new_key: impl Fn(&str) -> String) -> Self {
+        let mut state = (*self.0).clone();
+        if let Some(marks) = &mut state.stored_marks {
+            *marks = Arc::new(marks.with_key(get_new_key(marks.get_key())));
+        }
+        for part in &mut state.parts {
+            if let PartData::Run(run) = &mut part.data {
+                let mut reference = run.get_reference().clone();
+                reference.key = get_new_key(&reference.key);
+                *run = Run::open(self.get_store(), reference);
+            }
+        }
+        Self(Arc::new(state))
+    }
+
+    /// Nothing reads a table whose count in the summary is 0, and the next merge drops it.
+    fn hide_requests(&self, run: &Run) -> Run {
+        let mut reference = run.get_reference().clone();
+        reference.summary = PartSummary {
+            request_count: 0,
+            request_bytes: 0,
+            request_time_range_ms: None,
+            has_permanent_requests: false,
+            ..reference.summary
+        };
+        Run::open(self.get_store(), reference)
+    }
+}

@@ -1,0 +1,130 @@
+//! Carries the history from one manifest to the next, and deletes the objects that none names.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use lantern_bucket::Priority;
+use lantern_run::RunError;
+use lantern_scheduler::Class;
+
+use super::Checkpointer;
+use crate::{
+    checkpoint::Checkpoint,
+    checkpoint_state::CheckpointState,
+    collection::{get_object_name, list_orphan_candidates},
+    error::Result,
+    history::{History, RootCandidate, ValueReader, store_reminder},
+    objects::ObjectSet,
+};
+
+impl Checkpointer {
+    /// Returns the history of the last manifest.
+    pub fn get_history(&self) -> Option<Arc<History>> {
+        self.progress.lock().history.clone()
+    }
+
+    /// Returns the history that ends at `checkpoint`, whose new objects are stored.
+    pub(super) async fn advance_history(
+        self: &Arc<Self>,
+        checkpoint: &Checkpoint,
+        encoded_snapshot: Bytes,
+    ) -> Result<Option<History>> {
+        let (position, schema) =
+            (checkpoint.get_position(), checkpoint.get_view().snapshot.get_schema().clone());
+        if schema.get_retention_ms() == 0 {
+            return Ok(None);
+        }
+        let history = self
+            .get_history()
+            .filter(|history| history.get_start().0 >= checkpoint.min_history_position);
+        // Records are missing if the retention was 0 in between, and a new history starts then.
+        let continuation = history.and_then(|history| {
+            let mut head = self.head.lock_state();
+            let records =
+                head.get_unarchived_records().get_range(history.get_last_position(), position)?;
+            Some((history, records.to_vec()))
+        });
+        let (scope, is_changed) = (self.scope.clone(), !checkpoint.is_published());
+        let root =
+            RootCandidate { position, schema, encoded_snapshot, time_ms: scope.get_unix_time_ms() };
+        let advance = async move {
+            let Some((history, records)) = continuation else {
+                return Ok(History::start(&scope, &root).await?);
+            };
+            let mut history = Arc::unwrap_or_clone(history);
+            history.advance(&scope, records, root, is_changed).await?;
+            Ok(history)
+        };
+        let result = self.scope.spawn_task(Class::Checkpoint, advance).abort_on_drop().await;
+        result.map(Some).inspect_err(|_| self.start_orphan_collection())
+    }
+
+    /// Call when a manifest with `checkpoint` and `history` is known to have won.
+    pub(super) fn record_history(
+        self: &Arc<Self>,
+        checkpoint: &mut Checkpoint,
+        history: Option<History>,
+    ) {
+        if history.as_ref().is_some_and(History::ends_with_root) {
+            checkpoint.retain_snapshot_objects();
+        }
+        let start = history.as_ref().map(History::get_start);
+        let mut progress = self.progress.lock();
+        progress.has_had_history |= history.is_some();
+        let old_history = std::mem::replace(&mut progress.history, history.map(Arc::new));
+        drop(progress);
+        if old_history.is_some_and(|old| Some(old.get_start()) != start) {
+            self.start_orphan_collection();
+        }
+    }
+
+    /// Makes sure that the tenant, which is about to be released with `state`, is opened when its
+    /// history expires. That is at once if expired objects may remain.
+    pub(super) async fn schedule_reminder(
+        &self,
+        state: &mut CheckpointState,
+    ) -> Result<(), RunError> {
+        let start = self.get_history().map(|history| history.get_start());
+        let may_have_orphans = (self.is_collecting_orphans()
+            || start != state.history.as_ref().map(History::get_start))
+            && self.progress.lock().has_had_history;
+        if may_have_orphans {
+            store_reminder(&self.scope, self.scope.get_unix_time_ms()).await?;
+        } else if let Some(history) = &mut state.history
+            && let Some(time_ms) = history.get_due_time_ms()
+        {
+            history.schedule_reminder(&self.scope, time_ms).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn collect_orphans(self: Arc<Self>) -> Result<()> {
+        loop {
+            let keys = list_orphan_candidates(&self.scope).await;
+            let checkpoint = self.checkpoint.lock().await;
+            // The last manifest of an epoch, such as that of a restore, names objects that nothing holds.
+            if self.log.is_deposed() {
+                return Ok(());
+            }
+            let (held_keys, mut keys) =
+                checkpoint.partition_unlinked_keys(self.scope.get_objects(), keys);
+            let history = self.get_history();
+            drop(checkpoint);
+            let reader = ValueReader::from_scope(&self.scope, Priority::Background);
+            let retained_names = match history {
+                None => BTreeSet::new(),
+                Some(history) => match history.list_object_names(&reader).await {
+                    Err(RunError::Bucket(_)) => continue,
+                    result => result?,
+                },
+            };
+            let is_orphan = |key: &String| !retained_names.contains(get_object_name(key));
+            keys.retain(is_orphan);
+            self.scope.get_objects().hold_objects(keys).unlink_except(&ObjectSet::default());
+            // Only another pass deletes an object of the expired history that a reader still holds.
+            if !(self.progress.lock().has_had_history && held_keys.iter().any(is_orphan)) {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Converts checkpoint states between a database and its backup.
+
+use bytes::Bytes;
+use lantern_api::Position;
+use lantern_log::Manifest;
+use lantern_snapshot::Snapshot;
+
+use super::{History, RootCandidate, copy::format_copied_key, restore::store_snapshot};
+use crate::{
+    TenantContext,
+    checkpoint_state::CheckpointState,
+    error::Result,
+    record::{RecordHeader, decode_header},
+    view::View,
+};
+
+impl TenantContext {
+    /// Returns the state after the checkpoint of `manifest` and `records`, without pins or history.
+    /// This context's bucket must have the checkpoint's objects, and gets runs of the next epoch.
+    pub async fn encode_backup_state(
+        &self,
+        manifest: &Manifest,
+        records: &[(Position, Bytes)],
+    ) -> Result<Bytes> {
+        let mut state = CheckpointState::decode(&manifest.checkpoint_state)?;
+        (state.pins, state.history) = (Vec::new(), None);
+        if !records.is_empty() {
+            let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
+            let view = View::open(
+                self,
+                scope.get_objects(),
+                manifest.checkpoint_position,
+                &state.snapshot,
+            )?;
+            let view = view.apply_records(records).await?;
+            for (position, record) in records {
+                if let Ok(RecordHeader::Schema(schema)) = decode_header(record) {
+                    state.vector_history.record_schema(*position, &schema.get_declarations());
+                }
+            }
+            state.counts.commit_count += view.commit_count;
+            state.snapshot = store_snapshot(&scope, view.snapshot).await?;
+        }
+        Ok(state.encode())
+    }
+
+    /// Returns the state of `backup` as the one that replaces `tombstone`. Its objects must have
+    /// been copied to the keys from [`format_copied_key`].
+    pub async fn encode_recovered_state(
+        &self,
+        backup: &Manifest,
+        tombstone: &Manifest,
+    ) -> Result<Bytes> {
+        let mut state = CheckpointState::decode(&backup.checkpoint_state)?;
+        let position = tombstone.checkpoint_position.next();
+        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+        let snapshot = Snapshot::open(self.store.clone(), position, &state.snapshot)?;
+        let schema = snapshot.get_schema().clone();
+        state.snapshot = store_snapshot(
+            &scope,
+            snapshot.rename_objects(|key| format_copied_key(tombstone, key)),
+        )
+        .await?;
+        (state.last_write_position, state.pins, state.history) = (position, Vec::new(), None);
+        if schema.get_retention_ms() > 0 {
+            let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
+            let root = RootCandidate { position, schema, encoded_snapshot, time_ms };
+            state.history = Some(History::start(&scope, &root).await?);
+        }
+        Ok(state.encode())
+    }
+}

@@ -1,0 +1,126 @@
+//! Builds the first checkpoint state of a copy. The two tenants share no object.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+
+use lantern_api::{ApiError, ErrorCode, Position, RestoreRequest, TenantName};
+use lantern_bucket::Priority;
+use lantern_log::Manifest;
+use lantern_run::RunError;
+use lantern_snapshot::Snapshot;
+
+use super::{
+    History, RootCandidate,
+    reminders::store_reminder,
+    restore::{PreparedRestore, create_request_change, find_earlier_restore, store_snapshot},
+    timeline::{Timeline, report_missing_history},
+};
+use crate::{
+    TenantContext, checkpoint_state::CheckpointState, collection::format_object_prefix,
+    engine::Engine, error::Result,
+};
+
+/// A copy that has not created its tenant after this long is fenced, and its objects are deleted.
+const COPY_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+
+/// Returns the key that a copy of the object `key` has in the epoch after `tombstone`.
+pub fn format_copied_key(tombstone: &Manifest, key: &str) -> String {
+    let unique_suffix = key.rsplit('-').next().unwrap_or(key);
+    format!("{}{}-{unique_suffix}", format_object_prefix(&tombstone.tenant), tombstone.epoch.next())
+}
+
+impl Engine {
+    /// Returns the position at which `request` has created this tenant as a copy of `source`.
+    pub async fn replay_copy(
+        &self,
+        source: &TenantName,
+        request: &RestoreRequest,
+    ) -> Result<Position> {
+        let view = self.reads.read_linearizable_view().await?;
+        let position = find_earlier_restore(&view.snapshot, request, Some(source)).await?;
+        let message = format!("tenant {} already exists", self.scope.get_tenant());
+        Ok(position.ok_or(ApiError::new(ErrorCode::TenantExists, message))?)
+    }
+}
+
+impl TenantContext {
+    /// Call before copying objects into the epoch after `tombstone`, so that they are deleted if
+    /// no tenant comes to use them.
+    pub async fn schedule_copy_timeout(&self, tombstone: &Manifest) -> Result<()> {
+        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+        Ok(store_reminder(&scope, scope.get_unix_time_ms() + COPY_TIMEOUT.as_millis() as u64)
+            .await?)
+    }
+
+    /// Copies the state that `request` selects, or else the one at `pinned_position`, from
+    /// `source`. Returns the checkpoint state that replaces `tombstone`. Rows keep their versions,
+    /// so the position of `tombstone` must be at least that of `source`.
+    pub async fn encode_copied_state(
+        &self,
+        source: &Manifest,
+        pinned_position: Position,
+        tombstone: &Manifest,
+        request: &RestoreRequest,
+    ) -> Result<Bytes> {
+        let source_snapshot = self.load_source(source, pinned_position, request).await?;
+        let schema = Arc::new(
+            self.create_default_schema().restore_fields(source_snapshot.get_schema(), true),
+        );
+        let empty_snapshot = Snapshot::new(self.store.clone(), source_snapshot.get_position());
+        let snapshot = empty_snapshot.restore_data(&source_snapshot, schema.clone()).await?;
+
+        self.schedule_copy_timeout(tombstone).await?;
+        let keys = snapshot.get_object_keys().into_iter();
+        let key_pairs = keys.map(|key| (key.clone(), format_copied_key(tombstone, &key))).collect();
+        if let Some(key) = self
+            .store
+            .cache
+            .get_bucket()
+            .copy_objects(key_pairs, Priority::Checkpoint)
+            .await
+            .map_err(RunError::from)?
+            .pop()
+        {
+            return Err(RunError::NotFound { key }.into());
+        }
+
+        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+        let position = tombstone.checkpoint_position.next();
+        let change = create_request_change(&scope, request, Some(&source.tenant), position)?;
+        let snapshot = snapshot.rename_objects(|key| format_copied_key(tombstone, key));
+        let encoded_snapshot = store_snapshot(&scope, snapshot.apply(&[change]).await?).await?;
+        let mut state = CheckpointState::new(encoded_snapshot.clone(), &schema.get_declarations());
+        state.last_write_position = position;
+        if schema.get_retention_ms() > 0 {
+            let root = RootCandidate {
+                position,
+                schema,
+                encoded_snapshot,
+                time_ms: scope.get_unix_time_ms(),
+            };
+            state.history = Some(History::start(&scope, &root).await?);
+        }
+        Ok(state.encode())
+    }
+
+    async fn load_source(
+        &self,
+        source: &Manifest,
+        pinned_position: Position,
+        request: &RestoreRequest,
+    ) -> Result<Snapshot> {
+        let state = CheckpointState::decode(&source.checkpoint_state)?;
+        let position = request.time.is_none().then(|| request.position.unwrap_or(pinned_position));
+        if let Some((position, _, snapshot)) = state.pins.iter().find(|pin| Some(pin.0) == position)
+        {
+            return Ok(Snapshot::open(self.store.clone(), *position, snapshot)?);
+        }
+        let (scope, _guard) = self.create_scope(&source.tenant, Some(source));
+        let timeline = Timeline::new(&scope, state.history.ok_or_else(report_missing_history)?);
+        Ok(PreparedRestore::load(&timeline, RestoreRequest { position, ..request.clone() })
+            .await?
+            .source
+            .snapshot)
+    }
+}

@@ -1,0 +1,288 @@
+//! The past of a tenant that has a retention.
+//!
+//! A history consists of *roots*, which are earlier checkpoints, and *archives* of every record
+//! since the first root. The state at any position is the nearest root and a replay. The manifest
+//! holds the [`History`] that names them all, so each change of it is atomic with a checkpoint.
+//!
+//! Expiry only shortens that value. The orphan collection then deletes what it no longer names.
+
+mod archive;
+mod backup;
+mod changes;
+mod copy;
+mod index;
+mod reminders;
+mod restore;
+mod retention;
+mod store;
+mod timeline;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lantern_api::{Position, TenantName};
+use lantern_bucket::{Bucket, Priority};
+use lantern_run::{RunError, TenantSchema};
+use lantern_snapshot::{list_state_objects, verify_new_objects};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::{
+    archive::UnarchivedRecords, reminders::store_reminder, retention::Retention, store::ValueReader,
+};
+use self::{
+    archive::{Archive, Restoration, get_record_time_ms},
+    index::{Entry, PagedIndex},
+    store::{ValueLocation, write_value},
+};
+pub use self::{
+    copy::format_copied_key,
+    reminders::{REMINDER_PREFIX, parse_reminder_key},
+    restore::{PreparedRestore, RestorePlan},
+};
+use crate::{collection::get_object_name, scope::TenantScope};
+
+/// Fewer bytes of records wait in the manifest, so a small checkpoint needs no further PUT.
+const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
+/// An archive ends with the record that reaches this size. It is always read whole.
+const MAX_ARCHIVE_BYTES: usize = 8 << 20;
+const UPLOAD_CONCURRENCY: usize = 8;
+/// A checkpoint becomes a root once the replay since the last one has reached either bound.
+const MAX_REPLAY_BYTES: u64 = 32 << 20;
+const MAX_REPLAY_ARCHIVE_COUNT: u64 = 64;
+/// A change gets its root within this fraction of the retention, and expired roots are gathered for
+/// as long again. So history outlasts its retention by at most a quarter.
+const EXPIRY_STEP_DIVISOR: u64 = 8;
+
+/// A checkpoint, as a history sees it.
+pub(crate) struct RootCandidate {
+    pub position: Position,
+    pub schema: Arc<TenantSchema>,
+    pub encoded_snapshot: Bytes,
+    pub time_ms: u64,
+}
+
+impl RootCandidate {
+    fn create_leaf(&self, value: ValueLocation) -> Result<Entry, RunError> {
+        let objects = list_state_objects(&self.encoded_snapshot)?;
+        let names = objects.iter().map(|object| get_object_name(object.handle.get_key()));
+        let object_names = BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect();
+        Ok(Entry { position: self.position, time_ms: self.time_ms, level: 0, value, object_names })
+    }
+}
+
+/// Everything up to the checkpoint position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct History {
+    retention_ms: u64,
+    /// Encoded snapshots, with the ascending times at which they became roots. There is always one.
+    roots: PagedIndex,
+    /// Each has the position and time of its first record. None spans a root.
+    archives: PagedIndex,
+    /// The records after the last archive.
+    tail: Archive,
+    /// No root or record is later.
+    last_time_ms: u64,
+    /// When the checkpoint first differed from the last root.
+    change_time_ms: Option<u64>,
+    /// The archives since the last root.
+    replay_bytes: u64,
+    replay_archive_count: u64,
+    /// The time of the last reminder that was stored.
+    reminder_time_ms: u64,
+}
+
+impl History {
+    /// Returns the history that starts at `root`.
+    pub async fn start(scope: &TenantScope, root: &RootCandidate) -> Result<Self, RunError> {
+        let value = write_value(scope, &root.encoded_snapshot).await?;
+        Ok(Self {
+            retention_ms: root.schema.get_retention_ms(),
+            roots: PagedIndex::from_leaf(root.create_leaf(value)?),
+            archives: PagedIndex::default(),
+            tail: Archive::new(root.position, root.schema.clone()),
+            last_time_ms: root.time_ms,
+            change_time_ms: None,
+            replay_bytes: 0,
+            replay_archive_count: 0,
+            reminder_time_ms: 0,
+        })
+    }
+
+    /// Returns the position and the time of the first root.
+    pub fn get_start(&self) -> (Position, u64) {
+        let first_root = self.roots.get_entries().first();
+        first_root.map(|root| (root.position, root.time_ms)).unwrap_or_default()
+    }
+
+    pub fn get_last_position(&self) -> Position {
+        self.tail.get_last_position()
+    }
+
+    /// Returns whether this holds anything but the present checkpoint.
+    pub fn has_past(&self) -> bool {
+        self.get_due_time_ms().is_some()
+    }
+
+    /// Returns whether the checkpoint is the last root.
+    pub fn ends_with_root(&self) -> bool {
+        self.change_time_ms.is_none()
+    }
+
+    pub fn get_last_time_ms(&self) -> u64 {
+        self.last_time_ms
+    }
+
+    fn get_root_due_time_ms(&self) -> Option<u64> {
+        Some(self.change_time_ms? + self.retention_ms / EXPIRY_STEP_DIVISOR)
+    }
+
+    fn get_expiry_due_time_ms(&self) -> Option<u64> {
+        let second_root = self.roots.get_entries().get(1)?;
+        Some(second_root.time_ms + self.retention_ms + self.retention_ms / EXPIRY_STEP_DIVISOR)
+    }
+
+    /// Returns when [`Self::advance`] has work to do even if the checkpoint stays the same.
+    pub fn get_due_time_ms(&self) -> Option<u64> {
+        self.get_root_due_time_ms().into_iter().chain(self.get_expiry_due_time_ms()).min()
+    }
+
+    /// Adds the `records` that lead to `checkpoint`, and removes what has expired.
+    pub async fn advance(
+        &mut self,
+        scope: &TenantScope,
+        records: Vec<Bytes>,
+        checkpoint: RootCandidate,
+        is_changed: bool,
+    ) -> Result<(), RunError> {
+        let now_ms = checkpoint.time_ms;
+        self.retention_ms = checkpoint.schema.get_retention_ms();
+        let record_time_ms = records.last().map_or(0, |record| get_record_time_ms(record));
+        self.last_time_ms = self.last_time_ms.max(record_time_ms);
+        let first_time_ms = records.first().map_or(now_ms, |record| get_record_time_ms(record));
+        self.change_time_ms = self.change_time_ms.or(is_changed.then_some(first_time_ms));
+        self.tail.records.extend(records);
+
+        let tail_bytes = self.tail.count_bytes();
+        if self.replay_bytes + tail_bytes as u64 >= MAX_REPLAY_BYTES
+            || self.replay_archive_count >= MAX_REPLAY_ARCHIVE_COUNT
+            || self.get_root_due_time_ms().is_some_and(|time_ms| time_ms <= now_ms)
+        {
+            self.add_root(scope, checkpoint).await?;
+        } else if tail_bytes > MAX_INLINE_RECORD_BYTES {
+            self.archive_tail(scope).await?;
+        }
+        if self.get_expiry_due_time_ms().is_some_and(|time_ms| time_ms <= now_ms) {
+            let mut shortened = self.clone();
+            // A damaged page must not stop checkpoints.
+            match shortened.remove_expired(scope, now_ms).await {
+                Ok(()) => *self = shortened,
+                Err(error) => scope.report_failure("HistoryExpiry", &error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds `root`, which takes the next position without a log record.
+    async fn add_restoration(
+        &mut self,
+        scope: &TenantScope,
+        source_position: Option<Position>,
+        root: RootCandidate,
+    ) -> Result<(), RunError> {
+        let time_ms = self.last_time_ms.max(root.time_ms);
+        self.tail.records.push(Restoration { source_position }.encode_record(time_ms));
+        self.add_root(scope, root).await
+    }
+
+    async fn add_root(
+        &mut self,
+        scope: &TenantScope,
+        mut root: RootCandidate,
+    ) -> Result<(), RunError> {
+        root.time_ms = root.time_ms.max(self.last_time_ms + 1);
+        let (value, ()) = futures::try_join!(
+            write_value(scope, &root.encoded_snapshot),
+            self.archive_tail(scope)
+        )?;
+        self.roots.push_leaf(scope, root.create_leaf(value)?).await?;
+        self.tail = Archive::new(root.position, root.schema);
+        (self.last_time_ms, self.change_time_ms) = (root.time_ms, None);
+        (self.replay_bytes, self.replay_archive_count) = (0, 0);
+        Ok(())
+    }
+
+    async fn archive_tail(&mut self, scope: &TenantScope) -> Result<(), RunError> {
+        let mut archives = Vec::new();
+        while !self.tail.records.is_empty() {
+            archives.push(self.tail.split_by_size(MAX_ARCHIVE_BYTES));
+        }
+        let write_archive = |archive: Archive| async move {
+            Ok::<_, RunError>(Entry {
+                position: archive.base_position.next(),
+                time_ms: get_record_time_ms(&archive.records[0]),
+                level: 0,
+                value: write_value(scope, &archive).await?,
+                object_names: Vec::new(),
+            })
+        };
+        let uploads = stream::iter(archives).map(write_archive).buffered(UPLOAD_CONCURRENCY);
+        for leaf in uploads.try_collect::<Vec<_>>().await? {
+            self.replay_bytes += leaf.value.get_size();
+            self.replay_archive_count += 1;
+            self.archives.push_leaf(scope, leaf).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the newest root from before the retention the first one.
+    async fn remove_expired(&mut self, scope: &TenantScope, now_ms: u64) -> Result<(), RunError> {
+        let reader = &ValueReader::from_scope(scope, Priority::Checkpoint);
+        let cutoff_ms = now_ms.saturating_sub(self.retention_ms);
+        let first = self.roots.find_last_leaf(reader, |root| root.time_ms <= cutoff_ms).await?;
+        let Some(first) = first else { return Ok(()) };
+        self.roots.remove_prefix(reader, |root| root.time_ms < first.time_ms).await?;
+        self.archives.remove_prefix(reader, |archive| archive.position <= first.position).await
+    }
+
+    /// Returns the name of every object that this history needs. It reads all pages.
+    pub async fn list_object_names(
+        &self,
+        reader: &ValueReader,
+    ) -> Result<BTreeSet<String>, RunError> {
+        let mut names = BTreeSet::new();
+        for index in [&self.roots, &self.archives] {
+            let (leaves, pages) = index.list_range(reader, None, Position(u64::MAX)).await?;
+            for entry in leaves.into_iter().chain(pages) {
+                names.extend(entry.object_names);
+                if let ValueLocation::Object { name, .. } = entry.value {
+                    names.insert(name);
+                }
+            }
+        }
+        Ok(names)
+    }
+
+    /// Reads every object of this history, and adds an error
+    /// for each missing or damaged one. It fails if a page cannot be read.
+    pub async fn verify_objects(
+        &self,
+        bucket: &Bucket,
+        tenant: &TenantName,
+
+        errors: &mut Vec<RunError>,
+    ) -> Result<(), RunError> {
+        let reader = &ValueReader::new(bucket, tenant, Priority::Background);
+        let verified_keys = &mut BTreeSet::new();
+        for root in self.roots.list_range(reader, None, Position(u64::MAX)).await?.0 {
+            match reader.read_value::<Bytes>(&root.value).await {
+                Ok(state) => errors.extend(verify_new_objects(bucket, &state, verified_keys).await),
+                Err(error) => errors.push(error),
+            }
+        }
+        for archive in self.archives.list_range(reader, None, Position(u64::MAX)).await?.0 {
+            errors.extend(reader.read_value::<Archive>(&archive.value).await.err());
+        }
+        Ok(())
+    }
+}

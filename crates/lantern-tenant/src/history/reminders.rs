@@ -1,0 +1,60 @@
+//! Reminders: empty objects whose keys say when the history of a tenant without an owner expires.
+//!
+//! One is stored before the manifest write that releases or deletes the tenant. Keys sort by time,
+//! so one listing finds all that are due, however many tenants are idle.
+
+use bytes::Bytes;
+use lantern_api::TenantName;
+use lantern_bucket::Priority;
+use lantern_run::RunError;
+
+use super::History;
+use crate::scope::TenantScope;
+
+/// The prefix of every reminder's key.
+pub const REMINDER_PREFIX: &str = "expiry/";
+
+/// Returns the Unix time in milliseconds and the tenant that the key of a reminder names.
+pub fn parse_reminder_key(key: &str) -> Option<(u64, TenantName)> {
+    let (time_ms, tenant) = key.strip_prefix(REMINDER_PREFIX)?.split_once('/')?;
+    Some((time_ms.parse().ok()?, tenant.parse().ok()?))
+}
+
+/// Makes some node look at the scope's tenant at `time_ms`.
+pub(crate) async fn store_reminder(scope: &TenantScope, time_ms: u64) -> Result<(), RunError> {
+    let key = format!("{REMINDER_PREFIX}{time_ms:016}/{}", scope.get_tenant());
+    let bucket = scope.get_context().store.cache.get_bucket();
+    bucket.create(&key, Bytes::new(), Priority::Checkpoint).await?;
+    Ok(())
+}
+
+impl History {
+    /// Makes sure that some node opens the tenant at `time_ms` or earlier.
+    pub async fn schedule_reminder(
+        &mut self,
+        scope: &TenantScope,
+        time_ms: u64,
+    ) -> Result<(), RunError> {
+        let now_ms = scope.get_unix_time_ms();
+        if !(now_ms + 1..=time_ms).contains(&self.reminder_time_ms) {
+            self.write_reminder(scope, time_ms.max(now_ms)).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts the retention of a deleted tenant.
+    pub async fn schedule_erasure(&mut self, scope: &TenantScope) -> Result<(), RunError> {
+        self.write_reminder(scope, scope.get_unix_time_ms() + self.retention_ms).await
+    }
+
+    /// Returns when the tombstone that holds this history expires.
+    pub fn get_erasure_time_ms(&self) -> u64 {
+        self.reminder_time_ms
+    }
+
+    async fn write_reminder(&mut self, scope: &TenantScope, time_ms: u64) -> Result<(), RunError> {
+        store_reminder(scope, time_ms).await?;
+        self.reminder_time_ms = time_ms;
+        Ok(())
+    }
+}

@@ -1,0 +1,316 @@
+//! Builds the checkpoint states that start an epoch: those of a restore, an undelete and a creation.
+//!
+//! A restore is no log record. The owner stops appending, and releases the tenant with a checkpoint
+//! at the next position. That one manifest write decides the state, the position and the outcome of
+//! the request id, and every replica starts again from it in the next epoch.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lantern_api::{
+    ApiError, Epoch, ErrorCode, Position, RestoreRequest, Schema, SettingKey, TenantName,
+};
+use lantern_bucket::Priority;
+use lantern_log::Manifest;
+use lantern_run::{Destination, RequestKey, RequestRecord, TenantSchema};
+use lantern_snapshot::{Change, PartKind, Snapshot, encode_empty_state};
+use tokio_util::sync::DropGuard;
+use twox_hash::XxHash3_128;
+
+use super::{
+    History, RootCandidate,
+    index::Entry,
+    timeline::{Timeline, report_missing_history},
+};
+use crate::{
+    TenantContext,
+    build::merge_parts,
+    checkpoint_state::CheckpointState,
+    checkpointer::group_parts,
+    collection::create_object_key,
+    engine::Engine,
+    error::{Result, report_unknown_outcome, verify_corruption},
+    fingerprint::Fingerprint,
+    objects::ObjectRegistry,
+    record::{RequestOutcome, report_corrupt_record},
+    scope::TenantScope,
+    sequencer::check_request_horizon,
+    view::View,
+};
+
+/// Commits wait for a restore, so its replayed records are built in parallel runs of this size.
+const RESTORE_RUN_BYTES: u64 = 8 << 20;
+
+/// What is left to do for a restore request.
+pub enum RestorePlan<T> {
+    /// An earlier attempt has taken effect at this position.
+    Replayed(Position),
+    Pending(T),
+}
+
+/// The state to restore, which is loaded while commits go on.
+pub struct PreparedRestore {
+    request: RestoreRequest,
+    pub(super) source: View,
+    root: Entry,
+}
+
+impl PreparedRestore {
+    pub(super) async fn load(timeline: &Timeline<'_>, request: RestoreRequest) -> Result<Self> {
+        let position = match request.parse_time()? {
+            Some(time_ms) => timeline.find_position(time_ms).await?,
+            None => request.position.unwrap_or(timeline.get_last_position()),
+        };
+        timeline.check_position(position).await?;
+        let (root, source) =
+            futures::try_join!(timeline.find_root(position), timeline.load_view(position))?;
+        Ok(Self { request, source, root })
+    }
+
+    /// Returns the state that follows `state`, which is at `last_position`.
+    async fn build_state(
+        self,
+        scope: &TenantScope,
+        mut state: CheckpointState,
+        last_position: Position,
+        is_new_incarnation: bool,
+    ) -> Result<RestorePlan<CheckpointState>> {
+        let view =
+            View::open(scope.get_context(), scope.get_objects(), last_position, &state.snapshot)?;
+        if let Some(position) = find_earlier_restore(&view.snapshot, &self.request, None).await? {
+            return Ok(RestorePlan::Replayed(position));
+        }
+        let (source_position, position) = (self.source.get_position(), last_position.next());
+        let history = state.history.as_mut().ok_or_else(report_missing_history)?;
+        // Only while the history has this root can none of its objects have been collected.
+        if Timeline::new(scope, history.clone()).find_root(source_position).await? != self.root {
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the history changed during the restore",
+            )
+            .into());
+        }
+
+        let schema = view
+            .snapshot
+            .get_schema()
+            .restore_fields(self.source.snapshot.get_schema(), is_new_incarnation);
+        let request = create_request_change(scope, &self.request, None, position)?;
+        let snapshot = view.snapshot.restore_data(&self.source.snapshot, Arc::new(schema)).await?;
+        let schema = snapshot.get_schema().clone();
+        state.snapshot = store_snapshot(scope, snapshot.apply(&[request]).await?).await?;
+        state.last_write_position = position;
+        state.vector_history.record_schema(position, &schema.get_declarations());
+        let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
+        let root = RootCandidate { position, schema, encoded_snapshot, time_ms };
+        history.add_restoration(scope, Some(source_position), root).await?;
+        Ok(RestorePlan::Pending(state))
+    }
+}
+
+/// Writes the memory parts of `snapshot` as runs, and returns its encoding.
+pub(super) async fn store_snapshot(scope: &TenantScope, snapshot: Snapshot) -> Result<Bytes> {
+    let view = View::from_snapshot(scope.get_objects(), snapshot);
+    let parts = view.snapshot.get_part_statistics();
+    let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
+    let builds = group_parts(memory_parts, RESTORE_RUN_BYTES).into_iter().map(|part_ids| {
+        let (key, priority) = (create_object_key(scope), Priority::Checkpoint);
+        merge_parts(scope, &view, part_ids, Destination::Bucket { key, priority })
+    });
+    let merges = try_join_all(builds).await?;
+    let view = view.replace_parts(scope.get_objects(), &merges)?;
+    Ok(view.snapshot.encode_state(&create_object_key(scope), Priority::Checkpoint).await?.bytes)
+}
+
+/// Returns the change that commits the id of `request`. A copy has a `source_tenant`.
+pub(super) fn create_request_change(
+    scope: &TenantScope,
+    request: &RestoreRequest,
+    source_tenant: Option<&TenantName>,
+    position: Position,
+) -> Result<Change> {
+    let mut outcome = Vec::new();
+    RequestOutcome::Committed { epoch: scope.get_epoch(), affected: Vec::new() }
+        .encode(&mut outcome);
+    let (id, fingerprint) =
+        (request.request_id.as_str().into(), compute_fingerprint(request, source_tenant)?);
+    let request = Some(RequestRecord { id, fingerprint, position, outcome: outcome.into() });
+    Ok(Change { position, effects: Vec::new(), request })
+}
+
+fn compute_fingerprint(
+    request: &RestoreRequest,
+    source_tenant: Option<&TenantName>,
+) -> Result<Fingerprint, ApiError> {
+    let content = postcard::to_extend(
+        &(request.position, request.parse_time()?, source_tenant),
+        b"restore".to_vec(),
+    );
+    Ok(XxHash3_128::oneshot(&content.expect("postcard can encode integers")).to_le_bytes())
+}
+
+/// Returns the position at which `request` has taken effect. Fails if its id has another outcome.
+pub(super) async fn find_earlier_restore(
+    snapshot: &Snapshot,
+    request: &RestoreRequest,
+    source_tenant: Option<&TenantName>,
+) -> Result<Option<Position>> {
+    let id = &request.request_id;
+    let Some(record) = snapshot.find_request(id).await? else {
+        check_request_horizon(snapshot, id, &RequestKey::new(id))?;
+        return Ok(None);
+    };
+    let outcome = RequestOutcome::decode(&record.outcome)
+        .map_err(|cause| report_corrupt_record(record.position, cause))?;
+    let (code, problem) = match outcome {
+        RequestOutcome::Resolved => (ErrorCode::RequestAborted, "was aborted by resolve"),
+        _ if record.fingerprint == compute_fingerprint(request, source_tenant)? => {
+            return Ok(Some(record.position));
+        }
+        _ => (ErrorCode::RequestIdReused, "was used with other content"),
+    };
+    Err(ApiError::new(code, format!("request_id {id:?} {problem}")).into())
+}
+
+impl Engine {
+    pub async fn prepare_restore(
+        &self,
+        request: RestoreRequest,
+    ) -> Result<RestorePlan<PreparedRestore>> {
+        self.log.wait_confirmed(self.log.get_last_position()).await?;
+        let view = self.reads.read_linearizable_view().await?;
+        if let Some(position) = find_earlier_restore(&view.snapshot, &request, None).await? {
+            return Ok(RestorePlan::Replayed(position));
+        }
+        if request.position.is_none() && request.time.is_none() {
+            return Err(ApiError::invalid_request(
+                "give position or time; the tenant is not deleted",
+            )
+            .into());
+        }
+        // This leaves less to flush while commits wait.
+        self.maintenance.start_checkpoint();
+        let load = async { PreparedRestore::load(&self.retention.get_timeline()?, request).await };
+        self.retention.detect_expiry(load).await.map(RestorePlan::Pending)
+    }
+
+    /// Releases the tenant, with the restored state if that can be built. The outer result says
+    /// whether the release is known to have succeeded.
+    pub async fn release_restored(&self, restore: PreparedRestore) -> Result<Result<Position>> {
+        let (_checkpoint, old_state) = self.checkpointer.close_log().await?;
+        let last_position = self.log.get_last_position();
+        let plan =
+            Box::pin(restore.build_state(&self.scope, old_state.clone(), last_position, false))
+                .await;
+        let (mut state, position, result) = match verify_corruption(&self.log, plan).await {
+            Ok(RestorePlan::Pending(state)) => {
+                (state, last_position.next(), Ok(last_position.next()))
+            }
+            Ok(RestorePlan::Replayed(position)) => (old_state, last_position, Ok(position)),
+            Err(error) => (old_state, last_position, Err(error)),
+        };
+        // The next epoch collects the objects that this one has replaced.
+        if let Some(history) = &mut state.history {
+            history.schedule_reminder(&self.scope, 0).await?;
+        }
+        self.log.release(position, state.encode()).await.map_err(report_unknown_outcome)?;
+        Ok(result)
+    }
+}
+
+impl TenantContext {
+    /// Returns the scope in which the first state after `tombstone` is built.
+    pub(super) fn create_scope(
+        &self,
+        tenant: &TenantName,
+        tombstone: Option<&Manifest>,
+    ) -> (Arc<TenantScope>, DropGuard) {
+        let epoch = tombstone.map_or(Epoch(0), |tombstone| tombstone.epoch).next();
+        TenantScope::new(
+            self.clone(),
+            tenant.clone(),
+            epoch,
+            ObjectRegistry::new(self.deletion_queue.clone()),
+        )
+    }
+
+    pub(super) fn create_default_schema(&self) -> TenantSchema {
+        let mut schema = TenantSchema::default();
+        if let seconds @ 1.. = self.options.default_retention.as_secs() {
+            schema.initialize_setting(SettingKey::RetentionSeconds, seconds);
+        }
+        schema
+    }
+
+    /// Returns the last state of a deleted tenant, unless its retention has ended.
+    fn find_retained_state(
+        &self,
+        tombstone: &Manifest,
+    ) -> Result<Option<CheckpointState>, ApiError> {
+        let state = CheckpointState::decode(&tombstone.checkpoint_state)?;
+        let erasure_time_ms = state.history.as_ref().map_or(0, History::get_erasure_time_ms);
+        Ok((self.store.runtime.get_unix_time().as_millis() < erasure_time_ms.into())
+            .then_some(state))
+    }
+
+    /// Returns whether the tenant of `tombstone` can still be restored.
+    pub fn is_restorable(&self, tombstone: &Manifest) -> Result<bool, ApiError> {
+        Ok(self.find_retained_state(tombstone)?.is_some())
+    }
+
+    /// Returns the checkpoint state with which `request` creates the tenant of `tombstone` again.
+    pub async fn encode_undeleted_state(
+        &self,
+        tombstone: &Manifest,
+        request: RestoreRequest,
+    ) -> Result<RestorePlan<Bytes>> {
+        let state = self.find_retained_state(tombstone)?.ok_or_else(report_missing_history)?;
+        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+        let snapshot =
+            Snapshot::open(self.store.clone(), tombstone.checkpoint_position, &state.snapshot)?;
+        if let Some(position) = find_earlier_restore(&snapshot, &request, None).await? {
+            return Ok(RestorePlan::Replayed(position));
+        }
+        let timeline =
+            Timeline::new(&scope, state.history.clone().ok_or_else(report_missing_history)?);
+        let restore = PreparedRestore::load(&timeline, request).await?;
+        Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
+            RestorePlan::Replayed(position) => RestorePlan::Replayed(position),
+            RestorePlan::Pending(state) => RestorePlan::Pending(state.encode()),
+        })
+    }
+
+    /// Returns the checkpoint state of an empty tenant. It inherits the history and the settings
+    /// that `tombstone` retains, so that creating a tenant by mistake makes no deletion final.
+    pub async fn encode_created_state(
+        &self,
+        tenant: &TenantName,
+        tombstone: Option<&Manifest>,
+        declarations: &Schema,
+    ) -> Result<Bytes, ApiError> {
+        let position =
+            tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
+        let old_state =
+            tombstone.map_or(Ok(None), |tombstone| self.find_retained_state(tombstone))?;
+        let mut schema = self.create_default_schema();
+        if let Some(old_state) = &old_state {
+            let old_snapshot = Snapshot::open(self.store.clone(), position, &old_state.snapshot)?;
+            schema = old_snapshot.get_schema().restore_fields(&schema, true);
+        }
+        let schema = schema.add_fields(declarations)?;
+        let mut state = CheckpointState::new(encode_empty_state(schema.clone()), declarations);
+        if schema.get_retention_ms() > 0 {
+            let (scope, _guard) = self.create_scope(tenant, tombstone);
+            let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
+            let root =
+                RootCandidate { position, schema: Arc::new(schema), encoded_snapshot, time_ms };
+            state.history = old_state.and_then(|state| state.history);
+            match &mut state.history {
+                Some(history) => history.add_restoration(&scope, None, root).await?,
+                None => state.history = Some(History::start(&scope, &root).await?),
+            }
+        }
+        Ok(state.encode())
+    }
+}

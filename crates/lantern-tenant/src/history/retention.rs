@@ -1,0 +1,169 @@
+//! The history of an open tenant: its reads, and the task that makes it expire.
+
+use std::{sync::Arc, time::Duration};
+
+use lantern_api::{
+    ApiError, ChangePage, ChangesRequest, ErrorCode, HistoryRange, Position, format_time_ms,
+};
+use lantern_log::TenantLog;
+
+use super::timeline::{Timeline, report_missing_history};
+use crate::{
+    checkpointer::Checkpointer, cursors::Cursors, error::Result, head::Head, job::Job,
+    scope::TenantScope, view::View,
+};
+
+/// How often a history is checked for expiry. It costs no request.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
+
+/// No method proves that this process still owns the tenant.
+pub(crate) struct Retention {
+    scope: Arc<TenantScope>,
+    log: TenantLog,
+    head: Arc<Head>,
+    checkpointer: Arc<Checkpointer>,
+    cursors: Arc<Cursors>,
+    expiry_job: Job,
+}
+
+impl Retention {
+    pub fn new(
+        scope: Arc<TenantScope>,
+        log: TenantLog,
+        head: Arc<Head>,
+        checkpointer: Arc<Checkpointer>,
+        cursors: Arc<Cursors>,
+    ) -> Arc<Self> {
+        let expiry_job = Job::new("HistoryExpiry", &scope);
+        Arc::new(Self { scope, log, head, checkpointer, cursors, expiry_job })
+    }
+
+    /// Returns the history up to at least the confirmed position.
+    pub(super) fn get_timeline(&self) -> Result<Timeline<'_>, ApiError> {
+        // A checkpoint publishes its history before it removes records under this lock.
+        let mut head = self.head.lock_state();
+        let history =
+            self.checkpointer.get_history().filter(|_| head.get_schema().get_retention_ms() > 0);
+        let history = history.ok_or_else(report_missing_history)?;
+        let records = (head.get_unarchived_records())
+            .get_range(history.get_last_position(), self.log.get_confirmed_position());
+        let records = records.ok_or_else(report_missing_history)?.to_vec();
+        drop(head);
+        let mut history = Arc::unwrap_or_clone(history);
+        history.tail.records.extend(records);
+        Ok(Timeline::new(&self.scope, history))
+    }
+
+    /// Awaits `read`. An object that is missing because it has expired meanwhile is no corruption.
+    pub(super) async fn detect_expiry<T>(
+        &self,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let get_start = || self.checkpointer.get_history().map(|history| history.get_start());
+        let start = get_start();
+        match Box::pin(read).await {
+            Err(error) if error.get_unreadable_data_error().is_some() && get_start() != start => {
+                let message = "a part of the history expired while it was read";
+                Err(ApiError::new(ErrorCode::Unavailable, message).into())
+            }
+            result => result,
+        }
+    }
+
+    pub async fn find_position(&self, time_ms: u64) -> Result<Position> {
+        // An unconfirmed record may have an earlier timestamp, and would change the answer later.
+        self.log.wait_confirmed(self.log.get_last_position()).await?;
+        self.detect_expiry(async { self.get_timeline()?.find_position(time_ms).await }).await
+    }
+
+    /// Returns the view at `position`, and keeps it like that of a cursor for the next read.
+    pub async fn read_view(&self, position: Position) -> Result<View> {
+        self.detect_expiry(async {
+            let timeline = self.get_timeline()?;
+            timeline.check_position(position).await?;
+            if let Some(view) = self.cursors.renew_view(position) {
+                return Ok(view);
+            }
+            let view = timeline.load_view(position).await?;
+            self.cursors.retain_view(view.clone(), position);
+            Ok(view)
+        })
+        .await
+    }
+
+    pub async fn read_range(&self) -> Result<HistoryRange> {
+        self.detect_expiry(async {
+            let Ok(timeline) = self.get_timeline() else {
+                let position = self.log.get_confirmed_position();
+                return Ok(HistoryRange {
+                    earliest_position: position,
+                    earliest_time: None,
+                    position,
+                });
+            };
+            let time_ms = timeline.get_earliest_time_ms();
+            Ok(HistoryRange {
+                earliest_position: timeline.find_position(time_ms).await?,
+                earliest_time: Some(format_time_ms(time_ms)),
+                position: timeline.get_last_position(),
+            })
+        })
+        .await
+    }
+
+    pub async fn read_changes(&self, request: ChangesRequest) -> Result<ChangePage> {
+        self.detect_expiry(async { self.get_timeline()?.read_changes(request).await }).await
+    }
+
+    /// Starts the task that removes expired history, if the tenant has a history or needs one.
+    pub fn start_expiry(self: &Arc<Self>) {
+        if self.is_enabled() {
+            self.expiry_job.start_or_repeat(self, Self::run_expiry);
+        }
+    }
+
+    fn is_enabled(&self) -> bool {
+        self.checkpointer.get_history().is_some()
+            || self.head.lock_state().get_schema().get_retention_ms() > 0
+    }
+
+    async fn run_expiry(self: Arc<Self>) -> Result<()> {
+        // A record that no checkpoint covers, and when it was first seen. A tenant that is written
+        // slowly may have no other reason to checkpoint.
+        let mut oldest_record = None;
+        while self.is_enabled() {
+            let now_ms = self.scope.get_unix_time_ms();
+            oldest_record = (oldest_record.or(Some((self.log.get_confirmed_position(), now_ms))))
+                .filter(|(position, _)| *position > self.log.get_checkpoint_position());
+            let max_record_age_ms =
+                self.head.lock_state().get_schema().get_retention_ms() / super::EXPIRY_STEP_DIVISOR;
+            let due_time_ms =
+                self.checkpointer.get_history().and_then(|history| history.get_due_time_ms());
+            if (due_time_ms.is_some_and(|time_ms| time_ms <= now_ms)
+                || oldest_record.is_some_and(|(_, time_ms)| time_ms + max_record_age_ms <= now_ms))
+                && let Err(error) = self.publish_history().await
+            {
+                self.scope.report_failure("HistoryExpiry", &error);
+            }
+
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn publish_history(&self) -> Result<()> {
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        self.checkpointer
+            .publish_checkpoint(&mut checkpoint, self.checkpointer.get_unexpired_pins())
+            .await
+    }
+
+    /// Erases the pins before `position`, and the history if it starts before that.
+    pub async fn purge_before(&self, position: Position) -> Result<()> {
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        let mut pins = self.checkpointer.get_unexpired_pins();
+        checkpoint.min_history_position = position;
+        self.checkpointer.publish_checkpoint(&mut checkpoint, pins.split_off(&position)).await
+    }
+}

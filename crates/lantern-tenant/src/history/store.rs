@@ -1,0 +1,108 @@
+//! Reads and writes the immutable values of a history.
+//!
+//! ```text
+//! object = one block with the payload: magic:"LHST" version:u32 value:postcard
+//! ```
+
+use bytes::Bytes;
+use lantern_api::TenantName;
+use lantern_bucket::{Bucket, Priority};
+use lantern_cache::{finish_block, verify_block};
+use lantern_run::{DecodeError, RunError, strip_object_prefix};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    collection::{create_object_key, format_object_prefix, get_object_name},
+    scope::TenantScope,
+};
+
+const OBJECT_PREFIX: &[u8; 8] = b"LHST\x01\0\0\0";
+
+/// A value up to this size is not worth a PUT.
+const MAX_INLINE_VALUE_BYTES: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ValueLocation {
+    Inline(Bytes),
+    /// `name` is relative to the tenant's object prefix.
+    Object {
+        name: String,
+        size: u64,
+    },
+}
+
+impl ValueLocation {
+    pub fn new_inline(value: &impl Serialize) -> Self {
+        Self::Inline(encode_value(value, Vec::new()).into())
+    }
+
+    pub fn get_size(&self) -> u64 {
+        match self {
+            Self::Inline(bytes) => bytes.len() as u64,
+            Self::Object { size, .. } => *size,
+        }
+    }
+}
+
+fn encode_value(value: &impl Serialize, prefix: Vec<u8>) -> Vec<u8> {
+    postcard::to_extend(value, prefix).expect("postcard can encode every type of the history")
+}
+
+/// Stores `value` among the objects of the scope's tenant and epoch.
+pub(super) async fn write_value(
+    scope: &TenantScope,
+    value: &impl Serialize,
+) -> Result<ValueLocation, RunError> {
+    let mut object = encode_value(value, OBJECT_PREFIX.to_vec());
+    if object.len() <= MAX_INLINE_VALUE_BYTES {
+        return Ok(ValueLocation::new_inline(value));
+    }
+    finish_block(&mut object, 0);
+    let (key, size) = (create_object_key(scope), object.len() as u64);
+    let bucket = scope.get_context().store.cache.get_bucket();
+    bucket.create_unique(&key, object, Priority::Checkpoint).await?;
+    Ok(ValueLocation::Object { name: get_object_name(&key).to_owned(), size })
+}
+
+/// Reads from the bucket directly, so that history neither fills nor outlives a cache.
+pub(crate) struct ValueReader {
+    bucket: Bucket,
+    prefix: String,
+    priority: Priority,
+}
+
+impl ValueReader {
+    pub fn new(bucket: &Bucket, tenant: &TenantName, priority: Priority) -> Self {
+        Self { bucket: bucket.clone(), prefix: format_object_prefix(tenant), priority }
+    }
+
+    pub fn from_scope(scope: &TenantScope, priority: Priority) -> Self {
+        Self::new(scope.get_context().store.cache.get_bucket(), scope.get_tenant(), priority)
+    }
+
+    pub async fn read_value<T: DeserializeOwned>(
+        &self,
+        location: &ValueLocation,
+    ) -> Result<T, RunError> {
+        let report_corruption =
+            |key: &str, cause| RunError::Corrupt { key: key.to_owned(), cause: DecodeError(cause) };
+        let (key, bytes) = match location {
+            ValueLocation::Inline(bytes) => ("(checkpoint state)".to_owned(), bytes.clone()),
+            ValueLocation::Object { name, size } => {
+                let key = format!("{}{name}", self.prefix);
+                let object = self.bucket.get_range(&key, 0..*size, self.priority).await?;
+                let Some(object) = object else { return Err(RunError::NotFound { key }) };
+                let payload = verify_block(object.bytes)
+                    .ok_or_else(|| report_corruption(&key, "wrong checksum"))?;
+                let bytes = payload.slice_ref(strip_object_prefix(
+                    "history",
+                    OBJECT_PREFIX,
+                    &key,
+                    &payload,
+                )?);
+                (key, bytes)
+            }
+        };
+        postcard::from_bytes(&bytes).map_err(|_| report_corruption(&key, "invalid encoding"))
+    }
+}

@@ -1,0 +1,163 @@
+//! Finds the position of a time, and the records and the state at a position.
+
+use futures::future::try_join_all;
+use lantern_api::{ApiError, ErrorCode, Position, format_time_ms};
+use lantern_bucket::Priority;
+use lantern_scheduler::{MemoryAccount, Reservation};
+
+use super::{
+    History,
+    archive::{Archive, get_record_time_ms},
+    index::Entry,
+    store::ValueReader,
+};
+use crate::{error::Result, record::decode_record, scope::TenantScope, view::View};
+
+pub(super) fn report_missing_history() -> ApiError {
+    let message =
+        "no snapshot is pinned there, and the tenant has no history; see retention_seconds";
+    ApiError::new(ErrorCode::SnapshotExpired, message)
+}
+
+/// A history at one moment, with the confirmed records after its checkpoint.
+pub(crate) struct Timeline<'a> {
+    scope: &'a TenantScope,
+    history: History,
+    reader: ValueReader,
+    /// A state that was replaced before this time has expired, even if it is still stored.
+    cutoff_ms: u64,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn new(scope: &'a TenantScope, history: History) -> Self {
+        let cutoff_ms = scope.get_unix_time_ms().saturating_sub(history.retention_ms);
+        Self { scope, history, reader: ValueReader::from_scope(scope, Priority::Query), cutoff_ms }
+    }
+
+    pub fn get_last_position(&self) -> Position {
+        self.history.get_last_position()
+    }
+
+    pub fn get_earliest_time_ms(&self) -> u64 {
+        self.cutoff_ms.max(self.history.get_start().1)
+    }
+
+    /// Returns the position that the tenant had at `time_ms`.
+    pub async fn find_position(&self, time_ms: u64) -> Result<Position> {
+        if time_ms < self.get_earliest_time_ms() {
+            let [time, earliest_time] = [time_ms, self.get_earliest_time_ms()].map(format_time_ms);
+            let message =
+                format!("time {time} is before the history, which starts at {earliest_time}");
+            return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
+        }
+        let History { tail, archives, .. } = &self.history;
+        if tail.find_position(time_ms) > tail.base_position {
+            return Ok(tail.find_position(time_ms));
+        }
+        match archives.find_last_leaf(&self.reader, |leaf| leaf.time_ms <= time_ms).await? {
+            Some(leaf) => {
+                let _reservation = reserve_archives(std::slice::from_ref(&leaf))?;
+                Ok(self.reader.read_value::<Archive>(&leaf.value).await?.find_position(time_ms))
+            }
+            None => Ok(self.history.get_start().0),
+        }
+    }
+
+    fn report_expiry(&self, position: Position) -> ApiError {
+        let earliest_time = format_time_ms(self.get_earliest_time_ms());
+        let message =
+            format!("position {position} is before the history, which starts at {earliest_time}");
+        ApiError::new(ErrorCode::SnapshotExpired, message)
+    }
+
+    /// Returns the archives that hold the records after `start` up to `end`. The first one starts
+    /// at `start`, and the last one may go on after `end`.
+    pub async fn read_archives(
+        &self,
+        start: Position,
+        end: Position,
+    ) -> Result<(Vec<Archive>, Reservation)> {
+        let History { tail, archives, .. } = &self.history;
+        if start < self.history.get_start().0 {
+            return Err(self.report_expiry(start).into());
+        }
+        let mut leaves = Vec::new();
+        if start < tail.base_position.min(end) {
+            leaves = archives.list_range(&self.reader, Some(start.next()), end).await?.0;
+        }
+        let reservation = reserve_archives(&leaves)?;
+        let reads: Vec<_> = leaves.iter().map(|leaf| self.reader.read_value(&leaf.value)).collect();
+        let mut archives: Vec<Archive> = try_join_all(reads).await?;
+        archives.extend((end > tail.base_position || archives.is_empty()).then(|| tail.clone()));
+        archives[0].split_until(start);
+        Ok((archives, reservation))
+    }
+
+    /// Returns some records after `position`, or fails if that is outside the retention.
+    pub async fn read_next_records(&self, position: Position) -> Result<(Archive, Reservation)> {
+        let last_position = self.get_last_position();
+        if position > last_position {
+            let message =
+                format!("position is {position}, but the tenant is at position {last_position}");
+            return Err(ApiError::new(ErrorCode::PositionNotReached, message).into());
+        }
+        let (mut archives, reservation) = self.read_archives(position, position.next()).await?;
+        let archive = archives.swap_remove(0);
+        match archive.records.first() {
+            Some(record) if get_record_time_ms(record) < self.cutoff_ms => {
+                Err(self.report_expiry(position).into())
+            }
+            _ => Ok((archive, reservation)),
+        }
+    }
+
+    /// Fails if `position` is outside the retention. Only one near its start needs an archive.
+    pub async fn check_position(&self, position: Position) -> Result<()> {
+        if position > self.get_last_position()
+            || (self.history.archives.get_entries().iter())
+                .all(|entry| entry.position > position || entry.time_ms < self.cutoff_ms)
+        {
+            self.read_next_records(position).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the root from which `position` is replayed.
+    pub async fn find_root(&self, position: Position) -> Result<Entry> {
+        let root =
+            self.history.roots.find_last_leaf(&self.reader, |root| root.position <= position);
+        Ok(root.await?.ok_or_else(|| self.report_expiry(position))?)
+    }
+
+    /// Returns the schema, rows and edges at `position`. Its memory parts have no request ids.
+    pub async fn load_view(&self, position: Position) -> Result<View> {
+        let root = self.find_root(position).await?;
+        let read_root = async { Ok(self.reader.read_value::<bytes::Bytes>(&root.value).await?) };
+        let (state, (archives, _reservation)) =
+            futures::try_join!(read_root, self.read_archives(root.position, position))?;
+        let mut view =
+            View::open(self.scope.get_context(), self.scope.get_objects(), root.position, &state)?;
+        let mut changes = Vec::new();
+        for (record_position, record) in archives.iter().flat_map(Archive::iterate_records) {
+            if record_position <= position {
+                let change = decode_record(record_position, record)?;
+                changes.push(lantern_snapshot::Change { request: None, ..change });
+            }
+        }
+        if changes.len() as u64 != position.0 - root.position.0 {
+            let message = format!(
+                "the history lacks records between positions {} and {position}",
+                root.position
+            );
+            return Err(ApiError::new(ErrorCode::Corruption, message).into());
+        }
+        view.snapshot = view.snapshot.apply(&changes).await?;
+        Ok(view)
+    }
+}
+
+/// An archive takes its size twice while it is decoded.
+fn reserve_archives(leaves: &[Entry]) -> Result<Reservation, ApiError> {
+    let byte_count: u64 = leaves.iter().map(|leaf| leaf.value.get_size()).sum();
+    MemoryAccount::get_current().reserve_bytes(2 * byte_count as usize)
+}

@@ -1,0 +1,147 @@
+//! The operations of a [`Tenant`] that read, restore, keep or erase its history.
+
+use std::time::Duration;
+
+use lantern_api::{
+    ChangePage, ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position, PurgeOptions,
+    RestoreRequest, TenantDescription, TenantName,
+};
+use lantern_log::LogError;
+use lantern_scheduler::{Class, TaskSize, WorkContext};
+
+use super::Tenant;
+use crate::{
+    PreparedRestore, RestorePlan, TenantError,
+    engine::Engine,
+    error::{Result, verify_corruption},
+    format_object_prefix,
+};
+
+/// How often a waiting consumer of the feed compares positions. Commits then notify nobody.
+const FEED_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Tenant {
+    /// Returns the outcome of the request id, or else loads the state to restore. It changes nothing.
+    pub async fn prepare_restore(
+        &self,
+        request: RestoreRequest,
+    ) -> Result<RestorePlan<PreparedRestore>> {
+        verify_corruption(&self.engine.log, Box::pin(self.engine.prepare_restore(request)).await)
+            .await
+    }
+
+    /// Like [`Self::release`], but with the state of `restore` at the next position. The inner
+    /// result is that of the restore, and the outer one that of the release.
+    pub async fn release_restored(&self, restore: PreparedRestore) -> Result<Result<Position>> {
+        let engine = self.engine.clone();
+        self.end_epoch(async move { engine.release_restored(restore).await }).await
+    }
+
+    /// Writes the tombstone and returns the last position. Unless the tenant has a retention, its
+    /// runs are deleted in the background.
+    pub async fn delete(&self) -> Result<Position> {
+        self.delete_with_options(PurgeOptions::default()).await
+    }
+
+    /// Like [`Self::delete`]. With `options.purge`, the retention does not apply.
+    pub async fn delete_with_options(&self, options: PurgeOptions) -> Result<Position> {
+        let engine = self.engine.clone();
+        self.end_epoch(async move { write_tombstone(&engine, options).await }).await
+    }
+
+    /// Compacts the tenant, and erases its history and pins. A copy of an earlier request, as
+    /// `drop_generation` tells, leaves those that are newer than the first.
+    pub async fn purge(&self, drop_generation: u64) -> Result<CompactResponse> {
+        let position = self
+            .run_task(|engine| async move {
+                let purge_position = engine.sequencer.sequence_purge(drop_generation).await?;
+                let position = engine.maintenance.compact().await?;
+                engine.retention.purge_before(purge_position).await?;
+                Ok(position)
+            })
+            .await?;
+        Ok(CompactResponse { position, retained_by: self.engine.list_data_holders(position) })
+    }
+
+    /// Answers a copy whose target is this tenant, which only a repeated request may find.
+    pub async fn replay_copy(&self, source: &TenantName, request: CopyRequest) -> Result<Position> {
+        verify_corruption(&self.engine.log, self.engine.replay_copy(source, &request.into()).await)
+            .await
+    }
+
+    pub async fn read_history_range(&self) -> Result<HistoryRange> {
+        let retention = self.engine.retention.clone();
+        self.run_read(async move { retention.read_range().await }).await
+    }
+
+    /// Like [`Self::describe`], at a position that is pinned or within the retention.
+    pub async fn describe_at(&self, position: Position, owner: &str) -> Result<TenantDescription> {
+        let reads = self.engine.reads.clone();
+        let view = self.run_read(async move { reads.read_past_view(position).await }).await?;
+        Ok(self.describe_view(&view, owner))
+    }
+
+    /// Returns a page of the change feed, after waiting up to `wait_ms` for a record.
+    pub async fn read_changes(&self, request: ChangesRequest) -> Result<ChangePage> {
+        let (log, runtime) = (&self.engine.log, self.engine.scope.get_runtime());
+        let deadline = runtime.now() + Duration::from_millis(request.wait_ms);
+        while log.get_confirmed_position() == request.after
+            && !log.is_deposed()
+            && runtime.now() < deadline
+        {
+            tokio::time::sleep(FEED_POLL_INTERVAL).await;
+        }
+        let retention = self.engine.retention.clone();
+        self.run_read(async move { retention.read_changes(request).await }).await
+    }
+
+    /// Runs `read` like a query. Its result, an error included, waits for a barrier.
+    async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.admit_task(Class::Query, TaskSize::Unbounded)?;
+        let barrier = self.engine.log.take_barrier();
+        let result =
+            self.engine.scope.spawn_request_task(Class::Query, TaskSize::Unbounded, read).await;
+        barrier.await?;
+        verify_corruption(&self.engine.log, result).await
+    }
+
+    /// Runs `operation` in a task that nothing cancels, and then stops the tenant.
+    pub(super) async fn end_epoch<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let engine = self.engine.clone();
+        let run = Box::pin(async move {
+            let result = operation.await;
+            engine.stop();
+            result
+        });
+        let context = WorkContext::new(Class::Log, self.engine.scope.get_tenant_key());
+        self.engine.scope.get_context().cpu.spawn(context, TaskSize::Unbounded, run).await
+    }
+}
+
+async fn write_tombstone(engine: &Engine, options: PurgeOptions) -> Result<Position> {
+    let (position, context) = (engine.log.close_admission(), engine.scope.get_context());
+    let (tenant, epoch) = (engine.log.get_tenant(), engine.log.get_epoch());
+    let result = if options.purge || engine.head.lock_state().get_schema().get_retention_ms() == 0 {
+        engine.log.delete().await.inspect(|()| context.collect_deleted_tenant(tenant, epoch))
+    } else {
+        let (_checkpoint, mut state) = engine.checkpointer.close_log().await?;
+        state.pins.clear();
+        if let Some(history) = &mut state.history {
+            history.schedule_erasure(&engine.scope).await?;
+        }
+        let result = engine.log.delete_with_state(state.encode()).await;
+        context.store.cache.remove_prefix(&format_object_prefix(tenant)).await;
+        result
+    };
+    match result {
+        // The manifest is damaged, so the next attempt deletes the tenant unopened.
+        Err(LogError::Corruption { .. }) => Err(TenantError::NotOwner),
+        result => Ok(result.map(|()| position)?),
+    }
+}

@@ -1,0 +1,76 @@
+//! History and backups through the command line and HTTP.
+
+use serde_json::{Value, json};
+
+use crate::{
+    access::{call_with_token, create_token, start_secured_cluster},
+    harness::{TestCluster, run_command},
+};
+
+fn create_rows(row_count: usize) -> String {
+    (0..row_count).map(|index| format!("{}\n", json!({"id": index}))).collect()
+}
+
+#[tokio::test]
+async fn export_needs_only_read_and_copy_needs_admin_on_its_target() {
+    let cluster = start_secured_cluster(vec!["--retention=1h".into()]).await;
+    let root_token = create_token(&cluster, "--all-tenants --scopes read,write,admin").await;
+    let read_token = create_token(&cluster, "--tenants a --scopes read").await;
+    let own_token = create_token(&cluster, "--tenants a --scopes read,admin").await;
+    cluster.write_file("rows.jsonl", create_rows(2500));
+    cluster
+        .run_lantern(&format!("import --tenant a --token {root_token} rows.jsonl"))
+        .await
+        .unwrap();
+    let edges = ["x", "y", "z"]
+        .map(|label| json!({"op": "upsert_edge", "source": "1", "label": label, "target": "2"}));
+    let commit = json!({"request_id": "edges", "operations": edges});
+    let (_, reply) =
+        call_with_token(&cluster, &root_token, "POST /v1/tenants/a/commit", commit).await;
+    let earlier_position = reply["position"].as_u64().unwrap() - 1;
+    for (flags, record_count) in
+        [(String::new(), 2503), (format!("--position {earlier_position}"), 2500)]
+    {
+        let output =
+            cluster.run_lantern(&format!("export --tenant a --token {read_token} {flags}")).await;
+        assert_eq!(output.unwrap().lines().count(), record_count + 2);
+    }
+
+    for (token, expected_status) in [(&own_token, 403), (&root_token, 200)] {
+        let copy = json!({"request_id": "copy", "target": "b"});
+        assert_eq!(
+            call_with_token(&cluster, token, "POST /v1/tenants/a/copy", copy).await.0,
+            expected_status
+        );
+    }
+    let output = cluster.run_lantern(&format!("export --tenant b --token {root_token}")).await;
+    assert_eq!(output.unwrap().lines().count(), 2505);
+}
+
+#[tokio::test]
+async fn backup_is_verified_and_brings_a_deleted_tenant_back() {
+    let cluster = TestCluster::start().await;
+    cluster.write_file("rows.jsonl", create_rows(3));
+    cluster.run_lantern("import --tenant a rows.jsonl").await.unwrap();
+    let bucket = cluster.processes.get_bucket();
+    let run_on_bucket = async |arguments: &str| {
+        let mut command = cluster.create_command(arguments);
+        command.envs([("LANTERN_BUCKET", &bucket.uri), ("LANTERN_ENDPOINT", &bucket.url)]);
+        command.envs([
+            ("AWS_ACCESS_KEY_ID", "backup"),
+            ("AWS_SECRET_ACCESS_KEY", &bucket.secret_access_key),
+        ]);
+        run_command(&mut command).await.unwrap()
+    };
+    assert!(
+        run_on_bucket("backup --to s3://backups/daily --listing-lag 0")
+            .await
+            .starts_with("1 tenants written")
+    );
+    let report = run_on_bucket("verify --bucket s3://backups/daily --json").await;
+    assert_eq!(serde_json::from_str::<Value>(&report).unwrap()["tenant_count"], 1);
+    assert_eq!(cluster.call_route("DELETE /v1/tenants/a?purge=yes", Value::Null).await.0, 400);
+    assert_eq!(cluster.call_route("DELETE /v1/tenants/a?purge=true", Value::Null).await.0, 200);
+    run_on_bucket("restore --from s3://backups/daily --tenant a").await;
+    assert_eq!(cluster.run_lantern("export --tenant a").await.unwrap().lines().count(), 5);
+}
