@@ -34,6 +34,7 @@ The searches offer three times the capacity.
 | | Neighbour's p99, queries and commits | 5 to 7, and 116 to 119 ms | 7 to 8, and 127 to 133 ms |
 | Patches | Neighbour's p99, queries and commits | 6.4 to 8.7, and 5.8 to 6.4 s | 7 to 8, and 111 to 121 ms |
 
+A third run, of the final build, answered 125 searches a second and refused with a p99 of 20 ms.
 These searches did not hurt a neighbour in 0.1 either. Patches had become 30 times cheaper by another change; a build with only the
 scheduler gave the neighbour 10 to 11 and 111 to 118 ms, on a loaded machine.
 
