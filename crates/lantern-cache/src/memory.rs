@@ -2,12 +2,13 @@
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter, sync::DefaultLifecycle};
 
-use crate::{BlockRange, ObjectHandle};
+use crate::{BlockRange, Cache, ObjectHandle};
 
 /// The bytes that the table and the allocator need for one entry.
 const ENTRY_OVERHEAD: u64 = 160;
@@ -26,7 +27,7 @@ struct BlockId(u128, BlockRange);
 #[derive(Clone, PartialEq, Eq)]
 struct EntryKey {
     block_id: BlockId,
-    /// Needed only for removal.
+    /// Needed only for removal. It is empty for a derived block.
     object_key: Arc<str>,
 }
 
@@ -53,7 +54,11 @@ impl Weighter<EntryKey, Bytes> for EntryWeighter {
 
 /// The hasher has a fixed seed and the shard count depends only on the limit, so that evictions
 /// repeat in a simulation. Keys start with a hash of a random object key.
-pub(crate) struct MemoryTier(quick_cache::sync::Cache<EntryKey, Bytes, EntryWeighter, FixedState>);
+pub(crate) struct MemoryTier(
+    quick_cache::sync::Cache<EntryKey, Bytes, EntryWeighter, FixedState>,
+    /// The next namespace of derived blocks.
+    AtomicU64,
+);
 
 impl MemoryTier {
     pub(crate) fn new(limit: u64) -> Self {
@@ -66,7 +71,10 @@ impl MemoryTier {
             .expect("both capacities are set");
         let lifecycle = DefaultLifecycle::default();
         let hasher = FixedState::default();
-        Self(quick_cache::sync::Cache::with_options(options, EntryWeighter, hasher, lifecycle))
+        Self(
+            quick_cache::sync::Cache::with_options(options, EntryWeighter, hasher, lifecycle),
+            AtomicU64::new(0),
+        )
     }
 
     pub(crate) fn get_block(&self, object: &ObjectHandle, range: BlockRange) -> Option<Bytes> {
@@ -105,9 +113,9 @@ impl MemoryTier {
         self.0.retain(|key, _| !is_removed(&key.object_key));
     }
 
-    /// Yields the object key of every entry.
+    /// Yields the object key of every entry that has one.
     pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = Arc<str>> {
-        self.0.iter().map(|(key, _)| key.object_key)
+        self.0.iter().map(|(key, _)| key.object_key).filter(|key| !key.is_empty())
     }
 
     pub(crate) fn get_capacity(&self) -> u64 {
@@ -116,5 +124,29 @@ impl MemoryTier {
 
     pub(crate) fn get_size(&self) -> u64 {
         self.0.weight()
+    }
+}
+
+/// No block of an object has length 0, and a whole object has another offset.
+fn create_derived_block_id(namespace: u64, index: u32) -> BlockId {
+    BlockId(namespace.into(), BlockRange { offset: index.into(), length: 0 })
+}
+
+/// A *derived block* holds something that its reader can compute again. It shares the memory limit
+/// with stored blocks. Only eviction removes it, so it must hold no user data.
+impl Cache {
+    /// Returns a namespace that has no blocks yet.
+    pub fn create_derived_namespace(&self) -> u64 {
+        self.0.memory.1.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn get_derived_block(&self, namespace: u64, index: u32) -> Option<Bytes> {
+        self.0.memory.0.get(&create_derived_block_id(namespace, index))
+    }
+
+    /// Inserts or replaces a block.
+    pub fn insert_derived_block(&self, namespace: u64, index: u32, bytes: Bytes) {
+        let block_id = create_derived_block_id(namespace, index);
+        self.0.memory.0.insert(EntryKey { block_id, object_key: Arc::default() }, bytes);
     }
 }

@@ -37,7 +37,7 @@ pub use container::{
     strip_object_prefix, verify_run,
 };
 pub use edges::{
-    DeadEdges, Direction, Edge, EdgePattern, EdgePatternSet, EdgeScan, EdgeScanBatch, EdgeScanner,
+    DeadEdges, Direction, Edge, EdgeListBatch, EdgePattern, EdgePatternSet, EdgeScan, EdgeScanner,
 };
 pub use error::RunError;
 pub use keys::IdBatch;

@@ -8,8 +8,15 @@
 use std::sync::{Arc, OnceLock};
 
 use lantern_api::Position;
-use lantern_run::{DeadEdges, EdgePattern, EdgePatternSet};
+use lantern_run::{
+    DeadEdges, EdgePattern, EdgePatternSet, EdgeScanner, PartData, QUERY_READ_OPTIONS,
+};
 use parking_lot::Mutex;
+
+/// A scan of fewer entries of a part never resolves a short chain.
+const MIN_RESOLVING_ENTRY_COUNT: usize = 64;
+/// Resolving this many deletions in a part costs about as much as one entry without a hint.
+const DELETIONS_PER_CHECKED_ENTRY: usize = 16;
 
 /// The edge deletions of one `apply`.
 pub(crate) struct DeletionBatch {
@@ -47,14 +54,26 @@ pub(crate) struct MarkChain {
 }
 
 impl MarkChain {
-    /// Returns whether scans should check edges against the batches instead of resolving them.
+    /// Returns whether a scan should check its `entry_count` entries against the batches instead of
+    /// resolving them.
     ///
     /// A check costs each scan a lookup for each batch; resolving costs up to a block read for each
     /// deletion, once. The replay after a takeover is one large batch, so it is left to the
     /// checkpoint, and no query waits for the edge tables to be downloaded.
-    pub fn is_cheaper_to_check(&self) -> bool {
+    pub fn is_cheaper_to_check(&self, entry_count: usize) -> bool {
         let deletion_count: usize = self.batches.iter().map(|batch| batch.deletions.len()).sum();
         self.batches.len() <= 4 + deletion_count / 512
+            && entry_count
+                < MIN_RESOLVING_ENTRY_COUNT + deletion_count / DELETIONS_PER_CHECKED_ENTRY
+    }
+
+    pub fn create_scanner<'a>(&'a self, part: &'a PartData) -> EdgeScanner<'a> {
+        EdgeScanner {
+            part,
+            dead_edges: &self.resolved,
+            pending_deletions: self.batches.iter().map(|batch| batch.get_pattern_set()).collect(),
+            options: QUERY_READ_OPTIONS,
+        }
     }
 }
 

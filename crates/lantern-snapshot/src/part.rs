@@ -1,15 +1,15 @@
 //! A run or a memory part together with its dead marks.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use fixedbitset::FixedBitSet;
 use lantern_run::{
-    BuildInput, CompactString, DeadEdges, EdgePattern, PartData, PartSummary, QUERY_READ_OPTIONS,
-    ReadOptions, RunError,
+    BuildInput, CompactString, DeadEdges, EdgePattern, FilterUse, IdBatch, PartData, PartSummary,
+    QUERY_READ_OPTIONS, ReadOptions, RunError,
 };
 
-use crate::edge_marks::EdgeMarks;
+use crate::edge_marks::{EdgeMarks, MarkChain};
 
 /// Identifies a part in all snapshots that derive from one [`Snapshot::open`](crate::Snapshot::open)
 /// or [`Snapshot::new`](crate::Snapshot::new). A part that was created later has a larger id.
@@ -46,6 +46,8 @@ pub struct PartStatistics {
 pub(crate) struct SharedPartState {
     pub is_reserved: AtomicBool,
     pub dead_edge_count: AtomicU64,
+    /// Where the cache keeps the neighbor hints of each direction.
+    pub hint_namespaces: [OnceLock<u64>; 2],
     /// Lets concurrent readers wait for one resolution of edge deletions instead of repeating it.
     resolution_lock: tokio::sync::Mutex<()>,
 }
@@ -117,6 +119,27 @@ impl Part {
     /// Returns the first ordinal whose id is at least `id` in byte order, or the row count.
     pub async fn find_lower_bound(&self, id: &[u8]) -> Result<u32, RunError> {
         self.data.find_lower_bound(id, QUERY_READ_OPTIONS).await
+    }
+
+    /// Returns (index in `ids`, ordinal) for each id whose live row is in this part.
+    pub(crate) async fn find_live_ordinals(
+        &self,
+        ids: &IdBatch<'_>,
+        filter_use: FilterUse,
+    ) -> Result<Vec<(usize, u32)>, RunError> {
+        let mut matches = self.data.find_ordinals(ids, filter_use, QUERY_READ_OPTIONS).await?;
+        matches.retain(|(_, ordinal)| !self.dead_rows.contains(*ordinal as usize));
+        Ok(matches)
+    }
+
+    /// Returns the edge marks for a scan of `entry_count` entries, resolved if that is cheaper.
+    pub(crate) async fn load_edge_marks(&self, entry_count: usize) -> Result<MarkChain, RunError> {
+        let chain = self.edge_marks.get_chain();
+        if chain.is_cheaper_to_check(entry_count) {
+            return Ok(chain);
+        }
+        let resolved = self.resolve_dead_edges(QUERY_READ_OPTIONS).await?;
+        Ok(MarkChain { resolved, batches: Vec::new() })
     }
 
     pub(crate) fn mark_rows_dead(&mut self, ordinals: impl IntoIterator<Item = u32>) {

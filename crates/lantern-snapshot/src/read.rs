@@ -1,18 +1,17 @@
 //! Point reads and edge scans across all parts.
 
+mod hints;
+mod neighbors;
+
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use lantern_run::{
-    Direction, Edge, EdgeScan, EdgeScanBatch, EdgeScanner, FilterUse, IdBatch, QUERY_READ_OPTIONS,
-    RequestKey, RequestRecord, Row, RunError, VectorField,
+    Direction, Edge, EdgeScan, FilterUse, IdBatch, QUERY_READ_OPTIONS, RequestKey, RequestRecord,
+    Row, RunError, VectorField,
 };
 
-use crate::edge_marks::MarkChain;
 use crate::{Part, PartKind, Snapshot};
-
-/// A batch of more scans resolves the pending edge deletions instead of checking each edge.
-const MAX_CHECKED_SCANS: usize = 2048;
 
 /// Where a row is in one snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,21 +24,7 @@ pub struct RowLocation {
 impl Snapshot {
     /// Returns the location of the live row with each of `ids`, reading only key tables.
     pub async fn locate_rows(&self, ids: &[&str]) -> Result<Vec<Option<RowLocation>>, RunError> {
-        let parts = self.load_parts().await?;
-        let batch = IdBatch::new(ids.iter().copied());
-        let mut lookups = Vec::with_capacity(parts.len());
-        for part in parts {
-            lookups.push(part.data.find_ordinals(&batch, FilterUse::Inline, QUERY_READ_OPTIONS));
-        }
-        let mut locations = vec![None; ids.len()];
-        for (part_index, matches) in try_join_all(lookups).await?.into_iter().enumerate() {
-            for (id_index, ordinal) in matches {
-                if !parts[part_index].dead_rows.contains(ordinal as usize) {
-                    locations[id_index] = Some(RowLocation { part_index, ordinal });
-                }
-            }
-        }
-        Ok(locations)
+        locate_rows(self.load_parts().await?, ids, FilterUse::Inline).await
     }
 
     /// Returns the row at each of `locations` in one round trip, without dropped fields and with
@@ -104,7 +89,23 @@ impl Snapshot {
     /// Returns the first `scan.limit` live edges that match `scan`. The cost depends on the limit,
     /// not on the degree of the node.
     pub async fn scan_edges(&self, scan: &EdgeScan<'_>) -> Result<Vec<Edge>, RunError> {
-        Ok(self.scan_edges_batch(std::slice::from_ref(scan)).await?.swap_remove(0))
+        let mut reads = Vec::new();
+        for part in
+            self.load_parts().await?.iter().filter(|part| part.data.get_summary().edge_count > 0)
+        {
+            reads.push(async move {
+                // Most nodes have few edges, whatever the limit is.
+                let chain = part.load_edge_marks(0).await?;
+                chain.create_scanner(&part.data).scan_page(scan).await
+            });
+        }
+        let mut edges: Vec<_> = try_join_all(reads).await?.into_iter().flatten().collect();
+        // The stable sort merges the sorted pages of the parts instead of sorting from scratch.
+        edges.sort_by(|left, right| {
+            left.get_sort_key(scan.direction).cmp(&right.get_sort_key(scan.direction))
+        });
+        edges.truncate(scan.limit);
+        Ok(edges)
     }
 
     /// Loads the edge directories of `direction`, which large runs keep outside their headers.
@@ -115,53 +116,23 @@ impl Snapshot {
         }
         try_join_all(reads).await.map(drop)
     }
-
-    /// Returns one page for each of `scans`, with overlapped reads.
-    pub async fn scan_edges_batch(
-        &self,
-        scans: &[EdgeScan<'_>],
-    ) -> Result<Vec<Vec<Edge>>, RunError> {
-        let batch = EdgeScanBatch::new(scans);
-        let parts = self.load_parts().await?;
-        let mut reads = Vec::new();
-        for direction in [Direction::Outgoing, Direction::Incoming] {
-            if scans.iter().any(|scan| scan.direction == direction) {
-                for part in parts.iter().filter(|part| part.data.get_summary().edge_count > 0) {
-                    reads.push(scan_part(part, &batch, direction, scans.len()));
-                }
-            }
-        }
-        let mut pages = vec![Vec::new(); scans.len()];
-        for (index, edge) in try_join_all(reads).await?.into_iter().flatten() {
-            pages[index].push(edge);
-        }
-        for (edges, scan) in pages.iter_mut().zip(scans) {
-            // The stable sort merges the sorted pages of the parts instead of sorting from scratch.
-            edges.sort_by(|left: &Edge, right| {
-                left.get_sort_key(scan.direction).cmp(&right.get_sort_key(scan.direction))
-            });
-            edges.truncate(scan.limit);
-        }
-        Ok(pages)
-    }
 }
 
-async fn scan_part(
-    part: &Part,
-    batch: &EdgeScanBatch<'_>,
-    direction: Direction,
-    scan_count: usize,
-) -> Result<Vec<(usize, Edge)>, RunError> {
-    let mut chain = part.edge_marks.get_chain();
-    if !chain.is_cheaper_to_check() || scan_count > MAX_CHECKED_SCANS {
-        let resolved = part.resolve_dead_edges(QUERY_READ_OPTIONS).await?;
-        chain = MarkChain { resolved, batches: Vec::new() };
+async fn locate_rows(
+    parts: &[Part],
+    ids: &[&str],
+    filter_use: FilterUse,
+) -> Result<Vec<Option<RowLocation>>, RunError> {
+    let batch = IdBatch::new(ids.iter().copied());
+    let mut lookups = Vec::with_capacity(parts.len());
+    for part in parts {
+        lookups.push(part.find_live_ordinals(&batch, filter_use));
     }
-    let scanner = EdgeScanner {
-        part: &part.data,
-        dead_edges: &chain.resolved,
-        pending_deletions: chain.batches.iter().map(|batch| batch.get_pattern_set()).collect(),
-        options: QUERY_READ_OPTIONS,
-    };
-    scanner.scan_batch(batch, direction).await
+    let mut locations = vec![None; ids.len()];
+    for (part_index, matches) in try_join_all(lookups).await?.into_iter().enumerate() {
+        for (id_index, ordinal) in matches {
+            locations[id_index] = Some(RowLocation { part_index, ordinal });
+        }
+    }
+    Ok(locations)
 }

@@ -18,6 +18,21 @@ pub struct DeadEdges {
     pub incoming: RoaringBitmap,
 }
 
+impl DeadEdges {
+    /// Returns the first entry ordinal from `ordinal` on that is not known to be dead without a read.
+    pub fn skip_dead_entries(&self, direction: Direction, ordinal: u32) -> u32 {
+        let dead_ordinals = match direction {
+            Direction::Outgoing => &self.outgoing,
+            Direction::Incoming => &self.incoming,
+        };
+        if !dead_ordinals.contains(ordinal) {
+            return ordinal;
+        }
+        let dead_range = dead_ordinals.range(ordinal..).next_range();
+        dead_range.map_or(ordinal, |range| *range.end()).saturating_add(1)
+    }
+}
+
 impl PartData {
     /// Returns the edges of this part that match any of `patterns`, dead or live.
     pub async fn find_edges(

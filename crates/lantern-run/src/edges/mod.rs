@@ -12,6 +12,7 @@
 
 mod build;
 mod delete;
+mod lists;
 mod pattern;
 mod scan;
 
@@ -21,8 +22,9 @@ use lantern_index::codec::{DecodeError, Reader, write_varint};
 
 pub(crate) use build::{encode_tables, merge_edges};
 pub use delete::DeadEdges;
+pub use lists::EdgeListBatch;
 pub use pattern::{EdgePattern, EdgePatternSet};
-pub use scan::{EdgeScan, EdgeScanBatch, EdgeScanner};
+pub use scan::{EdgeScan, EdgeScanner};
 
 use crate::SectionId;
 use crate::table::Entry;
@@ -56,6 +58,14 @@ pub enum Direction {
 }
 
 impl Direction {
+    /// Converts (node, label, neighbor) to (source, label, target).
+    fn to_triple(self, [node, label, neighbor]: [&str; 3]) -> [&str; 3] {
+        match self {
+            Self::Outgoing => [node, label, neighbor],
+            Self::Incoming => [neighbor, label, node],
+        }
+    }
+
     pub(crate) fn get_section_id(self) -> SectionId {
         match self {
             Self::Outgoing => SectionId::OutgoingEdges,

@@ -64,9 +64,14 @@ impl FromIterator<EdgePattern> for EdgePatternSet {
     }
 }
 
-/// Returns whether any pattern in `sets` matches `edge`.
-pub(super) fn is_edge_deleted(sets: &[&EdgePatternSet], edge: &Edge) -> bool {
-    let [source, label, target] = edge.get_sort_key(Direction::Outgoing).map(Some);
+/// Returns whether any pattern in `sets` matches the edge with this `sort_key`.
+#[inline]
+pub(super) fn is_edge_deleted(
+    sets: &[&EdgePatternSet],
+    direction: Direction,
+    sort_key: [&str; 3],
+) -> bool {
+    let [source, label, target] = direction.to_triple(sort_key).map(Some);
     let ends = [(source, None), (None, target), (source, target)];
     let selectors = ends.into_iter().flat_map(|ends| [(ends, None), (ends, label)]);
     let patterns =

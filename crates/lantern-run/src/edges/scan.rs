@@ -1,8 +1,6 @@
 //! Reads pages of a part's live edges.
 
 use bytes::Bytes;
-use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
 use lantern_cache::ReadOptions;
 use lantern_index::bloom::hash_key;
 use lantern_index::codec::DecodeError;
@@ -10,13 +8,8 @@ use lantern_index::edge::{decode_key, encode_components};
 
 use super::pattern::{is_edge_deleted, is_scan_deleted};
 use super::{DeadEdges, Direction, EMPTY_FIELDS, Edge, EdgePatternSet, decode_value};
-use crate::table::{Entry, Probe, TableScan};
-use crate::{FilterUse, PartData, RunError};
-
-/// A node whose edges lie in at most this many blocks is read whole.
-const MAX_PROBED_BLOCKS: usize = 2;
-/// How many cursors of one part wait for the bucket at once.
-const CONCURRENT_RANGE_SCANS: usize = 64;
+use crate::table::{Entry, TableScan};
+use crate::{PartData, RunError};
 
 /// One page of edges in the order of [`Edge::get_sort_key`].
 #[derive(Clone, Copy, Debug)]
@@ -45,18 +38,6 @@ impl EdgeScan<'_> {
     }
 }
 
-/// Scans prepared for several parts.
-pub struct EdgeScanBatch<'a> {
-    scans: &'a [EdgeScan<'a>],
-    prefixes: Vec<(Vec<u8>, Option<u64>)>,
-}
-
-impl<'a> EdgeScanBatch<'a> {
-    pub fn new(scans: &'a [EdgeScan<'a>]) -> Self {
-        Self { scans, prefixes: scans.iter().map(EdgeScan::encode_prefix).collect() }
-    }
-}
-
 /// Reads the edges of one part that are neither in `dead_edges` nor matched by `pending_deletions`.
 pub struct EdgeScanner<'a> {
     pub part: &'a PartData,
@@ -77,85 +58,34 @@ impl PartData {
 }
 
 impl EdgeScanner<'_> {
-    /// Returns (index in the batch, edge) for the first `limit` edges of each scan in `direction`.
-    ///
-    /// Most nodes have few edges. All of those are looked up together, which reads each block once
-    /// and takes one round trip. Only the long lists get a cursor each.
-    pub async fn scan_batch(
-        &self,
-        batch: &EdgeScanBatch<'_>,
-        direction: Direction,
-    ) -> Result<Vec<(usize, Edge)>, RunError> {
-        let table = self.part.open_table(direction.get_section_id(), self.options).await?;
-        let (mut probes, mut probed_scans, mut long_scans) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, (scan, (prefix, hash))) in batch.scans.iter().zip(&batch.prefixes).enumerate() {
-            let is_short = || {
-                let block_count = table.find_blocks_by_prefix(prefix).len();
-                batch.scans.len() > 1 && scan.after.is_none() && block_count <= MAX_PROBED_BLOCKS
-            };
-            match *hash {
-                _ if scan.direction != direction => {}
-                Some(hash) if !table.may_contain(hash) => {}
-                Some(hash) if is_short() => {
-                    probes.push(Probe { key: prefix, is_prefix: true, hash });
-                    probed_scans.push((index, scan.limit));
-                }
-                _ => long_scans.push(Box::pin(self.scan_range(index, scan, prefix))),
-            }
-        }
-        let (mut edges, mut buffer) = (Vec::new(), Vec::new());
-        let read_short_lists =
-            table.visit_matches(&probes, FilterUse::Inline, |probe_index, entry| {
-                let (index, remaining_count) = &mut probed_scans[probe_index];
-                if *remaining_count > 0
-                    && let Some(edge) =
-                        self.decode_edge(&batch.scans[*index], &entry, &mut buffer)?
-                {
-                    *remaining_count -= 1;
-                    edges.push((*index, edge));
-                }
-                Ok(())
-            });
-        let read_long_lists =
-            stream::iter(long_scans).buffer_unordered(CONCURRENT_RANGE_SCANS).try_concat();
-        let ((), mut long_list_edges) = try_join(read_short_lists, read_long_lists).await?;
-        edges.append(&mut long_list_edges);
-        Ok(edges)
-    }
-
-    async fn scan_range(
-        &self,
-        index: usize,
-        scan: &EdgeScan<'_>,
-        prefix: &[u8],
-    ) -> Result<Vec<(usize, Edge)>, RunError> {
-        if is_scan_deleted(&self.pending_deletions, scan) {
+    /// Returns the first `scan.limit` edges that match `scan`.
+    pub async fn scan_page(&self, scan: &EdgeScan<'_>) -> Result<Vec<Edge>, RunError> {
+        let table = self.part.open_table(scan.direction.get_section_id(), self.options).await?;
+        let (prefix, hash) = scan.encode_prefix();
+        if hash.is_some_and(|hash| !table.may_contain(hash))
+            || is_scan_deleted(&self.pending_deletions, scan)
+        {
             return Ok(Vec::new());
         }
-        let table = self.part.open_table(scan.direction.get_section_id(), self.options).await?;
+        let prefix = prefix.as_slice();
         // No key lies between a key and that key followed by a zero.
         let after = scan.after.map(|after| [encode_components(&after), vec![0]].concat());
         let start = after.as_deref().map_or(prefix, |after| after.max(prefix));
         let mut cursor = TableScan::start_at(table, start, prefix).await?;
 
-        let dead_ordinals = match scan.direction {
-            Direction::Outgoing => &self.dead_edges.outgoing,
-            Direction::Incoming => &self.dead_edges.incoming,
-        };
         let (mut edges, mut buffer) = (Vec::new(), Vec::new());
         while let Some(entry) = cursor.get_entry()
             && entry.key.starts_with(prefix)
             && edges.len() < scan.limit
         {
-            if dead_ordinals.contains(entry.ordinal) {
-                let dead_range = dead_ordinals.range(entry.ordinal..).next_range();
-                let last_dead = dead_range.map_or(entry.ordinal, |range| *range.end());
-                cursor.seek_ordinal(last_dead.saturating_add(1)).await?;
+            let next_ordinal = self.dead_edges.skip_dead_entries(scan.direction, entry.ordinal);
+            if next_ordinal > entry.ordinal {
+                cursor.seek_ordinal(next_ordinal).await?;
                 continue;
             }
             let edge = self.decode_edge(scan, &entry, &mut buffer);
             let edge = edge.map_err(|cause| cursor.table.report_corruption(cause))?;
-            edges.extend(edge.map(|edge| (index, edge)));
+            edges.extend(edge);
             cursor.advance().await?;
         }
         Ok(edges)
@@ -174,22 +104,16 @@ impl EdgeScanner<'_> {
             return Ok(None);
         }
         let sort_key = decode_key(entry.key, buffer)?;
-        if scan.label.is_some_and(|label| label != sort_key[1]) {
+        if scan.label.is_some_and(|label| label != sort_key[1])
+            || is_edge_deleted(&self.pending_deletions, scan.direction, sort_key)
+        {
             return Ok(None);
         }
         let fields = match scan.includes_fields && !fields.is_empty() {
             true => entry.block.slice_ref(fields),
             false => Bytes::from_static(EMPTY_FIELDS),
         };
-        let edge = create_edge(scan.direction, sort_key, fields);
-        Ok((!is_edge_deleted(&self.pending_deletions, &edge)).then_some(edge))
+        let [source, label, target] = scan.direction.to_triple(sort_key).map(Into::into);
+        Ok(Some(Edge { source, label, target, fields }))
     }
-}
-
-fn create_edge(direction: Direction, [node, label, neighbor]: [&str; 3], fields: Bytes) -> Edge {
-    let (source, target) = match direction {
-        Direction::Outgoing => (node, neighbor),
-        Direction::Incoming => (neighbor, node),
-    };
-    Edge { source: source.into(), label: label.into(), target: target.into(), fields }
 }

@@ -196,22 +196,7 @@ impl<'a> TableReader<'a> {
         filter_use: FilterUse,
         mut visit: impl FnMut(usize, Entry) -> Result<(), DecodeError>,
     ) -> Result<(), RunError> {
-        let mut candidates = Vec::new();
-        for (index, probe) in probes.iter().enumerate() {
-            if !self.may_contain(probe.hash) {
-                continue;
-            }
-            let blocks = if probe.is_prefix {
-                self.find_blocks_by_prefix(probe.key)
-            } else {
-                let block_index = self.find_block_by_key(probe.key);
-                block_index..block_index + 1
-            };
-            candidates.push((index, blocks));
-        }
-        if filter_use == FilterUse::All {
-            self.apply_filter_blocks(probes, &mut candidates).await?;
-        }
+        let candidates = self.find_candidates(probes, filter_use).await?;
         let visits = candidates
             .into_iter()
             .flat_map(|(index, blocks)| blocks.map(move |block_index| (block_index, index)));
@@ -230,6 +215,65 @@ impl<'a> TableReader<'a> {
             Ok(())
         })
         .await
+    }
+
+    /// Returns (probe index, entry ordinals) for each of `probes` that matches an entry, in order. Each
+    /// probe is a prefix that ends with a zero. Only its first and last block are read.
+    pub async fn find_prefix_ranges(
+        &self,
+        probes: &[Probe<'_>],
+        filter_use: FilterUse,
+    ) -> Result<Vec<(usize, Range<u32>)>, RunError> {
+        let candidates = self.find_candidates(probes, filter_use).await?;
+        let mut visits = Vec::with_capacity(candidates.len());
+        for (index, (_, blocks)) in candidates.iter().enumerate() {
+            visits.extend(blocks.clone().next().map(|first_block| (first_block, index)));
+            visits.extend(blocks.clone().skip(1).next_back().map(|last_block| (last_block, index)));
+        }
+        let (mut ranges, mut end_key) = (vec![None; candidates.len()], Vec::new());
+        self.visit_blocks(visits, |index, cursor, first_ordinal| {
+            let prefix = probes[candidates[index].0].key;
+            cursor.seek_key(prefix)?;
+            let start = first_ordinal + cursor.get_index() as u32;
+            if !cursor.is_at_end() && cursor.get_key().starts_with(prefix) {
+                end_key.clear();
+                end_key.extend(prefix[..prefix.len() - 1].iter().chain(&[1]));
+                cursor.seek_key(&end_key)?;
+            }
+            ranges[index].get_or_insert(start..start).end =
+                first_ordinal + cursor.get_index() as u32;
+            Ok(())
+        })
+        .await?;
+        let pair_range = |((index, _), range): (_, Option<Range<u32>>)| {
+            Some((index, range.filter(|range| !range.is_empty())?))
+        };
+        Ok(candidates.into_iter().zip(ranges).filter_map(pair_range).collect())
+    }
+
+    /// Returns (probe index, block range) for each of `probes` that no filter rules out.
+    async fn find_candidates(
+        &self,
+        probes: &[Probe<'_>],
+        filter_use: FilterUse,
+    ) -> Result<Vec<(usize, Range<usize>)>, RunError> {
+        let mut candidates = Vec::new();
+        for (index, probe) in probes.iter().enumerate() {
+            if !self.may_contain(probe.hash) {
+                continue;
+            }
+            let blocks = if probe.is_prefix {
+                self.find_blocks_by_prefix(probe.key)
+            } else {
+                let block_index = self.find_block_by_key(probe.key);
+                block_index..block_index + 1
+            };
+            candidates.push((index, blocks));
+        }
+        if filter_use == FilterUse::All {
+            self.apply_filter_blocks(probes, &mut candidates).await?;
+        }
+        Ok(candidates)
     }
 
     /// Removes the `candidates` (probe index, block range) that a filter block rules out.

@@ -12,7 +12,7 @@ use crate::fixture::{
 async fn edge_deleted_during_a_merge_with_an_edgeless_run_stays_deleted() {
     let fixture = Fixture::new();
     let options = || fixture.create_build_options(0);
-    let scan = [create_scan(Direction::Outgoing, None, 10)];
+    let scan = create_scan(Direction::Outgoing, None, 10);
 
     // The only edge of the first part is dead, so its run has none.
     let mut checkpoint =
@@ -37,10 +37,10 @@ async fn edge_deleted_during_a_merge_with_an_edgeless_run_stays_deleted() {
             (checkpoint.replace_parts(merge).unwrap(), live.replace_parts(merge).unwrap());
     }
     // The scan resolves the long chain of the second run, which then gets one new batch.
-    assert_eq!(live.scan_edges_batch(&scan).await.unwrap()[0].len(), 1);
+    assert_eq!(live.scan_edges(&scan).await.unwrap().len(), 1);
     live = commit(&live, vec![delete_edges(Some("c"), None)]).await;
 
     let merge = checkpoint.merge_parts(&list_part_ids(&checkpoint), &options()).await.unwrap();
     let merged = live.replace_parts(&merge).unwrap();
-    assert_eq!(merged.scan_edges_batch(&scan).await.unwrap()[0].len(), 0);
+    assert_eq!(merged.scan_edges(&scan).await.unwrap().len(), 0);
 }

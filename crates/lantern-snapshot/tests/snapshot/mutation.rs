@@ -131,8 +131,14 @@ pub async fn read_and_merge(fixture: &Fixture, snapshot: &Snapshot) -> Result<us
     let vector_fields: Vec<_> = snapshot.get_schema().vectors.values().copied().collect();
     let rows = snapshot.get_rows(&ids, &vector_fields).await?;
     for direction in [Direction::Outgoing, Direction::Incoming] {
-        let scans = [None, Some("row-3")].map(|node| create_scan(direction, node, 1000));
-        snapshot.scan_edges_batch(&scans).await?;
+        for node in [None, Some("row-3")] {
+            snapshot.scan_edges(&create_scan(direction, node, 1000)).await?;
+        }
+        let mut scan = snapshot.open_neighbor_scan(&ids, &[direction], None).await?;
+        while !scan.is_finished() {
+            scan.read_round(2, |_, _| {}).await?;
+            scan.skip_neighbors_above("row-5").await?;
+        }
     }
     snapshot.find_request("request-1").await?;
 

@@ -1,0 +1,101 @@
+//! Graph traversal: `$reachable` finds a set of rows, and `traverse` the nearest ones with paths.
+
+mod paths;
+mod reachable;
+
+use fixedbitset::FixedBitSet;
+use futures::future::{OptionFuture, try_join, try_join_all};
+use lantern_api::{ApiError, NodeSet, TraversalStep};
+use lantern_run::Direction;
+use lantern_snapshot::RowLocation;
+
+use crate::execution::{Execution, is_visible};
+use crate::filter::{Visibility, evaluate_filter};
+use crate::row_set::RowSet;
+pub(crate) use paths::run_traverse;
+pub(crate) use reachable::find_reachable_rows;
+
+/// The nodes whose edges are looked up together.
+const NODE_BATCH_SIZE: usize = 4096;
+
+/// A step whose filter has been evaluated.
+struct Step<'a> {
+    execution: &'a Execution<'a>,
+    definition: &'a TraversalStep,
+    matching_rows: Option<RowSet<'a>>,
+    visible_rows: Option<&'a [FixedBitSet]>,
+}
+
+impl<'a> Step<'a> {
+    fn get_max_depth(&self) -> usize {
+        self.definition.max_depth.unwrap_or(1)
+    }
+
+    #[inline]
+    fn may_enter_row(&self, location: RowLocation) -> bool {
+        is_visible(self.visible_rows, location)
+            && self.matching_rows.as_ref().is_none_or(|rows| rows.contains(location))
+    }
+
+    fn get_label(&self) -> Option<&'a str> {
+        self.definition.label.as_deref()
+    }
+}
+
+fn get_directions(step: &TraversalStep) -> &'static [Direction] {
+    match step.direction {
+        lantern_api::Direction::Out => &[Direction::Outgoing],
+        lantern_api::Direction::In => &[Direction::Incoming],
+        lantern_api::Direction::Both => &[Direction::Outgoing, Direction::Incoming],
+    }
+}
+
+async fn prefetch_edge_directories(
+    execution: &Execution<'_>,
+    step: &TraversalStep,
+) -> Result<(), ApiError> {
+    let mut reads = Vec::new();
+    for &direction in get_directions(step) {
+        reads.push(execution.snapshot.prefetch_edge_directories(direction));
+    }
+    Ok(try_join_all(reads).await.map(drop)?)
+}
+
+/// Returns the distinct ids of `start` that are not hidden, in order, and the prepared steps.
+async fn prepare_traversal<'a>(
+    execution: &'a Execution<'a>,
+    start: &'a NodeSet,
+    definitions: &'a [TraversalStep],
+    visibility: Visibility,
+) -> Result<(Vec<&'a str>, Vec<Step<'a>>), ApiError> {
+    let mut evaluations = Vec::with_capacity(definitions.len());
+    for step in definitions {
+        let filter =
+            step.filter.as_ref().map(|filter| evaluate_filter(execution, filter, visibility));
+        let evaluation = async { OptionFuture::from(filter).await.transpose() };
+        // The edge directories load while a search is still finding the start nodes.
+        evaluations.push(try_join(evaluation, prefetch_edge_directories(execution, step)));
+    }
+    let get_visible_rows = async {
+        match visibility {
+            Visibility::AllRows => Ok(None),
+            Visibility::Permitted => execution.get_visible_rows().await,
+        }
+    };
+    let (filters, visible_rows) = try_join(try_join_all(evaluations), get_visible_rows).await?;
+    let mut steps = Vec::with_capacity(definitions.len());
+    for (definition, (matching_rows, ())) in definitions.iter().zip(filters) {
+        steps.push(Step { execution, definition, matching_rows, visible_rows });
+    }
+
+    let mut ids: Vec<_> =
+        execution.resolve_nodes(start).await?.iter().map(String::as_str).collect();
+    ids.sort_unstable();
+    ids.dedup();
+    // The rows of an earlier result are visible already.
+    if visible_rows.is_some() && matches!(start, NodeSet::Ids(_)) {
+        let mut rows = execution.locate_rows(&ids).await?.into_iter();
+        ids.retain(|_| rows.next().flatten().is_none_or(|row| is_visible(visible_rows, row)));
+    }
+    Ok((ids, steps))
+}

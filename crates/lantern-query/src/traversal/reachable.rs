@@ -1,0 +1,75 @@
+//! The `$reachable` filter: a breadth-first search whose frontiers are bitmaps of rows.
+
+use fixedbitset::FixedBitSet;
+use lantern_api::{ApiError, Reachable};
+use lantern_run::CompactString;
+use lantern_scheduler::yield_if_due;
+
+use super::{NODE_BATCH_SIZE, Step, get_directions, prepare_traversal};
+use crate::execution::Execution;
+use crate::filter::Visibility;
+use crate::row_set::RowSet;
+
+pub(crate) async fn find_reachable_rows<'a>(
+    execution: &'a Execution<'_>,
+    reachable: &Reachable,
+    visibility: Visibility,
+) -> Result<RowSet<'a>, ApiError> {
+    let (start_ids, steps) =
+        prepare_traversal(execution, &reachable.start, &reachable.steps, visibility).await?;
+    let create_empty = || RowSet::create_empty(execution.parts, &execution.budget);
+    // A start does not have to be a row, so the first frontier is a list of ids.
+    let (mut start_ids, mut frontier) = (Some(start_ids), create_empty()?);
+    for step in &steps {
+        let mut reached = create_empty()?;
+        for _ in 0..step.get_max_depth() {
+            let mut neighbors = create_empty()?;
+            match start_ids.take() {
+                Some(ids) => add_neighbors_of_nodes(step, &ids, &mut neighbors).await?,
+                None => add_neighbors_of_rows(step, &frontier, &mut neighbors).await?,
+            }
+            neighbors.combine(&reached, FixedBitSet::difference_with);
+            reached.combine(&neighbors, FixedBitSet::union_with);
+            frontier = neighbors;
+        }
+        frontier = reached;
+    }
+    Ok(frontier)
+}
+
+async fn add_neighbors_of_rows(
+    step: &Step<'_>,
+    rows: &RowSet<'_>,
+    neighbors: &mut RowSet<'_>,
+) -> Result<(), ApiError> {
+    let mut locations = rows.iter_locations().peekable();
+    while locations.peek().is_some() {
+        let batch: Vec<_> = locations.by_ref().take(NODE_BATCH_SIZE).collect();
+        let ids = step.execution.read_ids(&batch).await?;
+        let ids: Vec<_> = ids.iter().map(CompactString::as_str).collect();
+        add_neighbors_of_nodes(step, &ids, neighbors).await?;
+    }
+    Ok(())
+}
+
+async fn add_neighbors_of_nodes(
+    step: &Step<'_>,
+    ids: &[&str],
+    neighbors: &mut RowSet<'_>,
+) -> Result<(), ApiError> {
+    let (snapshot, directions) = (step.execution.snapshot, get_directions(step.definition));
+    for batch in ids.chunks(NODE_BATCH_SIZE) {
+        let mut scan = snapshot.open_neighbor_scan(batch, directions, step.get_label()).await?;
+        yield_if_due().await;
+        while !scan.is_finished() {
+            let round = scan.read_round(usize::MAX, |_, location| {
+                if step.may_enter_row(location) {
+                    neighbors.set(location, true);
+                }
+            });
+            round.await?;
+            yield_if_due().await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! Caches, for the entries of long adjacency lists, where each neighbor's row was last found.
+//!
+//! A hint says that a part holds an id at an ordinal, which never changes. If that part is in a
+//! snapshot and the row is not dead there, it is the id's only live row. So a hint needs no
+//! invalidation, and snapshots of any position share it.
+
+use bytes::Bytes;
+use lantern_cache::Cache;
+use lantern_run::Direction;
+
+use crate::{Part, PartId};
+
+const HINTS_PER_PAGE: u32 = 512;
+/// The edge number as a `u32`, then the part id and the row ordinal in one `u64`.
+const HINT_BYTES: usize = 12;
+const ORDINAL_BITS: u32 = 26;
+const UNKNOWN_EDGE_NUMBER: u32 = u32::MAX;
+const NO_ROW: u64 = u64::MAX;
+/// Fewer hints are not worth a new page, so the short lists of ordinary nodes take no memory.
+const MIN_NEW_PAGE_HINTS: usize = 32;
+
+#[derive(Clone, Copy)]
+pub(super) struct Hint {
+    pub edge_number: u32,
+    pub row: Option<(PartId, u32)>,
+}
+
+impl Hint {
+    fn encode(self) -> [u8; HINT_BYTES] {
+        let fits = |(part_id, ordinal): &(PartId, u32)| {
+            ordinal >> ORDINAL_BITS == 0 && part_id.0.leading_zeros() >= ORDINAL_BITS
+        };
+        let row = (self.row.filter(fits))
+            .map_or(NO_ROW, |(part_id, ordinal)| part_id.0 << ORDINAL_BITS | u64::from(ordinal));
+        let mut bytes = [0; HINT_BYTES];
+        bytes[..4].copy_from_slice(&self.edge_number.to_le_bytes());
+        bytes[4..].copy_from_slice(&row.to_le_bytes());
+        bytes
+    }
+
+    #[inline]
+    fn decode(bytes: &[u8; HINT_BYTES]) -> Option<Self> {
+        let edge_number = u32::from_le_bytes(*bytes.first_chunk()?);
+        let row = u64::from_le_bytes(*bytes.last_chunk()?);
+        let location = (PartId(row >> ORDINAL_BITS), row as u32 & ((1 << ORDINAL_BITS) - 1));
+        let hint = Self { edge_number, row: (row != NO_ROW).then_some(location) };
+        (edge_number != UNKNOWN_EDGE_NUMBER).then_some(hint)
+    }
+}
+
+/// The hints of one edge table, by entry ordinal. Their pages are in the memory cache.
+pub(super) struct HintTable<'a> {
+    cache: &'a Cache,
+    namespace: u64,
+    /// The index and content of the page that was read last; empty if it is not cached.
+    current_page: Option<(u32, Bytes)>,
+}
+
+impl<'a> HintTable<'a> {
+    pub fn open(cache: &'a Cache, part: &Part, direction: Direction) -> Self {
+        let namespace = &part.shared.hint_namespaces[direction as usize];
+        let namespace = *namespace.get_or_init(|| cache.create_derived_namespace());
+        Self { cache, namespace, current_page: None }
+    }
+
+    #[inline]
+    pub fn get_hint(&mut self, ordinal: u32) -> Option<Hint> {
+        let page_index = ordinal / HINTS_PER_PAGE;
+        if self.current_page.as_ref().is_none_or(|(index, _)| *index != page_index) {
+            let page = self.cache.get_derived_block(self.namespace, page_index);
+            self.current_page = Some((page_index, page.unwrap_or_default()));
+        }
+        let (hints, _) = self.current_page.as_ref()?.1.as_chunks();
+        Hint::decode(hints.get((ordinal % HINTS_PER_PAGE) as usize)?)
+    }
+
+    /// Stores (entry ordinal, hint) pairs. Of concurrent updates of one page, one is kept.
+    pub fn store_hints(&mut self, hints: &[(u32, Hint)]) {
+        for hints in
+            hints.chunk_by(|left, right| left.0 / HINTS_PER_PAGE == right.0 / HINTS_PER_PAGE)
+        {
+            let page_index = hints[0].0 / HINTS_PER_PAGE;
+            let mut page = match self.cache.get_derived_block(self.namespace, page_index) {
+                Some(page) => page.to_vec(),
+                None if hints.len() < MIN_NEW_PAGE_HINTS => continue,
+                None => vec![u8::MAX; HINTS_PER_PAGE as usize * HINT_BYTES],
+            };
+            for (ordinal, hint) in hints {
+                page.as_chunks_mut().0[(ordinal % HINTS_PER_PAGE) as usize] = hint.encode();
+            }
+            self.cache.insert_derived_block(self.namespace, page_index, page.into());
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Finds the live rows at the other end of many nodes' edges, as locations.
+//!
+//! An edge names its neighbor by id, and the neighbor's row may be in any part. For long lists the
+//! result of that lookup is cached as a hint, so that an edge costs two bit tests.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use futures::future::try_join_all;
+use lantern_run::{
+    CompactString, Direction, EdgeListBatch, FilterUse, IdBatch, QUERY_READ_OPTIONS, RunError,
+};
+
+use super::hints::{Hint, HintTable};
+use super::locate_rows;
+use crate::edge_marks::MarkChain;
+use crate::{Part, PartId, RowLocation, Snapshot};
+
+/// The entries that one round reads, which bounds its memory and its time without a yield.
+const MAX_ROUND_ENTRIES: usize = 16_384;
+/// A batch of this many lookups spends more round trips of a cold read to save CPU time.
+const MIN_LARGE_BATCH_COUNT: usize = 512;
+
+/// The unread edges of a batch of nodes.
+pub struct NeighborScan<'a> {
+    parts: &'a [Part],
+    part_indexes: HashMap<PartId, usize>,
+    has_label: bool,
+    tables: Vec<TableLists<'a>>,
+}
+
+/// The lists of a scan in one edge table of one part.
+struct TableLists<'a> {
+    part: &'a Part,
+    part_index: usize,
+    direction: Direction,
+    /// The index of each node and the ordinals of its unread entries, which are never empty.
+    lists: Vec<(usize, Range<u32>)>,
+    /// The entries that the rounds so far, and the current one, read.
+    read_count: usize,
+    hints: HintTable<'a>,
+}
+
+/// The entries of one table that have no valid hint.
+#[derive(Default)]
+struct Misses {
+    node_indexes: Vec<usize>,
+    ordinals: Vec<u32>,
+}
+
+/// The edge number and, for a live edge, the neighbor's id.
+type Neighbor = (u32, Option<CompactString>);
+
+fn select_filter_use(lookup_count: usize) -> FilterUse {
+    if lookup_count >= MIN_LARGE_BATCH_COUNT { FilterUse::All } else { FilterUse::Inline }
+}
+
+impl Snapshot {
+    /// Finds the edges of `nodes` in `directions` that have `label`, or any label for `None`.
+    pub async fn open_neighbor_scan(
+        &self,
+        nodes: &[&str],
+        directions: &[Direction],
+        label: Option<&str>,
+    ) -> Result<NeighborScan<'_>, RunError> {
+        let parts = self.load_parts().await?;
+        let batch = &EdgeListBatch::new(nodes.iter().map(|node| (*node, label)));
+        let (filter_use, cache) = (select_filter_use(nodes.len()), &self.get_store().cache);
+        let mut lookups = Vec::new();
+        for (part_index, part) in parts.iter().enumerate() {
+            for &direction in directions.iter().filter(|_| part.data.get_summary().edge_count > 0) {
+                lookups.push(async move {
+                    let lists = part
+                        .data
+                        .find_edge_lists(direction, batch, filter_use, QUERY_READ_OPTIONS)
+                        .await?;
+                    let hints = HintTable::open(cache, part, direction);
+                    Ok::<_, RunError>(TableLists {
+                        part,
+                        part_index,
+                        direction,
+                        lists,
+                        read_count: 0,
+                        hints,
+                    })
+                });
+            }
+        }
+        let mut scan = NeighborScan {
+            tables: try_join_all(lookups).await?,
+            part_indexes: parts.iter().map(|part| part.id).zip(0..).collect(),
+            parts,
+            has_label: label.is_some(),
+        };
+        scan.remove_finished_lists();
+        Ok(scan)
+    }
+}
+
+impl NeighborScan<'_> {
+    pub fn is_finished(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    fn remove_finished_lists(&mut self) {
+        self.tables.retain_mut(|table| {
+            table.lists.retain(|(_, ordinals)| !ordinals.is_empty());
+            !table.lists.is_empty()
+        });
+    }
+
+    /// Reads up to `max_list_entries` more entries of each node in each part. Calls `visit` with the
+    /// index of the node and the neighbor's location for each live edge whose neighbor is a live row.
+    pub async fn read_round(
+        &mut self,
+        max_list_entries: usize,
+        mut visit: impl FnMut(usize, RowLocation),
+    ) -> Result<(), RunError> {
+        let mut remaining_count = MAX_ROUND_ENTRIES;
+        let (mut selections, mut loads) = (Vec::new(), Vec::new());
+        for table in &mut self.tables {
+            selections.push(table.take_entries(max_list_entries, &mut remaining_count));
+            loads.push(table.part.load_edge_marks(table.read_count));
+        }
+        let chains = try_join_all(loads).await?;
+        let mut misses = Vec::new();
+        for (index, (lists, chain)) in selections.into_iter().zip(&chains).enumerate() {
+            misses.push(self.visit_hinted_entries(index, lists, chain, &mut visit));
+        }
+
+        let mut reads = Vec::new();
+        for ((table, chain), misses) in self.tables.iter().zip(&chains).zip(&misses) {
+            let scanner = chain.create_scanner(&table.part.data);
+            reads.push(
+                async move { scanner.read_neighbors(table.direction, &misses.ordinals).await },
+            );
+        }
+        let neighbors = try_join_all(reads).await?;
+        let mut locations = self.locate_neighbors(&neighbors).await?.into_iter();
+        let mut hints = Vec::new();
+        for ((table, misses), neighbors) in self.tables.iter_mut().zip(&misses).zip(&neighbors) {
+            hints.clear();
+            for (index, (edge_number, id)) in neighbors.iter().enumerate() {
+                let location = id.as_ref().and_then(|_| locations.next().flatten());
+                location.inspect(|location| visit(misses.node_indexes[index], *location));
+                let row =
+                    location.map(|location| (self.parts[location.part_index].id, location.ordinal));
+                hints.push((misses.ordinals[index], Hint { edge_number: *edge_number, row }));
+            }
+            table.hints.store_hints(&hints);
+        }
+        self.remove_finished_lists();
+        Ok(())
+    }
+
+    /// Visits the entries of `lists` that have a valid hint, and returns the others that may be live.
+    fn visit_hinted_entries(
+        &mut self,
+        table_index: usize,
+        lists: Vec<(usize, Range<u32>)>,
+        chain: &MarkChain,
+        visit: &mut impl FnMut(usize, RowLocation),
+    ) -> Misses {
+        let (hints, mut misses) = (&mut self.tables[table_index].hints, Misses::default());
+        let find_live_row = |(part_id, ordinal): (PartId, u32)| {
+            let part_index = *self.part_indexes.get(&part_id)?;
+            let is_dead = self.parts[part_index].dead_rows.contains(ordinal as usize);
+            (!is_dead).then_some(RowLocation { part_index, ordinal })
+        };
+        for (node_index, ordinals) in lists {
+            for ordinal in ordinals {
+                // Only an edge's key can be checked against pending deletions.
+                if chain.batches.is_empty()
+                    && let Some(hint) = hints.get_hint(ordinal)
+                {
+                    if chain.resolved.outgoing.contains(hint.edge_number) {
+                        continue;
+                    }
+                    if let Some(location) = hint.row.and_then(find_live_row) {
+                        visit(node_index, location);
+                        continue;
+                    }
+                }
+                misses.node_indexes.push(node_index);
+                misses.ordinals.push(ordinal);
+            }
+        }
+        misses
+    }
+
+    /// Returns the location of each id in `neighbors`, which has one element for each table.
+    async fn locate_neighbors(
+        &self,
+        neighbors: &[Vec<Neighbor>],
+    ) -> Result<Vec<Option<RowLocation>>, RunError> {
+        let (mut ids, mut id_ranges) = (Vec::new(), Vec::new());
+        for neighbors in neighbors {
+            let start = ids.len();
+            ids.extend(neighbors.iter().filter_map(|(_, id)| id.as_deref()));
+            id_ranges.push(start..ids.len());
+        }
+        let mut locations = vec![None; ids.len()];
+        if ids.len() >= MIN_LARGE_BATCH_COUNT {
+            // A row is usually in the part that has its edges, since they were committed together.
+            let mut lookups = Vec::new();
+            for (table, range) in self.tables.iter().zip(&id_ranges) {
+                let batch = IdBatch::new(ids[range.clone()].iter().copied());
+                lookups.push(async move {
+                    table.part.find_live_ordinals(&batch, FilterUse::Inline).await
+                });
+            }
+            let matches = try_join_all(lookups).await?;
+            for ((table, range), matches) in self.tables.iter().zip(&id_ranges).zip(matches) {
+                for (index, ordinal) in matches {
+                    locations[range.start + index] =
+                        Some(RowLocation { part_index: table.part_index, ordinal });
+                }
+            }
+        }
+        let indexes: Vec<_> = (0..ids.len()).filter(|index| locations[*index].is_none()).collect();
+        if !indexes.is_empty() {
+            let ids: Vec<_> = indexes.iter().map(|index| ids[*index]).collect();
+            let found = locate_rows(self.parts, &ids, select_filter_use(ids.len())).await?;
+            indexes
+                .into_iter()
+                .zip(found)
+                .for_each(|(index, location)| locations[index] = location);
+        }
+        Ok(locations)
+    }
+
+    /// Skips the rest of each label whose next neighbor is above `max_id`, without reading it.
+    pub async fn skip_neighbors_above(&mut self, max_id: &str) -> Result<(), RunError> {
+        let mut skips = Vec::new();
+        for table in &mut self.tables {
+            skips.push(table.skip_neighbors_above(max_id, self.has_label));
+        }
+        try_join_all(skips).await?;
+        self.remove_finished_lists();
+        Ok(())
+    }
+}
+
+impl TableLists<'_> {
+    /// Removes and returns the first entries of each list, at most `remaining_count` in total.
+    fn take_entries(
+        &mut self,
+        max_list_entries: usize,
+        remaining_count: &mut usize,
+    ) -> Vec<(usize, Range<u32>)> {
+        let dead_edges = self.part.edge_marks.get_chain().resolved;
+        let mut taken = Vec::new();
+        for (node_index, ordinals) in &mut self.lists {
+            ordinals.start = dead_edges.skip_dead_entries(self.direction, ordinals.start);
+            let count = ordinals.len().min(max_list_entries).min(*remaining_count);
+            taken.push((*node_index, ordinals.start..ordinals.start + count as u32));
+            ordinals.start += count as u32;
+            *remaining_count -= count;
+            self.read_count += count;
+        }
+        taken
+    }
+
+    async fn skip_neighbors_above(
+        &mut self,
+        max_id: &str,
+        has_label: bool,
+    ) -> Result<(), RunError> {
+        let (data, direction) = (&self.part.data, self.direction);
+        let ordinals: Vec<_> = self.lists.iter().map(|(_, ordinals)| ordinals.start).collect();
+        let keys = data.read_edge_keys(direction, &ordinals, QUERY_READ_OPTIONS).await?;
+        let indexes: Vec<_> =
+            (0..keys.len()).filter(|index| keys[*index][2].as_str() > max_id).collect();
+        if has_label {
+            indexes.into_iter().for_each(|index| self.lists[index].1 = 0..0);
+            return Ok(());
+        }
+        let batch = EdgeListBatch::new(
+            indexes.iter().map(|index| (&*keys[*index][0], Some(&*keys[*index][1]))),
+        );
+        let labels =
+            data.find_edge_lists(direction, &batch, FilterUse::Inline, QUERY_READ_OPTIONS).await?;
+        for (index, label_ordinals) in labels {
+            self.lists[indexes[index]].1.start = label_ordinals.end.max(ordinals[indexes[index]]);
+        }
+        Ok(())
+    }
+}
