@@ -21,6 +21,8 @@ use crate::search::{RankedRows, compare_scores};
 const RANK_OFFSET: f64 = 60.0;
 /// Replaces a weight of zero, so that the rows that only its side finds keep their order.
 const MIN_WEIGHT: f64 = 1e-200;
+/// The rows of a default search, and two that exact distances may move into it.
+pub(crate) const RERANKED_ROW_COUNT: usize = 12;
 
 /// What one or both sides give to a row.
 #[derive(Clone, Copy)]
@@ -76,6 +78,33 @@ impl Side {
                 (row.1, if is_unordered { indexes.clone() } else { index..index + 1 })
             })
         })
+    }
+}
+
+/// Predicts the best fused rows from estimated distances. The prediction decides which distances
+/// become exact, so it must not depend on the search's `limit`.
+pub(crate) struct RerankSelector {
+    vector_side: Side,
+    text_side: Side,
+}
+
+impl RerankSelector {
+    /// `text_side` must be ranked to at least [`RERANKED_ROW_COUNT`]. `vector_side` has no rows yet.
+    pub fn new([vector_side, mut text_side]: [Side; 2]) -> Self {
+        text_side.rows.truncate(text_side.candidate_count.max(RERANKED_ROW_COUNT));
+        Self { vector_side, text_side }
+    }
+
+    /// `vector_rows` are in the order of their estimates.
+    pub fn select_rows(&self, vector_rows: impl Iterator<Item = RowLocation>) -> Vec<RowLocation> {
+        let Self { vector_side, text_side } = self;
+        let vector_shares =
+            vector_rows.enumerate().map(|(i, row)| ([vector_side.get_share(i)], row));
+        let text_rows = text_side.rows.iter().enumerate();
+        let text_shares = text_rows.map(|(i, row)| ([text_side.get_share(i)], row.1));
+        let mut shares = sum_shares(vector_shares.chain(text_shares).collect());
+        shares.sort_by(|([a], _), ([b], _)| compare_scores(&a.get_score(), &b.get_score()));
+        shares.iter().take(RERANKED_ROW_COUNT).map(|(_, row)| *row).collect()
     }
 }
 

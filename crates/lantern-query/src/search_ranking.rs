@@ -6,21 +6,19 @@ use lantern_snapshot::Snapshot;
 use tokio::sync::SetOnce;
 
 use crate::execution::Execution;
-use crate::fusion::{Side, find_contenders, fuse_sides};
-use crate::prefetch::prefetch_rows;
+use crate::fusion::{RERANKED_ROW_COUNT, RerankSelector, Side, fuse_sides};
 use crate::row_set::RowSet;
-use crate::search::{RankedRows, convert_hits};
+use crate::search::RankedRows;
 use crate::side_ranking::{SideQuery, SideRanking};
 use crate::text_search::prefetch_postings;
 use crate::vector_search::{HitUse, prefetch_lists};
-
-/// Exact distances move a few rows into the result that estimated ones leave just outside it.
-const EXTRA_PREFETCHED_ROW_COUNT: usize = 4;
 
 pub(crate) struct SearchRanking<'a> {
     query: &'a SearchQuery,
     /// The vector side comes first.
     sides: Vec<SideRanking<'a>>,
+    /// Set from the first batch of the text side.
+    rerank_selector: SetOnce<RerankSelector>,
 }
 
 impl<'a> SearchRanking<'a> {
@@ -32,7 +30,8 @@ impl<'a> SearchRanking<'a> {
             let candidate_count = candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT);
             SideRanking::new(side, if is_fused { candidate_count } else { 0 })
         };
-        Self { query, sides: vector.chain(text).map(create_side).collect() }
+        let sides = vector.chain(text).map(create_side).collect();
+        Self { query, sides, rerank_selector: SetOnce::new() }
     }
 
     pub fn is_fused(&self) -> bool {
@@ -70,23 +69,13 @@ impl<'a> SearchRanking<'a> {
                 Side::new(text_side.get_rows_to_fuse(), text.weight, text_side.candidate_count),
             ]
         };
-        let estimated_hits = &SetOnce::new();
-        let hit_use = HitUse::Ranks { estimated_hits };
-        let rank_vectors = async {
-            vector_side.extend_to_depth(execution, allowed, depth, hit_use).await?;
-            let _ = estimated_hits.set(Vec::new());
-            Ok::<_, ApiError>(())
-        };
+        let hit_use = HitUse::Ranks(&self.rerank_selector);
+        let rank_vectors = vector_side.extend_to_depth(execution, allowed, depth, hit_use);
         let rank_text = async {
+            let depth = depth.max(RERANKED_ROW_COUNT);
             text_side.extend_to_depth(execution, allowed, depth, hit_use).await?;
-            // The likely results are downloaded in the same round trip as the vectors to rerank.
-            // Without a disk tier, the cache keeps only the blocks that a reader waits for.
-            let hits = estimated_hits.wait().await;
-            if !hits.is_empty() {
-                let sides = create_sides(convert_hits(hits), text_side);
-                let rows = find_contenders(&sides, depth + EXTRA_PREFETCHED_ROW_COUNT);
-                prefetch_rows(execution.snapshot, &rows, vector_field.as_slice()).await;
-            }
+            let _ =
+                self.rerank_selector.set(RerankSelector::new(create_sides(Vec::new(), text_side)));
             Ok(())
         };
         try_join(rank_vectors, rank_text).await?;

@@ -21,7 +21,7 @@ pub(super) struct VectorSearch<'a> {
     pub snapshot: &'a Snapshot,
     pub query: QueryVector,
     parts: &'a [Part],
-    field: &'a VectorField,
+    pub field: &'a VectorField,
     /// For each part, its index if it is a run that has the field.
     indexes: Vec<Option<Arc<VectorIndex>>>,
 }

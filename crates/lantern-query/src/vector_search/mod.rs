@@ -19,16 +19,18 @@ use tokio::sync::SetOnce;
 use self::codes::scan_codes;
 use self::exact::VectorSearch;
 pub(crate) use self::exact::parse_query_vector;
-use crate::prefetch::{overlap_prefetch, prefetch_rows};
+use crate::fusion::RerankSelector;
+use crate::prefetch::{join_prefetch, prefetch_rows};
 use crate::search::{Hit, keep_best_hits};
 
 /// A search whose allowed vectors are within both of these limits is exact, at next to no cost.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
 const MAX_EXACT_SEARCH_ROW_COUNT: usize = 4096;
-/// With more allowed rows than this, a fused search reranks only [`FUSED_RERANK_COUNT`] rows.
-/// An estimate moves a lower row by a few ranks, which hardly changes its share of a fused score.
-const MAX_FULLY_RERANKED_ROW_COUNT: usize = 4096;
+/// A fused search cares about the order of this many rows. An estimate moves a lower row by a few
+/// ranks, which hardly changes its share of a fused score.
 const FUSED_RERANK_COUNT: usize = 20;
+/// If more rows than this may be among those, the codes are too coarse to choose which to rerank.
+const MAX_SELECTIVE_RERANK_COUNT: usize = 48;
 
 /// What the caller does with the hits.
 #[derive(Clone, Copy)]
@@ -36,10 +38,7 @@ pub(crate) enum HitUse<'a> {
     /// It returns them, so every distance must be exact.
     Results,
     /// It fuses their ranks, so distances may be estimates.
-    Ranks {
-        /// Receives the hits before they are reranked, if that has to wait for downloads.
-        estimated_hits: &'a SetOnce<Vec<Hit>>,
-    },
+    Ranks(&'a SetOnce<RerankSelector>),
 }
 
 /// Returns the nearest `limit` rows in `allowed` and their ties, at most `limit` from each part.
@@ -59,13 +58,12 @@ pub(crate) async fn search_vector(
         MAX_EXACT_SEARCH_ROW_COUNT.min(MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes());
     let is_exact = query.exact || row_count <= max_exact_count.max(2 * limit);
     let mut candidates = find_candidates(&search, allowed, &row_counts, limit, is_exact).await?;
-    let exact_count = match hit_use {
-        HitUse::Ranks { .. } if row_count > MAX_FULLY_RERANKED_ROW_COUNT => {
-            limit.min(FUSED_RERANK_COUNT)
+    match hit_use {
+        HitUse::Results => while rerank_candidates(&search, &mut candidates, limit).await? {},
+        HitUse::Ranks(selector) => {
+            rerank_for_fusion(&search, &mut candidates, limit, selector).await?
         }
-        _ => limit,
-    };
-    rerank_candidates(&search, &mut candidates, exact_count, hit_use).await?;
+    }
     let mut hits = create_hits(&search, &candidates);
     keep_best_hits(&mut hits, limit);
     Ok(hits)
@@ -94,13 +92,14 @@ pub(crate) async fn prefetch_lists(
 }
 
 /// Whether reading the `row_count` allowed vectors of a run costs less than finding them in its
-/// lists. A stored vector costs about half as much as a chunk of codes, warm or cold.
+/// lists. A stored vector costs about half as much as a chunk of codes, warm or cold. A single
+/// list is short, and may be cached without the vectors.
 fn is_exact_scan_cheaper(index: &VectorIndex, row_count: usize, limit: usize) -> bool {
     let list_count = index.get_quantizer().get_list_count();
     let scanned_count = ProbePlan::new(list_count, row_count)
         .plan_first_round(limit.max(MIN_OBSERVED_ROW_COUNT), 1.0)
         .len();
-    row_count <= 4 + 2 * index.get_chunk_count() * scanned_count / list_count
+    list_count > 1 && row_count <= 4 + 2 * index.get_chunk_count() * scanned_count / list_count
 }
 
 /// Returns the rows that may be among the nearest `limit`, by ascending key.
@@ -139,47 +138,71 @@ async fn find_candidates(
     Ok(std::mem::take(nearest.sort_candidates()))
 }
 
-/// Replaces estimates with exact keys until no estimate can reach the nearest `limit`. The second
-/// round, against the exact last key, rarely has any work. It would hardly move a fused rank, so a
-/// fused search saves its round trip.
+fn get_location(candidate: &Candidate) -> RowLocation {
+    RowLocation { part_index: candidate.part_index as usize, ordinal: candidate.ordinal }
+}
+
+/// Returns the indexes of the estimates that may reach the nearest `limit`.
+fn find_uncertain_candidates(candidates: &[Candidate], limit: usize) -> Vec<usize> {
+    let last_key = candidates.get(limit - 1).map_or(f64::INFINITY, |candidate| candidate.key);
+    let is_uncertain = |candidate: &Candidate| !candidate.is_exact && candidate.may_reach(last_key);
+    (0..candidates.len()).filter(|&index| is_uncertain(&candidates[index])).collect()
+}
+
+/// Reranks the estimates that may reach the nearest `limit`, and returns whether there were any. A
+/// second call, against the exact last key, rarely finds one.
 async fn rerank_candidates(
     search: &VectorSearch<'_>,
     candidates: &mut [Candidate],
     limit: usize,
-    hit_use: HitUse<'_>,
+) -> Result<bool, RunError> {
+    let indexes = find_uncertain_candidates(candidates, limit);
+    let likely_rows: Vec<_> =
+        indexes.iter().take(2 * limit).map(|&index| get_location(&candidates[index])).collect();
+    replace_estimates(search, candidates, &indexes, &likely_rows).await?;
+    Ok(!indexes.is_empty())
+}
+
+/// Reranks only the likely results if the codes are precise, since those rows are read anyway.
+async fn rerank_for_fusion(
+    search: &VectorSearch<'_>,
+    candidates: &mut [Candidate],
+    limit: usize,
+    selector: &SetOnce<RerankSelector>,
 ) -> Result<(), RunError> {
-    loop {
-        let last_key = candidates.get(limit - 1).map_or(f64::INFINITY, |candidate| candidate.key);
-        let is_pending =
-            |candidate: &Candidate| !candidate.is_exact && candidate.may_reach(last_key);
-        let get_location = |candidate: &Candidate| RowLocation {
-            part_index: candidate.part_index as usize,
-            ordinal: candidate.ordinal,
-        };
-        let pending = candidates.iter().filter(|candidate| is_pending(candidate));
-        let locations: Vec<RowLocation> = pending.map(get_location).collect();
-        if locations.is_empty() {
-            return Ok(());
-        }
-        let prefetch = || async {
-            match hit_use {
-                HitUse::Results => {
-                    let likely_rows = &locations[..locations.len().min(2 * limit)];
-                    prefetch_rows(search.snapshot, likely_rows, &[]).await;
-                }
-                HitUse::Ranks { estimated_hits } => {
-                    let _ = estimated_hits.set(create_hits(search, candidates));
-                }
-            }
-        };
-        let keys = overlap_prefetch(search.compute_keys(&locations), prefetch).await?;
-        let pending = candidates.iter_mut().filter(|candidate| is_pending(candidate));
-        for (candidate, key) in pending.zip(keys) {
-            (candidate.key, candidate.deviation, candidate.is_exact) = (key, 0.0, true);
-        }
-        sort_candidates(candidates);
-        if matches!(hit_use, HitUse::Ranks { .. }) {
-            return Ok(());
-        }
+    let mut indexes = find_uncertain_candidates(candidates, limit.min(FUSED_RERANK_COUNT));
+    if indexes.is_empty() {
+        return Ok(());
     }
+    let likely_rows =
+        selector.wait().await.select_rows(candidates.iter().take(limit).map(get_location));
+    if indexes.len() <= MAX_SELECTIVE_RERANK_COUNT {
+        let is_selected = |candidate: &Candidate| {
+            !candidate.is_exact && likely_rows.contains(&get_location(candidate))
+        };
+        indexes = (0..candidates.len()).filter(|&index| is_selected(&candidates[index])).collect();
+    }
+    replace_estimates(search, candidates, &indexes, &likely_rows).await
+}
+
+/// Gives the candidates at `indexes` their exact keys, and sorts all. If the vectors have to be
+/// downloaded, the same GETs return the fields of `likely_rows`.
+async fn replace_estimates(
+    search: &VectorSearch<'_>,
+    candidates: &mut [Candidate],
+    indexes: &[usize],
+    likely_rows: &[RowLocation],
+) -> Result<(), RunError> {
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let locations: Vec<_> = indexes.iter().map(|&index| get_location(&candidates[index])).collect();
+    let prefetch =
+        || prefetch_rows(search.snapshot, likely_rows, std::slice::from_ref(search.field));
+    let keys = join_prefetch(search.compute_keys(&locations), prefetch).await?;
+    for (&index, key) in indexes.iter().zip(keys) {
+        candidates[index] = Candidate { key, deviation: 0.0, is_exact: true, ..candidates[index] };
+    }
+    sort_candidates(candidates);
+    Ok(())
 }

@@ -89,6 +89,38 @@ async fn large_limits_keep_their_recall_and_return_every_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hybrid_search_keeps_its_recall_with_precise_and_with_coarse_codes() {
+    let random = &mut StdRng::seed_from_u64(4);
+    // Two distant clusters share one list, so the error of a code exceeds the distances within each.
+    for cluster_distance in [0.0, 1000.0] {
+        let owner = Owner::create().await;
+        let schema =
+            json!({"vectors": {"v": {"dimensions": DIMENSION_COUNT, "metric": "euclidean"}}});
+        owner.tenant.update_schema(parse(schema)).await.unwrap();
+        let create_row = |index: usize| {
+            let (mut vector, body) = (generate_vector(random), generate_text(random, 5));
+            vector[0] += cluster_distance * (index % 2) as f32;
+            upsert(&format!("{index:05}"), json!({"v": vector, "body": body}))
+        };
+        owner.commit((0..2000).map(create_row).collect()).await;
+        owner.tenant.compact().await.unwrap();
+        let mut found_count = 0;
+        for _ in 0..40 {
+            let [_, mut search] = generate_searches(random);
+            let rows = find_scores(&owner, &search, 10).await;
+            search["vector"]["exact"] = true.into();
+            let expected = find_scores(&owner, &search, 10).await;
+            found_count +=
+                rows.iter().filter(|row| expected.iter().any(|other| other.0 == row.0)).count();
+        }
+        assert!(
+            found_count >= 390,
+            "{found_count} of 400 rows at cluster_distance {cluster_distance}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn cold_and_warm_caches_give_the_same_scores() {
     let random = &mut StdRng::seed_from_u64(3);
     for row_count in [4000, 9000] {

@@ -1,4 +1,4 @@
-//! A bucket backend that counts the reads of runs.
+//! A bucket backend that records the reads of runs.
 
 use std::ops::Range;
 
@@ -9,12 +9,8 @@ use lantern_bucket::{
 };
 use parking_lot::Mutex;
 
-/// Range GETs of run objects, counted when they are sent.
-#[derive(Clone, Copy, Default)]
-pub struct RunReads {
-    pub get_count: u64,
-    pub byte_count: u64,
-}
+/// The key and the range of each GET of a run object that has been sent.
+pub type RunReads = Vec<(String, Range<u64>)>;
 
 pub struct CountingBackend {
     store: MemoryBucket,
@@ -27,7 +23,7 @@ impl CountingBackend {
     }
 
     pub fn get_reads(&self) -> RunReads {
-        *self.reads.lock()
+        self.reads.lock().clone()
     }
 }
 
@@ -48,9 +44,7 @@ impl Backend for CountingBackend {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, BackendError> {
         if let Some(range) = range.as_ref().filter(|_| key.starts_with("runs/")) {
-            let mut reads = self.reads.lock();
-            reads.get_count += 1;
-            reads.byte_count += range.end - range.start;
+            self.reads.lock().push((key.to_owned(), range.clone()));
         }
         self.store.get(key, range).await
     }

@@ -4,6 +4,7 @@
 //!
 //! One node runs on a simulated clock and the `standard` profile, so latencies exclude CPU time.
 //! For each sample it overwrites rows, is stopped, and is replaced by a node with an empty cache.
+//! Payload GETs are those that remain if the index is cached. The last line is the compacted size.
 //! `RUST_LOG=lantern_cache=trace` prints every download.
 
 #![allow(clippy::disallowed_methods)]
@@ -13,17 +14,19 @@ mod counter;
 #[path = "../../src/load/dataset.rs"]
 mod dataset;
 
-use std::{io::Write, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use counter::CountingBackend;
 use dataset::{ChunkVersion, Dataset, GROUP_COUNT, generate_targets};
 use lantern_api::{QueryResponse, TenantName, TenantOperation};
 use lantern_bucket::{Bucket, FaultProfile, MemoryBucket};
 use lantern_check::{chunk::append_base64_vector, history::TransactionId};
+use lantern_log::{Log, LogOptions, NodeIdentity};
 use lantern_node::{MemoryNetwork, Node, NodeOptions, NodeRequest};
 use lantern_runtime::SimulatedProcess;
+use lantern_tenant::TenantContext;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -88,6 +91,22 @@ impl Process {
         Ok(reply.body.to_vec())
     }
 
+    /// Returns the size of the index and of the whole of each object of the checkpoint.
+    async fn read_object_sizes(&self) -> Result<BTreeMap<String, [u64; 2]>> {
+        let runtime = self.process.get_runtime();
+        let bucket = Bucket::new(self.backend.clone(), runtime.clone());
+        let identity = NodeIdentity { address: String::new(), instance_id: 0 };
+        let log = Log::new(bucket, runtime, identity, LogOptions::default());
+        let manifest = log.read_manifest(&TenantName::new("tenant")?).await?;
+        let objects = TenantContext::list_checkpoint_objects(
+            &manifest.context("no manifest")?.checkpoint_state,
+        )?;
+        let sizes = objects.iter().map(|object| {
+            (object.handle.get_key().to_owned(), [object.index_range.end, object.handle.get_size()])
+        });
+        Ok(sizes.collect())
+    }
+
     async fn find_ids(&self, search: &Value) -> Result<Vec<String>> {
         let body = json!({"min_position": 0, "queries": [search]}).to_string().into_bytes();
         let reply = self.send_request(TenantOperation::Query, body).await?;
@@ -144,13 +163,14 @@ impl Workload {
     }
 }
 
-/// Returns the GETs, the megabytes, the milliseconds and the recall of one query on a new process.
-/// A skipped recall is NaN.
+const METRIC_NAMES: [&str; 5] = ["GETs", "Payload GETs", "MB", "ms", "Recall@10"];
+
+/// Returns the metrics of one query on a new process. A skipped recall is NaN.
 async fn measure_query(
     owner: &Process,
     mut search: Value,
     arguments: &Arguments,
-) -> Result<[f64; 4]> {
+) -> Result<[f64; 5]> {
     let measure_open = async {
         // This request takes the open and one barrier, and reads no run.
         if !arguments.release {
@@ -166,17 +186,23 @@ async fn measure_query(
     let exact_ids =
         if arguments.skip_recall { Vec::new() } else { owner.find_ids(&search).await? };
     let found_count = exact_ids.iter().filter(|id| ids.contains(id)).count();
+    let sizes = owner.read_object_sizes().await?;
+    // The last page of an index also holds the start of the payload.
+    let payload_reads = (reads.iter())
+        .filter(|(key, range)| range.end > sizes[key][0].next_multiple_of(16 << 10))
+        .filter(|(key, range)| range.start > 0 || sizes[key][0] == 0);
     Ok([
-        reads.get_count as f64,
-        reads.byte_count as f64 / 1e6,
+        reads.len() as f64,
+        payload_reads.count() as f64,
+        reads.iter().map(|(_, range)| range.end - range.start).sum::<u64>() as f64 / 1e6,
         (end_time - open_time).as_secs_f64() * 1e3,
         found_count as f64 / exact_ids.len() as f64,
     ])
 }
 
-fn print_summary(mut samples: Vec<[f64; 4]>) {
+fn print_summary(mut samples: Vec<[f64; 5]>) {
     println!("| | Mean | Minimum | Median | Maximum |\n|---|---|---|---|---|");
-    for (column, name) in ["GETs", "MB", "ms", "Recall@10"].into_iter().enumerate() {
+    for (column, name) in METRIC_NAMES.into_iter().enumerate() {
         samples.sort_by(|left, right| left[column].total_cmp(&right[column]));
         let mean = samples.iter().map(|sample| sample[column]).sum::<f64>() / samples.len() as f64;
         if mean.is_nan() {
@@ -229,5 +255,11 @@ async fn main() -> Result<()> {
         samples.push(measure_query(&owner, search, &arguments).await?);
     }
     print_summary(samples);
+    owner.send_request(TenantOperation::Compact, Vec::new()).await?;
+    let sizes = owner.read_object_sizes().await?;
+    let [index_bytes, total_bytes] = [0, 1].map(|column| {
+        sizes.values().map(|size| size[column]).sum::<u64>() / u64::from(arguments.rows)
+    });
+    println!("\nBytes a row: {index_bytes} of index, {total_bytes} in all");
     Ok(())
 }
