@@ -138,9 +138,13 @@ impl Cache {
         if object.size <= if has_disk { MAX_SMALL_OBJECT_SIZE } else { MAX_WHOLE_OBJECT_SIZE } {
             return 0..object.size;
         }
-        // A search reads over half of a small index, in several GETs and two round trips.
-        let range = match object.index_end {
-            Some(end) if has_disk && range.end <= end && end <= MAX_COALESCED_SIZE => &(0..end),
+        // A search reads about half of a small index. Warming needs these same pieces next.
+        let range = match object.small_index_end {
+            end if has_disk && range.end <= end => {
+                let start = range.start / MAX_COALESCED_SIZE * MAX_COALESCED_SIZE;
+                // The overlap covers a block that crosses into the next piece.
+                &(start..(start + MAX_COALESCED_SIZE + MAX_GAP).clamp(range.end, end))
+            }
             _ => range,
         };
         range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object.size)

@@ -13,8 +13,7 @@ pub struct ObjectHandle {
     pub(crate) size: u64,
     pub(crate) id: u128,
     pub(crate) checksum_seed: Option<u64>,
-    /// The offset at which the payload starts, if the object separates it from the index.
-    pub(crate) index_end: Option<u64>,
+    pub(crate) small_index_end: u64,
 }
 
 /// An object of a tenant, divided into what searches rank with and the payload.
@@ -26,12 +25,6 @@ pub struct StoredObject {
 }
 
 impl StoredObject {
-    /// Describes an object whose payload starts at `index_end`.
-    pub fn new(handle: ObjectHandle, index_end: u64) -> Self {
-        let handle = ObjectHandle { index_end: Some(index_end), ..handle };
-        Self { handle, index_range: 0..index_end }
-    }
-
     /// Describes an object that has no separate payload.
     pub fn new_index(handle: ObjectHandle) -> Self {
         Self { index_range: 0..handle.size, handle }
@@ -47,13 +40,19 @@ impl ObjectHandle {
             key,
             size,
             checksum_seed: None,
-            index_end: None,
+            small_index_end: 0,
         }
     }
 
     /// Sets the seed that [`crate::apply_checksum_seed`] has applied to every block.
     pub fn with_checksum_seed(self, checksum_seed: Option<u64>) -> Self {
         Self { checksum_seed, ..self }
+    }
+
+    /// Declares that the bytes before `small_index_end` are the whole index of a run. A miss there
+    /// downloads a large piece instead of a page.
+    pub fn with_small_index(self, small_index_end: u64) -> Self {
+        Self { small_index_end, ..self }
     }
 
     /// Returns whether [`Self::verify_block`] also proves the object and the offset of a block.

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use lantern_cache::{
-    BlockRange, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, StoredObject,
-    append_block,
+    BlockRange, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, append_block,
 };
 use lantern_runtime::Runtime;
 use tempfile::TempDir;
@@ -306,7 +305,7 @@ async fn small_index_is_downloaded_in_one_request_without_its_payload() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(10 << 20);
     let mut run = fixture.store_object("run", 200);
-    run.handle = StoredObject::new(run.handle, run.ranges[80].offset).handle;
+    run.handle = run.handle.with_small_index(run.ranges[80].offset);
     for index in [79, 0, 40] {
         run.assert_blocks(&cache, &[index], TRANSIENT).await;
     }

@@ -66,16 +66,18 @@ impl RunReference {
 
     /// Returns the run's objects with their index ranges.
     pub fn iterate_objects(&self) -> impl Iterator<Item = StoredObject> {
-        self.get_object_keys().zip(&self.objects).enumerate().map(|(index, (key, object))| {
+        let index_object_count =
+            self.objects.iter().filter(|object| object.index_bytes > 0).count();
+        self.get_object_keys().zip(&self.objects).enumerate().map(move |(index, (key, object))| {
             let seed = self.checksum_seed.map(|seed| derive_object_seed(seed, index));
             let handle = ObjectHandle::new(key, object.get_length()).with_checksum_seed(seed);
-            match (seed, object.index_bytes) {
-                (None, _) => StoredObject::new_index(handle),
-                (_, 0) => StoredObject::new(handle, 0),
-                (_, size) => {
-                    StoredObject::new(handle, OBJECT_PREFIX.len() as u64 + u64::from(size))
-                }
-            }
+            let index_end = match object.index_bytes {
+                0 => 0,
+                size => OBJECT_PREFIX.len() as u64 + u64::from(size),
+            };
+            let is_small = self.get_version() > 1 && index_object_count == 1;
+            let handle = if is_small { handle.with_small_index(index_end) } else { handle };
+            StoredObject { handle, index_range: 0..index_end }
         })
     }
 
