@@ -2,7 +2,8 @@
 """Measures the queries a second that one tenant gets from clusters of different sizes.
 
 Each node is pinned to cores of its own with `taskset`, so this needs Linux. The load generator and
-the simulated bucket share the remaining cores. `lantern bench` checks every answer.
+the simulated bucket share the remaining cores. `lantern bench` checks every answer, and reports to
+standard error.
 """
 
 import argparse
@@ -13,7 +14,6 @@ import re
 import subprocess
 import tempfile
 from pathlib import Path
-from typing import Any
 
 RUN_TIMEOUT_SECONDS = 1800
 ENVIRONMENT = {
@@ -23,8 +23,8 @@ ENVIRONMENT = {
 }
 
 
-def measure_cluster(arguments: argparse.Namespace, node_count: int) -> Any:
-    """Returns the summary of one `lantern bench` run on a new cluster."""
+def measure_cluster(arguments: argparse.Namespace, node_count: int) -> dict[str, float]:
+    """Runs `lantern bench` on a new cluster. Refusals cost CPU time, so the load is per node."""
     cores, width = sorted(os.sched_getaffinity(0)), arguments.cores_per_node
     shared_cores = cores[max(arguments.nodes) * width :]
 
@@ -57,23 +57,42 @@ def measure_cluster(arguments: argparse.Namespace, node_count: int) -> Any:
                 "--log=warn",
             )
             flags.append(f"--url={url}")
-        flags += ["--tenants=1", "--skip-audit", *arguments.bench_flags]
+        flags += [
+            "--tenants=1",
+            "--skip-audit",
+            "--max-attempts=1",
+            f"--preload={arguments.rows}",
+            f"--rate={arguments.commit_rate}",
+            f"--query-rate={arguments.query_rate_per_node * node_count}",
+            f"--warm-up={arguments.warm_up_seconds}",
+            f"--duration={arguments.seconds}",
+        ]
         command = pin_command(shared_cores, "bench", *flags)
         subprocess.run(command, env=ENVIRONMENT, timeout=RUN_TIMEOUT_SECONDS, check=False, stdout=2)
-        return json.loads((directory / "report.json").read_text())["summary"]
+        summary = json.loads((directory / "report.json").read_text())["summary"]
+    return {
+        "nodes": node_count,
+        "answered_queries_per_second": summary["queries"]["success_count"] / arguments.seconds,
+        "failed_queries_per_second": summary["queries"]["failed_count"] / arguments.seconds,
+        "commit_p99_ms": summary["commits"]["p99_ms"],
+    }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/lantern")
-    parser.add_argument("--nodes", type=int, nargs="+", default=[1, 4], help="one size for each run")
+    parser.add_argument("--nodes", type=int, nargs="+", default=[1, 4], help="of each run")
     parser.add_argument("--cores-per-node", type=int, default=1)
-    parser.add_argument("bench_flags", nargs="*", help="flags of `lantern bench`, after `--`")
+    parser.add_argument("--rows", type=int, default=50_000)
+    parser.add_argument("--commit-rate", type=int, default=50)
+    parser.add_argument("--query-rate-per-node", type=int, default=800, help="must overload a node")
+    parser.add_argument("--warm-up-seconds", type=int, default=45, help="must outlast the merges")
+    parser.add_argument("--seconds", type=int, default=20)
     arguments = parser.parse_args()
     if max(arguments.nodes) * arguments.cores_per_node >= len(os.sched_getaffinity(0)):
         parser.error("--nodes times --cores-per-node leaves no core for the load generator")
     for node_count in arguments.nodes:
-        print(json.dumps({"nodes": node_count, **measure_cluster(arguments, node_count)}), flush=True)
+        print(json.dumps(measure_cluster(arguments, node_count)), flush=True)
 
 
 if __name__ == "__main__":
