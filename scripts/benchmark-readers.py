@@ -13,7 +13,9 @@ import os
 import re
 import subprocess
 import tempfile
+import urllib.request
 from pathlib import Path
+from typing import Any
 
 RUN_TIMEOUT_SECONDS = 1800
 ENVIRONMENT = {
@@ -23,6 +25,12 @@ ENVIRONMENT = {
 }
 
 
+def send_request(url: str, body: bytes | None = None) -> Any:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, body, timeout=RUN_TIMEOUT_SECONDS) as response:
+        return json.load(response)
+
+
 def measure_cluster(arguments: argparse.Namespace, node_count: int) -> dict[str, float]:
     """Runs `lantern bench` on a new cluster. Refusals cost CPU time, so the load is per node."""
     cores, width = sorted(os.sched_getaffinity(0)), arguments.cores_per_node
@@ -30,6 +38,11 @@ def measure_cluster(arguments: argparse.Namespace, node_count: int) -> dict[str,
 
     def pin_command(core_ids: list[int], *flags: str) -> list[str]:
         return ["taskset", "--cpu-list", ",".join(map(str, core_ids)), arguments.binary, *flags]
+
+    def run_bench(*flags: str) -> None:
+        # Refused queries make the exit status nonzero.
+        command = pin_command(shared_cores, "bench", *flags)
+        subprocess.run(command, env=ENVIRONMENT, timeout=RUN_TIMEOUT_SECONDS, check=False, stdout=2)
 
     def start_server(core_ids: list[int], *flags: str) -> str:
         command = pin_command(core_ids, *flags, "--listen=127.0.0.1:0")
@@ -63,12 +76,19 @@ def measure_cluster(arguments: argparse.Namespace, node_count: int) -> dict[str,
             "--max-attempts=1",
             f"--preload={arguments.rows}",
             f"--rate={arguments.commit_rate}",
+            "--seed=1",
+        ]
+        run_bench(*flags, "--warm-up=0", "--duration=1")
+        # The cost of a query depends on the number of runs, which the preload leaves to chance.
+        tenant = send_request(f"{url}/v1/tenants")["tenants"][0]
+        send_request(f"{url}/v1/tenants/{tenant}/compact", b"")
+        run_bench(
+            *flags,
+            "--reuse-data",
             f"--query-rate={arguments.query_rate_per_node * node_count}",
             f"--warm-up={arguments.warm_up_seconds}",
             f"--duration={arguments.seconds}",
-        ]
-        command = pin_command(shared_cores, "bench", *flags)
-        subprocess.run(command, env=ENVIRONMENT, timeout=RUN_TIMEOUT_SECONDS, check=False, stdout=2)
+        )
         summary = json.loads((directory / "report.json").read_text())["summary"]
     return {
         "nodes": node_count,
@@ -86,7 +106,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=50_000)
     parser.add_argument("--commit-rate", type=int, default=50)
     parser.add_argument("--query-rate-per-node", type=int, default=800, help="must overload a node")
-    parser.add_argument("--warm-up-seconds", type=int, default=45, help="must outlast the merges")
+    parser.add_argument("--warm-up-seconds", type=int, default=20)
     parser.add_argument("--seconds", type=int, default=20)
     arguments = parser.parse_args()
     if max(arguments.nodes) * arguments.cores_per_node >= len(os.sched_getaffinity(0)):

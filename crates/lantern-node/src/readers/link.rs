@@ -32,6 +32,10 @@ const SUSPENSION_DURATION: Duration = Duration::from_millis(500);
 struct Availability {
     start_time: Duration,
     end_time: Duration,
+    /// The number of queries that the reader had when it last refused one as overloaded. Without
+    /// this limit, the owner would offer each excess query to every reader before refusing it.
+    query_limit: usize,
+    limit_end_time: Duration,
 }
 
 pub(super) struct ReaderLink {
@@ -61,8 +65,11 @@ impl ReaderLink {
 
     /// Returns the number of its unanswered queries, or `None` if it should get no query now.
     pub fn find_load(&self, now: Duration) -> Option<usize> {
-        let Availability { start_time, end_time } = *self.availability.lock();
-        (start_time..end_time).contains(&now).then(|| self.pending_query_count.load(Relaxed))
+        let (availability, query_count) =
+            (self.availability.lock(), self.pending_query_count.load(Relaxed));
+        let is_full = now < availability.limit_end_time && query_count >= availability.query_limit;
+        ((availability.start_time..availability.end_time).contains(&now) && !is_full)
+            .then_some(query_count)
     }
 
     pub fn suspend_queries(&self) {
@@ -132,8 +139,14 @@ impl ReaderLink {
             Err(TransportError::MemoryRefused { .. }) => ReaderRefusal::Overloaded,
             Err(_) => ReaderRefusal::NotReady,
         };
-        if refusal == ReaderRefusal::NotReady {
-            self.suspend_queries();
+        match refusal {
+            ReaderRefusal::NotReady => self.suspend_queries(),
+            ReaderRefusal::Overloaded => {
+                let mut availability = self.availability.lock();
+                availability.query_limit = self.pending_query_count.load(Relaxed) - 1;
+                availability.limit_end_time = self.context.runtime.now() + STATUS_LIFETIME;
+            }
+            ReaderRefusal::NeedsOwner => {}
         }
         Err(refusal)
     }
