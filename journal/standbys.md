@@ -26,15 +26,32 @@ columns cover the 10 s after the crash. Ranges are of three seeds, and no reques
 | `d6625f1`: three cold successors, and spreading | 1.2 to 2.1 s | 7.5 to 8.5 s | 1.7 to 1.8 s | 144 to 146 ms |
 | Standbys on 14 nodes | 2 ms | 4.2 to 4.5 s | **4.5 to 4.6 s** | 2 ms |
 | Standbys on 6 nodes | 2 ms | 2.3 to 2.7 s | 2.5 to 2.8 s | 2 ms |
+| `2f868f2`: standbys on 14 nodes, with only the index | 2 to 41 ms | 4.6 to 5.2 s | **4.6 to 4.9 s** | 2 ms |
 
-These runs have no separate payload, so a standby had all of each tenant. With only the index, each query would also miss its rows until they
-are downloaded. Before the crash, the standbys added 3 to 4 GETs a second, or about 1 with the usual tail bound, under which tenants checkpoint less often.
+The middle rows, and the other figures on this page, predate run format 2, so a standby had all of each tenant.
+Before the crash, the standbys added 3 to 4 GETs a second, or about 1 with the usual tail bound, under which tenants checkpoint less often.
 
 **The cost is in the tail.** Every standby reads all of it, and under this limit that delays the first commits. The scaled model overstates it: the
 log of each node with tenants reads about 50 times a second, which is not scaled, so 14 of them take 88% of the limit. With the usual read limit and a tail
 of 770 segments, the slowest commit took 2.1 to 2.5 s with 14 successors, and 2.0 to 2.1 s with 3. A full tail on a busy bucket will be worse than that. The standbys stay
 on all nodes, because six would each get a sixth of the load and of the payload to download. A cap of 16 keeps a cluster of 60 from making 70,000 GETs.
 The real fix is a tail from which a node can read only its own tenants.
+
+## Real processes
+
+`lantern bench customer --rate 3000 --preload 300000 --tenants 300 --duration 80 --fault kill` ran on four nodes that shared 8 cores, with 2 GiB caches and
+1,834 reads a second: three seeds, alternating with 0.1. No request failed, and every audit was clean. The builds differ in much besides standbys.
+
+| | 0.1 | `c5e1889` |
+|---|---|---|
+| Tenants of the killed node | 129 to 145 | 85 to 94 |
+| Slowest tenant's first commit | 2.0 to 2.1 s | 2.2 to 2.5 s |
+| Slowest tenant's first query | 2.1 to 2.5 s | 2.1 to 2.6 s |
+| GETs a second | 362 to 364 | 368 to 385 |
+| Downloads | 11 to 14 MB/s | 44 to 58 MB/s |
+| Node CPU | 1.8 to 2.0 cores | 2.1 to 2.2 cores |
+
+At this size, on loopback, a cold takeover is no problem, so these runs show only the cost of copying whole runs. The cost of copying only indexes is not measured.
 
 ## What failed
 
