@@ -238,6 +238,16 @@ def test_overview_shows_usage_quotas_schema_and_history(open_console, cluster, p
     expect(get_section(page, "History")).to_contain_text("Created as incarnation 1")
 
 
+def test_tenant_page_shows_restore_points(open_console, cluster):
+    with Client(cluster.urls) as client:
+        tenant = client.get_tenant("restorable")
+        tenant.put_schema()
+        tenant.put_settings({"retention_seconds": 3600})
+        page = open_console(cluster.urls[0], "#/tenants/restorable")
+        expect(get_section(page, "History")).to_contain_text("Restorable to any position from 1")
+        tenant.delete(purge=True)
+
+
 def test_search_highlights_matches_and_survives_a_reload(open_console, cluster, papers):
     page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/rows")
     page.get_by_label("Search text").fill("writer")

@@ -7,7 +7,15 @@ from datetime import UTC, datetime
 import numpy as np
 import pytest
 
-from lantern_client import AbortedError, Client, LanternError, RefusedError, Transaction, decode_vector, generate_request_id
+from lantern_client import (
+    AbortedError,
+    Client,
+    LanternError,
+    RefusedError,
+    Transaction,
+    decode_vector,
+    generate_request_id,
+)
 from local_cluster import create_credentials, run_lantern, start_cluster
 
 
@@ -161,7 +169,7 @@ def test_settings_quotas_and_usage(notes):
 
 def test_history(create_client, cluster):
     client = create_client(cluster.urls)
-    tenant, copy = client.get_tenant("history"), client.get_tenant("history-copy")
+    tenant, copy = (client.get_tenant(generate_request_id()) for _ in range(2))
     tenant.put_schema()
     tenant.put_settings({"retention_seconds": 3600})
     position = tenant.commit(Transaction().upsert("a", {}))["position"]
@@ -174,7 +182,9 @@ def test_history(create_client, cluster):
     assert tenant.restore(position=position) == {"position": position + 2}
     tenant.delete()
     tenant.restore()
-    assert [reply["row_count"] for reply in (tenant.describe(), tenant.describe_at(position), copy.describe())] == [1] * 3
+    assert [reply["row_count"] for reply in (tenant.describe(), tenant.describe_at(position), copy.describe())] == [
+        1
+    ] * 3
     tenant.compact(purge=True)
     with pytest.raises(RefusedError, match="snapshot_expired"):
         tenant.restore(position=position)

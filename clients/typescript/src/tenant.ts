@@ -56,7 +56,10 @@ export class Tenant {
 
   /** Creates the tenant, or adds the fields of `schema` to it. */
   async putSchema(schema: api.Schema = {}): Promise<api.TenantDescription> {
-    return this.#changes.sendWithGeneration(this.#createCall("PUT", "", { body: encodeJson(schema) }), "next_incarnation");
+    return this.#changes.sendWithGeneration(
+      this.#createCall("PUT", "", { body: encodeJson(schema) }),
+      "next_incarnation",
+    );
   }
 
   /** Returns the tenant's schema, position, epoch, owner and row count. */
@@ -234,7 +237,7 @@ export class Tenant {
     return this.#changes.sendWithGeneration(call, "next_incarnation");
   }
 
-#runMaintenance<T>(path: string, body?: string): Promise<T> {
+  #runMaintenance<T>(path: string, body?: string): Promise<T> {
     return this.#sendCall("POST", path, { body, timeoutMs: this.#client.maintenanceTimeoutMs });
   }
 

@@ -92,7 +92,7 @@ export interface QueryOptions {
   filter?: Filter;
   min_position?: number;
   at_position?: number;
-at_time?: Date | string;
+  at_time?: Date | string;
   /** Omits the tracked `min_position`, which costs a bucket round trip. */
   linearizable?: boolean;
   vector_encoding?: "array" | "base64";
@@ -155,12 +155,12 @@ export interface Quotas {
 }
 
 export interface SettingsUpdate {
-retention_seconds?: number | null;
+  retention_seconds?: number | null;
   quotas?: Partial<Quotas> | null;
 }
 
 export interface TenantSettings {
-retention_seconds: number;
+  retention_seconds: number;
   quotas: Quotas;
 }
 
@@ -190,18 +190,29 @@ export type DataHolder =
   | ({ type: "pin" } & PinnedSnapshot)
   | { type: "cursor"; position: number; expires_at: number }
   | { type: "history"; retention_seconds: number }
-| { type: "request" };
+  | { type: "request" };
 
-export interface RestoreOptions { position?: number; time?: Date | string;
-/** Defaults to a new one. */
-requestId?: string; }
+export interface RestoreOptions {
+  position?: number;
+  time?: Date | string;
+  /** Defaults to a new one. */
+  requestId?: string;
+}
 
-export interface HistoryRange extends PositionResponse { earliest_position: number; earliest_time: string | null; }
+export interface HistoryRange extends PositionResponse {
+  earliest_position: number;
+  earliest_time: string | null;
+}
 
-export interface Change extends PositionResponse { time: string; operations: ({ op: string } & Record<string, unknown>)[]; }
+export interface Change extends PositionResponse {
+  time: string;
+  operations: ({ op: string } & Record<string, unknown>)[];
+}
 
 /** `position` is the `after` of the next page. */
-export interface ChangePage extends PositionResponse { changes: Change[]; }
+export interface ChangePage extends PositionResponse {
+  changes: Change[];
+}
 
 export interface CompactResponse extends PositionResponse {
   retained_by: DataHolder[];

@@ -42,7 +42,10 @@ test("every operation takes effect", async () => {
   const expected = { a: { name: "a", year: 2020 }, b: { name: "b", draft: null }, e: { name: "e" } };
   assert.deepEqual(await readRows(tenant), expected);
   const [{ edges }] = (await tenant.query([{ type: "edges", target: "z" }])).results;
-  assert.deepEqual(edges.map((edge) => edge.source + edge.fields.page), ["b4", "d4"]);
+  assert.deepEqual(
+    edges.map((edge) => edge.source + edge.fields.page),
+    ["b4", "d4"],
+  );
 });
 
 test("values and vectors round-trip exactly", async () => {
@@ -149,7 +152,10 @@ test("snapshots, maintenance and deletion", async () => {
 test("settings, quotas and usage", async () => {
   const tenant = await createTenant();
   await tenant.putSettings({ quotas: { logical_bytes: 5, queries_per_second: 1 } });
-  const expected = { retention_seconds: 0, quotas: { commits_per_second: null, queries_per_second: null, logical_bytes: 5 } };
+  const expected = {
+    retention_seconds: 0,
+    quotas: { commits_per_second: null, queries_per_second: null, logical_bytes: 5 },
+  };
   assert.deepEqual(await tenant.putSettings({ quotas: { queries_per_second: null } }), expected);
   assert.deepEqual(await tenant.getSettings(), expected);
   await tenant.commit(new Transaction().upsert("a", {}));

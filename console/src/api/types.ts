@@ -136,3 +136,8 @@ export interface QueryResponse {
   position: number;
   results: QueryResult[];
 }
+
+export interface HistoryRange {
+  earliest_position: number;
+  earliest_time: string | null;
+}

@@ -1,12 +1,12 @@
 // A tenant's timeline. Each kind of entry has one function that lists it.
 
 import { Text, Timeline } from "@mantine/core";
-import { ArrowRightLeft, CircleDot, Pin as PinIcon, Plus, type LucideIcon } from "lucide-react";
+import { ArrowRightLeft, CircleDot, History, Pin as PinIcon, Plus, type LucideIcon } from "lucide-react";
 import type { ReactNode } from "react";
 
 import { useTenantResource } from "../api/hooks";
 import { isForbidden } from "../api/http";
-import type { Failure, Pin, Tenant } from "../api/types";
+import type { Failure, HistoryRange, Pin, Tenant } from "../api/types";
 import { describeFailure, formatOutage } from "../cluster/FailureList";
 import { useCluster } from "../cluster/polling";
 import { revealCharacters } from "../components/Identifier";
@@ -24,11 +24,13 @@ interface HistoryEntry {
 export function TenantHistory({ tenant }: { tenant: Tenant }): ReactNode {
   const cluster = useCluster();
   const pins = useTenantResource<{ snapshots: Pin[] }>(tenant.name, "/snapshots");
+  const range = useTenantResource<HistoryRange>(tenant.name, "/history");
   // This lookup needs the scope `write`.
   const creation = useTenantResource<{ incarnation: number }>(tenant.name, "/incarnation");
-  const error = [pins.error, creation.error].find((error) => error && !isForbidden(error));
+  const error = [pins.error, range.error, creation.error].find((error) => error && !isForbidden(error));
   const entries = [
     describePresent(tenant),
+    ...(range.data ? [describeRestorePoints(range.data)] : []),
     ...listPins(pins.data?.snapshots ?? []),
     ...listTakeovers(tenant, cluster?.status.failures ?? []),
     ...(creation.data ? [describeCreation(creation.data.incarnation)] : []),
@@ -58,6 +60,18 @@ function describePresent({ position, epoch, owner }: Tenant): HistoryEntry {
     color: "teal",
     title: `Now at position ${position}`,
     detail: `Owned by ${formatHost(owner)} in epoch ${epoch}`,
+  };
+}
+
+function describeRestorePoints({ earliest_position, earliest_time }: HistoryRange): HistoryEntry {
+  if (earliest_time === null) {
+    return { Icon: History, color: "gray", title: "No restore points", detail: "Set retention_seconds to keep them" };
+  }
+  return {
+    Icon: History,
+    color: "violet",
+    title: `Restorable to any position from ${earliest_position}`,
+    detail: `Or to any time since ${formatTime(Date.parse(earliest_time))}`,
   };
 }
 

@@ -14,6 +14,9 @@ imagePullSecrets: []
 
 replicaCount: 3
 
+# --retention: how long a new tenant can be restored. With 0, nothing can be undone, and deleted data leaves the bucket in 15 minutes.
+retention: 7d
+
 # Credentials for the bucket: a workload identity, or else a Secret with static keys.
 serviceAccount:
   create: true

@@ -44,6 +44,7 @@ spec:
           args:
             - serve
             - {{ required "set bucket to s3://NAME/PREFIX" .Values.bucket | printf "--bucket=%s" | quote }}
+            - {{ print "--retention=" .Values.retention | quote }}
             {{- with .Values.endpoint }}
             - {{ printf "--endpoint=%s" . | quote }}
             {{- end }}
