@@ -68,9 +68,13 @@ async fn restore_tenant(
     if is_deleted {
         return Ok(true);
     }
-    target.context.schedule_copy_timeout(&tombstone).await?;
+
     let get_new_key = |key: &str| format_copied_key(&tombstone, key);
-    target.copy_objects(backup, &source, &mut BTreeSet::new(), get_new_key).await?;
+    let copy = async {
+        target.copy_objects(backup, &source, &mut BTreeSet::new(), get_new_key).await?;
+        anyhow::Ok(target.context.encode_recovered_state(&source, &tombstone).await?)
+    };
+    let checkpoint_state = target.context.run_with_reminders(&tombstone, copy).await??;
     let manifest = Manifest {
         epoch: tombstone.epoch.next(),
         // A late copy of the request that deleted the tenant here must not find its incarnation.
@@ -80,7 +84,7 @@ async fn restore_tenant(
             tombstone.epoch.next()
         },
         checkpoint_position: tombstone.checkpoint_position.next(),
-        checkpoint_state: target.context.encode_recovered_state(&source, &tombstone).await?,
+        checkpoint_state,
         ..Manifest::clone(&source)
     };
     target.log.write_unowned_manifest(Some(&tombstone), manifest).await?;

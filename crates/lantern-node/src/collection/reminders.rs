@@ -1,12 +1,12 @@
 //! Makes the history of tenants without an owner expire.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use lantern_api::{ApiError, TenantName};
 use lantern_bucket::{BucketError, ListRequest, Priority};
 use lantern_log::ManifestState;
-use lantern_tenant::{REMINDER_PREFIX, parse_reminder_key};
+use lantern_tenant::{REMINDER_PREFIX, TenantContext, parse_reminder_key};
 
 use super::{CHECKPOINT_CONCURRENCY, Collector};
 use crate::errors::convert_log_error;
@@ -31,45 +31,65 @@ impl Collector {
         }
     }
 
-    async fn handle_due_reminders(&self) -> Result<(), BucketError> {
-        let (bucket, mut request) =
-            (self.context.cache.get_bucket(), ListRequest::new(REMINDER_PREFIX));
-        let max_time_ms =
-            self.context.runtime.get_unix_time().saturating_sub(REMINDER_DELAY).as_millis() as u64;
+    /// Returns the time and the key of each tenant's reminders up to `max_time`.
+    async fn list_reminders(
+        &self,
+        max_time: Duration,
+    ) -> Result<BTreeMap<TenantName, Vec<(Duration, String)>>, BucketError> {
+        let (mut reminders, mut request) =
+            (BTreeMap::<_, Vec<_>>::new(), ListRequest::new(REMINDER_PREFIX));
         loop {
-            let page = bucket.list_page(&request, Priority::Background).await?;
-            request.page_token = page.next_page_token;
-            let mut attempts = Vec::new();
+            let page =
+                self.context.cache.get_bucket().list_page(&request, Priority::Background).await?;
             for object in page.objects {
-                match parse_reminder_key(&object.key) {
-                    Some((time_ms, _)) if time_ms > max_time_ms => request.page_token = None,
-                    Some((_, tenant)) => attempts.push(async move {
-                        let result = self.handle_reminder(&tenant).await;
-                        let result = result.inspect_err(
-                            |error| tracing::warn!(%tenant, %error, "cannot expire history"),
-                        );
-                        result.unwrap_or(false).then_some(object.key)
-                    }),
-                    None => {}
+                let Some((time_ms, tenant)) = parse_reminder_key(&object.key) else { continue };
+                let time = Duration::from_millis(time_ms);
+                if time > max_time {
+                    return Ok(reminders);
                 }
+                reminders.entry(tenant).or_default().push((time, object.key));
             }
-            let keys: Vec<_> =
-                stream::iter(attempts).buffer_unordered(CHECKPOINT_CONCURRENCY).collect().await;
-            bucket
-                .delete_many(&Vec::from_iter(keys.into_iter().flatten()), Priority::Background)
-                .await?;
+            request.page_token = page.next_page_token;
             if request.page_token.is_none() {
-                return Ok(());
+                return Ok(reminders);
             }
         }
     }
 
+    async fn handle_due_reminders(&self) -> Result<(), BucketError> {
+        let (now, mut attempts) = (self.context.runtime.get_unix_time(), Vec::new());
+        for (tenant, mut reminders) in
+            self.list_reminders(now + TenantContext::COPY_REMINDER_DELAY).await?
+        {
+            let due_reminders = reminders.extract_if(.., |(time, _)| *time + REMINDER_DELAY <= now);
+            let (keys, has_later_reminder) =
+                (Vec::from_iter(due_reminders.map(|(_, key)| key)), !reminders.is_empty());
+            if !keys.is_empty() {
+                attempts.push(async move {
+                    let result = self.handle_reminder(&tenant, has_later_reminder).await;
+                    let result = result.inspect_err(
+                        |error| tracing::warn!(%tenant, %error, "cannot expire history"),
+                    );
+                    if result.unwrap_or(false) { keys } else { Vec::new() }
+                });
+            }
+        }
+        let keys = stream::iter(attempts).buffer_unordered(CHECKPOINT_CONCURRENCY).concat().await;
+        self.context.cache.get_bucket().delete_many(&keys, Priority::Background).await
+    }
+
     /// Returns whether the reminder is no longer needed. An owner stores the next one on release.
-    async fn handle_reminder(&self, tenant: &TenantName) -> Result<bool, ApiError> {
+    async fn handle_reminder(
+        &self,
+        tenant: &TenantName,
+        has_later_reminder: bool,
+    ) -> Result<bool, ApiError> {
         match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
             Some(manifest) if manifest.state != ManifestState::Deleted => {
                 return Ok(self.checkpoint_tenants(vec![tenant.clone()]).await);
             }
+            // A copy to this name may be running.
+            Some(tombstone) if has_later_reminder && !tombstone.is_retaining_tombstone() => {}
             // A restorable tombstone has a later reminder of its own.
             Some(tombstone) if !self.context.tenant_context.is_restorable(&tombstone)? => {
                 self.ownership.expire_tombstone(&tombstone).await.map_err(convert_log_error)?;

@@ -129,7 +129,8 @@ impl Router {
         let reserved = Manifest { checkpoint_position, ..Manifest::clone(&tombstone) };
         let (counter, request) = (manifest.counter, RestoreRequest::from(copy));
         let build = async move {
-            context.encode_copied_state(&manifest, pin.position, &reserved, &request).await
+            let copy = context.encode_copied_state(&manifest, pin.position, &reserved, &request);
+            context.run_with_reminders(&reserved, copy).await?
         };
         match self.run_build(target, build).await {
             Ok(state) => {

@@ -1,6 +1,6 @@
 //! Builds the first checkpoint state of a copy. The two tenants share no object.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -12,7 +12,6 @@ use lantern_snapshot::Snapshot;
 
 use super::{
     History, RootCandidate,
-    reminders::store_reminder,
     restore::{PreparedRestore, create_request_change, find_earlier_restore, store_snapshot},
     timeline::{Timeline, report_missing_history},
 };
@@ -20,9 +19,6 @@ use crate::{
     TenantContext, checkpoint_state::CheckpointState, collection::format_object_prefix,
     engine::Engine, error::Result,
 };
-
-/// A copy that has not created its tenant after this long is fenced, and its objects are deleted.
-const COPY_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 
 /// Returns the key that a copy of the object `key` has in the epoch after `tombstone`.
 pub fn format_copied_key(tombstone: &Manifest, key: &str) -> String {
@@ -45,17 +41,10 @@ impl Engine {
 }
 
 impl TenantContext {
-    /// Call before copying objects into the epoch after `tombstone`, so that they are deleted if
-    /// no tenant comes to use them.
-    pub async fn schedule_copy_timeout(&self, tombstone: &Manifest) -> Result<()> {
-        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
-        Ok(store_reminder(&scope, scope.get_unix_time_ms() + COPY_TIMEOUT.as_millis() as u64)
-            .await?)
-    }
-
     /// Copies the state that `request` selects, or else the one at `pinned_position`, from
     /// `source`. Returns the checkpoint state that replaces `tombstone`. Rows keep their versions,
-    /// so the position of `tombstone` must be at least that of `source`.
+    /// so the position of `tombstone` must be at least that of `source`. Run it within
+    /// [`Self::run_with_reminders`].
     pub async fn encode_copied_state(
         &self,
         source: &Manifest,
@@ -70,7 +59,6 @@ impl TenantContext {
         let empty_snapshot = Snapshot::new(self.store.clone(), source_snapshot.get_position());
         let snapshot = empty_snapshot.restore_data(&source_snapshot, schema.clone()).await?;
 
-        self.schedule_copy_timeout(tombstone).await?;
         let keys = snapshot.get_object_keys().into_iter();
         let key_pairs = keys.map(|key| (key.clone(), format_copied_key(tombstone, &key))).collect();
         if let Some(key) = self
