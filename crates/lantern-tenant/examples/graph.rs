@@ -8,6 +8,7 @@
 #[path = "../tests/engine/support.rs"]
 mod support;
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use clap::Parser;
@@ -36,11 +37,12 @@ struct Arguments {
     /// The chunks that mention the entity `hub`.
     #[arg(long, default_value_t = 100_000)]
     hub_edges: usize,
-    #[arg(long, default_value_t = 200)]
-    repetitions: usize,
-    /// The chunks that are written before each repetition.
-    #[arg(long, default_value_t = 100)]
+    /// The chunks that are written during each case.
+    #[arg(long, default_value_t = 20_000)]
     writes: usize,
+    /// Each case runs once for each of these counts of writes between two of its queries.
+    #[arg(long, value_delimiter = ',', default_value = "100")]
+    writes_per_query: Vec<NonZeroUsize>,
     /// Runs only the cases whose name contains this text.
     #[arg(long, default_value = "")]
     only: String,
@@ -180,17 +182,18 @@ fn get_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is positive")
 }
 
-/// Returns the CPU milliseconds of each repetition, which end early after 5 s of CPU time.
+/// Returns the CPU milliseconds of each query. After 5 s of them only the writes go on.
 async fn measure_case(
     owner: &Owner,
     workload: &mut Workload,
-    arguments: &Arguments,
+    query_count: usize,
+    writes_per_query: usize,
     case: Case,
 ) -> Result<Vec<f64>, lantern_tenant::TenantError> {
     let mut times = Vec::new();
-    while times.len() < arguments.repetitions && times.iter().sum::<f64>() < 5000.0 {
+    for _ in 0..query_count {
         // As on a busy tenant, other queries apply the writes in small batches.
-        for _ in 0..arguments.writes.div_ceil(25) {
+        for _ in 0..writes_per_query.div_ceil(25) {
             owner.commit((0..25).flat_map(|_| workload.generate_rewrite()).collect()).await;
             owner.query_one(json!({"type": "get", "ids": ["hub"]})).await;
         }
@@ -200,6 +203,9 @@ async fn measure_case(
             sleep_seconds(1).await;
         }
         let request = parse(workload.generate_request(case));
+        if times.iter().sum::<f64>() > 5000.0 {
+            continue;
+        }
         let start_time = get_cpu_time();
         let response = owner.tenant.query(request).await?;
         times.push((get_cpu_time() - start_time).as_secs_f64() * 1e3);
@@ -230,18 +236,25 @@ async fn main() {
     owner.tenant.checkpoint().await.expect("the checkpoint succeeds");
     let statistics = owner.tenant.get_statistics();
     println!("{} rows in {} runs\n", statistics.row_count, statistics.run_count);
-    println!("| CPU ms | Queries | First | Median | Mean | p99 |\n|---|---|---|---|---|---|");
+    println!(
+        "| CPU ms | Writes a query | Queries | First | Median | Mean | p99 |\n|---|---|---|---|---|---|---|"
+    );
     use Case::*;
     let cases = [HubCount, HubSearch, HubExpansion, HubFilteredExpansion, PermissionCount];
-    for case in cases.into_iter().filter(|case| format!("{case:?}").contains(&arguments.only)) {
-        match measure_case(&owner, &mut workload, &arguments, case).await {
+    let runs =
+        arguments.writes_per_query.iter().flat_map(|count| cases.map(|case| (case, count.get())));
+    for (case, writes_per_query) in
+        runs.filter(|(case, _)| format!("{case:?}").contains(&arguments.only))
+    {
+        let query_count = (arguments.writes / writes_per_query).max(1);
+        match measure_case(&owner, &mut workload, query_count, writes_per_query, case).await {
             Ok(mut times) => {
                 let (count, first) = (times.len(), times[0]);
                 times.sort_by(f64::total_cmp);
                 let (median, p99) = (times[count / 2], times[(count * 99).div_ceil(100) - 1]);
                 let mean = times.iter().sum::<f64>() / count as f64;
                 println!(
-                    "| {case:?} | {count} | {first:.1} | {median:.2} | {mean:.2} | {p99:.1} |"
+                    "| {case:?} | {writes_per_query} | {count} | {first:.1} | {median:.2} | {mean:.2} | {p99:.1} |"
                 );
             }
             Err(error) => println!("| {case:?} | {error} |"),
