@@ -27,8 +27,9 @@ pub fn build_filter(hashes: &[u64], bits_per_key: usize) -> Vec<u8> {
 #[inline]
 pub fn may_contain(filter: &[u8], hash: u64) -> bool {
     let line_count = filter.len() / LINE_BYTES;
-    line_count == 0
-        || select_bits(hash, line_count).all(|bit| filter[bit / 8] >> (bit % 8) & 1 == 1)
+    // An early exit would be mispredicted for most absent keys.
+    let intersect = |result: u8, bit: usize| result & filter[bit / 8] >> (bit % 8);
+    line_count == 0 || select_bits(hash, line_count).fold(1, intersect) == 1
 }
 
 #[inline]

@@ -54,6 +54,10 @@ pub(crate) struct MarkChain {
 }
 
 impl MarkChain {
+    pub fn count_deletions(&self) -> usize {
+        self.batches.iter().map(|batch| batch.deletions.len()).sum()
+    }
+
     /// Returns whether a scan should check its `entry_count` entries against the batches instead of
     /// resolving them.
     ///
@@ -61,7 +65,7 @@ impl MarkChain {
     /// deletion, once. The replay after a takeover is one large batch, so it is left to the
     /// checkpoint, and no query waits for the edge tables to be downloaded.
     pub fn is_cheaper_to_check(&self, entry_count: usize) -> bool {
-        let deletion_count: usize = self.batches.iter().map(|batch| batch.deletions.len()).sum();
+        let deletion_count = self.count_deletions();
         self.batches.len() <= 4 + deletion_count / 512
             && entry_count
                 < MIN_RESOLVING_ENTRY_COUNT + deletion_count / DELETIONS_PER_CHECKED_ENTRY

@@ -62,6 +62,7 @@ pub(crate) struct Replica {
     scope: Arc<TenantScope>,
     source: Arc<dyn RecordSource>,
     freeze_job: Job,
+    edge_deletion_job: Job,
     /// Held while memory parts are being frozen, because a checkpoint needs all of them.
     freeze_lock: tokio::sync::Mutex<()>,
     /// Held from reading the view until replacing it.
@@ -76,6 +77,7 @@ impl Replica {
             scope: scope.clone(),
             source,
             freeze_job: Job::new("Freeze", scope),
+            edge_deletion_job: Job::new("EdgeDeletion", scope),
             freeze_lock: Default::default(),
             view_lock: Default::default(),
             state: Mutex::new(AppliedState { view, indexes }),
@@ -168,6 +170,9 @@ impl Replica {
         if !self.select_parts_to_freeze(&view).is_empty() {
             self.freeze_job.start_if_idle(self, Self::freeze_memtable);
         }
+        if view.snapshot.has_edge_deletion_backlog() {
+            self.edge_deletion_job.start_if_idle(self, Self::resolve_edge_deletions);
+        }
         Ok(view)
     }
 
@@ -195,6 +200,17 @@ impl Replica {
             self.scope.get_context().counters.freeze_count.fetch_add(1, Relaxed);
         }
         Ok(())
+    }
+
+    /// Does part of the next checkpoint's work now, so that no query through a hub has to.
+    async fn resolve_edge_deletions(self: Arc<Self>) -> Result<()> {
+        let replica = self.clone();
+        let resolve = async move {
+            let view = replica.get_view();
+            Ok(view.snapshot.resolve_edge_deletion_backlog().await?)
+        };
+        // Queries may wait for it, so it has their class.
+        self.scope.spawn_task(Class::Query, resolve).abort_on_drop().await
     }
 
     fn select_parts_to_freeze(&self, view: &View) -> Vec<PartId> {

@@ -18,6 +18,8 @@ use crate::filter::Visibility;
 use crate::page::Page;
 use crate::projection::Projection;
 
+/// The first round reads at least this much of each list, which finishes most of them.
+const MIN_ROUND_LIST_ENTRIES: usize = 8;
 /// A visit, its map entry and its frontier entries, without the heap part of a long id.
 const VISIT_BYTES: usize = 160;
 
@@ -166,7 +168,8 @@ impl<'a> Traversal<'a> {
                 .snapshot
                 .open_neighbor_scan(&ids, get_directions(step.definition), step.get_label())
                 .await?;
-            let mut max_list_entries = needed_count.clamp(16, 1024);
+            let mut max_list_entries =
+                (needed_count / scan.count_lists().max(1)).max(MIN_ROUND_LIST_ENTRIES);
             yield_if_due().await;
             while !scan.is_finished() {
                 let round = scan.read_round(max_list_entries, |node_index, location| {

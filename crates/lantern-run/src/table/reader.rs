@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::bloom::may_contain;
 use lantern_index::codec::DecodeError;
-use lantern_index::table::BlockCursor;
+use lantern_index::table::{BlockCursor, compare_keys};
 use lantern_scheduler::{Reservation, attach_guard};
 
 use super::directory::TableDirectory;
@@ -140,6 +140,18 @@ impl<'a> TableReader<'a> {
         start..end
     }
 
+    /// Returns whether only this block can hold a key that starts with `prefix`.
+    fn is_prefix_within_block(&self, prefix: &[u8], block_index: usize) -> bool {
+        let Some(directory) = self.get_directory() else { return true };
+        let is_above = |separator: &[u8]| {
+            let length = separator.len().min(prefix.len());
+            compare_keys(&separator[..length], prefix).is_gt()
+        };
+        (block_index + 1 == directory.blocks.len()
+            || is_above(directory.get_separator(block_index + 1)))
+            && compare_keys(directory.get_separator(block_index), prefix).is_le()
+    }
+
     /// Returns false only if the table has no entry with this filter `hash`. Reads nothing.
     pub fn may_contain(&self, hash: u64) -> bool {
         self.get_entry_count() > 0
@@ -230,10 +242,22 @@ impl<'a> TableReader<'a> {
             visits.extend(blocks.clone().next().map(|first_block| (first_block, index)));
             visits.extend(blocks.clone().skip(1).next_back().map(|last_block| (last_block, index)));
         }
+        let mut previous_visit = None;
         let (mut ranges, mut end_key) = (vec![None; candidates.len()], Vec::new());
         self.visit_blocks(visits, |index, cursor, first_ordinal| {
             let prefix = probes[candidates[index].0].key;
-            cursor.seek_key(prefix)?;
+            // The cursor is on the first key after those of the previous prefix.
+            let is_positioned = previous_visit.replace((first_ordinal, prefix)).is_some_and(
+                |(ordinal, previous)| {
+                    ordinal == first_ordinal
+                        && compare_keys(&prefix[..previous.len().min(prefix.len())], previous)
+                            .is_gt()
+                        && (cursor.is_at_end() || compare_keys(cursor.get_key(), prefix).is_ge())
+                },
+            );
+            if !is_positioned {
+                cursor.seek_key(prefix)?;
+            }
             let start = first_ordinal + cursor.get_index() as u32;
             if !cursor.is_at_end() && cursor.get_key().starts_with(prefix) {
                 end_key.clear();
@@ -257,16 +281,21 @@ impl<'a> TableReader<'a> {
         probes: &[Probe<'_>],
         filter_use: FilterUse,
     ) -> Result<Vec<(usize, Range<usize>)>, RunError> {
-        let mut candidates = Vec::new();
+        let mut candidates: Vec<(usize, Range<usize>)> = Vec::new();
         for (index, probe) in probes.iter().enumerate() {
             if !self.may_contain(probe.hash) {
                 continue;
             }
-            let blocks = if probe.is_prefix {
-                self.find_blocks_by_prefix(probe.key)
-            } else {
-                let block_index = self.find_block_by_key(probe.key);
-                block_index..block_index + 1
+            let blocks = match candidates.last() {
+                // A sorted batch has many probes for each block.
+                Some((_, blocks)) if self.is_prefix_within_block(probe.key, blocks.start) => {
+                    blocks.start..blocks.start + 1
+                }
+                _ if probe.is_prefix => self.find_blocks_by_prefix(probe.key),
+                _ => {
+                    let block_index = self.find_block_by_key(probe.key);
+                    block_index..block_index + 1
+                }
             };
             candidates.push((index, blocks));
         }

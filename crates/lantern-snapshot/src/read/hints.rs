@@ -4,6 +4,8 @@
 //! snapshot and the row is not dead there, it is the id's only live row. So a hint needs no
 //! invalidation, and snapshots of any position share it.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use lantern_cache::Cache;
 use lantern_run::Direction;
@@ -51,26 +53,29 @@ impl Hint {
 /// The hints of one edge table, by entry ordinal. Their pages are in the memory cache.
 pub(super) struct HintTable<'a> {
     cache: &'a Cache,
-    namespace: u64,
+    /// It is created with the first page.
+    namespace: &'a OnceLock<u64>,
     /// The index and content of the page that was read last; empty if it is not cached.
-    current_page: Option<(u32, Bytes)>,
+    current_page: (u32, Bytes),
 }
 
 impl<'a> HintTable<'a> {
-    pub fn open(cache: &'a Cache, part: &Part, direction: Direction) -> Self {
+    pub fn open(cache: &'a Cache, part: &'a Part, direction: Direction) -> Self {
         let namespace = &part.shared.hint_namespaces[direction as usize];
-        let namespace = *namespace.get_or_init(|| cache.create_derived_namespace());
-        Self { cache, namespace, current_page: None }
+        Self { cache, namespace, current_page: (u32::MAX, Bytes::new()) }
+    }
+
+    fn find_page(&self, page_index: u32) -> Option<Bytes> {
+        self.cache.get_derived_block(*self.namespace.get()?, page_index)
     }
 
     #[inline]
     pub fn get_hint(&mut self, ordinal: u32) -> Option<Hint> {
         let page_index = ordinal / HINTS_PER_PAGE;
-        if self.current_page.as_ref().is_none_or(|(index, _)| *index != page_index) {
-            let page = self.cache.get_derived_block(self.namespace, page_index);
-            self.current_page = Some((page_index, page.unwrap_or_default()));
+        if self.current_page.0 != page_index {
+            self.current_page = (page_index, self.find_page(page_index).unwrap_or_default());
         }
-        let (hints, _) = self.current_page.as_ref()?.1.as_chunks();
+        let (hints, _) = self.current_page.1.as_chunks();
         Hint::decode(hints.get((ordinal % HINTS_PER_PAGE) as usize)?)
     }
 
@@ -80,7 +85,7 @@ impl<'a> HintTable<'a> {
             hints.chunk_by(|left, right| left.0 / HINTS_PER_PAGE == right.0 / HINTS_PER_PAGE)
         {
             let page_index = hints[0].0 / HINTS_PER_PAGE;
-            let mut page = match self.cache.get_derived_block(self.namespace, page_index) {
+            let mut page = match self.find_page(page_index) {
                 Some(page) => page.to_vec(),
                 None if hints.len() < MIN_NEW_PAGE_HINTS => continue,
                 None => vec![u8::MAX; HINTS_PER_PAGE as usize * HINT_BYTES],
@@ -88,7 +93,8 @@ impl<'a> HintTable<'a> {
             for (ordinal, hint) in hints {
                 page.as_chunks_mut().0[(ordinal % HINTS_PER_PAGE) as usize] = hint.encode();
             }
-            self.cache.insert_derived_block(self.namespace, page_index, page.into());
+            let namespace = *self.namespace.get_or_init(|| self.cache.create_derived_namespace());
+            self.cache.insert_derived_block(namespace, page_index, page.into());
         }
     }
 }

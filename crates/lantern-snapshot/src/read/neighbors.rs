@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use lantern_run::{
     CompactString, Direction, EdgeListBatch, FilterUse, IdBatch, QUERY_READ_OPTIONS, RunError,
 };
+use roaring::RoaringBitmap;
 
 use super::hints::{Hint, HintTable};
 use super::locate_rows;
@@ -20,6 +21,8 @@ use crate::{Part, PartId, RowLocation, Snapshot};
 const MAX_ROUND_ENTRIES: usize = 16_384;
 /// A batch of this many lookups spends more round trips of a cold read to save CPU time.
 const MIN_LARGE_BATCH_COUNT: usize = 512;
+/// The pending edge deletions at which a tenant with hints resolves them ahead of its queries.
+const MAX_PENDING_DELETION_COUNT: usize = 128;
 
 /// The unread edges of a batch of nodes.
 pub struct NeighborScan<'a> {
@@ -56,6 +59,25 @@ fn select_filter_use(lookup_count: usize) -> FilterUse {
 }
 
 impl Snapshot {
+    /// Returns whether long lists are being scanned, and the next scan would first have to resolve
+    /// many edge deletions.
+    pub fn has_edge_deletion_backlog(&self) -> bool {
+        let has_hints = |part: &&Part| {
+            part.shared.hint_namespaces.iter().any(|namespace| namespace.get().is_some())
+        };
+        (self.0.parts.iter().find(has_hints)).is_some_and(|part| {
+            part.edge_marks.get_chain().count_deletions() >= MAX_PENDING_DELETION_COUNT
+        })
+    }
+
+    /// Turns the pending edge deletions into dead marks, for this snapshot and all later ones.
+    pub async fn resolve_edge_deletion_backlog(&self) -> Result<(), RunError> {
+        for part in self.load_parts().await? {
+            part.resolve_dead_edges(QUERY_READ_OPTIONS).await?;
+        }
+        Ok(())
+    }
+
     /// Finds the edges of `nodes` in `directions` that have `label`, or any label for `None`.
     pub async fn open_neighbor_scan(
         &self,
@@ -100,6 +122,11 @@ impl Snapshot {
 impl NeighborScan<'_> {
     pub fn is_finished(&self) -> bool {
         self.tables.is_empty()
+    }
+
+    /// Returns the number of unfinished lists. A node has one in each part that holds its edges.
+    pub fn count_lists(&self) -> usize {
+        self.tables.iter().map(|table| table.lists.len()).sum()
     }
 
     fn remove_finished_lists(&mut self) {
@@ -161,19 +188,27 @@ impl NeighborScan<'_> {
         chain: &MarkChain,
         visit: &mut impl FnMut(usize, RowLocation),
     ) -> Misses {
-        let (hints, mut misses) = (&mut self.tables[table_index].hints, Misses::default());
+        let table = &mut self.tables[table_index];
+        let (own_id, own_index, own_dead_rows) =
+            (table.part.id, table.part_index, &*table.part.dead_rows);
+        let (hints, mut misses) = (&mut table.hints, Misses::default());
         let find_live_row = |(part_id, ordinal): (PartId, u32)| {
-            let part_index = *self.part_indexes.get(&part_id)?;
-            let is_dead = self.parts[part_index].dead_rows.contains(ordinal as usize);
-            (!is_dead).then_some(RowLocation { part_index, ordinal })
+            let (part_index, dead_rows) = if part_id == own_id {
+                (own_index, own_dead_rows)
+            } else {
+                let part_index = *self.part_indexes.get(&part_id)?;
+                (part_index, &*self.parts[part_index].dead_rows)
+            };
+            (!dead_rows.contains(ordinal as usize)).then_some(RowLocation { part_index, ordinal })
         };
+        let mut dead_edges = BitmapCursor::new(&chain.resolved.outgoing);
         for (node_index, ordinals) in lists {
             for ordinal in ordinals {
                 // Only an edge's key can be checked against pending deletions.
                 if chain.batches.is_empty()
                     && let Some(hint) = hints.get_hint(ordinal)
                 {
-                    if chain.resolved.outgoing.contains(hint.edge_number) {
+                    if dead_edges.contains(hint.edge_number) {
                         continue;
                     }
                     if let Some(location) = hint.row.and_then(find_live_row) {
@@ -284,5 +319,32 @@ impl TableLists<'_> {
             self.lists[indexes[index]].1.start = label_ordinals.end.max(ordinals[indexes[index]]);
         }
         Ok(())
+    }
+}
+
+/// Tests values that mostly ascend, as the edge numbers of a list do, without a search for each.
+struct BitmapCursor<'a> {
+    bitmap: &'a RoaringBitmap,
+    later_members: roaring::bitmap::Iter<'a>,
+    /// No value in this range is a member, and its end is one or `u32::MAX`.
+    gap: Range<u32>,
+}
+
+impl<'a> BitmapCursor<'a> {
+    fn new(bitmap: &'a RoaringBitmap) -> Self {
+        let mut later_members = bitmap.iter();
+        Self { bitmap, gap: 0..later_members.next().unwrap_or(u32::MAX), later_members }
+    }
+
+    #[inline]
+    fn contains(&mut self, value: u32) -> bool {
+        if value < self.gap.start {
+            *self = Self::new(self.bitmap);
+        }
+        if value > self.gap.end {
+            self.later_members.advance_to(value);
+            self.gap = value..self.later_members.next().unwrap_or(u32::MAX);
+        }
+        value == self.gap.end
     }
 }
