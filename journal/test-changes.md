@@ -194,3 +194,9 @@ No second reader has checked these yet. Both changed before their first commit.
 - `slow_node_ends_with_fewer_tenants_and_then_nothing_moves` had copied a limit of 1.5 s for a commit from tests whose nodes need no CPU time. With one of three
   seeds, a move off its saturated node took 1.63 s. The limit is 3 s. Its assertions on moves and errors are unchanged.
 - A test that compared search latencies with and without standbys [was dropped](standbys.md#what-failed) for one that allows no cache miss.
+
+## The retention of the simulated history
+
+No second reader has checked this yet. The tenant whose history must not expire had a retention of one day. With `--history`, seed 1042
+moves a node's wall clock by more than that, and the node rightly answered `snapshot_expired`. The retention is now ten years, for the
+reason that the pins of the maintenance client have their lifetime. Every assertion is unchanged, and three seeds in ten still use 6 s.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use clap::{Parser, Subcommand};
-use lantern_simulation::{Report, run_seed};
+use lantern_simulation::{Report, run_history_seed, run_seed};
 use parking_lot::Mutex;
 use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 
@@ -31,6 +31,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// Add a tenant that is restored, undeleted, copied and read in the past
+    #[arg(long, global = true)]
+    history: bool,
 }
 
 #[derive(Subcommand)]
@@ -108,8 +111,10 @@ impl Progress {
 }
 
 fn main() -> ExitCode {
-    let has_passed = match Arguments::parse().command {
-        Command::Replay { seed, log } => replay_seed(seed, &log),
+    let Arguments { command, history } = Arguments::parse();
+    let run_seed = if history { run_history_seed } else { run_seed };
+    let has_passed = match command {
+        Command::Replay { seed, log } => replay_seed(run_seed, seed, &log),
         Command::Run {
             first_seed,
             seed_count,
@@ -122,13 +127,13 @@ fn main() -> ExitCode {
                 threads.unwrap_or(thread::available_parallelism().map_or(1, usize::from));
             let max_duration = max_seconds.map_or(Duration::MAX, Duration::from_secs);
             let seeds = first_seed..first_seed.saturating_add(seed_count);
-            run_seeds(seeds, thread_count, max_duration, max_failures, check_determinism)
+            run_seeds(run_seed, seeds, thread_count, max_duration, max_failures, check_determinism)
         }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay_seed(seed: u64, log_filter: &str) -> bool {
+fn replay_seed(run_seed: fn(u64) -> Report, seed: u64, log_filter: &str) -> bool {
     let subscriber = tracing_subscriber::fmt().with_env_filter(log_filter).with_ansi(false);
     subscriber.with_level(false).with_target(false).with_timer(VirtualTime::default()).init();
     let report = run_seed(seed);
@@ -137,6 +142,7 @@ fn replay_seed(seed: u64, log_filter: &str) -> bool {
 }
 
 fn run_seeds(
+    run_seed: fn(u64) -> Report,
     seeds: Range<u64>,
     thread_count: usize,
     max_duration: Duration,

@@ -25,8 +25,8 @@ use crate::{
 /// The only tenant that is restored.
 pub(crate) const HISTORY_TENANT: &str = "history";
 const CLIENT_COUNT: usize = 3;
-/// With the first, history expires during the faults. The second outlasts the run.
-const RETENTION_SECONDS: [u64; 2] = [6, 86_400];
+/// With the first, history expires during the faults. The second outlasts the run and any clock jump.
+const RETENTION_SECONDS: [u64; 2] = [6, 3650 * 86_400];
 
 enum Event {
     Commit(CommitRequest),

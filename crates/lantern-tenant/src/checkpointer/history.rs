@@ -99,32 +99,34 @@ impl Checkpointer {
     }
 
     pub(super) async fn collect_orphans(self: Arc<Self>) -> Result<()> {
+        let mut candidates = list_orphan_candidates(&self.scope).await;
         loop {
-            let keys = list_orphan_candidates(&self.scope).await;
             let checkpoint = self.checkpoint.lock().await;
             // The last manifest of an epoch, such as that of a restore, names objects that nothing holds.
             if self.log.is_deposed() {
                 return Ok(());
             }
             let (held_keys, mut keys) =
-                checkpoint.partition_unlinked_keys(self.scope.get_objects(), keys);
+                checkpoint.partition_unlinked_keys(self.scope.get_objects(), candidates.clone());
             let history = self.get_history();
             drop(checkpoint);
             let reader = ValueReader::from_scope(&self.scope, Priority::Background);
-            let retained_names = match history {
-                None => BTreeSet::new(),
-                Some(history) => match history.list_object_names(&reader).await {
-                    Err(RunError::Bucket(_)) => continue,
-                    result => result?,
-                },
+            let result = match history {
+                None => Ok(BTreeSet::new()),
+                Some(history) => history.list_object_names(&reader).await,
             };
-            let is_orphan = |key: &String| !retained_names.contains(get_object_name(key));
-            keys.retain(is_orphan);
-            self.scope.get_objects().hold_objects(keys).unlink_except(&ObjectSet::default());
-            // Only another pass deletes an object of the expired history that a reader still holds.
-            if !(self.progress.lock().has_had_history && held_keys.iter().any(is_orphan)) {
-                return Ok(());
+            if !matches!(result, Err(RunError::Bucket(_))) {
+                let retained_names = result?;
+                let is_orphan = |key: &String| !retained_names.contains(get_object_name(key));
+                keys.retain(is_orphan);
+                self.scope.get_objects().hold_objects(keys).unlink_except(&ObjectSet::default());
+                // Only another pass deletes an object of the expired history that a reader still holds.
+                candidates = held_keys.into_iter().filter(is_orphan).collect();
+                if candidates.is_empty() || !self.progress.lock().has_had_history {
+                    return Ok(());
+                }
             }
+            tokio::time::sleep(self.scope.get_options().orphan_collection_delay).await;
         }
     }
 }

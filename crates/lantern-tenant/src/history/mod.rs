@@ -95,7 +95,10 @@ pub(crate) struct History {
 impl History {
     /// Returns the history that starts at `root`.
     pub async fn start(scope: &TenantScope, root: &RootCandidate) -> Result<Self, RunError> {
-        let value = write_value(scope, &root.encoded_snapshot).await?;
+        Self::from_root(root, write_value(scope, &root.encoded_snapshot).await?)
+    }
+
+    fn from_root(root: &RootCandidate, value: ValueLocation) -> Result<Self, RunError> {
         Ok(Self {
             retention_ms: root.schema.get_retention_ms(),
             roots: PagedIndex::from_leaf(root.create_leaf(value)?),

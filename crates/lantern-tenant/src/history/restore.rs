@@ -21,6 +21,7 @@ use twox_hash::XxHash3_128;
 use super::{
     History, RootCandidate,
     index::Entry,
+    store::ValueLocation,
     timeline::{Timeline, report_missing_history},
 };
 use crate::{
@@ -308,7 +309,11 @@ impl TenantContext {
             state.history = old_state.and_then(|state| state.history);
             match &mut state.history {
                 Some(history) => history.add_restoration(&scope, None, root).await?,
-                None => state.history = Some(History::start(&scope, &root).await?),
+                None => {
+                    // An object under a name without a manifest would look like a lost manifest.
+                    let value = ValueLocation::new_inline(&root.encoded_snapshot);
+                    state.history = Some(History::from_root(&root, value)?);
+                }
             }
         }
         Ok(state.encode())

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use lantern_simulation::run_history_seed;
 
-/// `LANTERN_HISTORY_SEEDS=100..200` selects other seeds.
 #[test]
 fn history_matches_the_model_under_random_faults() {
-    let range = std::env::var("LANTERN_HISTORY_SEEDS").unwrap_or("0..12".to_owned());
-    let (start, end) = range.split_once("..").unwrap();
     let mut counts = BTreeMap::<_, u64>::new();
-    for seed in start.parse().unwrap()..end.parse().unwrap() {
+    for seed in 0..12 {
         let report = run_history_seed(seed);
-        assert!(report.failures.is_empty(), "seed {seed}: {:#?}", report.failures);
+        assert!(
+            report.failures.is_empty(),
+            "lantern-simulation replay --history {seed}:  {:#?}",
+            report.failures
+        );
         report
             .counts
             .into_iter()
@@ -26,7 +27,6 @@ fn history_matches_the_model_under_random_faults() {
         "reproduced positions",
         "expired positions",
     ] {
-        println!("{name}: {:?}", counts.get(name));
         assert!(counts.get(name).is_some_and(|count| *count > 0), "no {name}: {counts:?}");
     }
 }

@@ -126,3 +126,35 @@ async fn backup_is_incremental_and_restores_one_tenant_into_a_running_cluster() 
     tenant.write_backup(&backup).await.unwrap();
     assert_eq!(backup.inspect_keys("runs/"), Vec::<String>::new());
 }
+
+#[tokio::test(start_paused = true)]
+async fn verification_names_each_missing_object_of_a_deleted_tenants_history() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    for index in 0..20 {
+        tenant.upsert_row(&index.to_string(), &"x".repeat(70_000)).await;
+        tenant
+            .call_operation(
+                Restore,
+                json!({"request_id": format!("undo{index}"), "position": index}),
+            )
+            .await;
+    }
+    sleep_seconds(900).await;
+    tenant.call_operation(Delete, json!({})).await;
+    sleep_seconds(60).await;
+    let store = &tenant.cluster.store;
+    let (bucket, keys) = (store.open_bucket(&tenant.cluster.runtime), store.inspect_keys("runs/"));
+    assert!(keys.len() > 40);
+    for key in keys {
+        let content = store.inspect_object(&key);
+        store.overwrite_object(&key, None);
+        let report = lantern_verify::verify_bucket(&bucket, Vec::new(), &ProgressBar::hidden())
+            .await
+            .unwrap();
+        assert!(
+            report.damaged_objects.len() == 1 && report.to_string().contains(&key),
+            "{key}: {report}"
+        );
+        store.overwrite_object(&key, content);
+    }
+}

@@ -184,3 +184,12 @@ async fn feed_has_commits_and_schema_changes_and_waits_for_the_next() {
     assert_eq!(tenant.call_operation(GetHistory, json!({})).await["earliest_position"], 5);
     assert_eq!(tenant.list_ids(json!({"at_position": 5})).await, json!(["a"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn creation_stores_no_object_before_its_manifest() {
+    let tenant = TestTenant::start(DAY_SECONDS).await.with_name("wide");
+    let fields = (0..8).map(|index| (format!("{index:060}"), json!({"language": "english"})));
+    tenant.call_operation(PutSchema, json!({"text": serde_json::Map::from_iter(fields)})).await;
+    assert_eq!(tenant.cluster.store.inspect_keys("runs/"), Vec::<String>::new());
+    assert_eq!(tenant.list_ids(json!({"at_position": 0})).await, json!([]));
+}
