@@ -21,6 +21,10 @@ pub struct BlockRange {
 }
 
 impl BlockRange {
+    pub(crate) fn sum_lengths(ranges: &[Self]) -> u64 {
+        ranges.iter().map(|range| u64::from(range.length)).sum()
+    }
+
     pub(crate) fn to_byte_range(self) -> Range<u64> {
         self.offset..self.offset.saturating_add(self.length.into())
     }
@@ -53,8 +57,13 @@ fn compute_checksum_mask(seed: u64, offset: u64) -> u32 {
 }
 
 impl ObjectHandle {
+    /// Returns the seed with which [`Self::verify_block`] proves the object and the offset of a block.
+    pub fn get_checksum_seed(&self) -> Option<u64> {
+        self.checksum_seed
+    }
+
     /// Returns the payload of `block`, or `None` unless it is this object's block at `offset`.
-    /// Without [a seed](Self::has_checksum_seed), any intact block passes.
+    /// Without [a seed](Self::get_checksum_seed), any intact block passes.
     pub fn verify_block(&self, offset: u64, block: Bytes) -> Option<Bytes> {
         let mask = self.checksum_seed.map_or(0, |seed| compute_checksum_mask(seed, offset));
         verify_masked_block(block, mask)

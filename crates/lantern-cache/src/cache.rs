@@ -1,12 +1,12 @@
 //! The cache handle: creation, write-through, prefetch and removal.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     io,
     ops::Range,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -18,7 +18,7 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    BlockRange, CacheError, ObjectHandle,
+    BlockRange, CacheError, CacheHomes, ObjectHandle,
     disk::{DiskTier, PAGE_SIZE},
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
@@ -60,6 +60,12 @@ pub struct ReadOptions {
 pub struct CacheMetrics {
     pub memory_hit_count: u64,
     pub disk_hit_count: u64,
+    /// Blocks read from cache homes.
+    pub home_hit_count: u64,
+    /// Replies of cache homes that failed verification.
+    pub home_error_count: u64,
+    /// Blocks sent to other nodes as their cache home.
+    pub served_block_count: u64,
     /// Blocks that had to come from the bucket.
     pub miss_count: u64,
     /// Failed disk reads and writes, and blocks on disk with a wrong checksum.
@@ -78,6 +84,12 @@ pub(crate) struct CacheState {
     pub(crate) downloads: Mutex<Downloads>,
     pub(crate) memory: MemoryTier,
     pub(crate) disk: Option<DiskTier>,
+    pub(crate) homes: OnceLock<Arc<dyn CacheHomes>>,
+    /// The objects built here that have a home on another node, oldest first.
+    pub(crate) remote_objects: Mutex<VecDeque<ObjectHandle>>,
+    pub(crate) home_hit_count: AtomicU64,
+    pub(crate) home_error_count: AtomicU64,
+    pub(crate) served_block_count: AtomicU64,
     pub(crate) memory_hit_count: AtomicU64,
     pub(crate) disk_hit_count: AtomicU64,
     pub(crate) miss_count: AtomicU64,
@@ -100,6 +112,11 @@ impl Cache {
             downloads: Mutex::default(),
             memory: MemoryTier::new(options.memory_limit),
             disk,
+            homes: OnceLock::new(),
+            remote_objects: Mutex::default(),
+            home_hit_count: AtomicU64::new(0),
+            home_error_count: AtomicU64::new(0),
+            served_block_count: AtomicU64::new(0),
             memory_hit_count: AtomicU64::new(0),
             disk_hit_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
@@ -172,17 +189,19 @@ impl Cache {
     pub async fn insert_object(&self, object: &ObjectHandle, payload: impl Into<Payload>) {
         let payload = payload.into();
         if payload.get_size() == object.size {
-            self.store_range(object, 0, payload).await;
+            self.limit_remote_objects(object).await;
+            self.write_range(object, 0, payload).await;
         }
     }
 
-    /// Downloads the parts of an object that are not cached yet.
+    /// Downloads the parts of an object that are not cached yet and have no home on another node.
     pub async fn prefetch_object(
         &self,
         object: &ObjectHandle,
         priority: Priority,
     ) -> Result<(), CacheError> {
-        self.prefetch_range(object, 0..object.size, priority).await
+        let end = self.find_remote_offset(object).unwrap_or(object.size);
+        self.prefetch_range(object, 0..end, priority).await
     }
 
     /// Without a disk tier, only an object that is small enough to be kept whole is downloaded.
@@ -251,6 +270,9 @@ impl Cache {
         CacheMetrics {
             memory_hit_count: self.0.memory_hit_count.load(Relaxed),
             disk_hit_count: self.0.disk_hit_count.load(Relaxed),
+            home_hit_count: self.0.home_hit_count.load(Relaxed),
+            home_error_count: self.0.home_error_count.load(Relaxed),
+            served_block_count: self.0.served_block_count.load(Relaxed),
             miss_count: self.0.miss_count.load(Relaxed),
             disk_error_count: self.0.disk_error_count.load(Relaxed),
             memory_bytes: self.0.memory.get_size(),
@@ -258,8 +280,17 @@ impl Cache {
         }
     }
 
-    /// Keeps a page-aligned range on disk or, failing that, a whole small object in memory.
+    /// Keeps a downloaded range, unless it would take disk space although another node caches it.
     pub(crate) async fn store_range(&self, object: &ObjectHandle, offset: u64, payload: Payload) {
+        if self.0.disk.is_none()
+            || self.find_remote_offset(object).is_none_or(|start| offset < start)
+        {
+            self.write_range(object, offset, payload).await;
+        }
+    }
+
+    /// Keeps a page-aligned range on disk or, failing that, a whole small object in memory.
+    async fn write_range(&self, object: &ObjectHandle, offset: u64, payload: Payload) {
         let (handle, chunks) = (object.clone(), payload.clone());
         let write = move |disk: &DiskTier| {
             let result = disk.write(&handle, offset, chunks.get_chunks());
@@ -278,7 +309,7 @@ impl Cache {
         }
     }
 
-    async fn run_on_disk<T: Send + 'static>(
+    pub(crate) async fn run_on_disk<T: Send + 'static>(
         &self,
         function: impl FnOnce(&DiskTier) -> T + Send + 'static,
     ) -> Option<T> {

@@ -179,6 +179,15 @@ impl DiskTier {
         self.delete_files(removed_file);
     }
 
+    /// Evicts the bytes of the object with `key` from the offset `end` on.
+    pub(crate) fn truncate_object(&self, key: &str, end: u64) {
+        let truncate = |file: &Arc<_>| self.truncate_file(file, end.next_multiple_of(PAGE_SIZE));
+        if end == 0 || matches!(self.usage.lock().files_by_key.get(key).map(truncate), Some(Err(_)))
+        {
+            self.remove_object(key);
+        }
+    }
+
     pub(crate) fn remove_prefix(&self, prefix: &str) {
         let mut usage = self.usage.lock();
         let keys = usage.files_by_key.range(Arc::from(prefix)..).map(|(key, _)| key);
@@ -224,9 +233,10 @@ impl DiskTier {
                 continue;
             };
             let keep_prefix = |&end: &u64| self.truncate_file(file, end).is_ok();
+            // Reads of a retained index must not protect the payload behind it.
             if remaining_skip_count > 0
-                && (file.is_referenced.swap(false, Ordering::Relaxed)
-                    || retained_ends.get(&file.object.id).is_some_and(keep_prefix))
+                && (retained_ends.get(&file.object.id).is_some_and(keep_prefix)
+                    || file.is_referenced.swap(false, Ordering::Relaxed))
             {
                 remaining_skip_count -= 1;
                 usage.eviction_queue.push_back((key, number));

@@ -1,13 +1,14 @@
 //! Memory and disk cache for checksummed blocks of immutable objects.
 //!
-//! A read tries memory, then the local disk, then the bucket. A block's checksum is verified
-//! whenever it comes from the disk or the bucket, so a full, stale or corrupt disk costs time but
-//! never changes an answer. Keys are never reused, so nothing is ever invalidated.
+//! A read tries memory, the local disk, the object's cache home and then the bucket. A block's
+//! checksum is verified unless it comes from memory, so a full, stale or corrupt disk or home costs
+//! time but never changes an answer. Keys are never reused, so nothing is ever invalidated.
 
 mod block;
 mod cache;
 mod disk;
 mod fetch;
+mod homes;
 mod memory;
 mod object;
 mod read;
@@ -16,4 +17,5 @@ pub use block::{
     BLOCK_TRAILER_SIZE, BlockRange, append_block, apply_checksum_seed, finish_block, verify_block,
 };
 pub use cache::{Cache, CacheMetrics, CacheOptions, ReadOptions};
+pub use homes::CacheHomes;
 pub use object::{CacheError, ObjectHandle, StoredObject};

@@ -14,6 +14,7 @@ pub struct ObjectHandle {
     pub(crate) id: u128,
     pub(crate) checksum_seed: Option<u64>,
     pub(crate) small_index_end: u64,
+    pub(crate) payload_offset: Option<u64>,
 }
 
 /// An object of a tenant, divided into what searches rank with and the payload.
@@ -41,6 +42,7 @@ impl ObjectHandle {
             size,
             checksum_seed: None,
             small_index_end: 0,
+            payload_offset: None,
         }
     }
 
@@ -55,9 +57,9 @@ impl ObjectHandle {
         Self { small_index_end, ..self }
     }
 
-    /// Returns whether [`Self::verify_block`] also proves the object and the offset of a block.
-    pub fn has_checksum_seed(&self) -> bool {
-        self.checksum_seed.is_some()
+    /// Declares that the bytes from `offset` on are payload, which a cache home may hold.
+    pub fn with_payload_offset(self, offset: u64) -> Self {
+        Self { payload_offset: Some(offset), ..self }
     }
 
     /// Returns the bucket key.

@@ -1,8 +1,9 @@
-//! The read path: memory, then the page cache inline, then the disk, then the bucket.
+//! The read path: memory, then the page cache inline, then the disk, then a home or the bucket.
 
 use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
+use lantern_bucket::Priority;
 
 use crate::{BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions};
 
@@ -28,7 +29,7 @@ struct BlockRead<'a> {
     payloads: Vec<Bytes>,
     /// The indexes of the blocks that are not in memory, sorted by offset.
     absent_indexes: Vec<usize>,
-    /// The indexes of the blocks that must come from the bucket.
+    /// The indexes of the blocks that must come from a home or the bucket.
     missing_indexes: Vec<usize>,
 }
 
@@ -74,13 +75,43 @@ impl Cache {
             Box::pin(read.read_from_device(blocked_spans)).await;
         }
         if !read.missing_indexes.is_empty() {
-            Box::pin(read.download_missing_blocks()).await?;
+            Box::pin(read.fetch_missing_blocks()).await?;
         }
         Ok(read.payloads)
     }
 
+    /// Returns the verified payloads of the sorted `ranges` from the bucket.
+    pub(crate) async fn download_blocks(
+        &self,
+        object: &ObjectHandle,
+        ranges: &[BlockRange],
+        priority: Priority,
+    ) -> Result<Vec<Bytes>, CacheError> {
+        self.0.miss_count.fetch_add(ranges.len() as u64, Relaxed);
+        let byte_ranges: Vec<_> = ranges.iter().map(|range| range.to_byte_range()).collect();
+        let downloads = self.start_downloads(object, &byte_ranges, priority);
+        let mut payloads = Vec::with_capacity(ranges.len());
+        for ((block, range), download) in ranges.iter().zip(byte_ranges).zip(downloads) {
+            let offset = range.start;
+            payloads.push(match object.verify_block(offset, download.read(range.clone()).await?) {
+                Some(payload) => payload,
+                // A second read tells damage in transit from damage in the bucket.
+                None => object
+                    .verify_block(offset, self.get_exact_range(object, range, priority).await?)
+                    .ok_or_else(|| object.report_corruption(*block))?,
+            });
+        }
+        Ok(payloads)
+    }
+
+    pub(crate) fn discard_local_copy(&self, object: &ObjectHandle, error: &io::Error) {
+        self.report_disk_error(object, error);
+        self.0.memory.remove_whole_object(object);
+        self.0.disk.iter().for_each(|disk| disk.remove_object(&object.key));
+    }
+
     /// Returns unverified bytes from the disk tier or from a whole object in memory.
-    fn read_local_range(
+    pub(crate) fn read_local_range(
         &self,
         object: &ObjectHandle,
         range: Range<u64>,
@@ -156,11 +187,7 @@ impl BlockRead<'_> {
                 return;
             }
             Ok(None) => {}
-            Err(error) => {
-                self.cache.report_disk_error(self.object, &error);
-                state.memory.remove_whole_object(self.object);
-                state.disk.iter().for_each(|disk| disk.remove_object(&self.object.key));
-            }
+            Err(error) => self.cache.discard_local_copy(self.object, &error),
         }
         self.missing_indexes.extend(&self.absent_indexes[span.blocks.clone()]);
     }
@@ -182,24 +209,14 @@ impl BlockRead<'_> {
         Ok(())
     }
 
-    async fn download_missing_blocks(&mut self) -> Result<(), CacheError> {
-        let Self { cache, object, ranges, options: ReadOptions { priority, .. }, .. } = *self;
+    async fn fetch_missing_blocks(&mut self) -> Result<(), CacheError> {
         let mut indexes = std::mem::take(&mut self.missing_indexes);
-        cache.0.miss_count.fetch_add(indexes.len() as u64, Relaxed);
-        indexes.sort_by_key(|&index| ranges[index]);
-        let byte_ranges: Vec<_> =
-            indexes.iter().map(|&index| ranges[index].to_byte_range()).collect();
-        let downloads = cache.start_downloads(object, &byte_ranges, priority);
-        for ((index, range), download) in indexes.into_iter().zip(byte_ranges).zip(downloads) {
-            let offset = range.start;
-            let payload = match object.verify_block(offset, download.read(range.clone()).await?) {
-                Some(payload) => payload,
-                // A second read tells damage in transit from damage in the bucket.
-                None => object
-                    .verify_block(offset, cache.get_exact_range(object, range, priority).await?)
-                    .ok_or_else(|| object.report_corruption(ranges[index]))?,
-            };
-            self.deliver_block(index, payload);
+        indexes.sort_by_key(|&index| self.ranges[index]);
+        let ranges: Vec<_> = indexes.iter().map(|&index| self.ranges[index]).collect();
+        let payloads = self.cache.fetch_blocks(self.object, &ranges, self.options.priority).await?;
+        for (index, payload) in indexes.into_iter().zip(&payloads) {
+            // A clone is never unique, so the memory tier gets a copy and not the whole reply.
+            self.deliver_block(index, payload.clone());
         }
         Ok(())
     }

@@ -39,5 +39,5 @@ pub use plan::{Assignment, Plan, PlanUpdate};
 pub use planner::{Eligibility, NodeLoad, TenantLoad, compute_plan};
 pub use probe::PeerReport;
 pub use protocol::{Channel, Envelope, VersionRange};
-pub use transport::{PeerTransport, TransportError};
+pub use transport::{CONNECTION_COUNT, PeerTransport, TransportError, select_connection};
 pub use view::{ClusterView, Health, MemberView};

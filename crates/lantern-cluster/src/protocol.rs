@@ -41,11 +41,15 @@ impl fmt::Display for VersionRange {
     }
 }
 
-/// The layer that a message is for.
+/// The layer that a message is for, and its kind of traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Channel {
     Cluster,
     Node,
+    /// The node's small reads from a cache home.
+    QueryBlocks,
+    /// The node's transfers of megabytes from and to a cache home.
+    BulkBlocks,
 }
 
 /// The start of a message, which its reply repeats.
@@ -99,7 +103,7 @@ impl Cluster {
             .ok_or_else(|| TransportError::Unknown(format!("{address} sent a malformed reply")))
     }
 
-    /// Decodes a message of [`Channel::Node`]. Any other one is answered here: `Err` is its reply.
+    /// Decodes a message for the node. One of [`Channel::Cluster`] is answered here: `Err` is its reply.
     pub async fn receive_message<T: DeserializeOwned>(
         &self,
         message: &Bytes,

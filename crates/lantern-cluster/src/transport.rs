@@ -3,7 +3,24 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::VersionRange;
+use crate::{Channel, Envelope, VersionRange};
+
+/// The number of connections that a transport keeps to each peer.
+pub const CONNECTION_COUNT: usize = 5;
+
+const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;
+
+/// Returns the index of the connection for `message`, so that a probe never queues behind other
+/// traffic, nor a commit behind a 32 MiB one, nor a query's blocks behind a merge's.
+pub fn select_connection(message: &[u8]) -> usize {
+    match postcard::from_bytes::<Envelope>(message).map(|envelope| envelope.channel) {
+        Ok(Channel::Cluster) | Err(_) => 0,
+        Ok(Channel::Node) if message.len() <= MAX_SMALL_MESSAGE_BYTES => 1,
+        Ok(Channel::Node) => 2,
+        Ok(Channel::QueryBlocks) => 3,
+        Ok(Channel::BulkBlocks) => 4,
+    }
+}
 
 /// Delivers an opaque message to the node at an address and returns its reply.
 ///

@@ -5,6 +5,7 @@
 //! | `Admission` | Accepts or refuses a request before it has cost much |
 //! | `Ownership` | Opens, takes over and releases tenants, and bounds the tail |
 //! | `ReplicaServer` | Executes queries for the owners of the tenants that this node reads |
+//! | `HomeServer` | Sends payload blocks to the owners and readers of large tenants |
 //! | `QueryDispatcher` | Keeps a tenant's readers up to date, and spreads its queries over them |
 //! | `Executor` | Runs a request on an open tenant |
 //! | `Router` | Takes a request to the tenant's owner, and keeps refused and unknown outcomes apart |
@@ -23,6 +24,7 @@ mod encoding;
 mod errors;
 mod execution;
 mod failure_log;
+mod homes;
 mod listing;
 mod memory;
 mod message;
@@ -39,7 +41,8 @@ mod status;
 mod traffic;
 
 pub use lantern_cluster::{
-    ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions, PeerTransport, TransportError,
+    CONNECTION_COUNT, ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions,
+    PeerTransport, TransportError, select_connection,
 };
 pub use lantern_log::LogOptions;
 pub use lantern_tenant::TenantOptions;

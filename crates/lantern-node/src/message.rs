@@ -10,7 +10,7 @@ use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer};
 use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeReply;
+use crate::{NodeReply, homes::BlockRequest};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -44,6 +44,8 @@ pub(crate) enum Message {
     QueryReplica { tenant: TenantName, position: ReadPosition, timeout: Duration },
     /// Names tenants and the checkpoint states that the sender has. The reply is [`CheckpointStates`].
     GetCheckpoints { checksums: Vec<(TenantName, Option<u64>)> },
+    /// The reply says for each request whether it is a hit. Its body has the blocks of the hits.
+    ReadBlocks { tenant: TenantName, requests: Vec<BlockRequest> },
 }
 
 /// The named tenants that are open and queried, each with its state if that has changed.

@@ -19,6 +19,7 @@ use crate::{
     collection::Collector,
     context::{Counters, NodeContext, convert_identity},
     failure_log::FailureLog,
+    homes::{HomeClient, HomeServer},
     memory::MemoryLimit,
     message::Message,
     ownership::Ownership,
@@ -39,6 +40,7 @@ pub(crate) struct NodeParts {
     pub placement: Arc<Placement>,
     pub replica_server: ReplicaServer,
     pub traffic: TrafficMeter,
+    home_server: HomeServer,
     router: Arc<Router>,
 }
 
@@ -73,6 +75,7 @@ impl Node {
             transport,
         );
         let cluster = cluster.await?;
+        cache.set_homes(Arc::new(HomeClient::new(cluster.clone(), runtime.clone())));
         let context = Arc::new(NodeContext {
             cluster,
             log: Log::new(bucket, runtime.clone(), identity, options.log.clone()),
@@ -98,6 +101,7 @@ impl Node {
         let traffic = TrafficMeter::new(runtime.clone());
         let node = Self(Arc::new(NodeParts {
             replica_server,
+            home_server: HomeServer::new(context.clone(), admission.clone()),
             context,
             admission,
             ownership,
@@ -228,6 +232,9 @@ impl Node {
                     &result.as_ref().map(|_| ()),
                     result.as_deref().unwrap_or_default(),
                 )
+            }
+            Message::ReadBlocks { tenant, requests } => {
+                Box::pin(self.0.home_server.read_blocks(envelope, tenant, requests)).await
             }
             Message::RecordIncarnation { tenant, incarnation } => {
                 self.0.router.record_incarnation(&tenant, incarnation);

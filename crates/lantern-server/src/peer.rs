@@ -15,7 +15,7 @@ use axum::{
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, limits::MAX_REQUEST_BYTES};
 use lantern_bucket::{Bucket, Priority};
-use lantern_node::{PeerTransport, TransportError};
+use lantern_node::{CONNECTION_COUNT, PeerTransport, TransportError, select_connection};
 use lantern_scheduler::{MemoryAccount, MemoryUse, ReservedBuffer};
 use subtle::ConstantTimeEq;
 
@@ -36,9 +36,6 @@ const TENANT_KEY_HEADER: &str = "lantern-tenant-key";
 /// A reply up to this size is never dropped, so a forwarder does not lose the outcome of a commit.
 const MAX_UNRESERVED_REPLY_BYTES: u64 = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
-/// Each size class has its own connection, so that a probe never queues behind forwarded commits,
-/// nor a commit behind a 32 MiB one.
-const SIZE_CLASS_LIMITS: [usize; 2] = [256, 256 << 10];
 
 pub(crate) struct PeerSecret(HeaderValue);
 
@@ -119,7 +116,7 @@ impl HttpTransport {
                 None => builder.tls_certs_only([]).build(),
             }
         };
-        let clients = (0..=SIZE_CLASS_LIMITS.len()).map(create_client).collect::<Result<_, _>>();
+        let clients = (0..CONNECTION_COUNT).map(create_client).collect::<Result<_, _>>();
         let clients =
             clients.map_err(|error| ServerError::Configuration(format_error_chain(&error)))?;
         Ok(Self { clients })
@@ -133,9 +130,8 @@ impl PeerTransport for HttpTransport {
             true => TransportError::NotSent(format_error_chain(&error)),
             false => TransportError::Unknown(format_error_chain(&error)),
         };
-        let size_class = SIZE_CLASS_LIMITS.partition_point(|&limit| limit < message.len());
-        let mut request =
-            self.clients[size_class].post([address, PEER_PATH].concat()).body(message);
+        let client = &self.clients[select_connection(&message)];
+        let mut request = client.post([address, PEER_PATH].concat()).body(message);
         let account = MemoryAccount::get_current();
         if let Some(tenant) = account.get_tenant() {
             request = request.header(TENANT_KEY_HEADER, u64::from(tenant));

@@ -1,5 +1,6 @@
 //! Placement and warming when the tenants' data is large for the caches.
 
+mod homes;
 mod standbys;
 
 use std::time::Duration;

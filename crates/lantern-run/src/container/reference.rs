@@ -53,6 +53,15 @@ pub(super) struct ObjectDescriptor {
 }
 
 impl ObjectDescriptor {
+    fn get_index_end(&self) -> u64 {
+        if self.index_bytes == 0 { 0 } else { self.get_length() - u64::from(self.payload_bytes) }
+    }
+
+    pub fn create_handle(&self, key: String, checksum_seed: Option<u64>) -> ObjectHandle {
+        let handle = ObjectHandle::new(key, self.get_length());
+        handle.with_checksum_seed(checksum_seed).with_payload_offset(self.get_index_end())
+    }
+
     pub fn get_length(&self) -> u64 {
         OBJECT_PREFIX.len() as u64 + u64::from(self.index_bytes) + u64::from(self.payload_bytes)
     }
@@ -70,11 +79,7 @@ impl RunReference {
             self.objects.iter().filter(|object| object.index_bytes > 0).count();
         self.get_object_keys().zip(&self.objects).enumerate().map(move |(index, (key, object))| {
             let seed = self.checksum_seed.map(|seed| derive_object_seed(seed, index));
-            let handle = ObjectHandle::new(key, object.get_length()).with_checksum_seed(seed);
-            let index_end = match object.index_bytes {
-                0 => 0,
-                size => OBJECT_PREFIX.len() as u64 + u64::from(size),
-            };
+            let (handle, index_end) = (object.create_handle(key, seed), object.get_index_end());
             let is_small = self.get_version() > 1 && index_object_count == 1;
             let handle = if is_small { handle.with_small_index(index_end) } else { handle };
             StoredObject { handle, index_range: 0..index_end }

@@ -205,13 +205,14 @@ impl RunWriter {
             offset += u64::from(length);
         }
         let checksum = twox_hash::XxHash3_64::oneshot(&object);
-        self.descriptors.push(ObjectDescriptor { index_bytes, payload_bytes, checksum });
+        let descriptor = ObjectDescriptor { index_bytes, payload_bytes, checksum };
+        self.descriptors.push(descriptor);
         if self.uploads.len() >= MAX_CONCURRENT_UPLOADS
             && let Some(oldest) = self.uploads.pop_front()
         {
             oldest.await?;
         }
-        let handle = ObjectHandle::new(format_object_key(key, object_index), object.len() as u64);
+        let handle = descriptor.create_handle(format_object_key(key, object_index), Some(seed));
         let (store, priority) = (self.store.clone(), *priority);
         let upload = async move { store.write_object(&handle, object.into(), priority).await };
         // In a task of its own, the upload proceeds while the build computes.

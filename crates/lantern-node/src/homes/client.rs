@@ -1,0 +1,106 @@
+//! Sends the cache's requests to the homes, in one message for each tenant and home.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use lantern_api::TenantName;
+use lantern_bucket::Priority;
+use lantern_cache::{BlockRange, CacheHomes, ObjectHandle};
+use lantern_cluster::{Channel, Cluster};
+use lantern_runtime::{Pool, Runtime};
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::timeout};
+
+use super::BlockRequest;
+use crate::message::Message;
+
+/// Bounds the messages in flight to a home that has stopped. Reads use the bucket much sooner.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A query's larger read of one object is a scan, which must not delay the rows of searches.
+const MAX_QUERY_READ_BYTES: usize = 1 << 20;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Home {
+    tenant: TenantName,
+    address: Arc<str>,
+}
+
+type Batch = Vec<(BlockRequest, oneshot::Sender<Bytes>)>;
+
+/// The cache holds this, so it cannot hold the `NodeContext`, which holds the cache.
+#[derive(Clone)]
+pub(crate) struct HomeClient {
+    cluster: Cluster,
+    runtime: Runtime,
+    /// The requests of queries that are about to be sent.
+    batches: Arc<Mutex<BTreeMap<Home, Batch>>>,
+}
+
+impl HomeClient {
+    pub fn new(cluster: Cluster, runtime: Runtime) -> Self {
+        Self { cluster, runtime, batches: Arc::default() }
+    }
+
+    fn find_remote_home(&self, key: &str) -> Option<Home> {
+        let tenant = key.strip_prefix("runs/")?.split_once('/')?.0.parse().ok()?;
+        let view = self.cluster.get_view();
+        // The homes of a tenant without queries download nothing.
+        view.plan.find_assignment(&tenant).filter(|assignment| assignment.has_queries)?;
+        let peer = view.choose_cache_home(&tenant, key)?;
+        (peer != self.cluster.get_local()).then(|| Home { tenant, address: peer.address.clone() })
+    }
+
+    async fn send_batch(self, home: Home, channel: Channel, batch: Batch) {
+        let (requests, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let lengths: Vec<_> = requests.iter().map(BlockRequest::count_bytes).collect();
+        let message = Message::ReadBlocks { tenant: home.tenant, requests };
+        let reply = self.cluster.send_message::<Vec<bool>>(&home.address, channel, &message, &[]);
+        let Ok(Ok((hits, mut body))) = timeout(REPLY_TIMEOUT, reply).await else { return };
+        for ((sender, length), is_hit) in senders.into_iter().zip(lengths).zip(hits) {
+            if is_hit {
+                // The read may have been cancelled, or answered by the bucket.
+                let _ = sender.send(body.split_to(length.min(body.len())));
+            }
+        }
+    }
+
+    fn spawn_batch(&self, home: Home, channel: Channel, batch: Batch) {
+        self.runtime.spawn_on(Pool::Io, self.clone().send_batch(home, channel, batch));
+    }
+}
+
+impl CacheHomes for HomeClient {
+    fn has_remote_home(&self, key: &str) -> bool {
+        self.find_remote_home(key).is_some()
+    }
+
+    fn request_blocks(
+        &self,
+        object: &ObjectHandle,
+        ranges: &[BlockRange],
+        priority: Priority,
+    ) -> oneshot::Receiver<Bytes> {
+        let (sender, receiver) = oneshot::channel();
+        let Some(home) = self.find_remote_home(object.get_key()) else { return receiver };
+        let request = BlockRequest::new(object, ranges);
+        if priority > Priority::Query || request.count_bytes() > MAX_QUERY_READ_BYTES {
+            self.spawn_batch(home, Channel::BulkBlocks, vec![(request, sender)]);
+            return receiver;
+        }
+        let mut batches = self.batches.lock();
+        let batch = batches.entry(home.clone()).or_default();
+        batch.push((request, sender));
+        if batch.len() == 1 {
+            drop(batches);
+            // A query starts all its reads in one poll. A task that it spawns on its own pool runs
+            // on the same thread right after that poll, so the batch is complete without a timer.
+            let client = self.clone();
+            self.runtime.spawn_on(Pool::Query, async move {
+                let batch = client.batches.lock().remove(&home).unwrap_or_default();
+                client.spawn_batch(home, Channel::QueryBlocks, batch);
+            });
+        }
+        receiver
+    }
+}
