@@ -52,14 +52,12 @@ impl MemoryBudget {
         reservation.grow(byte_count)?;
         Ok(reservation)
     }
-}
 
-/// What was consumed belongs to the results, which live until the reply is encoded.
-impl Drop for MemoryBudget {
-    fn drop(&mut self) {
-        if let Ok(reservation) = self.ledger_reservation.get_mut() {
-            reservation.transfer_to_account(*self.used_bytes.get_mut());
-        }
+    /// Leaves what was consumed in the request's account, for results that live until the reply is
+    /// encoded. A failed request frees it at once instead, for the requests that it competes with.
+    pub fn transfer_to_account(&self) {
+        let mut reservation = self.ledger_reservation.lock().expect("reserving does not panic");
+        reservation.transfer_to_account(self.used_bytes.load(Ordering::Relaxed));
     }
 }
 

@@ -97,7 +97,10 @@ async fn find_largest_groups(
     // The last group that survived a pruning. Whatever sorts after it cannot be in the result.
     let mut threshold_index = None;
     let mut pruning_length = 2 * limit;
-    loop {
+    for value_index in 1u64.. {
+        if value_index % 1024 == 0 {
+            yield_if_due().await;
+        }
         let Some(mut next_value) = next_values.peek_mut() else { break };
         let Reverse((value, part_index)) = &mut *next_value;
         let (part_index, walk) = (*part_index, &mut walks[*part_index]);

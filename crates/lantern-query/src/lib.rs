@@ -61,6 +61,7 @@ pub async fn execute_request(
 ) -> Result<QueryResponse, ApiError> {
     let execution = Execution::for_request(snapshot, request, context.memory_limit).await?;
     let results = execution.run_queries(request, context.tenant).await?;
+    execution.budget.transfer_to_account();
     Ok(QueryResponse { position: snapshot.get_position(), results })
 }
 

@@ -2,6 +2,7 @@
 
 use lantern_api::{ApiError, ID_FIELD, QueryResult, ResultRow, SearchQuery};
 use lantern_run::Row;
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 
 use crate::execution::Execution;
@@ -114,6 +115,7 @@ pub(crate) async fn run_search(
         let mut rows: Vec<_> = ranked.iter().map(|row| row.0).zip(rows).collect();
         rows.sort_by(|a, b| compare_scores(&a.0, &b.0).then_with(|| a.1.id.cmp(&b.1.id)));
         for (score, row) in rows.into_iter().take(page.limit) {
+            yield_if_due().await;
             let (mut result_row, mut size) = projection.project_row(&row)?;
             annotate(score, &row, &mut result_row, &mut size);
             if !page.admit_item(size)? {

@@ -9,14 +9,15 @@ use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, TextQuery, check_limit, limits};
 use lantern_index::text::{
-    Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, RowPosting, RunSearch, ScoredRow,
+    Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, PhraseMatcher, RowPosting, RunSearch,
+    ScoredRow,
 };
 use lantern_run::text::TextBlocks;
 use lantern_run::{
     DecodeError, FieldId, MemoryPart, PartData, QUERY_READ_OPTIONS, Run, RunError, TenantSchema,
     TextField,
 };
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 use lantern_snapshot::{Part, Snapshot};
 
 use crate::execution::Execution;
@@ -42,6 +43,11 @@ pub(crate) async fn search_text(
         return Ok(Vec::new());
     }
     let (parts, visible_rows) = (execution.parts, execution.get_visible_rows().await?);
+    let clause_bytes = RunSearch::CLAUSE_BYTES + parts.len() * size_of::<ClausePostings>();
+    let _clause_memory =
+        execution.budget.reserve(search.query.get_clauses().len() * clause_bytes)?;
+    // This depends on when the last checkpoint was, so it is outside the limit of a query.
+    let mut posting_memory = MemoryAccount::get_current().record_bytes(0);
     let blocks = try_join_all(parts.iter().map(|part| search.read_blocks(part))).await?;
     let mut statistics = Statistics {
         fields: vec![FieldStatistics::default(); search.field_ids.len()],
@@ -51,7 +57,9 @@ pub(crate) async fn search_text(
     for (part_index, (part, blocks)) in parts.iter().zip(&blocks).enumerate() {
         let absent_rows = &find_absent_rows(part, visible_rows.map(|rows| &rows[part_index]));
         part_matches.push(match part.get_data() {
-            PartData::Memory(rows) => search.scan_rows(absent_rows, rows, &mut statistics).await?,
+            PartData::Memory(rows) => {
+                search.scan_rows(absent_rows, rows, &mut statistics, &mut posting_memory).await?
+            }
             PartData::Run(run) => {
                 let postings = search.find_postings(absent_rows, blocks, &mut statistics).await;
                 PartMatches::Run(run, postings.map_err(|cause| run.report_corruption(cause))?)
@@ -194,6 +202,7 @@ impl<'a> TextSearch<'a> {
         absent_rows: &Arc<FixedBitSet>,
         rows: &'b MemoryPart,
         statistics: &mut Statistics,
+        memory: &mut Reservation,
     ) -> Result<PartMatches<'b>, RunError> {
         let clauses = self.query.get_clauses();
         let mut fields = Vec::with_capacity(self.field_ids.len());
@@ -202,7 +211,8 @@ impl<'a> TextSearch<'a> {
             *total += columns.get_live_statistics(absent_rows);
             fields.push((field_id, columns));
         }
-        let postings = rows.find_postings(self.schema, &fields, clauses, absent_rows).await?;
+        let postings =
+            rows.find_postings(self.schema, &fields, clauses, absent_rows, memory).await?;
         for posting in &postings {
             statistics.document_frequencies[posting.clause_index] += 1;
         }
@@ -236,13 +246,31 @@ impl<'a> TextSearch<'a> {
                     return Ok(rows);
                 }
                 let (mut matching_rows, mut texts) = (Vec::new(), Vec::new());
-                for row in rows {
+                let (mut matcher, mut positions) = (PhraseMatcher::default(), Vec::new());
+                for (index, row) in rows.into_iter().enumerate() {
+                    if index % 32 == 31 {
+                        yield_if_due().await;
+                    }
                     texts.clear();
                     let stored_row = &part.get_rows()[row.ordinal as usize];
                     for &field_id in &self.field_ids {
                         texts.push(stored_row.get_analyzed_text(self.schema, field_id)?);
                     }
-                    matching_rows.extend(scorer.score_row(&texts).map(|_| row));
+                    if scorer.score_terms(&texts).is_none() {
+                        continue;
+                    }
+                    if self.query.needs_positions() {
+                        let clauses = self.query.get_clauses().iter();
+                        positions.clear();
+                        positions.extend(clauses.map(|clause| clause.get_positions(&texts)));
+                    }
+                    let is_match = loop {
+                        match matcher.match_row(&self.query, &positions) {
+                            Some(is_match) => break is_match,
+                            None => yield_if_due().await,
+                        }
+                    };
+                    matching_rows.extend(is_match.then_some(row));
                 }
                 Ok(matching_rows)
             }

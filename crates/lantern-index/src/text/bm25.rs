@@ -1,7 +1,7 @@
 //! BM25 scores that depend only on the live rows, never on how they are divided into parts.
 
 use super::postings::BlockBound;
-use super::{AnalyzedText, Clause, FieldStatistics, ParsedQuery, ScoredRow};
+use super::{AnalyzedText, FieldStatistics, ParsedQuery, ScoredRow};
 
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
@@ -82,7 +82,7 @@ impl<'a> Bm25Scorer<'a> {
     }
 
     /// Returns the total score of each row in `postings`, by ordinal. Whether a row matches a
-    /// conjunction or a phrase is left to [`Self::score_row`].
+    /// conjunction or a phrase is left to the caller.
     pub fn sum_postings<'b>(
         &self,
         postings: impl Iterator<Item = &'b RowPosting>,
@@ -103,18 +103,23 @@ impl<'a> Bm25Scorer<'a> {
         rows
     }
 
-    /// Scores a row that is not in a run, given its text of each field. Returns `None` if the row
-    /// does not match.
+    /// Like [`Self::score_terms`], but also tests the phrase.
+    #[cfg(test)]
     pub fn score_row(&self, texts: &[Option<&AnalyzedText>]) -> Option<f64> {
-        let get_positions = |index: usize| {
-            let Clause { field_index, term, .. } = self.query.clauses[index];
-            texts[field_index].map_or(&[][..], |text| text.get_positions(term))
-        };
+        let positions = Vec::from_iter(self.query.clauses.iter().map(|c| c.get_positions(texts)));
+        let mut matcher = super::PhraseMatcher::default();
+        let is_match = (0..).find_map(|_| matcher.match_row(self.query, &positions))?;
+        self.score_terms(texts).filter(|_| is_match)
+    }
+
+    /// Scores a row that is not in a run, given its text of each field. Returns `None` if the row
+    /// lacks a required term. A phrase is left to [`PhraseMatcher`](super::PhraseMatcher).
+    pub fn score_terms(&self, texts: &[Option<&AnalyzedText>]) -> Option<f64> {
         let mut total = None;
         for group in &self.query.groups {
             let mut is_match = !group.is_required;
             for index in group.clauses.clone() {
-                let frequency = get_positions(index).len() as u32;
+                let frequency = self.query.clauses[index].get_positions(texts).len() as u32;
                 if let Some(text) =
                     texts[self.query.clauses[index].field_index].filter(|_| frequency > 0)
                 {
@@ -127,6 +132,6 @@ impl<'a> Bm25Scorer<'a> {
                 return None;
             }
         }
-        total.filter(|_| self.query.matches_phrase(get_positions))
+        total
     }
 }

@@ -8,53 +8,58 @@ use fixedbitset::FixedBitSet;
 use super::analyzed::{FILTER_WORD_COUNT, get_filter_bits};
 use super::{AnalyzedText, FieldStatistics, Term};
 
+/// Has only the rows with the field, so its size does not depend on the other rows.
 pub struct TextColumns {
-    row_count: usize,
+    ordinals: Vec<u32>,
     /// Of all rows, dead or live.
     statistics: FieldStatistics,
-    lengths: Vec<Option<u32>>,
+    lengths: Vec<u32>,
     /// The first filter word of every row, then the second, and so on.
     filter_words: Vec<u64>,
 }
 
 impl TextColumns {
-    /// Call [`Self::push_row`] `row_count` times.
-    pub fn new(row_count: usize) -> Self {
-        Self {
-            row_count,
-            statistics: FieldStatistics::default(),
-            lengths: Vec::with_capacity(row_count),
-            filter_words: vec![0; row_count * FILTER_WORD_COUNT],
+    /// `texts` has the rows with the field, by ascending ordinal.
+    pub fn new(texts: &[(u32, &AnalyzedText)]) -> Self {
+        let mut filter_words = vec![0; texts.len() * FILTER_WORD_COUNT];
+        let mut statistics = FieldStatistics::default();
+        for (row_index, (_, text)) in texts.iter().enumerate() {
+            for (index, &word) in text.filter.iter().enumerate() {
+                filter_words[index * texts.len() + row_index] = word;
+            }
+            statistics.add_row(Some(text.get_length()));
         }
-    }
-
-    /// Adds the row with the next ordinal. `text` is `None` if it lacks the field.
-    pub fn push_row(&mut self, text: Option<&AnalyzedText>) {
-        for (index, &word) in text.iter().flat_map(|text| &text.filter).enumerate() {
-            self.filter_words[index * self.row_count + self.lengths.len()] = word;
-        }
-        let length = text.map(AnalyzedText::get_length);
-        self.statistics.add_row(length);
-        self.lengths.push(length);
+        let (ordinals, lengths) =
+            texts.iter().map(|(ordinal, text)| (*ordinal, text.get_length())).unzip();
+        Self { ordinals, statistics, lengths, filter_words }
     }
 
     /// Returns the statistics of the rows outside `dead`.
     pub fn get_live_statistics(&self, dead: &FixedBitSet) -> FieldStatistics {
         let mut statistics = self.statistics;
-        dead.ones().for_each(|ordinal| statistics.remove_row(self.lengths[ordinal]));
+        dead.ones().for_each(|ordinal| statistics.remove_row(self.find_length(ordinal as u32)));
         statistics
+    }
+
+    fn find_length(&self, ordinal: u32) -> Option<u32> {
+        // Usually every row has the field.
+        let index = match self.ordinals.get(ordinal as usize) == Some(&ordinal) {
+            true => ordinal as usize,
+            false => self.ordinals.binary_search(&ordinal).ok()?,
+        };
+        Some(self.lengths[index])
     }
 
     /// Calls `visit` with the ascending ordinals of all rows that have `term`, and a few others.
     #[inline]
     pub fn visit_candidates(&self, term: Term, mut visit: impl FnMut(u32)) {
         let (index, bits) = get_filter_bits(term);
-        let column = &self.filter_words[index * self.row_count..][..self.row_count];
-        for (start, words) in (0..).step_by(64).zip(column.chunks(64)) {
+        let column = &self.filter_words[index * self.ordinals.len()..][..self.ordinals.len()];
+        for (ordinals, words) in self.ordinals.chunks(64).zip(column.chunks(64)) {
             let add_bit = |mask: u64, word: &u64| mask << 1 | u64::from(word & bits == bits);
             let mut mask = words.iter().rev().fold(0, add_bit);
             while mask != 0 {
-                visit(start + mask.trailing_zeros());
+                visit(ordinals[mask.trailing_zeros() as usize]);
                 mask &= mask - 1;
             }
         }

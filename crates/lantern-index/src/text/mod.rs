@@ -30,6 +30,7 @@ pub use bm25::{Bm25Scorer, RowPosting};
 pub use columns::TextColumns;
 pub use lengths::{FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
+pub use phrase::PhraseMatcher;
 pub use postings::PostingList;
 pub use query::{Clause, ParsedQuery};
 pub use search::{ClausePostings, RunSearch, ScoredRow};

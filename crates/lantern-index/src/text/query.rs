@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use lantern_api::MatchMode;
 
-use super::phrase::{PhraseWord, contains_phrase};
-use super::{Analyzer, QueryWord, Term};
+use super::phrase::PhraseWord;
+use super::{AnalyzedText, Analyzer, QueryWord, Term};
 
 /// One term in one field.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,14 @@ pub struct Clause {
     pub term: Term,
     /// The weight of the field times the sum of the weights that the term has in the query.
     pub weight: f64,
+}
+
+impl Clause {
+    /// Returns the positions of the term in a row that is not in a run, given its text of each field.
+    #[inline]
+    pub fn get_positions<'a>(&self, texts: &[Option<&'a AnalyzedText>]) -> &'a [u32] {
+        texts[self.field_index].map_or(&[], |text| text.get_positions(self.term))
+    }
 }
 
 /// The clauses of one query token. The analyzers of the fields may give it different terms.
@@ -92,12 +100,5 @@ impl ParsedQuery {
 
     pub fn needs_positions(&self) -> bool {
         !self.phrases.is_empty()
-    }
-
-    /// Whether a row satisfies the phrase condition, if there is one, given the positions of each
-    /// clause in it.
-    pub(super) fn matches_phrase<'a>(&self, get_positions: impl Fn(usize) -> &'a [u32]) -> bool {
-        self.phrases.is_empty()
-            || self.phrases.iter().any(|phrase| contains_phrase(phrase, &get_positions))
     }
 }

@@ -10,7 +10,7 @@ use fixedbitset::FixedBitSet;
 
 use super::bm25::ClauseScorer;
 use super::cursor::PostingCursor;
-use super::{Bm25Scorer, PostingList, RowLengths};
+use super::{Bm25Scorer, PhraseMatcher, PostingList, RowLengths};
 use crate::codec::DecodeError;
 
 /// The first window is small so that a threshold exists early; later ones double up to the limit.
@@ -109,10 +109,17 @@ pub struct RunSearch<'a> {
     threshold: f64,
     accumulators: Vec<f64>,
     candidates: Vec<ScoredRow>,
+    /// The index of the candidate that is being tested, and its positions of each clause.
+    candidate_index: usize,
+    positions: Vec<Vec<u32>>,
+    phrase_matcher: PhraseMatcher,
     best_rows: Vec<ScoredRow>,
 }
 
 impl<'a> RunSearch<'a> {
+    /// The memory of one clause: its cursor, and the spare capacity of their list.
+    pub const CLAUSE_BYTES: usize = 2 * size_of::<ClauseCursor>();
+
     /// Searches for the best `limit` rows in `allowed` that score at least `min_score`. `postings`
     /// has an entry for each clause.
     pub fn new(
@@ -141,13 +148,16 @@ impl<'a> RunSearch<'a> {
                 }
             }
         }
-        let phrase_cursors = (postings.iter().filter(|_| scorer.query.needs_positions()))
+        let phrase_cursors: Vec<_> = (postings.iter().filter(|_| scorer.query.needs_positions()))
             .map(|postings| postings.map(|p| (p.list, p.positions)).unwrap_or_default())
             .map(|(list, positions)| (PostingCursor::new(list), positions))
             .collect();
         let required_driver_count = driver_group
             .map(|index| cursors.iter().take_while(|cursor| cursor.group_index == index).count());
         Ok(Self {
+            candidate_index: 0,
+            positions: vec![Vec::new(); phrase_cursors.len()],
+            phrase_matcher: PhraseMatcher::default(),
             scorer,
             cursors,
             phrase_cursors,
@@ -162,8 +172,12 @@ impl<'a> RunSearch<'a> {
         })
     }
 
-    /// Searches the next window of rows. Returns false if none was left.
+    /// Searches the next window of rows, or continues to match its phrases. Returns false if none
+    /// was left.
     pub fn search_window(&mut self) -> Result<bool, DecodeError> {
+        if self.phrase_matcher.is_within_row() {
+            return self.accept_candidates(self.candidate_index).map(|()| true);
+        }
         let window = self.next_window.start..self.next_window.end.min(self.allowed.len() as u32);
         if window.is_empty() || self.cursors.is_empty() {
             return Ok(false);
@@ -176,7 +190,7 @@ impl<'a> RunSearch<'a> {
             let driver_count = self.required_driver_count.unwrap_or_else(|| self.choose_drivers());
             self.collect_candidates(window, driver_count, total_bound)?;
             self.probe_candidates(driver_count)?;
-            self.accept_candidates()?;
+            self.accept_candidates(0)?;
         }
         Ok(true)
     }
@@ -275,17 +289,25 @@ impl<'a> RunSearch<'a> {
         Ok(())
     }
 
-    fn accept_candidates(&mut self) -> Result<(), DecodeError> {
-        let mut positions = vec![Vec::new(); self.phrase_cursors.len()];
-        for index in 0..self.candidates.len() {
+    fn accept_candidates(&mut self, first_index: usize) -> Result<(), DecodeError> {
+        for index in first_index..self.candidates.len() {
             let row = self.candidates[index];
             if row.score < self.threshold {
                 continue;
             }
-            for ((cursor, encoded), output) in self.phrase_cursors.iter_mut().zip(&mut positions) {
-                cursor.read_positions(row.ordinal, encoded, output)?;
+            if !self.phrase_matcher.is_within_row() {
+                for ((cursor, encoded), output) in
+                    self.phrase_cursors.iter_mut().zip(&mut self.positions)
+                {
+                    cursor.read_positions(row.ordinal, encoded, output)?;
+                }
             }
-            if self.scorer.query.matches_phrase(|clause_index| &positions[clause_index]) {
+            let Some(is_match) = self.phrase_matcher.match_row(self.scorer.query, &self.positions)
+            else {
+                self.candidate_index = index;
+                break;
+            };
+            if is_match {
                 self.best_rows.push(row);
                 if self.best_rows.len() > self.limit + self.limit / 2 {
                     self.raise_threshold();

@@ -112,8 +112,8 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
     let mut random = StdRng::seed_from_u64(1);
     let rows = generate_rows(&mut random, 1000);
     let get_text = |ordinal: usize| Some(&rows[ordinal]).filter(|_| !ordinal.is_multiple_of(7));
-    let mut columns = TextColumns::new(rows.len());
-    (0..rows.len()).for_each(|ordinal| columns.push_row(get_text(ordinal)));
+    let texts = (0..rows.len()).filter_map(|ordinal| Some((ordinal as u32, get_text(ordinal)?)));
+    let columns = TextColumns::new(&Vec::from_iter(texts));
 
     let mut dead = FixedBitSet::with_capacity(rows.len());
     dead.extend((0..rows.len()).step_by(3));
@@ -179,6 +179,26 @@ fn stop_word_in_a_phrase_of_version_1_matches_any_word() {
     let scorer = create_scorer(&query, &rows);
     let matches = rows.each_ref().map(|row| scorer.score_row(&[Some(row)]).is_some());
     assert_eq!(matches, [true, false, false, true]);
+}
+
+#[test]
+fn nearly_matching_phrase_is_tested_in_steps_and_found_at_the_end_of_a_row() {
+    let (prefix, phrase) = ("x ".repeat(5000), "x ".repeat(99) + "y");
+    let rows =
+        [format!("y {prefix}"), format!("{prefix} y"), format!("y {prefix}"), phrase.clone()]
+            .map(|text| get_analyzer().analyze(&text));
+    let query = ParsedQuery::new(&phrase, &[(get_analyzer(), 1.0)], MatchMode::Phrase);
+    let positions = Vec::from_iter(query.clauses.iter().map(|c| rows[1].get_positions(c.term)));
+    let mut matcher = PhraseMatcher::default();
+    let result = (1..100).find_map(|step| Some((step, matcher.match_row(&query, &positions)?)));
+    // 4,902 starts of 100 words each, and 5,001 positions, in steps of 32,768.
+    assert_eq!(result, Some((16, true)));
+
+    let (scorer, allowed) = (create_scorer(&query, &rows), FixedBitSet::from_iter(0..4));
+    let found = search_blocks(&scorer, &index_rows(&rows), &get_lengths(&rows), &allowed, 10);
+    let mut ordinals = Vec::from_iter(found.unwrap().iter().map(|row| row.ordinal));
+    ordinals.sort_unstable();
+    assert_eq!(ordinals, [1, 3]);
 }
 
 #[test]

@@ -173,3 +173,21 @@ async fn slow_filter_sees_rows_that_start_or_stop_matching_meanwhile() {
     assert_eq!(overtake_slow_filter(upsert("0007", json!({}))).await.0, 0);
     assert_eq!(overtake_slow_filter(json!({"op": "delete", "id": "0007"})).await.0, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn text_search_reserves_its_clauses_and_its_postings_in_the_memtable() {
+    let (owner, ledger) = (Owner::create().await, MemoryLedger::new(4 << 20));
+    let create_text = |word_count| String::from_iter((0..word_count).map(|i| format!("w{i} ")));
+    let create_row = |index: usize| upsert(&index.to_string(), json!({"body": create_text(100)}));
+    owner.commit((0..1000).map(create_row).collect()).await;
+    let search_words = |word_count| {
+        let text = json!({"field": "body", "query": create_text(word_count)});
+        let request = json!({"queries": [{"type": "search", "text": text}]});
+        open_account(&ledger).attach_to(owner.query(request))
+    };
+    assert_eq!(get_api_error(search_words(100).await).code, ErrorCode::LimitExceeded);
+    owner.tenant.checkpoint().await.unwrap();
+    search_words(100).await.unwrap();
+    assert_eq!(get_api_error(search_words(5000).await).code, ErrorCode::LimitExceeded);
+    assert_eq!(ledger.get_total_bytes(), 0);
+}
