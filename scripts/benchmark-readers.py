@@ -105,7 +105,7 @@ def main() -> None:
     parser.add_argument("--cores-per-node", type=int, default=1)
     parser.add_argument("--rows", type=int, default=50_000)
     parser.add_argument("--commit-rate", type=int, default=50)
-    parser.add_argument("--query-rate-per-node", type=int, default=800, help="must overload a node")
+    parser.add_argument("--query-rate-per-node", type=int, default=1000, help="an overload")
     parser.add_argument("--warm-up-seconds", type=int, default=20)
     parser.add_argument("--seconds", type=int, default=20)
     arguments = parser.parse_args()
