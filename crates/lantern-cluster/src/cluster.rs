@@ -103,6 +103,8 @@ pub(crate) struct State {
     suspicion_times: BTreeMap<NodeId, Duration>,
     plan: Arc<Plan>,
     is_draining: bool,
+    first_unconfirmed_slot: u64,
+    record_rate: u32,
     is_stopped: bool,
     tasks: Vec<AbortOnDrop<()>>,
 }
@@ -260,6 +262,16 @@ impl Cluster {
         self.broadcast_report(&mut state);
     }
 
+    /// Sets [`PeerReport::first_unconfirmed_slot`] for the next probes.
+    pub fn report_stream_progress(&self, first_unconfirmed_slot: u64) {
+        self.0.state.lock().first_unconfirmed_slot = first_unconfirmed_slot;
+    }
+
+    /// Sets [`PeerReport::record_rate`] for the next probes.
+    pub fn report_record_rate(&self, record_rate: u32) {
+        self.0.state.lock().record_rate = record_rate;
+    }
+
     pub(crate) fn create_local_report(&self, state: &State) -> PeerReport {
         let now = self.0.runtime.now();
         let suspects = state.peers.iter().filter(|(_, peer)| peer.observation.is_unreachable);
@@ -267,9 +279,12 @@ impl Cluster {
             sequence_number: state.report_count,
             suspects: suspects.map(|(id, _)| *id).collect(),
             bucket_stall: self.measure_bucket_stall(state).min(state.bucket.counted_stall),
+            time_since_bucket_success: self.0.bucket.get_health().time_since_success,
             transfer_test: self.find_transfer_test(),
             bucket_uptime: now.saturating_sub(state.bucket.last_trouble_time),
             is_draining: state.is_draining,
+            first_unconfirmed_slot: state.first_unconfirmed_slot,
+            record_rate: state.record_rate,
         }
     }
 

@@ -32,11 +32,17 @@ pub struct PeerReport {
     pub suspects: Vec<NodeId>,
     /// How long it has been unable to use the bucket.
     pub bucket_stall: Duration,
+    /// A stall counts from a poll, up to one poll interval after the last success.
+    pub time_since_bucket_success: Duration,
     /// What a witness of that stall must be able to do.
     pub transfer_test: Option<TransferTest>,
     /// How long its bucket access has been working normally.
     pub bucket_uptime: Duration,
     pub is_draining: bool,
+    /// Of its shared stream. Its successors look for the end there first.
+    pub first_unconfirmed_slot: u64,
+    /// The log records that it writes in a second, if it has a request budget.
+    pub record_rate: u32,
 }
 
 impl PeerReport {

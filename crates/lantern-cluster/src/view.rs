@@ -1,14 +1,11 @@
 //! One node's opinion of every member, and the placement decisions that follow from it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use lantern_api::TenantName;
 use twox_hash::XxHash3_64;
 
 use crate::{NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList};
-
-/// The nodes that take over the tenants without a standby. Each has to read the tail, so they are few.
-const DEFAULT_SUCCESSOR_COUNT: usize = 3;
 
 /// A node has lost the bucket if its stall has lasted for the first time while the access of most
 /// others has worked for the second. Nodes leave a brown-out at different times, which must not
@@ -187,28 +184,15 @@ impl ClusterView {
     pub fn choose_successor(&self, failed: &Peer, tenant: &TenantName) -> Option<&Peer> {
         (self.find_restarted(failed))
             .or_else(|| self.find_standby(tenant).filter(|standby| standby.id != failed.id))
-            .or_else(|| {
-                choose_highest_rank(
-                    tenant.as_str(),
-                    self.list_default_successors(failed).into_iter(),
-                )
-            })
+            .or_else(|| choose_highest_rank(tenant.as_str(), self.iterate_others(failed.id)))
     }
 
     /// Returns the nodes that take over any tenant from `failed`.
     pub fn list_successors(&self, failed: &Peer) -> Vec<&Peer> {
-        if let Some(restarted) = self.find_restarted(failed) {
-            return vec![restarted];
+        match self.find_restarted(failed) {
+            Some(restarted) => vec![restarted],
+            None => self.iterate_others(failed.id).collect(),
         }
-        let mut ids: BTreeSet<_> =
-            self.list_default_successors(failed).iter().map(|peer| peer.id).collect();
-        let assignments = self.plan.iterate_assignments().map(|(_, assignment)| assignment);
-        ids.extend(
-            assignments
-                .filter(|assignment| assignment.owner == failed.id)
-                .filter_map(|assignment| assignment.standby),
-        );
-        ids.into_iter().filter_map(|id| self.find_available(id)).collect()
     }
 
     fn iterate_others(&self, id: NodeId) -> impl Iterator<Item = &Peer> {
@@ -217,13 +201,6 @@ impl ClusterView {
 
     fn find_restarted(&self, failed: &Peer) -> Option<&Peer> {
         self.iterate_others(failed.id).find(|peer| peer.address == failed.address)
-    }
-
-    fn list_default_successors(&self, failed: &Peer) -> Vec<&Peer> {
-        let mut candidates: Vec<_> = self.iterate_others(failed.id).collect();
-        candidates.sort_by_cached_key(|peer| rank_peer(&failed.address, peer));
-        candidates.truncate(DEFAULT_SUCCESSOR_COUNT);
-        candidates
     }
 
     /// Returns the node that runs the planner. One that only some members cannot reach keeps the job.
@@ -274,6 +251,8 @@ fn choose_highest_rank<'a>(key: &str, peers: impl Iterator<Item = &'a Peer>) -> 
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     fn create_peer(id: u64) -> Peer {
@@ -319,13 +298,13 @@ mod tests {
     }
 
     #[test]
-    fn tenants_spread_over_three_successors_that_are_not_draining() {
+    fn tenants_spread_over_all_successors_that_are_not_draining() {
         let view = compute_view(15, |id, observation| observation.report.is_draining = id > 5);
         let successors: BTreeSet<u64> = (0..200)
             .map(|index| TenantName::new(&format!("t{index}")).unwrap())
             .map(|tenant| view.choose_successor(&create_peer(0), &tenant).unwrap().id.0)
             .collect();
-        assert_eq!(successors.len(), 3);
+        assert_eq!(successors.len(), 5);
         assert!(successors.iter().all(|id| (1..=5).contains(id)));
     }
 }

@@ -7,15 +7,15 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt};
-use lantern_api::TenantName;
+use lantern_api::{Position, TenantName};
 use lantern_bucket::Priority;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Log, LogError, Manifest, ManifestState, STREAM_PREFIX, Slot, StreamId,
-    format::{HEADER_BYTES, Segment},
-    ids::{get_blob_prefix, parse_blob_key, parse_slot_key},
+    format::{HEADER_BYTES, PackedTenant},
+    ids::{get_blob_prefix, parse_blob_key, parse_pack_key, parse_slot_key},
     mutation::Mutation,
     store::Backoff,
     tail::{SealedStream, TailReader},
@@ -36,19 +36,43 @@ pub enum Collection {
     Pinned(Vec<TenantName>),
 }
 
-/// The readable segments between the trim and the end, and the first unreadable slot.
+/// A batch or a fragment, without its records.
+struct TailEntry {
+    tenant: TenantName,
+    first_slot: Slot,
+    last_position: Position,
+    byte_count: u64,
+}
+
+/// What may be uncovered between the trim and the end, and the first unreadable slot.
 #[derive(Default)]
 struct Tail {
-    segments: Vec<(Slot, Arc<Segment>)>,
+    entries: Vec<TailEntry>,
     damage: Option<(Slot, LogError)>,
 }
 
 impl Tail {
     async fn read(stream: &Arc<SealedStream>, end: Slot) -> Result<Self, LogError> {
-        let (mut reader, mut tail) = (TailReader::new(stream, Slot(0)..end), Self::default());
+        let (packed, mut tail) = (stream.read_packed_tail(end).await?, Self::default());
+        let trim = stream.get_known_trim();
+        for PackedTenant { tenant, fragments, .. } in &packed.index.tenants {
+            let fragments = fragments.iter().filter(|fragment| fragment.slots.end > trim);
+            tail.entries.extend(fragments.map(|fragment| TailEntry {
+                tenant: tenant.clone(),
+                first_slot: fragment.slots.start.max(trim),
+                last_position: fragment.last_position,
+                byte_count: fragment.payload_length,
+            }));
+        }
+        let mut reader = TailReader::new(stream, packed.index.end_slot..end);
         while let Some((slot, segment)) = reader.read_next().await? {
             match segment {
-                Ok(segment) => tail.segments.push((slot, segment)),
+                Ok(segment) => tail.entries.extend(segment.batches.iter().map(|batch| TailEntry {
+                    tenant: batch.tenant.clone(),
+                    first_slot: slot,
+                    last_position: batch.last_position,
+                    byte_count: batch.payload_length.into(),
+                })),
                 Err(error) => tail.damage = tail.damage.or(Some((slot, error))),
             }
         }
@@ -57,9 +81,8 @@ impl Tail {
 
     fn sum_tenant_bytes(&self) -> BTreeMap<TenantName, u64> {
         let mut tenant_bytes = BTreeMap::new();
-        for batch in self.segments.iter().flat_map(|(_, segment)| &segment.batches) {
-            *tenant_bytes.entry(batch.tenant.clone()).or_default() +=
-                u64::from(batch.payload_length);
+        for entry in &self.entries {
+            *tenant_bytes.entry(entry.tenant.clone()).or_default() += entry.byte_count;
         }
         tenant_bytes
     }
@@ -68,8 +91,14 @@ impl Tail {
 impl Log {
     /// Seals `stream` and returns the tenants with batches in its tail, each with their bytes.
     /// Recoveries share this seal and these reads. A listed tenant may have moved on since.
-    pub async fn seal_stream(&self, stream: StreamId) -> Result<Vec<(TenantName, u64)>, LogError> {
+    /// `estimated_end` only says where to look first.
+    pub async fn seal_stream(
+        &self,
+        stream: StreamId,
+        estimated_end: Slot,
+    ) -> Result<Vec<(TenantName, u64)>, LogError> {
         let stream = self.0.tails.get_stream(stream);
+        *stream.estimated_end.lock() = estimated_end;
         let end = stream.seal(Slot(0)).await?;
         Ok(Tail::read(&stream, end.slot).await?.sum_tenant_bytes().into_iter().collect())
     }
@@ -95,13 +124,11 @@ impl Log {
 
         let mut trim = tail.damage.as_ref().map_or(end, |(slot, _)| *slot);
         let mut pinning_tenants = Vec::new();
-        for (slot, segment) in &tail.segments {
-            for batch in &segment.batches {
-                let manifest = manifests.get(&batch.tenant).and_then(Option::as_ref);
-                if !manifest.is_some_and(|manifest| manifest.covers(batch.last_position)) {
-                    trim = trim.min(*slot);
-                    pinning_tenants.push(batch.tenant.clone());
-                }
+        for entry in &tail.entries {
+            let manifest = manifests.get(&entry.tenant).and_then(Option::as_ref);
+            if !manifest.is_some_and(|manifest| manifest.covers(entry.last_position)) {
+                trim = trim.min(entry.first_slot);
+                pinning_tenants.push(entry.tenant.clone());
             }
         }
         store.trim_stream(id, &mut version, old_trim..trim).await?;
@@ -131,7 +158,8 @@ impl Log {
     pub async fn list_streams(&self) -> Result<BTreeSet<StreamId>, LogError> {
         let objects = self.0.store.bucket.list(STREAM_PREFIX, Priority::Background).await?;
         let segments = objects.iter().filter(|object| {
-            object.size > HEADER_BYTES as u64 && parse_slot_key(&object.key).is_some()
+            object.size > HEADER_BYTES as u64
+                && parse_slot_key(&object.key).or(parse_pack_key(&object.key)).is_some()
         });
         let streams = segments.filter_map(|object| object.key.split('/').nth(1)?.parse().ok());
         Ok(streams.collect())
@@ -156,8 +184,8 @@ impl Log {
         reads.buffer_unordered(MAX_MANIFEST_READ_COUNT).boxed().try_collect().await
     }
 
-    /// Deletes the listed slots below the trim, and with `end` also those after that seal. The trim
-    /// must have been seen at `end` after the seal was, which proves that those never counted.
+    /// Deletes the listed slots and packs below the trim, and with `end` also the slots after that
+    /// seal. The trim must have been seen at `end` after the seal was, so those never counted.
     pub(crate) async fn sweep_stream(
         &self,
         id: StreamId,
@@ -166,7 +194,10 @@ impl Log {
         let trim = self.0.store.read_trim(id).await?.slot;
         let is_garbage = |slot: Slot| slot < trim || end.is_some_and(|end| slot > end);
         let mut keys = self.0.store.list_keys(&id.get_prefix()).await?;
-        keys.retain(|key| parse_slot_key(key).is_some_and(is_garbage));
+        keys.retain(|key| {
+            parse_slot_key(key).is_some_and(is_garbage)
+                || parse_pack_key(key).is_some_and(|end_slot| end_slot <= trim)
+        });
         if Mutation::DeleteSeal.is_active() {
             keys.extend(end.map(|end| id.get_slot_key(end)));
         }

@@ -43,6 +43,17 @@ impl StreamId {
         format!("{STREAM_PREFIX}{self}/{:016}", slot.0)
     }
 
+    /// Returns the prefix of the keys of this stream's packs.
+    pub fn get_pack_prefix(self) -> String {
+        format!("{STREAM_PREFIX}{self}/packs/")
+    }
+
+    /// Returns the key of the pack that ends at `end_slot`. It ends with the pack's last slot, like
+    /// the key of that slot, so a collector of Lantern 0.1 deletes both together.
+    pub fn get_pack_key(self, end_slot: Slot) -> String {
+        format!("{}{:016}", self.get_pack_prefix(), end_slot.0.saturating_sub(1))
+    }
+
     /// Returns the key of the object that holds the first slot that anyone still needs.
     pub fn get_trim_key(self) -> String {
         format!("{STREAM_PREFIX}{self}/trim")
@@ -123,5 +134,10 @@ pub(crate) fn parse_blob_key(key: &str) -> Option<(Epoch, Position)> {
 
 /// Returns the slot that a key from [`StreamId::get_slot_key`] names.
 pub fn parse_slot_key(key: &str) -> Option<Slot> {
-    key.rsplit_once('/')?.1.parse().ok().map(Slot)
+    key.strip_prefix(STREAM_PREFIX)?.split_once('/')?.1.parse().ok().map(Slot)
+}
+
+/// Returns the end slot that a key from [`StreamId::get_pack_key`] names.
+pub fn parse_pack_key(key: &str) -> Option<Slot> {
+    Some(Slot(key.strip_prefix(STREAM_PREFIX)?.split_once("/packs/")?.1.parse().ok()?) + 1)
 }

@@ -23,6 +23,9 @@
 //! acknowledges, however late, lies before the seal, and the successor reads all of that. A stale
 //! segment can still land after the seal, but nobody acknowledges or replays it.
 //!
+//! A shared stream also has *packs*, which let a successor read its own tenants' records in a few
+//! ranges. They are a cache of the confirmed segments.
+//!
 //! # Collection
 //!
 //! A stream's *trim* is the first slot that anyone needs. It rises only over segments whose batches
@@ -47,6 +50,7 @@ mod ids;
 mod log;
 mod manifest;
 mod mutation;
+mod pack;
 mod policy;
 mod queue;
 mod replay;
@@ -67,12 +71,12 @@ pub use erase::PlaceholderClaim;
 pub use error::LogError;
 pub use ids::{
     MANIFEST_PREFIX, STREAM_PREFIX, Slot, StreamId, get_blob_key, get_blob_prefix,
-    get_manifest_key, parse_manifest_key, parse_slot_key,
+    get_manifest_key, parse_manifest_key, parse_pack_key, parse_slot_key,
 };
 pub use log::{Log, LogCounters, LogOptions};
 pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};
 pub use mutation::is_mutation_active;
-pub use policy::FlushPolicy;
+pub use policy::{FlushPolicy, READ_COST};
 pub use queue::{StreamTail, TenantTail};
 pub use stream::Stream;
 pub use takeover::{Claim, Recovered, RecoveryTimes};

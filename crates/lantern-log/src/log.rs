@@ -29,6 +29,9 @@ pub struct LogOptions {
     pub max_stream_unconfirmed_bytes: u64,
     /// The least time between two updates of a stream's trim; each costs a PUT and a bulk delete.
     pub trim_interval: Duration,
+    /// A pack ends at every multiple of this many slots. Each successor reads the segments after
+    /// the newest one, and finds it sooner if it has the writer's value.
+    pub pack_slot_count: u64,
 }
 
 impl Default for LogOptions {
@@ -40,6 +43,7 @@ impl Default for LogOptions {
             max_tenant_unconfirmed_bytes: 96 << 20,
             max_stream_unconfirmed_bytes: 384 << 20,
             trim_interval: Duration::from_secs(2),
+            pack_slot_count: 24,
         }
     }
 }
@@ -52,6 +56,8 @@ pub struct LogCounters {
     pub segment_bytes: u64,
     pub record_count: u64,
     pub blob_count: u64,
+    pub pack_count: u64,
+    pub pack_bytes: u64,
     /// Segment PUTs sent while an earlier one for the same slot was still in flight.
     pub hedge_count: u64,
     /// The bytes that those PUTs sent.
@@ -70,6 +76,7 @@ pub(crate) struct LogContext {
     pub(crate) identity: NodeIdentity,
     pub(crate) options: LogOptions,
     pub(crate) counters: Mutex<LogCounters>,
+    pub(crate) max_request_rate: Mutex<f64>,
     pub(crate) tails: TailCache,
 }
 
@@ -85,10 +92,18 @@ impl Log {
         identity: NodeIdentity,
         options: LogOptions,
     ) -> Self {
-        let store = Store::new(bucket, runtime.clone());
+        let store = Store::new(bucket, runtime.clone(), options.pack_slot_count);
         let tails = TailCache::new(store.clone(), runtime.clone());
-        let counters = Mutex::default();
-        Self(Arc::new(LogContext { store, runtime, identity, options, counters, tails }))
+        let (counters, max_request_rate) = (Mutex::default(), Mutex::new(f64::INFINITY));
+        Self(Arc::new(LogContext {
+            store,
+            runtime,
+            identity,
+            options,
+            counters,
+            max_request_rate,
+            tails,
+        }))
     }
 
     /// Returns the current manifest, or `None` if the name was never used.
@@ -110,6 +125,12 @@ impl Log {
     pub fn create_dedicated_stream(&self) -> Stream {
         self.0.counters.lock().dedicated_stream_count += 1;
         Stream::start(self.clone(), StreamId::new(self.0.runtime.random_u128(), true))
+    }
+
+    /// Limits each stream to `request_rate` PUTs a second, with probes counted at their price. Full
+    /// segments still start at once, and no record waits more than a second for its segment.
+    pub fn set_max_request_rate(&self, request_rate: f64) {
+        *self.0.max_request_rate.lock() = request_rate;
     }
 
     /// Returns the totals since the start of the process.

@@ -26,6 +26,9 @@ pub(crate) enum Mutation {
     EraseAtCheckpoint,
     EraseWithoutFence,
     TrimReferencedDamage,
+    EndAtPack,
+    SkipUnreadableFragment,
+    OmitClosingTenant,
     // Only the model has the mutations below.
     #[cfg(test)]
     #[allow(dead_code)]

@@ -11,7 +11,13 @@ use lantern_bucket::Bucket;
 use crate::{SegmentCopies, copies::CopyGain};
 
 /// The price of a GET relative to a PUT on S3.
-const PROBE_COST: f64 = 0.08;
+pub const READ_COST: f64 = 0.08;
+
+/// About this fraction of the median PUT latency is what a second copy takes off the p99.
+const COPY_LATENCY_GAIN: f64 = 0.6;
+
+/// The weight of one segment in the moving average of the cost.
+const COST_SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
 
 /// The median PUT latency that a new stream assumes, in seconds.
 const INITIAL_MEDIAN_LATENCY: f64 = 0.05;
@@ -115,6 +121,8 @@ pub(crate) struct FlushSchedule {
     latency_sample_count: u32,
     throttle_ratio: f64,
     upload_window_bytes: u64,
+    /// Lowers the policy's request rates.
+    pub(crate) max_request_rate: f64,
 }
 
 impl FlushSchedule {
@@ -130,6 +138,7 @@ impl FlushSchedule {
             latency_sample_count: 0,
             throttle_ratio: 0.0,
             upload_window_bytes: u64::MAX,
+            max_request_rate: f64::INFINITY,
         }
     }
 
@@ -165,6 +174,7 @@ impl FlushSchedule {
             self.policy;
         let load = (self.record_rate / busy_record_rate).min(1.0);
         let request_rate = light_request_rate + (busy_request_rate - light_request_rate) * load;
+        let request_rate = request_rate.min(self.max_request_rate);
         // Retries already raise the cost; an overloaded bucket also gets fewer requests in total.
         let slowdown = 1.0 + 4.0 * (self.throttle_ratio - OVERLOAD_THROTTLE_RATIO).max(0.0);
         Duration::from_secs_f64((self.segment_cost * slowdown / request_rate).clamp(0.0, 1.0))
@@ -185,12 +195,22 @@ impl FlushSchedule {
         if self.is_overloaded() {
             return UploadPlan::default();
         }
+        // A copy's PUT lengthens the interval by the inverse of the request rate.
+        let is_copy_affordable =
+            1.0 / self.max_request_rate < COPY_LATENCY_GAIN * self.median_latency_seconds;
         UploadPlan {
-            sends_copy: !is_over_budget && self.copy_gain.decide_copy(self.policy.segment_copies),
+            sends_copy: !is_over_budget
+                && is_copy_affordable
+                && self.copy_gain.decide_copy(self.policy.segment_copies),
             hedge_delays: self.policy.hedge_delays.iter().map(scale).collect(),
             probe_delays: self.policy.probe_delays.iter().map(scale).collect(),
             retries_immediately: self.policy.retries_immediately,
         }
+    }
+
+    /// Charges the PUT of a pack to the budget.
+    pub(crate) fn record_pack(&mut self) {
+        self.segment_cost += COST_SAMPLE_WEIGHT;
     }
 
     /// Records the latency of an answered PUT.
@@ -206,7 +226,7 @@ impl FlushSchedule {
     /// Records the requests that a confirmed segment needed.
     pub(crate) fn record_cost(&mut self, cost: UploadCost) {
         let put_count = (1 + cost.hedge_count + cost.retry_count).min(4) as f64;
-        let total = put_count + PROBE_COST * cost.probe_count.min(16) as f64;
-        self.segment_cost += (total - self.segment_cost) / 32.0;
+        let total = put_count + READ_COST * cost.probe_count.min(16) as f64;
+        self.segment_cost += (total - self.segment_cost) * COST_SAMPLE_WEIGHT;
     }
 }

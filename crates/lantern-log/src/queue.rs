@@ -19,18 +19,20 @@ use crate::{
     Slot,
     format::{Batch, StoredRecord},
     mutation::Mutation,
+    pack::PackQueue,
 };
 
 /// Identifies one tenant epoch on a stream.
 pub(crate) type QueueId = u64;
 
-/// The slots of a stream that a successor would have to read.
+/// The slots of a stream from its oldest uncovered batch on.
 #[derive(Clone, Debug, Default)]
 pub struct StreamTail {
     /// The bytes of the records in the tail, blobs included.
     pub bytes: u64,
     pub segment_count: u64,
     pub unconfirmed_bytes: u64,
+    pub first_unconfirmed_slot: Slot,
     /// The tenants with batches after their checkpoints, the one with the oldest batch first.
     pub tenants: Vec<TenantTail>,
 }
@@ -39,9 +41,11 @@ pub struct StreamTail {
 #[derive(Clone, Debug)]
 pub struct TenantTail {
     pub tenant: TenantName,
-    pub bytes: u64,
     pub segment_count: u64,
     pub age: Duration,
+    /// The part after the newest pack, which every successor reads whole.
+    pub unpacked_bytes: u64,
+    pub unpacked_segment_count: u64,
 }
 
 /// What other threads read about a tenant epoch without the stream's lock.
@@ -55,7 +59,7 @@ pub(crate) struct TenantProgress {
 }
 
 pub(crate) struct TenantQueue {
-    progress: Arc<TenantProgress>,
+    pub(crate) progress: Arc<TenantProgress>,
     pub(crate) is_closing: bool,
     pub(crate) unconfirmed_bytes: u64,
     /// The part of `unconfirmed_bytes` that is in segments.
@@ -69,6 +73,7 @@ pub(crate) struct TenantQueue {
     waiters: VecDeque<(Position, oneshot::Sender<()>)>,
     /// The slot and the last position of each batch after the checkpoint.
     uncovered_batches: VecDeque<(Slot, Position)>,
+    pub(crate) packs: PackQueue,
 }
 
 impl TenantQueue {
@@ -119,6 +124,9 @@ pub(crate) struct StreamQueue {
     /// Every earlier slot is confirmed and holds only covered batches.
     pub(crate) first_needed_slot: Slot,
     pub(crate) first_unconfirmed_slot: Slot,
+    /// The end slot of the newest stored pack.
+    pub(crate) first_unpacked_slot: Slot,
+    has_packs: bool,
     flushed_bytes: u64,
     pub(crate) unconfirmed_bytes: u64,
     /// The issue time of the newest segment in the confirmed prefix.
@@ -146,9 +154,23 @@ impl StreamQueue {
             blocked: VecDeque::new(),
             waiters: VecDeque::new(),
             uncovered_batches: VecDeque::new(),
+            packs: PackQueue::default(),
         };
         self.tenants.insert(self.next_queue_id, queue);
         self.next_queue_id
+    }
+
+    pub(crate) fn enable_packs(&mut self) {
+        assert_eq!(self.get_next_slot(), Slot(0), "packs must be enabled before the first segment");
+        self.has_packs = true;
+    }
+
+    /// Iterates over the tenant epochs with uncovered batches, deposed ones included.
+    pub(crate) fn iterate_uncovered_tenants(
+        &mut self,
+    ) -> impl Iterator<Item = (QueueId, &mut TenantQueue)> {
+        let tenants = self.tenants.iter_mut().map(|(id, queue)| (*id, queue));
+        tenants.filter(|(_, queue)| !queue.uncovered_batches.is_empty())
     }
 
     /// Returns the queue of a tenant epoch that is still served.
@@ -221,6 +243,9 @@ impl StreamQueue {
             self.flushed_bytes += bytes;
             queue.in_flight_bytes += bytes;
             queue.uncovered_batches.push_back((slot, last_position));
+            if self.has_packs {
+                queue.packs.push_batch(slot, first_position, &records);
+            }
             unconfirmed_batches.push((id, last_position, bytes));
             let (tenant, epoch) = (queue.progress.tenant.clone(), queue.progress.epoch);
             batches.push(Batch { tenant, epoch, first_position, records });
@@ -288,6 +313,7 @@ impl StreamQueue {
     /// Releases the oldest batches of `id` whose last positions satisfy `is_covered`.
     pub(crate) fn cover_batches(&mut self, id: QueueId, is_covered: impl Fn(Position) -> bool) {
         let Some(queue) = self.tenants.get_mut(&id) else { return };
+        queue.packs.remove_covered(&is_covered);
         let batches = &mut queue.uncovered_batches;
         while let Some((slot, _)) = batches.pop_front_if(|(_, last)| is_covered(*last)) {
             self.segments[(slot.0 - self.first_needed_slot.0) as usize].uncovered_batch_count -= 1;
@@ -332,26 +358,27 @@ impl StreamQueue {
         self.segments.iter_mut().for_each(|segment| segment.barriers.clear());
     }
 
+    /// Returns the record bytes and the number of segments from `slot` on, and the age of its segment.
+    fn measure_from(&self, slot: Slot, now: Duration) -> (u64, u64, Duration) {
+        let segment = self.segments.get(self.get_index(slot));
+        let bytes = segment.map_or(0, |segment| self.flushed_bytes - segment.byte_offset);
+        let age = segment.map(|segment| now.saturating_sub(segment.issue_time));
+        (bytes, self.get_next_slot().0 - slot.0, age.unwrap_or_default())
+    }
+
     pub(crate) fn get_tail(&self, now: Duration) -> StreamTail {
-        let measure_from = |slot: Slot| {
-            let segment = self.segments.get(self.get_index(slot));
-            let bytes = segment.map_or(0, |segment| self.flushed_bytes - segment.byte_offset);
-            let age = segment.map(|segment| now.saturating_sub(segment.issue_time));
-            (bytes, self.get_next_slot().0 - slot.0, age.unwrap_or_default())
+        let measure_tenant = |queue: &TenantQueue| {
+            let (tenant, slot) = (&queue.progress.tenant, queue.uncovered_batches.front()?.0);
+            let (_, segment_count, age) = self.measure_from(slot, now);
+            let (unpacked_bytes, unpacked_segment_count, _) =
+                self.measure_from(slot.max(self.first_unpacked_slot), now);
+            let tenant = tenant.clone();
+            Some(TenantTail { tenant, segment_count, age, unpacked_bytes, unpacked_segment_count })
         };
-        let mut tenants: Vec<TenantTail> = (self.tenants.values())
-            .filter_map(|queue| {
-                let (bytes, segment_count, age) = measure_from(queue.uncovered_batches.front()?.0);
-                Some(TenantTail {
-                    tenant: queue.progress.tenant.clone(),
-                    bytes,
-                    segment_count,
-                    age,
-                })
-            })
-            .collect();
+        let mut tenants: Vec<_> = self.tenants.values().filter_map(measure_tenant).collect();
         tenants.sort_by_key(|tail| std::cmp::Reverse(tail.segment_count));
-        let (bytes, segment_count, _) = measure_from(self.first_needed_slot);
-        StreamTail { bytes, segment_count, unconfirmed_bytes: self.unconfirmed_bytes, tenants }
+        let (bytes, segment_count, _) = self.measure_from(self.first_needed_slot, now);
+        let Self { unconfirmed_bytes, first_unconfirmed_slot, .. } = *self;
+        StreamTail { bytes, segment_count, unconfirmed_bytes, first_unconfirmed_slot, tenants }
     }
 }

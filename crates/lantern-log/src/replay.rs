@@ -1,13 +1,16 @@
 //! Reads one tenant's records out of sealed streams.
 
+use std::{ops::Range, sync::Arc};
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use lantern_api::{Epoch, Position};
 
 use crate::{
     Binding, Extent, Log, LogError, Manifest, Slot,
-    format::{StoredBatch, StoredRecord},
+    format::{DecodeError, StoredRecord},
     get_blob_key,
+    mutation::Mutation,
     tail::{SealedStream, TailReader},
 };
 
@@ -18,6 +21,15 @@ pub(crate) struct Replay<'a> {
     log: &'a Log,
     manifest: &'a Manifest,
     records: Vec<(Epoch, Position, StoredRecord)>,
+}
+
+/// The progress of reading one binding.
+struct ExtentScan {
+    binding: Binding,
+    /// The slots in which records have been found.
+    extent: Option<Extent>,
+    /// An unreadable segment. It is harmless if the positions continue after it without a gap.
+    damage: Option<LogError>,
 }
 
 impl<'a> Replay<'a> {
@@ -40,57 +52,97 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Reads the batches of `binding` before `end_slot`, and returns the slots that held any.
+    /// Reads the records of `binding` before `end_slot`, and returns the slots that held any.
     pub(crate) async fn read_extent(
         &mut self,
-        stream: &std::sync::Arc<SealedStream>,
+        stream: &Arc<SealedStream>,
         binding: Binding,
         end_slot: Slot,
     ) -> Result<Option<Extent>, LogError> {
-        let mut reader = TailReader::new(stream, binding.first_slot..end_slot);
-        let mut extent: Option<Extent> = None;
-        // An unreadable segment is harmless if the positions continue after it without a gap.
-        let mut damage = None;
+        let mut scan = ExtentScan { binding, extent: None, damage: None };
+        let tail = stream.read_packed_tail(end_slot).await?;
+        let clip_slots = |slots: &Range<Slot>| slots.start.max(binding.first_slot)..slots.end;
+        let mut reads = Vec::new();
+        for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
+            if fragment.last_position > self.manifest.checkpoint_position {
+                if fragment.location.is_none() {
+                    stream.prefetch_segments(clip_slots(&fragment.slots));
+                }
+                reads.push((
+                    clip_slots(&fragment.slots),
+                    stream.start_fragment_read(&tail, fragment),
+                ));
+            }
+        }
+        let unpacked_slots = clip_slots(&(tail.index.end_slot..end_slot));
+        stream.prefetch_segments(unpacked_slots.clone());
+        for (slots, read) in reads {
+            match read.await? {
+                Some(records) => self.add_records(&mut scan, slots, Ok(records))?,
+                None if Mutation::SkipUnreadableFragment.is_active() => {}
+                None => self.read_segments(&mut scan, stream, slots).await?,
+            }
+        }
+        if !(Mutation::EndAtPack.is_active() && tail.index.end_slot > Slot(0)) {
+            self.read_segments(&mut scan, stream, unpacked_slots).await?;
+        }
+        scan.damage.map_or(Ok(scan.extent), Err)
+    }
+
+    async fn read_segments(
+        &mut self,
+        scan: &mut ExtentScan,
+        stream: &Arc<SealedStream>,
+        slots: Range<Slot>,
+    ) -> Result<(), LogError> {
+        let mut reader = TailReader::new(stream, slots);
         while let Some((slot, segment)) = reader.read_next().await? {
             let segment = match segment {
                 Ok(segment) => segment,
                 Err(error) => {
-                    damage = damage.or(Some(error));
+                    scan.damage.get_or_insert(error);
                     continue;
                 }
             };
             for batch in &segment.batches {
-                if batch.tenant != self.manifest.tenant
-                    || batch.epoch != binding.epoch
-                    || batch.last_position <= self.manifest.checkpoint_position
+                if batch.tenant == self.manifest.tenant
+                    && batch.epoch == scan.binding.epoch
+                    && batch.last_position > self.manifest.checkpoint_position
                 {
-                    continue;
+                    self.add_records(scan, slot..slot + 1, batch.decode_records())?;
                 }
-                let earlier_damage = damage.take();
-                self.add_batch(batch).map_err(|reason| {
-                    let key = binding.stream.get_slot_key(slot);
-                    earlier_damage.unwrap_or(LogError::new_corruption(key, reason))
-                })?;
-                extent = Some(Extent {
-                    binding: extent.map_or(Binding { first_slot: slot, ..binding }, |e| e.binding),
-                    end_slot: slot + 1,
-                    last_position: batch.last_position,
-                });
             }
         }
-        damage.map_or(Ok(extent), Err)
+        Ok(())
     }
 
-    fn add_batch(&mut self, batch: &StoredBatch) -> Result<(), String> {
-        let records = batch.decode_records().map_err(|error| error.to_string())?;
-        for (position, record) in records {
-            let expected = self.get_last_position().0 + 1;
-            if position.0 == expected {
-                self.records.push((batch.epoch, position, record));
+    /// Appends the `records` that were found in `slots`.
+    fn add_records(
+        &mut self,
+        scan: &mut ExtentScan,
+        slots: Range<Slot>,
+        records: Result<Vec<(Position, StoredRecord)>, DecodeError>,
+    ) -> Result<(), LogError> {
+        let (binding, earlier_damage) = (scan.binding, scan.damage.take());
+        let create_error = |reason: String| {
+            let key = binding.stream.get_slot_key(slots.start);
+            earlier_damage.clone().unwrap_or(LogError::new_corruption(key, reason))
+        };
+        for (position, record) in records.map_err(|error| create_error(error.to_string()))? {
+            let expected = self.get_last_position().next();
+            if position == expected {
+                self.records.push((binding.epoch, position, record));
             } else if position > self.manifest.checkpoint_position {
-                return Err(format!("found position {position} where {expected} was expected"));
+                let reason = format!("found position {position} where {expected} was expected");
+                return Err(create_error(reason));
             }
         }
+        let first_slot = scan.extent.map_or(slots.start, |extent| extent.binding.first_slot);
+        scan.extent = Some(Extent {
+            binding: Binding { first_slot, ..binding },
+            end_slot: slots.end,
+            last_position: self.get_last_position(),
+        });
         Ok(())
     }
 

@@ -15,7 +15,10 @@ use crate::{
 
 /// The slots probed first, relative to the start. They are dense near it, because most dedicated
 /// streams have short tails, and reach past the bound on a shared stream's tail.
-const FIRST_PROBE_OFFSETS: [u64; 10] = [0, 1, 3, 8, 32, 128, 384, 768, 1280, 2304];
+const FIRST_PROBE_OFFSETS: [u64; 12] = [0, 1, 3, 8, 32, 128, 384, 1024, 2048, 3072, 4096, 5120];
+
+/// The same relative to the slot before an estimated end, which is a fraction of a second old.
+const ESTIMATE_PROBE_OFFSETS: [u64; 4] = [0, 4, 8, 24];
 
 /// The most probes in a later round. Two such rounds search 1,024 slots.
 const MAX_PROBE_COUNT: u64 = 32;
@@ -77,20 +80,24 @@ impl Frontier {
         Ok(())
     }
 
-    /// Searches for the newest segments from `start` on, and reports each round to `on_progress`.
+    /// Searches for the newest segments from `start` on, beginning near `estimated_end`.
     /// Holes can make it stop early, which costs the sealer time but not safety.
     async fn locate(
         store: &Store,
         id: StreamId,
         start: Slot,
-        on_progress: impl Fn(Frontier),
+        estimated_end: Slot,
     ) -> Result<Self, LogError> {
         let mut frontier = Self::new(start);
-        let mut slots = FIRST_PROBE_OFFSETS.map(|offset| start + offset).to_vec();
+        let mut slots = match estimated_end > start {
+            true => {
+                ESTIMATE_PROBE_OFFSETS.map(|offset| Slot(estimated_end.0 - 1) + offset).to_vec()
+            }
+            false => FIRST_PROBE_OFFSETS.map(|offset| start + offset).to_vec(),
+        };
         let mut limit = None;
         while !slots.is_empty() {
             frontier.probe_slots(store, id, &slots).await?;
-            on_progress(frontier);
             let next_slot = frontier.next_slot;
             limit = slots.iter().copied().find(|slot| *slot >= next_slot).or(limit);
             slots = match limit {
@@ -165,9 +172,8 @@ impl SealedStream {
     ) -> Result<StreamEnd, LogError> {
         let mut start = first_slot.max(self.find_search_start(passes_damage).await?);
         loop {
-            let prefetch =
-                |found: Frontier| self.prefetch_segments(start..found.first_unconfirmed_slot);
-            let frontier = Frontier::locate(&self.store, self.id, start, prefetch).await?;
+            let estimated_end = *self.estimated_end.lock();
+            let frontier = Frontier::locate(&self.store, self.id, start, estimated_end).await?;
             let slot = self.find_first_seal(frontier, passes_damage).await?;
             let end = StreamEnd { slot, known_time: self.runtime.now() };
             if Mutation::DeleteAfterUnverifiedSeal.is_active() {

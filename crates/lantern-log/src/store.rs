@@ -15,6 +15,8 @@ use crate::{
     mutation::Mutation,
 };
 
+const FIRST_SEAL_POLL_DELAY: Duration = Duration::from_millis(150);
+
 /// Paces the repetitions of an operation that has already used up the bucket's own retries.
 pub(crate) struct Backoff {
     runtime: Runtime,
@@ -49,6 +51,7 @@ pub(crate) struct TrimVersion {
 #[derive(Clone)]
 pub(crate) struct Store {
     pub(crate) bucket: Bucket,
+    pub(crate) pack_slot_count: u64,
     runtime: Runtime,
 }
 
@@ -66,8 +69,13 @@ fn decode_trim_version(stream: StreamId, object: Option<Object>) -> Result<TrimV
 }
 
 impl Store {
-    pub(crate) fn new(bucket: Bucket, runtime: Runtime) -> Self {
-        Self { bucket, runtime }
+    pub(crate) fn new(bucket: Bucket, runtime: Runtime, pack_slot_count: u64) -> Self {
+        Self { bucket, pack_slot_count, runtime }
+    }
+
+    /// Returns the last end slot of a pack that is not after `slot`.
+    pub(crate) fn round_to_pack(&self, slot: Slot) -> Slot {
+        Slot(slot.0 - slot.0 % self.pack_slot_count)
     }
 
     pub(crate) async fn read_manifest(
@@ -161,14 +169,14 @@ impl Store {
         self.delete_slots(stream, slots).await
     }
 
-    /// Reads at most `length` bytes from the start of an object, which may be empty.
-    async fn read_prefix(
+    /// Reads the part of `range` that an object has, which may be empty.
+    pub(crate) async fn read_range(
         &self,
         key: &str,
-        length: u64,
+        range: Range<u64>,
         priority: Priority,
     ) -> Result<Option<Bytes>, LogError> {
-        match self.bucket.get_range(key, 0..length, priority).await {
+        match self.bucket.get_range(key, range, priority).await {
             Err(error) if error.get_kind() == ErrorKind::InvalidRange => Ok(Some(Bytes::new())),
             result => Ok(result?.map(|object| object.bytes)),
         }
@@ -181,7 +189,8 @@ impl Store {
         slot: Slot,
     ) -> Result<Option<SlotHeader>, LogError> {
         let key = stream.get_slot_key(slot);
-        let Some(bytes) = self.read_prefix(&key, HEADER_BYTES as u64, Priority::Log).await? else {
+        let Some(bytes) = self.read_range(&key, 0..HEADER_BYTES as u64, Priority::Log).await?
+        else {
             return Ok(None);
         };
         let header = SlotHeader::decode(stream, slot, &bytes);
@@ -212,11 +221,32 @@ impl Store {
                 return Ok(header);
             }
             let seal = format::encode_seal(stream, slot);
-            if let CreateOutcome::Created(_) = self.bucket.create(&key, seal, Priority::Log).await?
-            {
-                return Ok(SlotHeader::Seal);
+            let result = tokio::select! {
+                biased;
+                result = self.bucket.create(&key, seal, Priority::Log) => result,
+                header = self.wait_until_occupied(stream, slot) => return header,
+            };
+            match result {
+                Ok(CreateOutcome::Created(_)) => return Ok(SlotHeader::Seal),
+                Err(error) if error.get_kind() != ErrorKind::Conflict => return Err(error.into()),
+                _ => reads_first = true,
             }
-            reads_first = true;
+        }
+    }
+
+    /// All successors seal the same slot. Those that lose see the seal before their backoff ends.
+    async fn wait_until_occupied(
+        &self,
+        stream: StreamId,
+        slot: Slot,
+    ) -> Result<SlotHeader, LogError> {
+        let mut delay = FIRST_SEAL_POLL_DELAY;
+        loop {
+            sleep(delay).await;
+            if let Some(header) = self.read_header(stream, slot).await? {
+                return Ok(header);
+            }
+            delay += delay / 4;
         }
     }
 
@@ -231,7 +261,7 @@ impl Store {
     ) -> Result<Bytes, LogError> {
         // A range tells the bucket the size, which scales its hedge delay. It ends past the object.
         let length = reference.length.saturating_add(HEADER_BYTES as u64);
-        let bytes = self.read_prefix(key, length, Priority::Blob);
+        let bytes = self.read_range(key, 0..length, Priority::Blob);
         let bytes = bytes.await?.ok_or(LogError::new_corruption(key, "it is missing"))?;
         format::decode_blob(reference, &bytes)
             .map_err(|error| LogError::from_decode_error(key, error))
@@ -242,13 +272,17 @@ impl Store {
         Ok(objects.into_iter().map(|object| object.key).collect())
     }
 
+    /// Deletes `slots`, and the packs whose last slots are among them.
     pub(crate) async fn delete_slots(
         &self,
         stream: StreamId,
         slots: Range<Slot>,
     ) -> Result<(), LogError> {
         let keys = slots.start.iterate_until(slots.end).map(|slot| stream.get_slot_key(slot));
-        self.delete_keys(&keys.collect::<Vec<_>>()).await
+        let packs = ((slots.start + 1).iterate_until(slots.end + 1))
+            .filter(|slot| !stream.is_dedicated() && self.round_to_pack(*slot) == *slot)
+            .map(|end_slot| stream.get_pack_key(end_slot));
+        self.delete_keys(&keys.chain(packs).collect::<Vec<_>>()).await
     }
 
     pub(crate) async fn delete_keys(&self, keys: &[String]) -> Result<(), LogError> {

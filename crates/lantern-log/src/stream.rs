@@ -49,6 +49,7 @@ impl Stream {
             log,
             state: Mutex::new(state),
             wakeup: Notify::new(),
+            confirmation: Notify::new(),
             stopped: CancellationToken::new(),
         });
         writer.spawn_until_stopped(writer.clone().run_flush_loop());
@@ -110,11 +111,13 @@ pub(crate) struct StreamWriter {
     pub(crate) state: Mutex<WriterState>,
     /// Tells the flush loop that its decision may have changed.
     pub(crate) wakeup: Notify,
+    /// Tells the task that stores packs that a slot has been confirmed.
+    pub(crate) confirmation: Notify,
     pub(crate) stopped: CancellationToken,
 }
 
 impl StreamWriter {
-    fn spawn_until_stopped(&self, future: impl Future<Output = ()> + Send + 'static) {
+    pub(crate) fn spawn_until_stopped(&self, future: impl Future<Output = ()> + Send + 'static) {
         self.log
             .0
             .runtime
@@ -157,6 +160,7 @@ impl StreamWriter {
         let WriterState { queue, schedule, demand, is_upload_queued, .. } = &mut *state;
         let (slot, first_unconfirmed_slot) = (queue.get_next_slot(), queue.first_unconfirmed_slot);
         schedule.observe_bucket(&self.log.0.store.bucket);
+        schedule.max_request_rate = *self.log.0.max_request_rate.lock();
         let max_bytes = schedule.get_max_segment_bytes();
         let has_work = queue.ready_bytes > 0 || demand.needs_segment;
         if !has_work
@@ -205,6 +209,7 @@ impl StreamWriter {
                 self.start_trimming(&mut state);
                 drop(state);
                 self.wakeup.notify_one();
+                self.confirmation.notify_one();
             }
             UploadOutcome::Sealed => {
                 tracing::info!(stream = %self.id, %slot, "found a seal; the writer stops");

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -21,15 +22,16 @@ use tokio::time::sleep;
 use crate::{
     LogError, Slot, StreamId,
     format::{Segment, SlotObject},
+    pack::PackedTail,
     seal::StreamEnd,
     store::Store,
 };
 
-/// How long segments stay in memory after their first read, for tenants that are claimed later.
+/// How long downloads stay in memory after the first one, for tenants that are claimed later.
 /// It starts again if reads are still pending then.
-const SEGMENT_RETENTION: Duration = Duration::from_secs(10);
+const READ_RETENTION: Duration = Duration::from_secs(10);
 
-/// How many slots a reader requests ahead. A tail within its bound is requested at once.
+/// How many slots a reader requests ahead. The unpacked tail is requested at once.
 const MAX_READ_AHEAD: u64 = 2048;
 
 /// How many unused streams keep their end, which saves a later recovery the lease wait.
@@ -58,10 +60,10 @@ impl TailCache {
             id,
             store: self.store.clone(),
             runtime: self.runtime.clone(),
-            pending_read_count: AtomicU64::new(0),
             known_trim: AtomicU64::new(0),
+            estimated_end: Mutex::default(),
             end: Mutex::default(),
-            segments: Mutex::default(),
+            reads: Mutex::default(),
         };
         streams.entry(id).or_insert_with(|| Arc::new(create_stream())).clone()
     }
@@ -72,11 +74,23 @@ pub(crate) struct SealedStream {
     pub(crate) id: StreamId,
     pub(crate) store: Store,
     pub(crate) runtime: Runtime,
-    pending_read_count: AtomicU64,
     known_trim: AtomicU64,
+    pub(crate) estimated_end: Mutex<Slot>,
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
+    /// `None` while nothing is retained.
+    reads: Mutex<Option<SharedReads>>,
+}
+
+/// The pending and the recent downloads from one stream.
+#[derive(Default)]
+pub(crate) struct SharedReads {
+    pending_count: usize,
     /// `None` inside stands for a slot that is empty or holds a seal.
-    segments: Mutex<BTreeMap<Slot, SharedResult<Option<Arc<Segment>>>>>,
+    segments: BTreeMap<Slot, SharedResult<Option<Arc<Segment>>>>,
+    /// By the newest pack that was tried.
+    pub(crate) indexes: BTreeMap<Slot, SharedResult<Arc<PackedTail>>>,
+    /// By pack, start offset and end offset.
+    pub(crate) ranges: BTreeMap<(Slot, u64, u64), SharedResult<Bytes>>,
 }
 
 impl SealedStream {
@@ -96,55 +110,66 @@ impl SealedStream {
 
     /// Starts reading `slots`. Each is known to have held a segment, so no result can be stale.
     pub(crate) fn prefetch_segments(self: &Arc<Self>, slots: Range<Slot>) {
-        let mut segments = self.segments.lock();
-        for slot in slots.start.iterate_until(slots.end.min(slots.start + MAX_READ_AHEAD)) {
-            drop(self.start_read(&mut segments, slot));
+        let start = slots.start.max(self.get_known_trim());
+        for slot in start.iterate_until(slots.end.min(start + MAX_READ_AHEAD)) {
+            drop(self.start_segment_read(slot));
         }
     }
 
-    fn start_read(
+    fn start_segment_read(self: &Arc<Self>, slot: Slot) -> SharedResult<Option<Arc<Segment>>> {
+        let stream = self.clone();
+        self.share_read(|reads| &mut reads.segments, slot, async move {
+            match stream.store.read_slot(stream.id, slot).await? {
+                Some(SlotObject::Segment(segment)) => Ok(Some(Arc::new(segment))),
+                Some(SlotObject::Seal) | None => Ok(None),
+            }
+        })
+    }
+
+    /// Starts `download`, unless the map that `select_map` returns has a result for `key`.
+    pub(crate) fn share_read<K, T>(
         self: &Arc<Self>,
-        segments: &mut BTreeMap<Slot, SharedResult<Option<Arc<Segment>>>>,
-        slot: Slot,
-    ) -> SharedResult<Option<Arc<Segment>>> {
-        if segments.is_empty() {
-            let stream = self.clone();
-            self.runtime.spawn(async move {
-                sleep(SEGMENT_RETENTION).await;
-                // On a slow link, forgetting queued reads would queue them again behind themselves.
-                while stream.pending_read_count.load(Ordering::Relaxed) > 0 {
-                    sleep(SEGMENT_RETENTION).await;
-                }
-                let _expired = std::mem::take(&mut *stream.segments.lock());
-            });
+        select_map: fn(&mut SharedReads) -> &mut BTreeMap<K, SharedResult<T>>,
+        key: K,
+        download: impl Future<Output = Result<T, LogError>> + Send + 'static,
+    ) -> SharedResult<T>
+    where
+        K: Copy + Ord + Send + 'static,
+        T: Clone + Send + 'static,
+    {
+        let mut reads = self.reads.lock();
+        let reads = reads.get_or_insert_with(|| {
+            self.runtime.spawn(self.clone().expire_reads());
+            SharedReads::default()
+        });
+        if let Some(read) = select_map(reads).get(&key) {
+            return read.clone();
         }
-        let read = segments.entry(slot).or_insert_with(|| {
-            let stream = self.clone();
-            self.pending_read_count.fetch_add(1, Ordering::Relaxed);
-            let task = self.runtime.spawn(async move {
-                let result = stream.download_segment(slot).await;
-                stream.pending_read_count.fetch_sub(1, Ordering::Relaxed);
+        reads.pending_count += 1;
+        let stream = self.clone();
+        let task = self.runtime.spawn(async move {
+            let result = download.await;
+            if let Some(reads) = &mut *stream.reads.lock() {
+                reads.pending_count -= 1;
                 if let Err(LogError::Bucket(_)) = result {
                     // A later recovery must not inherit the failure, even if nobody has seen it.
-                    stream.segments.lock().remove(&slot);
+                    select_map(reads).remove(&key);
                 }
-                result
-            });
-            task.boxed().shared()
+            }
+            result
         });
-        read.clone()
+        select_map(reads).entry(key).or_insert(task.boxed().shared()).clone()
     }
 
-    async fn download_segment(&self, slot: Slot) -> Result<Option<Arc<Segment>>, LogError> {
-        match self.store.read_slot(self.id, slot).await? {
-            Some(SlotObject::Segment(segment)) => Ok(Some(Arc::new(segment))),
-            Some(SlotObject::Seal) | None => Ok(None),
+    async fn expire_reads(self: Arc<Self>) {
+        loop {
+            sleep(READ_RETENTION).await;
+            // On a slow link, forgetting queued reads would queue them again behind themselves.
+            let expired = self.reads.lock().take_if(|reads| reads.pending_count == 0);
+            if expired.is_some() {
+                return;
+            }
         }
-    }
-
-    async fn read_segment(self: &Arc<Self>, slot: Slot) -> Result<Option<Arc<Segment>>, LogError> {
-        let read = self.start_read(&mut self.segments.lock(), slot);
-        read.await
     }
 }
 
@@ -170,10 +195,11 @@ impl<'a> TailReader<'a> {
             }
             self.slots.start = slot + 1;
             // The read is missing at the end of the last prefetch, after a failure, or on expiry.
-            if !self.stream.segments.lock().contains_key(&slot) {
+            let has_read = |reads: &SharedReads| reads.segments.contains_key(&slot);
+            if !self.stream.reads.lock().as_ref().is_some_and(has_read) {
                 self.stream.prefetch_segments(slot..self.slots.end);
             }
-            let corruption = match self.stream.read_segment(slot).await {
+            let corruption = match self.stream.start_segment_read(slot).await {
                 Ok(Some(segment)) => return Ok(Some((slot, Ok(segment)))),
                 Ok(None) => {
                     let key = self.stream.id.get_slot_key(slot);

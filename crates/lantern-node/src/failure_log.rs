@@ -137,7 +137,8 @@ impl FailureLog {
         let (cause, duration) = if member.is_reachable
             && member.report.bucket_stall >= MIN_BUCKET_STALL
         {
-            (FailureCause::BucketUnreachable, member.report.bucket_stall)
+            let duration = member.report.bucket_stall.max(member.report.time_since_bucket_success);
+            (FailureCause::BucketUnreachable, duration)
         } else {
             (FailureCause::Unresponsive, now.saturating_sub(member.last_reply_time.unwrap_or(now)))
         };

@@ -33,11 +33,15 @@ pub struct NodeOptions {
     pub layout: Layout,
     /// Tenants that use another layout than [`Self::layout`].
     pub layout_overrides: BTreeMap<TenantName, Layout>,
-    /// The bytes of log that a successor should have to read at most. 256 MiB take about 0.5 s.
+    /// The bytes of log that all successors together should have to replay at most.
     pub max_tail_bytes: u64,
-    /// The segments that a successor should have to read at most. Three successors reading 1,200
-    /// each stay inside one second of the bucket's limit of 5,500 reads.
+    /// The segments that a stream should keep at most. 4,800 last a busy node three minutes, and
+    /// cost each successor about 20 reads of packs.
     pub max_tail_segment_count: u64,
+    /// The dollars an hour that the log and the checkpoints of all nodes may cost. It only lowers
+    /// the request rates of [`Self::log`], which raises latency, so it is off by default. Set it
+    /// where a light load makes the bill matter more (journal/request-budget.md).
+    pub request_budget: Option<f64>,
     /// A tenant without requests for this long is released.
     pub idle_timeout: Duration,
     /// Above this many open tenants, the least recently used ones are released early.
@@ -67,7 +71,8 @@ impl Default for NodeOptions {
             layout: Layout::default(),
             layout_overrides: BTreeMap::new(),
             max_tail_bytes: 256 << 20,
-            max_tail_segment_count: 1200,
+            max_tail_segment_count: 4800,
+            request_budget: None,
             idle_timeout: Duration::from_secs(120),
             max_open_tenant_count: 2000,
             hold_timeout: Duration::from_secs(8),

@@ -1,12 +1,13 @@
 //! Checks a bucket without changing it, and names each damaged object and the tenants it affects.
 //!
 //! For each tenant it reads the manifest, every byte of the runs that the checkpoint and the pinned
-//! snapshots reference, and every segment and blob that a takeover would replay.
+//! snapshots reference, and every segment, pack and blob that a takeover would replay.
 //!
 //! The cluster may be running. A failed checksum is damage in any case. A missing object may only
 //! have been collected, so it counts if the tenant's manifest is unchanged afterwards, or if the
 //! next version needs the same object.
 
+mod pack;
 mod report;
 mod stream;
 mod tenant;

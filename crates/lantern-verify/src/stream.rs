@@ -12,7 +12,7 @@ use lantern_log::{
 };
 use lantern_tenant::verify_record;
 
-use crate::{CONCURRENCY, PRIORITY, report::Finding};
+use crate::{CONCURRENCY, PRIORITY, pack::check_packs, report::Finding};
 
 /// How many slots past the last listed or confirmed one are read at once.
 const READ_AHEAD: u64 = 8;
@@ -42,11 +42,12 @@ pub(crate) struct StreamScan {
     pub slots: BTreeMap<Slot, Result<Vec<BatchSummary>, Finding>>,
     /// Damage that hides where the stream ends, so that no tenant bound to it can be taken over.
     pub sealing_damage: Vec<Finding>,
+    pack_damage: Vec<Finding>,
 }
 
 impl StreamScan {
     pub fn list_findings(&self) -> Vec<Finding> {
-        let mut findings = self.sealing_damage.clone();
+        let mut findings = [&self.sealing_damage[..], &self.pack_damage].concat();
         for content in self.slots.values() {
             match content {
                 Ok(batches) => {
@@ -144,6 +145,9 @@ impl Scanner<'_> {
             };
             scan.slots.insert(slot, content);
         }
+        let packs = listing.iter().filter_map(|object| lantern_log::parse_pack_key(&object.key));
+        let packs = packs.filter(|end_slot| *end_slot > final_trim).collect();
+        scan.pack_damage = check_packs(self.bucket, self.id, packs).await?;
         Ok(scan)
     }
 

@@ -29,6 +29,7 @@ impl TestNode {
         let runtime = process.get_runtime();
         let mut options = NodeOptions { layout: Layout::Shared, ..NodeOptions::default() };
         options.log.min_blob_bytes = 2000;
+        options.log.pack_slot_count = 4;
         let transport = MemoryNetwork::new(seed).get_transport(&options.advertise_url);
         let start = Node::start(options, runtime.clone(), store.open_bucket(&runtime), transport);
         Self { node: runtime.spawn(start).await.unwrap(), process }
@@ -142,6 +143,7 @@ async fn damage_to_any_object_is_named_and_never_changes_an_answer() {
     let report = check_store(&original, &[]).await.unwrap();
     assert!(report.damaged_objects.is_empty() && report.tenant_count == 2, "{report}");
 
+    assert!(original.inspect_keys("").iter().any(|key| key.contains("/packs/")));
     let mut failed_kinds = BTreeSet::new();
     for key in original.inspect_keys("").iter().filter(|key| !key.starts_with("cluster/")) {
         for content in create_damaged_versions(&original.inspect_object(key).unwrap()) {
@@ -159,6 +161,15 @@ async fn damage_to_any_object_is_named_and_never_changes_an_answer() {
                 key.ends_with("/trim") || report.damaged_objects.keys().all(|named| named == key),
                 "{key}: {report}"
             );
+
+            if key.contains("/packs/") {
+                let expected_count = usize::from(store.inspect_object(key).is_some());
+                assert_eq!(
+                    (report.damaged_objects.len(), affected.len()),
+                    (expected_count, 0),
+                    "{report}"
+                );
+            }
 
             let node = TestNode::start(&store, 9).await;
             for (tenant, expected) in TENANTS.iter().zip(&answers) {

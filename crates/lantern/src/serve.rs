@@ -61,6 +61,9 @@ pub struct ServeArguments {
     /// How many PUTs of each log segment start together under --layout shared
     #[arg(long, env = "LANTERN_SEGMENT_COPIES", value_name = "COUNT", default_value = "auto")]
     segment_copies: SegmentCopiesName,
+    /// Trade commit latency for a lower bill: what the requests of the whole cluster's log and checkpoints may cost at S3's prices; give every node the same value
+    #[arg(long, env = "LANTERN_REQUEST_BUDGET", value_name = "DOLLARS_PER_HOUR", value_parser = parse_request_budget)]
+    request_budget: Option<f64>,
     /// The number of cores to size the thread pools for [default: all available]
     #[arg(long, env = "LANTERN_CORES", value_name = "COUNT")]
     cores: Option<NonZeroUsize>,
@@ -180,6 +183,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
                 LayoutName::Shared => Layout::Shared,
                 LayoutName::Dedicated => Layout::Dedicated,
             },
+            request_budget: arguments.request_budget,
             layout_overrides: overrides.collect(),
             ..NodeOptions::default()
         },
@@ -208,4 +212,9 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         server.stop(tokio::time::timeout(*arguments.shutdown_grace, interrupt)).await;
         Ok(())
     })
+}
+
+fn parse_request_budget(text: &str) -> Result<f64> {
+    let budget = text.parse().ok().filter(|budget: &f64| budget.is_finite() && *budget > 0.0);
+    budget.context("expected a positive number of dollars an hour, such as 6 or 0.5")
 }

@@ -157,6 +157,9 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
     lower_setting(random, &mut options.max_tail_segment_count, random.draw(8..60));
     lower_setting(random, &mut options.log.min_blob_bytes, random.draw(300..1500));
     lower_setting(random, &mut options.log.trim_interval, random.draw_duration(20..2000));
+    // A short tail has packs too. Deriving this leaves the other settings of every seed as they are.
+    options.log.pack_slot_count =
+        options.log.pack_slot_count.min(options.max_tail_segment_count / 8);
     for policy in [&mut options.log.shared_policy, &mut options.log.dedicated_policy] {
         lower_setting(random, &mut policy.max_segment_bytes, random.draw(500..5000));
         lower_setting(random, &mut policy.max_pipeline_depth, random.draw(1..8));

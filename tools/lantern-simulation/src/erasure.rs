@@ -7,7 +7,7 @@ use lantern_api::{PositionResponse, TenantName, TenantOperation};
 use lantern_log::{
     MANIFEST_PREFIX,
     format::{HEADER_BYTES, SlotObject},
-    parse_manifest_key,
+    parse_manifest_key, parse_pack_key,
 };
 use tokio::time::{sleep, timeout};
 
@@ -42,7 +42,7 @@ impl Simulation {
                 .record_failure(format!("erasure: it took more than {DELETION_TIMEOUT:?}"));
         }
         let may_hold_records = |key: &str| {
-            parse_slot_key(key).is_some_and(|(stream, slot)| {
+            let is_segment = parse_slot_key(key).is_some_and(|(stream, slot)| {
                 match cluster.read_slot(stream, slot) {
                     Some(SlotObject::Seal) => false,
                     Some(SlotObject::Segment(segment)) => !segment.batches.is_empty(),
@@ -51,7 +51,8 @@ impl Simulation {
                         .inspect_object(key)
                         .is_some_and(|object| object.len() > HEADER_BYTES),
                 }
-            }) && self.get_max_hold() <= MAX_SWEPT_HOLD
+            });
+            (is_segment || parse_pack_key(key).is_some()) && self.get_max_hold() <= MAX_SWEPT_HOLD
         };
         let find_data_key = || {
             cluster

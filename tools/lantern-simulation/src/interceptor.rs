@@ -174,6 +174,9 @@ impl Backend for Interceptor {
             manifest.checkpoint_state.clear();
             tracing::info!(target: "simulation", "node{} sends {manifest:?}", self.node_index);
         }
+        if let Some((stream, end_slot)) = crate::packs::parse_pack_key(key) {
+            self.cluster.check_pack_write(stream, end_slot, &content);
+        }
         if key == MEMBER_LIST_KEY {
             tracing::debug!(target: "simulation", "node{} sends {content:?}", self.node_index);
         }

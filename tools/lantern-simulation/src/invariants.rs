@@ -82,6 +82,11 @@ impl SimulatedCluster {
                     || (slot > trim
                         && matches!(self.read_slot(stream, trim), Some(SlotObject::Seal)))
             }
+            None if crate::packs::parse_pack_key(key)
+                .is_some_and(|(stream, end)| end <= self.read_trim(stream)) =>
+            {
+                true
+            }
             None => {
                 crate::trap::is_data_key(key)
                     || key.starts_with("probes/")
@@ -153,7 +158,7 @@ impl SimulatedCluster {
         position
     }
 
-    fn report_violation(&self, message: String) {
+    pub(crate) fn report_violation(&self, message: String) {
         if !self.is_bucket_damaged() {
             self.recorder.record_failure(format!("invariant: {message}"));
         }

@@ -18,6 +18,7 @@ mod lifecycle;
 mod maintenance;
 mod mirrored;
 mod mirrored_history;
+mod packs;
 mod recorder;
 mod resending;
 mod schedule;

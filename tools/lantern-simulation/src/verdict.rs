@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::future::join_all;
 use indicatif::ProgressBar;
 use lantern_api::{TenantName, TenantOperation};
-use lantern_log::{STREAM_PREFIX, Slot, StreamId};
+use lantern_log::{STREAM_PREFIX, Slot, StreamId, parse_pack_key};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -168,7 +168,8 @@ impl Simulation {
         let holds_records = |key: &str| {
             let segment = parse_slot_key(key)
                 .and_then(|(stream, slot)| self.cluster.read_segment(stream, slot));
-            segment.is_some_and(|segment| !segment.batches.is_empty())
+            (segment.is_some_and(|segment| !segment.batches.is_empty())
+                || parse_pack_key(key).is_some())
                 && self.get_max_hold() <= MAX_SWEPT_HOLD
         };
         let find_data_key = || {

@@ -29,10 +29,6 @@ const MIN_DIVIDED_QUERY_CPU: f64 = 0.25;
 const MAX_NEW_INDEX_FILL: f64 = 0.75;
 const MAX_KEPT_INDEX_FILL: f64 = 0.85;
 
-/// Each standby of a failed owner reads its tail. This many read one of 1,200 segments in 2.5 s
-/// beyond the burst of the bucket's read limit.
-const MAX_STANDBY_NODE_COUNT: usize = 16;
-
 /// Revises all roles but the owner's.
 pub(super) fn assign_roles(tenants: &mut [TenantModel], nodes: &mut [NodeModel]) {
     // New tenants are placed largest first, so that the smaller ones fill the gaps.
@@ -91,15 +87,13 @@ fn assign_standby(tenant: &mut TenantModel, nodes: &[NodeModel], counts: &mut St
         tenant.standby = None;
         return;
     }
-    let max_node_count = nodes.len().min(MAX_STANDBY_NODE_COUNT);
-    let even_count = (f64::from(counts.totals[tenant.owner]) / max_node_count as f64).max(1.0);
+    let even_count = (f64::from(counts.totals[tenant.owner]) / nodes.len() as f64).max(1.0);
     let counts = &mut counts.by_node[tenant.owner];
     tenant.standby.inspect(|standby| counts[*standby] -= 1);
     let demand = Resources { cpu: tenant.get_owner_demand().cpu, ..tenant.index };
-    let accepts_new_node = counts.iter().filter(|count| **count > 0).count() < max_node_count;
     let find_price = |node: usize| {
         let price = find_replica_price(tenant, nodes, node, demand)?;
-        (counts[node] > 0 || accepts_new_node).then(|| price + f64::from(counts[node]) / even_count)
+        Some(price + f64::from(counts[node]) / even_count)
     };
     tenant.standby = choose_nodes(nodes, 1, tenant.standby.as_slice(), find_price).pop();
     tenant.standby.inspect(|standby| counts[*standby] += 1);

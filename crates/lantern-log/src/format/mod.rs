@@ -2,10 +2,12 @@
 //!
 //! Every decoder checks lengths before it allocates, and returns an error for any damaged input.
 
+mod pack;
 mod segment;
 
 use bytes::Bytes;
 use lantern_api::{NewerFormat, check_format_version};
+pub use pack::{Fragment, PackIndex, PackedTenant, PayloadLocation, encode_pack};
 pub use segment::{
     Batch, BlobReference, HEADER_BYTES, Segment, SlotHeader, SlotObject, StoredBatch, StoredRecord,
     encode_seal, encode_segment,

@@ -81,16 +81,39 @@ impl StoredBatch {
     /// keep the other tenants' bytes in memory.
     pub fn decode_records(&self) -> Result<Vec<(Position, StoredRecord)>, DecodeError> {
         verify_checksum(&self.payload, self.payload_checksum)?;
-        let mut payload = Bytes::copy_from_slice(&self.payload);
-        let mut records = Vec::new();
-        for position in self.first_position.0..=self.last_position.0 {
-            records
-                .push((Position(position), take_record(&mut payload).ok_or(DecodeError::Length)?));
+        decode_records(&self.payload, self.first_position, self.last_position)
+    }
+}
+
+pub(super) fn decode_records(
+    payload: &[u8],
+    first_position: Position,
+    last_position: Position,
+) -> Result<Vec<(Position, StoredRecord)>, DecodeError> {
+    let mut payload = Bytes::copy_from_slice(payload);
+    let mut records = Vec::new();
+    for position in first_position.0..=last_position.0 {
+        records.push((Position(position), take_record(&mut payload).ok_or(DecodeError::Length)?));
+    }
+    if records.is_empty() || !payload.is_empty() {
+        return Err(DecodeError::Length);
+    }
+    Ok(records)
+}
+
+pub(super) fn encode_records(records: &[StoredRecord], payload: &mut Vec<u8>) {
+    for record in records {
+        match record {
+            StoredRecord::Inline(record) => {
+                payload.put_u32_le(record.len() as u32);
+                payload.put_slice(record);
+            }
+            StoredRecord::Blob(reference) => {
+                payload.put_u32_le(BLOB_MARKER);
+                payload.put_u64_le(reference.length);
+                payload.put_u32_le(reference.checksum);
+            }
         }
-        if records.is_empty() || !payload.is_empty() {
-            return Err(DecodeError::Length);
-        }
-        Ok(records)
     }
 }
 
@@ -215,19 +238,7 @@ pub fn encode_segment(
     let mut directory = Vec::with_capacity(batches.len());
     for Batch { tenant, epoch, first_position, records } in batches {
         let payload_start = payloads.len();
-        for record in &records {
-            match record {
-                StoredRecord::Inline(record) => {
-                    payloads.put_u32_le(record.len() as u32);
-                    payloads.put_slice(record);
-                }
-                StoredRecord::Blob(reference) => {
-                    payloads.put_u32_le(BLOB_MARKER);
-                    payloads.put_u64_le(reference.length);
-                    payloads.put_u32_le(reference.checksum);
-                }
-            }
-        }
+        encode_records(&records, &mut payloads);
         let payload = &payloads[payload_start..];
         directory.push(StoredBatch {
             tenant,

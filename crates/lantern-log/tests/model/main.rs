@@ -7,6 +7,7 @@
 mod erasure;
 #[path = "../../src/mutation.rs"]
 mod mutation;
+mod packs;
 mod properties;
 mod state;
 mod steps;
@@ -93,6 +94,7 @@ const NO_BUDGET: Budget = Budget {
     releases: 0,
     deletes: 0,
     erasures: 0,
+    packs: 0,
 };
 
 const BASE: Protocol = Protocol {
@@ -140,6 +142,29 @@ fn sealer_races_with_a_deep_pipeline() {
     let goal =
         |state: &State| state.streams[0].trim == 3 && state.tenants[0].newest_served_epoch == 2;
     Protocol { budget, goal, ..BASE }.assert_safe("deep pipeline");
+}
+
+/// A successor reads a pack or the segments, while the old owner checkpoints or releases.
+#[test]
+fn recovery_from_a_pack_races_with_the_old_owner_and_collection() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let budget = Budget { segments: [2, 0, 0], takeovers, packs: 1, checkpoints: 1, ..NO_BUDGET };
+    let protocol = Protocol {
+        budget: Budget { releases: 1, ..budget },
+        goal: |state| {
+            state.streams[0].pack.end_slot == 2 && state.tenants[0].newest_served_epoch == 2
+        },
+        ..BASE
+    };
+    protocol.assert_safe("packs");
+    protocol.assert_detects(&[
+        Mutation::EndAtPack,
+        Mutation::SkipUnreadableFragment,
+        Mutation::OmitClosingTenant,
+    ]);
+    Protocol { open_tenant_count: 2, budget, ..protocol }.assert_safe("packs and a neighbour");
+    let budget = Budget { takeovers: [[0, 0], [1, 0], [1, 0]], ..budget };
+    Protocol { budget, has_collection: false, ..protocol }.assert_safe("packs and closed extents");
 }
 
 /// A tenant joins a stream with segments in flight, and two nodes each take one of its tenants.

@@ -118,10 +118,19 @@ pub struct Segment {
     pub has_landed: bool,
 }
 
+/// The newest pack that a writer has sent. It may be readable at any later time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Pack {
+    pub end_slot: u8,
+    /// Indexed by slot, then by tenant.
+    pub batches: [[Option<Record>; TENANT_COUNT]; SLOT_COUNT - 1],
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Stream {
     pub slots: [SlotContent; SLOT_COUNT],
     pub trim: u8,
+    pub pack: Pack,
     /// Seals have been sent to every slot from this one on.
     pub first_sealed_slot: Option<u8>,
     pub segments: [Segment; SLOT_COUNT - 1],
@@ -206,6 +215,7 @@ pub struct Budget {
     pub releases: u8,
     pub deletes: u8,
     pub erasures: u8,
+    pub packs: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -44,6 +44,7 @@ impl Successors<'_> {
         for node in 0..MODEL_NODE_COUNT {
             self.add_writer_steps(node);
             self.add_bucket_steps(node);
+            self.add_pack_steps(node);
             for stream in 0..MODEL_NODE_COUNT {
                 self.add_sealer_steps(node, stream);
                 self.add_damaged_stream_collection(node, stream);

@@ -162,9 +162,22 @@ impl Successors<'_> {
             if slot < stream.trim {
                 self.add("skip_trimmed", (node, index), |next| advance(next, history, extent));
             }
+            let mut sources = Vec::new();
             if stream.slots[usize::from(slot)] == SlotContent::Segment {
-                let batch = stream.segments[usize::from(slot)].batches[index];
-                self.add("replay", (node, index), |next| {
+                sources.push(("replay", stream.segments[usize::from(slot)].batches[index]));
+            } else if slot >= stream.trim {
+                self.add("miss_segment", (node, index), |next| fail_replay(next, node, index));
+            }
+            if slot < stream.pack.end_slot {
+                sources.push(("replay_pack", stream.pack.batches[usize::from(slot)][index]));
+                if self.is_mutated(Mutation::SkipUnreadableFragment) {
+                    sources.push(("skip_fragment", None));
+                }
+            } else if stream.pack.end_slot > 0 && self.is_mutated(Mutation::EndAtPack) {
+                sources.push(("skip_unpacked", None));
+            }
+            for (name, batch) in sources {
+                self.add(name, (node, index), |next| {
                     match replay_batch(tenant, history, binding.epoch, batch) {
                         None => fail_replay(next, node, index),
                         Some(replayed) if replayed == history => advance(next, history, extent),
@@ -180,8 +193,6 @@ impl Successors<'_> {
                         }
                     }
                 });
-            } else if slot >= stream.trim {
-                self.add("miss_segment", (node, index), |next| fail_replay(next, node, index));
             }
         } else if let Some(closed_extent) = closed_extent {
             self.add("finish_extent", (node, index), |next| {

@@ -39,7 +39,10 @@ async fn collected_stream_keeps_the_seal_that_fences_a_paused_writer() {
     for text in ["stale", "after the end"] {
         assert!(is_blocked(commit_text(&old_log, text)).await);
     }
-    assert_eq!(new.log.seal_stream(id).await.unwrap(), [(parse_name("t"), 5)]);
+    assert_eq!(
+        new.log.seal_stream(id, lantern_log::Slot(0)).await.unwrap(),
+        [(parse_name("t"), 5)]
+    );
     let (log, _) = new.take_over("t").await;
     assert_eq!(
         new.log.collect_stream(id).await.unwrap(),

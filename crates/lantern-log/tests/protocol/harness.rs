@@ -9,6 +9,7 @@ use lantern_log::{
     Claim, Log, LogError, LogOptions, NodeIdentity, Slot, StoredManifest, Stream, TenantLog,
 };
 use lantern_runtime::{Runtime, SimulatedProcess};
+use lantern_scheduler::MemoryAccount;
 use tokio::time::{sleep, timeout};
 
 use crate::gate::{Gate, GatedBackend, Stage};
@@ -78,6 +79,16 @@ impl TestNode {
         [RequestKind::Put, RequestKind::Get]
             .map(|kind| self.backend.add_gate(kind, &self.get_slot_key(slot), Stage::BeforeEffect))
     }
+}
+
+/// Distributes tenants over `group_count` successors.
+pub fn choose_group(tenant: &TenantName, group_count: u64) -> u64 {
+    u64::from(crc_fast::crc32_iscsi(tenant.as_str().as_bytes())) % group_count
+}
+
+pub fn start_packing(stream: &Stream, group_count: u64) {
+    stream
+        .start_packing(MemoryAccount::default(), move |name| Some(choose_group(name, group_count)));
 }
 
 pub fn append_text(log: &TenantLog, text: &str) -> Position {

@@ -9,6 +9,7 @@ mod format;
 mod gate;
 mod harness;
 mod newer_formats;
+mod packs;
 mod random_faults;
 mod reads;
 mod takeover;

@@ -77,8 +77,9 @@ impl Tenant {
 }
 
 fn start_competing_node(bucket: &MemoryBucket, id: u64, tenants: &[Tenant]) -> TestNode {
-    let options = LogOptions { min_blob_bytes: 100, ..LogOptions::default() };
+    let options = LogOptions { min_blob_bytes: 100, pack_slot_count: 3, ..LogOptions::default() };
     let node = TestNode::start(bucket, id, options);
+    start_packing(&node.stream, 2);
     let shared_stream = Arc::new(Mutex::new(node.stream.clone()));
     for tenant in tenants {
         let (node, tenant, shared_stream) = (node.clone(), tenant.clone(), shared_stream.clone());
@@ -89,6 +90,7 @@ fn start_competing_node(bucket: &MemoryBucket, id: u64, tenants: &[Tenant]) -> T
                 let mut result = Ok(());
                 if old_stream.is_stopped() {
                     *shared_stream.lock() = node.log.create_stream();
+                    start_packing(&shared_stream.lock(), 2);
                     result = node.log.collect_stream(old_stream.get_id()).await.map(drop);
                 }
                 let stream = match node.runtime.random_u64() % 4 {

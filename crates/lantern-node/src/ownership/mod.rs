@@ -7,6 +7,7 @@ mod acquisition;
 mod activity;
 mod damaged_tenants;
 mod maintenance;
+mod request_budget;
 mod streams;
 mod table;
 mod tail;
@@ -81,6 +82,9 @@ impl Ownership {
         runtime.spawn_critical(Pool::Io, ownership.clone().run_maintenance());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_failure_watcher());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_retries());
+        if let Some(budget) = ownership.context.options.request_budget {
+            runtime.spawn_critical(Pool::Io, ownership.clone().run_request_budget(budget));
+        }
         ownership
     }
 

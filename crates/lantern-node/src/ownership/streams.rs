@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lantern_api::ApiError;
 use lantern_log::Stream;
+use lantern_scheduler::{MemoryUse, TenantKey};
 use parking_lot::Mutex;
 
 use crate::{context::NodeContext, errors::create_retryable_error};
@@ -32,6 +33,12 @@ impl SharedStream {
             return Ok(stream);
         }
         let stream = self.context.log.create_stream();
+        let (ledger, cluster) =
+            (self.context.tenant_context.get_ledger(), self.context.cluster.clone());
+        let account = ledger.open_account(TenantKey::NODE, MemoryUse::Memtable);
+        stream.start_packing(account, move |tenant| {
+            Some(cluster.get_view().choose_successor(cluster.get_local(), tenant)?.id.0)
+        });
         let registration = self.context.cluster.register_stream(&stream.get_id().to_string()).await;
         registration.inspect_err(|_| stream.abandon()).map_err(create_retryable_error)?;
         *self.current.lock() = Some(stream.clone());

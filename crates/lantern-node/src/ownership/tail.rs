@@ -1,12 +1,16 @@
 //! Bounds the tail of the log, and with it the time of a takeover, by requesting checkpoints.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_log::{Stream, TenantTail};
+use lantern_log::{Stream, StreamTail, TenantTail};
 
 use super::{Ownership, table::OpenTenant};
 
-/// The third bound of a tail, so that the log of a quiet node does not keep deleted data for long.
+/// Every successor reads the segments after the newest pack. They are many only in a dedicated
+/// stream, which has no packs, and while the link has no capacity for packs.
+const MAX_UNPACKED_SEGMENT_COUNT: f64 = 1200.0;
+
+/// Keeps deleted data from staying in the log of a quiet node for long.
 const MAX_TAIL_AGE: Duration = Duration::from_secs(300);
 
 /// A tenant is due at this fraction of the bound, which leaves the rest for its checkpoint.
@@ -18,7 +22,7 @@ const SPREAD_FILL: f64 = 0.7;
 /// A corrupt tenant may pin the shared stream up to this multiple of the bound.
 const MAX_CORRUPT_FILL: f64 = 2.0;
 
-/// Commits are refused before the tail reaches this multiple of `max_tail_bytes`.
+/// Commits are refused before the unpacked tail reaches this multiple of `max_tail_bytes`.
 const MAX_TAIL_FILL: u64 = 4;
 
 /// Dedicated streams share the node's bound, but each gets at least this fraction of it.
@@ -53,9 +57,12 @@ impl Ownership {
     pub(super) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
         self.bound_dedicated_tails(tenants);
         let stream = self.shared_stream.get_current().filter(|stream| !stream.is_stopped());
-        let free_tail_bytes = stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream));
+        let tail = stream.as_ref().map(Stream::get_tail).unwrap_or_default();
+        self.context.cluster.report_stream_progress(tail.first_unconfirmed_slot.0);
+        let free_tail_bytes =
+            stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream, &tail));
         let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;
-        self.bound_memtables(tenants, memtable_bytes);
+        self.bound_memtables(tenants, &tail, memtable_bytes);
         self.bound_run_headers(tenants);
         let free_memtable_bytes =
             self.context.memory.get_memtable_limit().saturating_sub(memtable_bytes);
@@ -67,13 +74,14 @@ impl Ownership {
     fn get_fill(&self, tail: &TenantTail, share: f64) -> f64 {
         let options = &self.context.options;
         let segment_fill = tail.segment_count as f64 / options.max_tail_segment_count as f64;
-        let size_fill = segment_fill.max(tail.bytes as f64 / options.max_tail_bytes as f64);
+        let size_fill = segment_fill
+            .max(tail.unpacked_segment_count as f64 / MAX_UNPACKED_SEGMENT_COUNT)
+            .max(tail.unpacked_bytes as f64 / options.max_tail_bytes as f64);
         (size_fill / share).max(tail.age.div_duration_f64(MAX_TAIL_AGE))
     }
 
     /// Returns the bytes by which the tail may still grow.
-    fn bound_shared_tail(&self, stream: &Stream) -> u64 {
-        let tail = stream.get_tail();
+    fn bound_shared_tail(&self, stream: &Stream, tail: &StreamTail) -> u64 {
         let fills: Vec<f64> = tail.tenants.iter().map(|tail| self.get_fill(tail, 1.0)).collect();
         for (pin, fill) in tail.tenants.iter().zip(&fills).take(count_due_tenants(&fills)) {
             let Some(open) = self.table.find_open(&pin.tenant) else { continue };
@@ -87,7 +95,12 @@ impl Ownership {
                 stream.abandon();
             }
         }
-        self.context.options.max_tail_bytes.saturating_mul(MAX_TAIL_FILL).saturating_sub(tail.bytes)
+        let unpacked_bytes = tail.tenants.first().map_or(0, |oldest| oldest.unpacked_bytes);
+        self.context
+            .options
+            .max_tail_bytes
+            .saturating_mul(MAX_TAIL_FILL)
+            .saturating_sub(unpacked_bytes)
     }
 
     fn bound_dedicated_tails(&self, tenants: &[Arc<OpenTenant>]) {
@@ -118,17 +131,27 @@ impl Ownership {
         }
     }
 
-    fn bound_memtables(&self, tenants: &[Arc<OpenTenant>], memtable_bytes: u64) {
+    /// Bounds the uncovered records, which take memory here and which the successors would read.
+    ///
+    /// A tenant that writes `r` bytes a second and checkpoints every `t` seconds holds `r * t / 2`.
+    /// For a given sum of those, the checkpoints are fewest if `r * t * t`, which is its size times
+    /// its age, is the same for all tenants.
+    fn bound_memtables(&self, tenants: &[Arc<OpenTenant>], tail: &StreamTail, memtable_bytes: u64) {
+        let target_bytes = self.context.memory.get_memtable_target();
         let mut excess_bytes =
-            memtable_bytes.saturating_sub(self.context.memory.get_memtable_target());
+            memtable_bytes.saturating_sub(target_bytes.min(self.context.options.max_tail_bytes));
         if excess_bytes == 0 {
             return;
         }
+        let ages: BTreeMap<_, _> = tail.tenants.iter().map(|pin| (&pin.tenant, pin.age)).collect();
         let mut sizes: Vec<_> = tenants
             .iter()
             .map(|open| (open.tenant.get_statistics().memtable_bytes, open))
             .collect();
-        sizes.sort_by_key(|(size, _)| Reverse(*size));
+        // The records of the other tenants are in dedicated streams, or pin those of failed nodes.
+        sizes.sort_by_cached_key(|(size, open)| {
+            Reverse(u128::from(*size) * ages.get(&open.name).unwrap_or(&MAX_TAIL_AGE).as_millis())
+        });
         for (size, open) in sizes {
             if excess_bytes > 0 {
                 open.tenant.request_checkpoint();

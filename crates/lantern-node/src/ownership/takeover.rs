@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, stream};
 use lantern_api::TenantName;
 use lantern_cluster::Peer;
-use lantern_log::StreamId;
+use lantern_log::{Slot, StreamId};
 use tokio::time::{sleep, timeout};
 
 use super::{Ownership, acquisition::Intent, table::Acquisition};
@@ -30,7 +30,9 @@ impl Ownership {
                 } else if view.list_successors(peer).contains(&self.context.get_local())
                     && let Some(stream) = stream.and_then(|stream| stream.parse().ok())
                 {
-                    self.context.runtime.spawn(self.clone().take_over_tail(peer.clone(), stream));
+                    let estimated_end = Slot(member.report.first_unconfirmed_slot);
+                    let takeover = self.clone().take_over_tail(peer.clone(), stream, estimated_end);
+                    self.context.runtime.spawn(takeover);
                 }
             }
             previous = view;
@@ -39,8 +41,8 @@ impl Ownership {
 
     /// Seals the shared stream of `failed` before any manifest is read, and takes this node's part
     /// of the tenants in its tail while that is in memory.
-    async fn take_over_tail(self: Arc<Self>, failed: Peer, stream: StreamId) {
-        let mut tenants = match self.context.log.seal_stream(stream).await {
+    async fn take_over_tail(self: Arc<Self>, failed: Peer, stream: StreamId, estimated_end: Slot) {
+        let mut tenants = match self.context.log.seal_stream(stream, estimated_end).await {
             Ok(tenants) => tenants,
             Err(error) => return tracing::warn!(%stream, %error, "cannot seal a stream"),
         };

@@ -24,7 +24,7 @@ use lantern_api::TenantName;
 use lantern_cluster::ClusterView;
 use lantern_runtime::Pool;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use self::{
     checkpoints::{Checkpoint, Checkpoints},
@@ -42,6 +42,9 @@ const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(20);
 
 /// A tenant that has been idle for this long is about to be released, and so does not move.
 const MAX_MOVED_IDLE_TIME: Duration = Duration::from_secs(30);
+
+/// Concurrent handovers share the CPU of a busy owner, and each holds its tenant's requests meanwhile.
+const MAX_HANDOVER_COUNT: usize = 3;
 
 enum MoveState {
     Running,
@@ -61,6 +64,7 @@ pub(crate) struct Placement {
     ownership: Arc<Ownership>,
     load_meter: LoadMeter,
     moves: Mutex<BTreeMap<TenantName, MoveState>>,
+    handover_permits: Semaphore,
     checkpoints: Arc<Checkpoints>,
     /// The tenants that are about to move here, each with the time at which that expires.
     announcements: Mutex<BTreeMap<TenantName, (Checkpoint, Duration)>>,
@@ -78,6 +82,7 @@ impl Placement {
             context,
             ownership,
             moves: Mutex::default(),
+            handover_permits: Semaphore::new(MAX_HANDOVER_COUNT),
             announcements: Mutex::default(),
             warming_request: Notify::new(),
             warming_status: watch::Sender::default(),

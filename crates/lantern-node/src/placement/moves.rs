@@ -58,10 +58,11 @@ impl Placement {
         let is_planned = || {
             self.is_movable(&open) && self.find_move_target(&open.name).as_ref() == Some(&target)
         };
-        let has_moved = is_planned()
-            && self.prepare_target(&open, &target, max_wait).await == MoveReadiness::Warm
-            && is_planned()
-            && self.move_tenant(open.clone(), Some(target)).await;
+        let is_warm = is_planned()
+            && self.prepare_target(&open, &target, max_wait).await == MoveReadiness::Warm;
+        let _permit = self.handover_permits.acquire().await;
+        let has_moved =
+            is_warm && is_planned() && self.move_tenant(open.clone(), Some(target)).await;
         let retry_time = self.context.runtime.now() + MIN_RESIDENCE_TIME;
         match has_moved {
             true => self.moves.lock().remove(&open.name),

@@ -33,7 +33,7 @@ pub async fn finish_traffic(cluster: &TestCluster, traffic: Traffic) -> Summary 
 }
 
 #[tokio::test(start_paused = true)]
-async fn crash_moves_200_tenants_to_three_successors_within_3_seconds() {
+async fn crash_moves_200_tenants_to_all_other_nodes_within_3_seconds() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let traffic = Traffic::start(&cluster, 200).await;
     cluster.start_nodes(1..6).await;
@@ -48,7 +48,7 @@ async fn crash_moves_200_tenants_to_three_successors_within_3_seconds() {
     let summary = finish_traffic(&cluster, traffic).await;
     summary.assert_taken_over(&[0], 3.0);
     summary.assert_no_errors(3.0);
-    assert_eq!(summary.0.iter().map(|record| record.owners[1]).collect::<BTreeSet<_>>().len(), 3);
+    assert_eq!(summary.0.iter().map(|record| record.owners[1]).collect::<BTreeSet<_>>().len(), 5);
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ mod pins;
 mod placement;
 mod quotas;
 mod readers;
+mod request_budget;
 mod status;
 mod tenants;
 mod traffic;

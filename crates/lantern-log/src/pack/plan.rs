@@ -1,0 +1,111 @@
+//! Decides what a pack holds. This is a state machine without I/O.
+
+use std::collections::VecDeque;
+
+use lantern_api::Position;
+
+use crate::{
+    Slot,
+    format::{Fragment, StoredRecord},
+};
+
+/// This many bytes are worth a read of their own, so they are not copied to save one. A memtable of
+/// 64 MiB then takes at most 256 reads, and the largest tenants add nothing to the packs.
+const MIN_SEPARATE_READ_BYTES: u64 = 256 << 10;
+
+/// The uncovered records of one tenant epoch.
+#[derive(Default)]
+pub(crate) struct PackQueue {
+    /// What the next index lists.
+    fragments: VecDeque<Fragment>,
+    /// The batches that a pack may still copy. The memtable keeps the same buffers.
+    batches: VecDeque<(Fragment, Vec<StoredRecord>)>,
+}
+
+impl PackQueue {
+    pub(crate) fn push_batch(
+        &mut self,
+        slot: Slot,
+        first_position: Position,
+        records: &[StoredRecord],
+    ) {
+        let fragment = Fragment {
+            slots: slot..slot + 1,
+            first_position,
+            last_position: Position(first_position.0 + records.len() as u64 - 1),
+            payload_length: records.iter().map(StoredRecord::get_encoded_length).sum(),
+            location: None,
+        };
+        self.batches.push_back((fragment, records.to_vec()));
+    }
+
+    /// Removes the oldest fragments and batches whose last positions satisfy `is_covered`.
+    pub(crate) fn remove_covered(&mut self, is_covered: impl Fn(Position) -> bool) {
+        while self.fragments.pop_front_if(|first| is_covered(first.last_position)).is_some() {}
+        while self.batches.pop_front_if(|(first, _)| is_covered(first.last_position)).is_some() {}
+    }
+
+    pub(crate) fn list_fragments(&self) -> Vec<Fragment> {
+        self.fragments.iter().cloned().collect()
+    }
+
+    /// Replaces the last fragment by `stored`, which has a location, unless it is covered by now.
+    pub(crate) fn record_location(&mut self, stored: &Fragment) {
+        if let Some(fragment) = self.fragments.back_mut() {
+            fragment.location = stored.location;
+        }
+    }
+
+    /// Makes the new batches before `end_slot` the last fragment, and returns the records to store
+    /// for it, which take at most `max_bytes`. If `is_merge_due` is set, or the new batches are
+    /// large, it absorbs the fragments since the last merge. No record is copied a third time.
+    pub(crate) fn plan_fragment(
+        &mut self,
+        end_slot: Slot,
+        is_merge_due: bool,
+        max_bytes: u64,
+    ) -> Vec<StoredRecord> {
+        let count_before =
+            |slot| self.batches.partition_point(|(batch, _)| batch.slots.end <= slot);
+        let first_new_index = self.fragments.back().map_or(0, |last| count_before(last.slots.end));
+        let end_index = count_before(end_slot);
+        let Some(merged) = self.join_batches(0, end_index) else { return Vec::new() };
+        let kept_count =
+            self.fragments.partition_point(|old| old.last_position < merged.first_position);
+        let new = self.join_batches(first_new_index, end_index);
+        let new_bytes = new.as_ref().map_or(0, |new| new.payload_length);
+        let fills_segments = new.as_ref().is_some_and(|new| {
+            new_bytes >= MIN_SEPARATE_READ_BYTES * (new.slots.end.0 - new.slots.start.0)
+        });
+        if fills_segments || new_bytes > max_bytes {
+            self.fragments.extend(new);
+            self.batches.drain(..end_index);
+            return Vec::new();
+        }
+        if !(is_merge_due || new_bytes >= MIN_SEPARATE_READ_BYTES)
+            || merged.payload_length > max_bytes
+        {
+            self.fragments.extend(new);
+            let batches = self.batches.range(first_new_index..end_index);
+            return batches.flat_map(|(_, records)| records).cloned().collect();
+        }
+        let batches = self.batches.drain(..end_index);
+        if new.is_none() && kept_count + 1 == self.fragments.len() {
+            return Vec::new();
+        }
+        self.fragments.truncate(kept_count);
+        self.fragments.push_back(merged);
+        batches.flat_map(|(_, records)| records).collect()
+    }
+
+    /// Returns the fragment of the batches from `start_index` up to, and excluding, `end_index`.
+    fn join_batches(&self, start_index: usize, end_index: usize) -> Option<Fragment> {
+        let batches = self.batches.range(start_index..end_index).map(|(batch, _)| batch.clone());
+        batches.reduce(|joined, next| Fragment {
+            slots: joined.slots.start..next.slots.end,
+            last_position: next.last_position,
+            payload_length: joined.payload_length + next.payload_length,
+            ..joined
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! Finds the newest pack of a sealed stream, and reads fragments in as few ranges as pays off.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use lantern_api::{Epoch, Position, TenantName};
+use lantern_bucket::Priority;
+
+use crate::{
+    LogError, Slot,
+    format::{Fragment, PackIndex, StoredRecord},
+    ids::parse_pack_key,
+    tail::SealedStream,
+};
+
+/// The first read of a pack has this length. The index of 200 tenants takes about 100 KiB.
+const INDEX_READ_BYTES: u64 = 256 << 10;
+
+/// How many packs are tried by their expected keys, and then from a listing.
+const MAX_PACK_ATTEMPT_COUNT: usize = 3;
+
+/// One read spans unneeded bytes between two payloads up to this length times the number of groups.
+/// More successors have more bandwidth between them, but share the bucket's limit on reads.
+const MAX_GAP_BYTES_PER_GROUP: u64 = 64 << 10;
+
+/// A range is not extended beyond this length, which one connection reads in about 100 ms.
+const MAX_RANGE_BYTES: u64 = 8 << 20;
+
+/// The part of a stream's tail that an index describes. The default describes no slot.
+#[derive(Default)]
+pub(crate) struct PackedTail {
+    pub(crate) index: PackIndex,
+    /// The end offset of each range to read, by its pack and start offset.
+    range_ends: BTreeMap<(Slot, u64), u64>,
+}
+
+impl PackedTail {
+    fn new(index: PackIndex) -> Self {
+        let mut payloads = Vec::new();
+        for tenant in &index.tenants {
+            let ranges = tenant.fragments.iter().filter_map(Fragment::get_payload_range);
+            payloads.extend(ranges.map(|(pack, range)| (pack, tenant.group, range)));
+        }
+        let group_count = index.tenants.iter().map(|tenant| u64::from(tenant.group) + 1).max();
+        let max_gap_bytes = MAX_GAP_BYTES_PER_GROUP * group_count.unwrap_or(0);
+        payloads.sort_by_key(|(pack, _, range)| (*pack, range.start));
+        payloads.dedup_by(|(pack, group, range), (previous_pack, previous_group, previous)| {
+            let is_joined = (pack, group) == (previous_pack, previous_group)
+                && range.start.saturating_sub(previous.end) <= max_gap_bytes
+                && range.end - previous.start <= MAX_RANGE_BYTES;
+            if is_joined {
+                previous.end = range.end;
+            }
+            is_joined
+        });
+        let range_ends =
+            payloads.into_iter().map(|(pack, _, range)| ((pack, range.start), range.end));
+        Self { index, range_ends: range_ends.collect() }
+    }
+
+    pub(crate) fn find_fragments(&self, tenant: &TenantName, epoch: Epoch) -> &[Fragment] {
+        (self.index.tenants.iter())
+            .find(|entry| entry.epoch == epoch && entry.tenant == *tenant)
+            .map_or(&[], |entry| &entry.fragments)
+    }
+}
+
+impl SealedStream {
+    /// Returns the newest readable index that ends at or before `end_slot`, which is not after the
+    /// end of the stream.
+    pub(crate) async fn read_packed_tail(
+        self: &Arc<Self>,
+        end_slot: Slot,
+    ) -> Result<Arc<PackedTail>, LogError> {
+        let pack = self.store.round_to_pack(end_slot);
+        if self.id.is_dedicated() || pack <= self.get_known_trim() {
+            return Ok(Arc::default());
+        }
+        let stream = self.clone();
+        let download = async move {
+            Ok(Arc::new(stream.find_index(pack).await?.map(PackedTail::new).unwrap_or_default()))
+        };
+        self.share_read(|reads| &mut reads.indexes, pack, download).await
+    }
+
+    async fn find_index(&self, newest_pack: Slot) -> Result<Option<PackIndex>, LogError> {
+        let mut pack = newest_pack;
+        for _ in 0..MAX_PACK_ATTEMPT_COUNT {
+            let index = self.download_index(pack).await?;
+            pack = Slot(pack.0 - self.store.pack_slot_count);
+            if index.is_some() || pack <= self.get_known_trim() {
+                return Ok(index);
+            }
+        }
+        // The writer's packs were lagging. Any earlier one saves reading the segments before it.
+        let objects = self.store.bucket.list(&self.id.get_pack_prefix(), Priority::Log).await?;
+        let mut packs: Vec<_> =
+            objects.iter().filter_map(|object| parse_pack_key(&object.key)).collect();
+        packs.retain(|listed| *listed <= pack);
+        for pack in packs.into_iter().rev().take(MAX_PACK_ATTEMPT_COUNT) {
+            if let Some(index) = self.download_index(pack).await? {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the pack is missing, damaged or in a newer format.
+    async fn download_index(&self, pack: Slot) -> Result<Option<PackIndex>, LogError> {
+        let mut prefix = self.download_range(pack, 0..INDEX_READ_BYTES).await?;
+        if prefix.is_empty() {
+            return Ok(None);
+        }
+        if let Ok(length) = PackIndex::decode_length(self.id, pack, &prefix)
+            && length > prefix.len()
+        {
+            let remainder = self.download_range(pack, prefix.len() as u64..length as u64).await?;
+            prefix = [prefix, remainder].concat().into();
+        }
+        let index = PackIndex::decode(self.id, pack, &prefix);
+        Ok(index.inspect_err(|error| self.report_unreadable_pack(pack, error)).ok())
+    }
+
+    /// Returns the part of `range` that exists, which is empty for a missing pack.
+    async fn download_range(&self, pack: Slot, range: Range<u64>) -> Result<Bytes, LogError> {
+        let key = self.id.get_pack_key(pack);
+        match self.store.read_range(&key, range, Priority::Segment).await {
+            // After any other failure, reading the segments would only add to an overload.
+            Err(LogError::Bucket(error)) if !error.is_retryable() => Ok(Bytes::new()),
+            result => Ok(result?.unwrap_or_default()),
+        }
+    }
+
+    fn report_unreadable_pack(&self, pack: Slot, error: impl std::fmt::Display) {
+        let key = self.id.get_pack_key(pack);
+        tracing::warn!(key, %error, "a pack is unreadable; reading its segments instead");
+    }
+
+    /// Starts reading `fragment` of `tail`. The future yields `None` unless a pack has it intact.
+    pub(crate) fn start_fragment_read<'a>(
+        self: &'a Arc<Self>,
+        tail: &PackedTail,
+        fragment: &'a Fragment,
+    ) -> impl Future<Output = Result<Option<Vec<(Position, StoredRecord)>>, LogError>> + use<'a>
+    {
+        let read = fragment.get_payload_range().and_then(|(pack, payload)| {
+            let (&(_, start), &end) =
+                tail.range_ends.range(..=(pack, payload.start)).next_back()?;
+            let stream = self.clone();
+            let download = async move { stream.download_range(pack, start..end).await };
+            let read = self.share_read(|reads| &mut reads.ranges, (pack, start, end), download);
+            Some((pack, read, (payload.start - start) as usize..(payload.end - start) as usize))
+        });
+        async move {
+            let Some((pack, read, range)) = read else { return Ok(None) };
+            let bytes = read.await?;
+            let records = fragment.decode_records(bytes.get(range).unwrap_or_default());
+            Ok(records.inspect_err(|error| self.report_unreadable_pack(pack, error)).ok())
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The task that stores the packs of a stream, one at a time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use lantern_api::TenantName;
+use lantern_bucket::Priority;
+use lantern_runtime::Pool;
+use lantern_scheduler::MemoryAccount;
+use tokio::time::sleep;
+
+use crate::{
+    Slot, Stream,
+    format::{PackIndex, PackedTenant, StoredRecord, encode_pack},
+    mutation::Mutation,
+    queue::QueueId,
+    store::Backoff,
+    stream::StreamWriter,
+};
+
+/// A tenant's fragments are merged in one pack of this many. Its successor then reads half as many
+/// unmerged ranges on average, and one merged range for each such period of the tail.
+const MERGE_PACK_COUNT: u64 = 20;
+
+/// Records that do not fit a pack of this size are left to their segments.
+const MAX_PACK_BYTES: u64 = 64 << 20;
+
+const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The content of a pack. The vectors have an element for each tenant of the index.
+#[derive(Default)]
+struct PackPlan {
+    index: PackIndex,
+    queue_ids: Vec<QueueId>,
+    new_records: Vec<Vec<StoredRecord>>,
+}
+
+impl Stream {
+    /// Makes the stream store packs, whose buffers are recorded in `account`. `choose_successor`
+    /// returns equal values for the tenants that one node would take over.
+    ///
+    /// # Panics
+    ///
+    /// If the stream has started a segment, since an index must list every uncovered record.
+    pub fn start_packing(
+        &self,
+        account: MemoryAccount,
+        choose_successor: impl Fn(&TenantName) -> Option<u64> + Send + 'static,
+    ) {
+        let writer = self.get_writer().clone();
+        writer.state.lock().queue.enable_packs();
+        self.get_writer().spawn_until_stopped(async move {
+            loop {
+                let end_slot = writer.wait_until_pack_is_due().await;
+                let plan = writer.plan_pack(end_slot, &choose_successor);
+                writer.store_pack(plan, &account).await;
+                writer.state.lock().queue.first_unpacked_slot = end_slot;
+            }
+        });
+    }
+}
+
+impl StreamWriter {
+    /// Returns the end slot of the next pack, once it is confirmed and the link has spare capacity.
+    async fn wait_until_pack_is_due(&self) -> Slot {
+        let store = &self.log.0.store;
+        loop {
+            let (end_slot, first_unconfirmed_slot) = {
+                let queue = &self.state.lock().queue;
+                let start_slot = queue.first_unpacked_slot.max(queue.first_needed_slot);
+                (
+                    store.round_to_pack(start_slot) + store.pack_slot_count,
+                    queue.first_unconfirmed_slot,
+                )
+            };
+            if end_slot > first_unconfirmed_slot {
+                self.confirmation.notified().await;
+            } else if store.bucket.is_upload_congested() {
+                sleep(CONGESTION_POLL_INTERVAL).await;
+            } else {
+                return end_slot;
+            }
+        }
+    }
+
+    fn plan_pack(
+        &self,
+        end_slot: Slot,
+        choose_successor: impl Fn(&TenantName) -> Option<u64>,
+    ) -> PackPlan {
+        // Every tenant with a batch before `end_slot` is listed, because those slots are confirmed.
+        let names: Vec<_> = (self.state.lock().queue.iterate_uncovered_tenants())
+            .map(|(id, queue)| (id, queue.progress.tenant.clone()))
+            .collect();
+        let successors: BTreeMap<_, _> =
+            names.iter().map(|(id, name)| (*id, choose_successor(name))).collect();
+        let groups = Vec::from_iter(BTreeSet::from_iter(successors.values()));
+        // With few groups, each is merged in several parts, so that all packs have similar sizes.
+        let phase_count = (MERGE_PACK_COUNT / groups.len().max(1) as u64).max(1);
+        let pack_number = end_slot.0 / self.log.0.store.pack_slot_count;
+
+        let (mut entries, mut free_bytes) = (Vec::new(), MAX_PACK_BYTES);
+        for (id, queue) in self.state.lock().queue.iterate_uncovered_tenants() {
+            let Some(successor) = successors.get(&id) else { continue };
+            if queue.is_closing && Mutation::OmitClosingTenant.is_active() {
+                continue;
+            }
+            let group = groups.partition_point(|other| *other < successor) as u32;
+            let phase = u64::from(group) * phase_count + id % phase_count;
+            let is_merge_due = (pack_number + phase).is_multiple_of(MERGE_PACK_COUNT);
+            let records = queue.packs.plan_fragment(end_slot, is_merge_due, free_bytes);
+            let byte_count: u64 = records.iter().map(StoredRecord::get_encoded_length).sum();
+            free_bytes -= byte_count;
+            let fragments = queue.packs.list_fragments();
+            // Payloads that are superseded or covered at about the same time are adjacent.
+            let Some(first_slot) = fragments.first().map(|first| first.slots.start) else {
+                continue;
+            };
+            let (tenant, epoch) = (queue.progress.tenant.clone(), queue.progress.epoch);
+            let tenant = PackedTenant { tenant, epoch, group, fragments };
+            entries.push(((phase, byte_count.checked_ilog(8), first_slot), id, tenant, records));
+        }
+        entries.sort_by_key(|(order, ..)| *order);
+        let mut plan = PackPlan::default();
+        plan.index.end_slot = end_slot;
+        for (_, id, tenant, records) in entries {
+            plan.queue_ids.push(id);
+            plan.index.tenants.push(tenant);
+            plan.new_records.push(records);
+        }
+        plan
+    }
+
+    async fn store_pack(&self, plan: PackPlan, account: &MemoryAccount) {
+        let PackPlan { mut index, queue_ids, new_records } = plan;
+        if queue_ids.is_empty() {
+            return;
+        }
+        let (context, stream) = (&self.log.0, self.id);
+        let lengths = new_records.iter().flatten().map(StoredRecord::get_encoded_length);
+        let _reservation = account.record_bytes(lengths.sum::<u64>() as usize);
+        let encode = async move { (encode_pack(stream, &mut index, &new_records), index) };
+        let (body, index) = context.runtime.spawn_on(Pool::Query, encode).await;
+        {
+            let mut state = self.state.lock();
+            state.schedule.record_pack();
+            let stored: BTreeMap<_, _> = queue_ids.into_iter().zip(&index.tenants).collect();
+            for (id, queue) in state.queue.iterate_uncovered_tenants() {
+                if let Some(fragment) = stored.get(&id).and_then(|tenant| tenant.fragments.last()) {
+                    queue.packs.record_location(fragment);
+                }
+            }
+        }
+        let (key, mut backoff) =
+            (stream.get_pack_key(index.end_slot), Backoff::new(&context.runtime));
+        while self.state.lock().queue.first_needed_slot < index.end_slot {
+            let bucket = &context.store.bucket;
+            let result = bucket.create_unique(&key, body.to_vec(), Priority::Blob).await;
+            // Any attempt may land after the trim has passed the pack.
+            self.schedule_sweep();
+            let Err(error) = result else { break };
+            tracing::warn!(key, %error, "uploading a pack failed; retrying");
+            backoff.wait_before_retry().await;
+        }
+        let mut counters = context.counters.lock();
+        counters.pack_count += 1;
+        counters.pack_bytes += (body[0].len() + body[1].len()) as u64;
+    }
+}
