@@ -200,3 +200,6 @@ No second reader has checked these yet. Both changed before their first commit.
 No second reader has checked this yet. The tenant whose history must not expire had a retention of one day. With `--history`, seed 1042
 moves a node's wall clock by more than that, and the node rightly answered `snapshot_expired`. The retention is now ten years, for the
 reason that the pins of the maintenance client have their lifetime. Every assertion is unchanged, and three seeds in ten still use 6 s.
+
+Its change feed started after position 1. In seed 2193 the change of the settings is sent twice, so the history starts at 2. The feed
+now starts just before the first commit, and so still has to reproduce every one.

@@ -241,7 +241,9 @@ impl HistoryClient {
     /// Checks the transcript and the bucket, and erases the tenants.
     pub(crate) async fn finish(&self) {
         self.read_position(None).await;
-        let (mut changes, mut after) = (Vec::new(), Position(1));
+        let first_position =
+            *self.transcript.lock().events.keys().next().expect("one commit is sent first");
+        let (mut changes, mut after) = (Vec::new(), Position(first_position.0 - 1));
         while !self.is_expiring
             && let Ok(page) = from_value::<ChangePage>(
                 self.call_tenant(GetChanges, json!({"after": after, "limit": 20})).await,
