@@ -203,3 +203,13 @@ reason that the pins of the maintenance client have their lifetime. Every assert
 
 Its change feed started after position 1. In seed 2193 the change of the settings is sent twice, so the history starts at 2. The feed
 now starts just before the first commit, and so still has to reproduce every one.
+
+## The new tests of readers
+
+No second reader has checked these yet. All changed before their first commit.
+
+- The cluster tests in `simulated/readers.rs` had 64 clients, but four simulated nodes admit about 58 queries, so some were refused without any
+  fault. They have 32, which need three nodes. Refusals are allowed only in the 30 s before and after the measured phase, while readers are being added.
+- They expected a reader to serve again 30 s after its fault. An evicted node gets no role for 120 s by design, so they wait for 130 s.
+- `reader_answers_like_the_owner…` withheld a record until a compaction had covered it, which makes a reader cold. It now delivers the record
+  first, and `reader_that_missed_records…` covers the other order.
