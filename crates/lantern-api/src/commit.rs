@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 use crate::{
     ApiError, Epoch, Fields, Filter, Position, Validate, check_each, check_id, check_limit,
     check_request_id, is_default,
-    limits::{MAX_OPERATION_COUNT, MAX_RESULT_COUNT},
+    limits::{MAX_AFFECTED_ROW_COUNT, MAX_OPERATION_COUNT},
     query_validation::check_filter,
 };
 
@@ -275,7 +275,7 @@ fn check_patch(set: &Fields, unset: &[String]) -> Result<(), ApiError> {
 }
 
 fn check_selection(filter: &Filter, max_rows: usize) -> Result<(), ApiError> {
-    check_limit("max_rows", max_rows, MAX_RESULT_COUNT)?;
+    check_limit("max_rows", max_rows, MAX_AFFECTED_ROW_COUNT)?;
     if filter.contains_empty_filter() {
         return Err(ApiError::invalid_request(
             "filter: {} matches every row, so a write may not use it at any depth",

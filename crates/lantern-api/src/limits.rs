@@ -18,8 +18,10 @@ pub const MAX_REQUEST_ID_BYTES: usize = 128;
 pub const MAX_DIMENSION_COUNT: usize = 8192;
 /// The nesting of arrays and objects in a request body.
 pub const MAX_JSON_DEPTH: usize = 64;
-/// `limit`, `candidates`, `max_rows` and the length of a list of ids.
+/// `limit`, `candidates` and the length of a list of ids.
 pub const MAX_RESULT_COUNT: usize = 10_000;
+/// `max_rows` of `patch_where` and `delete_where`.
+pub const MAX_AFFECTED_ROW_COUNT: usize = 100_000;
 /// The hops of a traversal, summed over the `max_depth` of its steps.
 pub const MAX_HOP_COUNT: usize = 8;
 /// The size of a text query in bytes, times the number of fields that it searches.

@@ -1,12 +1,16 @@
 //! Derives the snapshot at a later position.
 
+mod patches;
+
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use lantern_run::{
-    FilterUse, IdBatch, MemoryPart, PartData, QUERY_READ_OPTIONS, RunError, TenantSchema,
+    Edge, FilterUse, IdBatch, MemoryPart, PartData, QUERY_READ_OPTIONS, RequestRecord, Row,
+    RunError, TenantSchema,
 };
 
+use self::patches::split_at_patches;
 use crate::change::NetChanges;
 use crate::edge_marks::DeletionBatch;
 use crate::snapshot::SnapshotState;
@@ -33,12 +37,18 @@ impl Snapshot {
             return Err(RunError::InvalidArgument("positions of changes descend"));
         }
         let mut state = self.fork_state().await?;
+        let pieces = split_at_patches(changes);
+        let ends_batch =
+            |change: &Change| change.get_schema().is_some() || change.get_final_patch().is_some();
         let batches: Vec<_> =
-            changes.split_inclusive(|change| change.get_schema().is_some()).collect();
+            pieces.as_deref().unwrap_or(changes).split_inclusive(ends_batch).collect();
         for batch in batches {
             state.apply_writes(batch).await?;
             if let Some(last) = batch.last() {
                 state.position = last.position;
+                if let Some(patch) = last.get_final_patch() {
+                    Box::pin(state.apply_patch(patch)).await?;
+                }
                 last.get_schema().map_or(Ok(()), |schema| state.set_schema(schema))?;
             }
         }
@@ -66,8 +76,18 @@ impl SnapshotState {
                 part.edge_marks = part.edge_marks.add_batch(edge_deletions.clone());
             }
         }
+        self.add_memory_parts(net.rows, &net.edges, &net.requests);
+        Ok(())
+    }
+
+    pub(crate) fn add_memory_parts(
+        &mut self,
+        new_rows: Vec<Arc<Row>>,
+        edges: &[&Edge],
+        requests: &[&RequestRecord],
+    ) {
         let (mut rows, mut row_bytes) = (Vec::new(), 0);
-        for row in net.rows {
+        for row in new_rows {
             row_bytes += row.get_byte_count() as u64;
             rows.push(row);
             if row_bytes >= MAX_PART_ROW_BYTES {
@@ -75,8 +95,7 @@ impl SnapshotState {
                 row_bytes = 0;
             }
         }
-        self.add_memory_part(MemoryPart::new(rows, &net.edges, &net.requests));
-        Ok(())
+        self.add_memory_part(MemoryPart::new(rows, edges, requests));
     }
 
     fn add_memory_part(&mut self, part: MemoryPart) {
@@ -85,12 +104,18 @@ impl SnapshotState {
         }
     }
 
-    /// Removes dropped fields from the memory parts at once, so only runs ever need masks.
+    /// Removes dropped fields from memory parts and overlays at once, so only runs ever need masks.
     fn set_schema(&mut self, schema: &Arc<TenantSchema>) -> Result<(), RunError> {
         let dropped_names = schema.get_fields_dropped_after(self.schema.get_drop_generation());
         for part in self.parts.iter_mut().filter(|_| !dropped_names.is_empty()) {
-            if let PartData::Memory(memory_part) = &mut part.data {
-                *memory_part = Arc::new(memory_part.remove_fields(&dropped_names, schema)?);
+            match &mut part.data {
+                PartData::Memory(rows) => {
+                    *rows = Arc::new(rows.remove_fields(&dropped_names, schema)?)
+                }
+                PartData::Run(run) => {
+                    let overlay = run.get_overlay().remove_fields(&dropped_names);
+                    part.set_overlay(overlay);
+                }
             }
         }
         self.schema = schema.clone();

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet, HashSetExt};
 use lantern_api::Position;
-use lantern_run::{CompactString, Edge, EdgePattern, RequestRecord, Row, TenantSchema};
+use lantern_run::{BulkPatch, CompactString, Edge, EdgePattern, RequestRecord, Row, TenantSchema};
 
-/// A write that does not depend on the state it is applied to.
+/// A write whose filters and conditions have been evaluated.
 #[derive(Clone, Debug)]
 pub enum Effect {
     /// Inserts or replaces a row.
     PutRow(Arc<Row>),
+    /// Changes fields of existing rows.
+    PatchRows(Arc<BulkPatch>),
     /// Removes a row, but not its edges.
     DeleteRow(CompactString),
     /// Inserts or replaces the edge with this source, label and target.

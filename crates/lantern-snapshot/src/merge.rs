@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use futures::future::try_join_all;
 use lantern_api::Position;
 use lantern_run::{
-    BuildInput, BuildOptions, DEAD_ORDINAL, DeadEdges, OrdinalMaps, PartData, Run, RunError,
-    build_run,
+    BuildInput, BuildOptions, DEAD_ORDINAL, DeadEdges, OrdinalMaps, OverlayEntry, PartData,
+    PatchOverlay, Run, RunError, build_run,
 };
 use roaring::RoaringBitmap;
 
@@ -110,6 +110,7 @@ impl Snapshot {
         state.request_horizon_ms = state.request_horizon_ms.max(merge.request_horizon_ms);
         if let Some(mut part) = merge.part.clone() {
             transfer_row_marks(merge, &inputs, &mut part);
+            part.set_overlay(transfer_patches(merge, &inputs));
             // `apply` adds no batches to a part without edges. A chain there would fall behind, and a
             // later merge could take it for the one that has all pending deletions.
             if part.data.get_summary().edge_count > 0 {
@@ -139,6 +140,20 @@ fn transfer_row_marks(merge: &MergeOutput, inputs: &[&Part], output: &mut Part) 
             output.mark_rows_dead(new_marks.ones().map(|ordinal| map[ordinal]));
         }
     }
+}
+
+/// Returns the patches that the rows of `inputs` have received since the merge began.
+fn transfer_patches(merge: &MergeOutput, inputs: &[&Part]) -> PatchOverlay {
+    let mut entries = Vec::new();
+    for (part, map) in inputs.iter().zip(&merge.maps.rows) {
+        for entry in
+            part.get_overlay_entries().iter().filter(|entry| entry.version > merge.position)
+        {
+            let ordinals = Arc::new(remap((*entry.ordinals).clone(), map));
+            entries.push(OverlayEntry { ordinals, ..entry.clone() });
+        }
+    }
+    PatchOverlay::new(entries)
 }
 
 fn transfer_edge_marks(merge: &MergeOutput, inputs: &[&Part]) -> Arc<EdgeMarks> {

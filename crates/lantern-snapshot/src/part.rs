@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use fixedbitset::FixedBitSet;
 use lantern_run::{
-    BuildInput, CompactString, DeadEdges, EdgePattern, FilterUse, IdBatch, PartData, PartSummary,
-    QUERY_READ_OPTIONS, ReadOptions, RunError,
+    BuildInput, CompactString, DeadEdges, EdgePattern, FilterUse, IdBatch, OverlaySize, PartData,
+    PartSummary, QUERY_READ_OPTIONS, ReadOptions, RunError,
 };
 
 use crate::edge_marks::{EdgeMarks, MarkChain};
@@ -38,6 +38,7 @@ pub struct PartStatistics {
     pub dead_edge_count: u32,
     /// Whether the part still holds values of a dropped field.
     pub has_masked_fields: bool,
+    pub overlay_size: OverlaySize,
     pub is_reserved: bool,
 }
 
@@ -58,6 +59,7 @@ pub struct Part {
     pub(crate) data: PartData,
     pub(crate) dead_rows: Arc<FixedBitSet>,
     pub(crate) dead_row_count: u32,
+    pub(crate) overlay_size: OverlaySize,
     pub(crate) edge_marks: Arc<EdgeMarks>,
     pub(crate) shared: Arc<SharedPartState>,
 }
@@ -68,6 +70,7 @@ impl Part {
             id,
             dead_rows: Arc::new(FixedBitSet::with_capacity(data.get_summary().row_count as usize)),
             dead_row_count: 0,
+            overlay_size: OverlaySize::default(),
             edge_marks: EdgeMarks::new(DeadEdges::default()),
             shared: Arc::default(),
             data,

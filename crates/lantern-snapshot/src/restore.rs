@@ -32,7 +32,11 @@ impl Snapshot {
             };
             if !data.get_summary().is_empty() {
                 let Part { id, data, shared, .. } = state.lineage.create_part(data);
-                state.parts.push(Part { id, data, shared, ..source_part.clone() });
+                let mut part = Part { id, shared, ..source_part.clone() };
+                if let PartData::Run(run) = data {
+                    part.replace_run(run);
+                }
+                state.parts.push(part);
             }
         }
         for request_part in request_parts {
@@ -57,10 +61,10 @@ impl Snapshot {
             *marks = Arc::new(marks.with_key(get_new_key(marks.get_key())));
         }
         for part in &mut state.parts {
-            if let PartData::Run(run) = &mut part.data {
+            if let PartData::Run(run) = &part.data {
                 let mut reference = run.get_reference().clone();
                 reference.key = get_new_key(&reference.key);
-                *run = Run::open(self.get_store(), reference);
+                part.replace_run(Run::open(self.get_store(), reference));
             }
         }
         Self(Arc::new(state))

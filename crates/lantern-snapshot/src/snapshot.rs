@@ -136,6 +136,7 @@ impl Snapshot {
             dead_row_count: part.dead_row_count,
             dead_edge_count: part.shared.dead_edge_count.load(Ordering::Relaxed) as u32,
             has_masked_fields: !part.data.get_masked_fields(&self.0.schema).is_empty(),
+            overlay_size: part.overlay_size,
             is_reserved: part.is_reserved(),
         };
         self.0.parts.iter().map(describe_part).collect()
@@ -156,6 +157,8 @@ impl Snapshot {
                 usage.memtable_bytes += summary.byte_count;
             }
             usage.header_bytes += part.data.get_run().map_or(0, Run::get_header_bytes) as u64;
+            usage.mark_bytes +=
+                part.data.get_run().map_or(0, |run| run.get_overlay().get_memory_bytes()) as u64;
             let dead_edge_count = part.shared.dead_edge_count.load(Ordering::Relaxed);
             usage.mark_bytes += u64::from(summary.row_count / 8)
                 + (2 * dead_edge_count).min(u64::from(summary.edge_count / 4));
@@ -169,7 +172,7 @@ impl Snapshot {
             let key = part.data.get_run().map(|run| &run.get_reference().key);
             let mut stored_runs = other.get_runs().filter(|run| !run.is_in_memory());
             if let Some(run) = stored_runs.find(|run| Some(&run.get_reference().key) == key) {
-                part.data = PartData::Run(run.clone());
+                part.replace_run(run.clone());
             }
         }
     }

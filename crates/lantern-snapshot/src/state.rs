@@ -11,8 +11,8 @@ use lantern_api::{Position, check_format_version};
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, StoredObject, verify_block};
 use lantern_run::{
-    DecodeError, LogicalSize, PartData, PartSummary, Run, RunError, RunReference, RunReferenceV1,
-    RunStore, TenantSchema, TenantSchemaV1, verify_run,
+    DecodeError, LogicalSize, OverlaySize, PartData, PartSummary, Run, RunError, RunReference,
+    RunReferenceV1, RunStore, TenantSchema, TenantSchemaV1, verify_run,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,9 @@ struct StoredRun<Reference = RunReference> {
     reference: Reference,
     dead_row_count: u32,
     dead_edge_count: u32,
+    /// If any run has an overlay, the sizes of all follow the state.
+    #[serde(skip)]
+    overlay_size: OverlaySize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,8 +55,21 @@ enum MarksLocation {
 
 impl StoredState {
     fn encode(&self) -> Bytes {
-        let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
+        let mut bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
+        let overlay_sizes: Vec<_> = self.runs.iter().map(|run| run.overlay_size).collect();
+        if overlay_sizes.iter().any(|size| size.row_count > 0) {
+            bytes = bytes.and_then(|bytes| postcard::to_extend(&overlay_sizes, bytes));
+        }
         bytes.expect("postcard can encode every type in the state").into()
+    }
+
+    fn decode(encoded: &[u8]) -> postcard::Result<Self> {
+        let (mut state, remainder): (Self, _) = postcard::take_from_bytes(encoded)?;
+        if !remainder.is_empty() {
+            let sizes: Vec<OverlaySize> = postcard::from_bytes(remainder)?;
+            state.runs.iter_mut().zip(sizes).for_each(|(run, size)| run.overlay_size = size);
+        }
+        Ok(state)
     }
 }
 
@@ -66,6 +82,7 @@ impl From<StoredStateV1> for StoredState {
             reference: run.reference.into(),
             dead_row_count: run.dead_row_count,
             dead_edge_count: run.dead_edge_count,
+            overlay_size: OverlaySize::default(),
         };
         let runs: Vec<StoredRun> = runs.into_iter().map(convert_run).collect();
         let logical_sizes =
@@ -146,6 +163,7 @@ impl Snapshot {
                 reference: run.get_reference().clone(),
                 dead_row_count: part.dead_row_count,
                 dead_edge_count: dead_edges.outgoing.len() as u32,
+                overlay_size: part.overlay_size,
             });
         }
         let marks = if marks.len() <= MAX_INLINE_MARK_BYTES {
@@ -182,6 +200,7 @@ impl Snapshot {
             let data = PartData::Run(Run::open(&snapshot.lineage.store, run.reference));
             let mut part = snapshot.lineage.create_part(data);
             part.dead_row_count = run.dead_row_count;
+            part.overlay_size = run.overlay_size;
             part.shared.dead_edge_count.store(run.dead_edge_count.into(), Ordering::Relaxed);
             snapshot.parts.push(part);
         }
@@ -251,7 +270,7 @@ fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
         [1, encoded @ ..] => postcard::from_bytes::<StoredStateV1>(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?
             .into(),
-        [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded)
+        [FORMAT_VERSION, encoded @ ..] => StoredState::decode(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?,
         [version, ..] => {
             check_format_version("snapshot state", *version, FORMAT_VERSION)

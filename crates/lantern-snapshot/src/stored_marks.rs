@@ -1,22 +1,29 @@
-//! The dead marks of a checkpoint.
+//! The dead marks and the overlays of a checkpoint.
 //!
 //! ```text
-//! marks  = (dead_rows dead_edges dead_incoming_ordinals)*    three bitmaps for each run
+//! marks  = (dead_rows dead_edges dead_incoming_ordinals)* entry*    three bitmaps for each run
+//! entry  = run_index:varint version:varint patch ordinals:bitmap    since version 2
 //! bitmap = length:varint portable_roaring_bitmap             no bytes if it is empty
 //! object = one block with the payload: magic:"LMRK" version:u32 marks
 //! ```
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
+use lantern_api::Position;
 use lantern_cache::{BlockRange, ObjectHandle, ReadOptions, finish_block};
-use lantern_index::codec::{DecodeError, Reader, write_bytes};
-use lantern_run::{DeadEdges, QUERY_READ_OPTIONS, RunError, strip_object_prefix};
+use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
+use lantern_run::{
+    DeadEdges, OverlayEntry, PatchOverlay, QUERY_READ_OPTIONS, RowPatch, RunError,
+    strip_object_prefix,
+};
 use roaring::RoaringBitmap;
 use tokio::sync::OnceCell;
 
 use crate::edge_marks::EdgeMarks;
 use crate::{Part, Snapshot};
 
-const OBJECT_PREFIX: &[u8; 8] = b"LMRK\x01\0\0\0";
+const OBJECT_PREFIX: &[u8; 8] = b"LMRK\x02\0\0\0";
 
 /// Marks in an object of their own, which is read on first use.
 pub(crate) struct StoredMarks {
@@ -76,6 +83,14 @@ pub(crate) async fn encode_marks(
         encode_bitmap(dead_edges.outgoing.clone(), &mut output);
         encode_bitmap(dead_edges.incoming.clone(), &mut output);
     }
+    for (run_index, part) in (0..).zip(parts) {
+        for entry in part.get_overlay_entries() {
+            write_varint(&mut output, run_index);
+            write_varint(&mut output, entry.version.0);
+            entry.patch.encode(&mut output);
+            encode_bitmap((*entry.ordinals).clone(), &mut output);
+        }
+    }
     Ok(output)
 }
 
@@ -93,7 +108,7 @@ pub(crate) fn decode_object<'a>(key: &str, payload: &'a [u8]) -> Result<&'a [u8]
 /// Sets the marks of `parts`, which must have their dead row counts already.
 pub(crate) fn decode_marks(marks: &[u8], parts: &mut [Part]) -> Result<(), DecodeError> {
     let reader = &mut Reader::new(marks);
-    for part in parts {
+    for part in &mut *parts {
         let summary = part.data.get_summary();
         let dead_rows = decode_bitmap(reader, summary.row_count)?;
         let outgoing = decode_bitmap(reader, summary.edge_count)?;
@@ -105,6 +120,17 @@ pub(crate) fn decode_marks(marks: &[u8], parts: &mut [Part]) -> Result<(), Decod
         dead_rows.iter().for_each(|ordinal| rows.insert(ordinal as usize));
         part.dead_rows = rows.into();
         part.edge_marks = EdgeMarks::new(DeadEdges { outgoing, incoming });
+    }
+    let mut overlays = vec![Vec::new(); parts.len()];
+    while !reader.is_empty() {
+        let run_index = reader.read_varint_u32()? as usize;
+        let part = parts.get(run_index).ok_or(DecodeError("overlay entry has no run"))?;
+        let (version, patch) = (Position(reader.read_varint()?), RowPatch::decode(reader)?.into());
+        let ordinals = Arc::new(decode_bitmap(reader, part.get_row_count())?);
+        overlays[run_index].push(OverlayEntry { version, patch, ordinals });
+    }
+    for (part, entries) in parts.iter_mut().zip(overlays) {
+        part.set_overlay(PatchOverlay::new(entries));
     }
     Ok(())
 }
@@ -139,7 +165,7 @@ mod tests {
     fn newer_object_is_not_corrupt() {
         assert_eq!(decode_object("key", b"LMRK\x01\0\0\0marks").unwrap(), b"marks");
         assert!(matches!(
-            decode_object("key", b"LMRK\x02\0\0\0"),
+            decode_object("key", b"LMRK\x03\0\0\0"),
             Err(RunError::NewerFormat { .. })
         ));
         assert!(matches!(decode_object("key", b"LRUN\x02\0\0\0"), Err(RunError::Corrupt { .. })));

@@ -54,11 +54,13 @@ fn estimate_row_bytes(part: &Part) -> u64 {
     let summary = part.data.get_summary();
     match part.data {
         PartData::Memory(_) => summary.logical_size.row_bytes,
-        PartData::Run(_) => scale_bytes(
-            summary.logical_size.row_bytes,
-            part.get_live_row_count(),
-            summary.row_count,
-        ),
+        PartData::Run(_) => {
+            scale_bytes(
+                summary.logical_size.row_bytes,
+                part.get_live_row_count(),
+                summary.row_count,
+            ) + part.overlay_size.max_growth_bytes
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Evaluates a transaction against what it has read, and encodes its resolved effects.
 
+mod bulk_patch;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
@@ -18,7 +20,9 @@ use lantern_snapshot::{Change, Effect, Snapshot};
 use serde::Serialize;
 use serde_json::{Value, value::RawValue};
 
+use self::bulk_patch::{PlannedPatch, check_row_size, plan_bulk_patch};
 use crate::{
+    TenantOptions,
     patches::{CombinedPatch, find_deferrable_patches},
     record::RecordWriter,
     view::View,
@@ -76,12 +80,15 @@ pub(crate) fn collect_vector_fields(schema: &TenantSchema) -> Vec<VectorField> {
 /// Any other is a failure to read, after which the request may be tried again.
 pub(crate) async fn evaluate_request(
     request: &CommitRequest,
+    options: &TenantOptions,
     reads: &mut ReadSet<'_>,
     writer: &mut RecordWriter,
 ) -> Result<Vec<u64>, ApiError> {
     let mut evaluation = Evaluation {
+        options,
         reads,
         writer,
+        expanded_bytes: 0,
         memory: MemoryAccount::get_current().record_bytes(0),
         deferred_patches: HashMap::default(),
         applied_effect_bytes: 0,
@@ -190,9 +197,12 @@ impl Serialize for ScalarFields<'_> {
 }
 
 struct Evaluation<'a, 'b> {
+    options: &'a TenantOptions,
     /// Kept up to date with the transaction's own writes; the view only when a filter runs.
     reads: &'a mut ReadSet<'b>,
     writer: &'a mut RecordWriter,
+    /// What the bulk patches in `writer` add to their encoded size when they are applied.
+    expanded_bytes: usize,
     /// Covers the effects in `writer`, and their copy when its buffer grows or the record is finished.
     memory: Reservation,
     /// By row id, the patches that a later one will write.
@@ -255,7 +265,7 @@ impl Evaluation<'_, '_> {
 
     /// Checks the size of the effects against their limit, and reserves their memory.
     fn check_effect_size(&mut self) -> Result<(), ApiError> {
-        let size = self.writer.get_effect_bytes();
+        let size = self.writer.get_effect_bytes() + self.expanded_bytes;
         check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)?;
         self.memory.grow_to(2 * size.saturating_sub(MAX_UNRESERVED_EFFECT_BYTES))
     }
@@ -313,8 +323,7 @@ impl Evaluation<'_, '_> {
             None => writer.finish_row(&new_fields),
             Some(old_row) => writer.finish_row(&merge_fields(old_row, &new_fields, unset)?),
         };
-        check_limit("the size in bytes of the row", size, MAX_ROW_BYTES)
-            .map_err(|error| error.with_location(format_args!("row {id:?}")))?;
+        check_row_size(id, size)?;
 
         if let Some(row) = self.reads.rows.get_mut(id) {
             let range = start..writer.get_effect_bytes();
@@ -347,6 +356,10 @@ impl Evaluation<'_, '_> {
         check_declared_values(&self.reads.schema, &patch.set)?;
         let (snapshot, ids) = self.select_rows(&patch.filter, patch.max_rows).await?;
         let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
+        let min_row_count = self.options.min_bulk_patch_row_count;
+        if let Some(plan) = plan_bulk_patch(patch, &snapshot, &ids, min_row_count).await? {
+            return self.write_bulk_patch(&ids, &plan).await;
+        }
         let vector_fields = collect_vector_fields(&self.reads.schema);
         for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT) {
             for row in snapshot.get_rows(chunk, &vector_fields).await?.iter().flatten() {
@@ -356,6 +369,25 @@ impl Evaluation<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    async fn write_bulk_patch(
+        &mut self,
+        ids: &[&str],
+        plan: &PlannedPatch,
+    ) -> Result<(), ApiError> {
+        self.writer.write_bulk_patch(ids, &plan.patch, plan.expanded_bytes);
+        self.expanded_bytes += plan.expanded_bytes;
+        for id in ids {
+            if let Some(Some(row)) = self.reads.rows.get_mut(*id) {
+                let new_row = row.apply_patches([&plan.patch], self.reads.position);
+                *row = Arc::new(new_row.map_err(RunError::from_memory_corruption)?);
+                self.expanded_bytes += row.fields.len();
+                self.check_effect_size()?;
+                yield_if_due().await;
+            }
+        }
+        self.check_effect_size()
     }
 
     /// Returns the data after the earlier operations, and the ids in it that match `filter`.

@@ -19,7 +19,7 @@ use crate::{
     history::UnarchivedRecords,
     memory::MemtableSize,
     recent::RecentRecords,
-    record::{RecordHeader, decode_header},
+    record::{RecordHeader, decode_header, measure_expanded_record},
     record_queue::RecordQueue,
     replica::RecordSource,
     request_meter::RequestMeter,
@@ -176,7 +176,7 @@ impl HeadState {
             self.last_write_position = position;
         }
         self.record_count += 1;
-        self.record_bytes += record.len() as u64;
+        self.record_bytes += measure_expanded_record(&record);
         self.memtable.add_record(&record);
         if let Some(feeds) = &mut self.feeds {
             feeds.records.push_record(record.clone());
@@ -202,9 +202,19 @@ impl HeadState {
         if reads.rows.is_empty() {
             return Ok(false);
         }
+        if self.recent.has_bulk_patch_after(reads.position)? {
+            return Ok(true);
+        }
         let writes = self.recent.index_row_writes()?;
         let mut later_writes = reads.rows.keys().filter_map(|id| writes.get(*id));
         Ok(later_writes.any(|write| write.position > reads.position))
+    }
+
+    /// Returns false if a record after `snapshot_position` changes rows in a way that only a
+    /// snapshot applies: by a schema change or a bulk patch.
+    pub fn can_refresh_rows(&mut self, snapshot_position: Position) -> Result<bool> {
+        Ok(self.schema_position <= snapshot_position
+            && !self.recent.has_bulk_patch_after(snapshot_position)?)
     }
 
     /// Returns `rows`, which were read at the guarded `snapshot_position`, as of the head.

@@ -19,8 +19,8 @@ const KEY_BYTES: usize = 32;
 /// An analyzed term and its position.
 const TERM_BYTES: usize = 12;
 
-/// The object that a build fills and four that it uploads.
-const MAX_OUTPUT_BUFFER_BYTES: u64 = 80 << 20;
+/// The two objects that a build fills and four that it uploads.
+const MAX_OUTPUT_BUFFER_BYTES: u64 = 96 << 20;
 /// The read windows of one input run.
 const MAX_INPUT_BUFFER_BYTES: u64 = 8 << 20;
 /// The ordinal map, source, text length and vector list entry of one row.
@@ -89,10 +89,10 @@ fn measure_record(record: &[u8]) -> u64 {
 fn estimate_record_memory(record: &[u8]) -> u64 {
     let mut byte_count = record.len() + ENTRY_BYTES;
     // Applying a corrupt record reports the error.
-    let _ = visit_effect_fields(record, |row_fields| {
+    let expanded_bytes = visit_effect_fields(record, |row_fields| {
         byte_count += ENTRY_BYTES + row_fields.map_or(0, estimate_derived_bytes);
     });
-    byte_count as u64
+    byte_count as u64 + MEMTABLE_MEMORY_FACTOR * expanded_bytes.unwrap_or(0)
 }
 
 fn estimate_derived_bytes(fields: &[u8]) -> usize {

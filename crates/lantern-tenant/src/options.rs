@@ -42,6 +42,9 @@ pub struct TenantOptions {
     pub apply_record_count: usize,
     /// A query that finds this many unindexed rows has them frozen into an indexed run in memory.
     pub freeze_row_count: u64,
+    /// A `patch_where` of fewer rows logs them whole. That uploads about 1 MB, and spares the
+    /// next query the rebuild of a dictionary for each run.
+    pub min_bulk_patch_row_count: usize,
     /// Selects the runs to merge.
     pub compaction: CompactionPolicy,
     /// How long a UUIDv7 request id is kept after its timestamp.
@@ -81,6 +84,7 @@ impl Default for TenantOptions {
             cache_capacity_bytes: u64::MAX,
             apply_record_count: 512,
             freeze_row_count: 2500,
+            min_bulk_patch_row_count: 128,
             compaction: CompactionPolicy::default(),
             request_retention: Duration::from_secs(24 * 3600),
             default_retention: Duration::ZERO,

@@ -57,6 +57,12 @@ impl RunSize {
             // The size of a dropped field is unknown. This share has the run rewritten soon.
             dead_bytes += scale(data_bytes - dead_bytes, 1, 3);
         }
+        // Overlays cost memory and checkpoint bytes, so a run with about four a row is rewritten.
+        dead_bytes += scale(
+            data_bytes - dead_bytes,
+            part.overlay_size.row_count,
+            16 * u64::from(summary.row_count),
+        );
         let mut live_request_bytes = summary.request_bytes;
         if let Some((oldest_ms, newest_ms)) = summary.request_time_range_ms {
             let expired_ms = request_cutoff_ms.saturating_sub(oldest_ms);

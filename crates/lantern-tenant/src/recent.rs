@@ -34,6 +34,7 @@ pub(crate) struct RecentRecords {
     request_positions: HashMap<RequestKey, Position>,
     /// Filled on demand up to `indexed_position`, so tenants with only blind writes skip it.
     row_writes: HashMap<CompactString, RowWrite>,
+    last_bulk_patch_position: Position,
     indexed_position: Position,
     applied_position: Position,
     guard: RetentionGuard,
@@ -48,6 +49,7 @@ impl RecentRecords {
             records: VecDeque::new(),
             request_positions: HashMap::default(),
             row_writes: HashMap::default(),
+            last_bulk_patch_position: applied_position,
             indexed_position: applied_position,
             applied_position,
             guard: RetentionGuard::default(),
@@ -86,7 +88,13 @@ impl RecentRecords {
         Some((position, self.get_record(position).clone()))
     }
 
-    /// Returns the last write of each row that these records write.
+    /// `position` must be applied or guarded.
+    pub fn has_bulk_patch_after(&mut self, position: Position) -> Result<bool, ApiError> {
+        self.index_row_writes()?;
+        Ok(self.last_bulk_patch_position > position)
+    }
+
+    /// Returns the last write of each row that these records write, other than by a bulk patch.
     pub fn index_row_writes(&mut self) -> Result<&HashMap<CompactString, RowWrite>, ApiError> {
         while self.indexed_position < self.get_head_position() {
             let position = self.indexed_position.next();
@@ -94,6 +102,10 @@ impl RecentRecords {
                 let (id, row) = match effect {
                     Effect::PutRow(row) => (row.id.clone(), Some(row)),
                     Effect::DeleteRow(id) => (id, None),
+                    Effect::PatchRows(_) => {
+                        self.last_bulk_patch_position = position;
+                        continue;
+                    }
                     _ => continue,
                 };
                 self.row_writes.insert(id, RowWrite { position, row });

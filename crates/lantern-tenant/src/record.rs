@@ -10,6 +10,7 @@
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
 //!         | 0x04 presence_bits:u8 source:bytes? label:bytes? target:bytes?
+//!         | 0x05 expanded_bytes:varint blob                 the blob is `patch id:bytes*`
 //! outcome = 0x00 epoch:varint affected:varint*             committed
 //!         | 0x01 error                                     aborted; JSON
 //!         | 0x02                                           aborted by resolve
@@ -25,7 +26,10 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use lantern_api::{ApiError, Epoch, ErrorCode, Position, check_format_version};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
-use lantern_run::{Edge, FieldId, RequestRecord, Row, RowVectors, TenantSchema, TenantSchemaV1};
+use lantern_run::{
+    BulkPatch, Edge, FieldId, RequestRecord, Row, RowPatch, RowVectors, TenantSchema,
+    TenantSchemaV1,
+};
 use lantern_snapshot::{Change, Effect};
 use serde::Serialize;
 
@@ -41,6 +45,7 @@ const PUT_ROW: u8 = 1;
 const DELETE_ROW: u8 = 2;
 const PUT_EDGE: u8 = 3;
 const DELETE_EDGES: u8 = 4;
+const PATCH_ROWS: u8 = 5;
 
 /// What the log decided about a request.
 #[derive(Clone, Debug, PartialEq)]
@@ -149,6 +154,16 @@ impl RecordWriter {
     pub fn finish_row(&mut self, fields: &impl Serialize) -> usize {
         self.output.push(END_OF_LIST);
         self.write_blob(|output| write_json(output, fields))
+    }
+
+    /// `expanded_bytes` bounds the memory and the stored data that applying the patch adds.
+    pub fn write_bulk_patch(&mut self, ids: &[&str], patch: &RowPatch, expanded_bytes: usize) {
+        self.output.push(PATCH_ROWS);
+        write_varint(&mut self.output, expanded_bytes as u64);
+        self.write_blob(|output| {
+            patch.encode(output);
+            ids.iter().for_each(|id| write_bytes(output, id.as_bytes()));
+        });
     }
 
     pub fn write_row_deletion(&mut self, id: &str) {
@@ -274,14 +289,22 @@ pub(crate) fn report_corrupt_record(position: Position, cause: DecodeError) -> A
     ApiError::new(ErrorCode::Corruption, message)
 }
 
-/// Calls `visit` for each effect of `record`, with its fields if it is a row. It allocates nothing.
+/// Returns the size of `record` plus the `expanded_bytes` of its bulk patches.
+pub(crate) fn measure_expanded_record(record: &[u8]) -> u64 {
+    // Applying a corrupt record reports the error.
+    record.len() as u64 + visit_effect_fields(record, |_| ()).unwrap_or(0)
+}
+
+/// Calls `visit` for each effect of `record`, with its fields if it is a row, and returns the
+/// `expanded_bytes` of its bulk patches. It allocates nothing.
 pub(crate) fn visit_effect_fields(
     record: &[u8],
     mut visit: impl FnMut(Option<&[u8]>),
-) -> Result<(), DecodeError> {
+) -> Result<u64, DecodeError> {
+    let mut expanded_bytes = 0;
     let reader = &mut Reader::new(split_timestamp(record).1);
     if reader.read_u8()? != REQUEST_RECORD {
-        return Ok(());
+        return Ok(0);
     }
     reader.read_bytes()?;
     reader.read_slice(size_of::<Fingerprint>())?;
@@ -291,7 +314,12 @@ pub(crate) fn visit_effect_fields(
             PUT_ROW | DELETE_ROW => 1,
             PUT_EDGE => 3,
             DELETE_EDGES => reader.read_u8()?.count_ones(),
-            _ => return Ok(()),
+            PATCH_ROWS => {
+                expanded_bytes += u64::from(reader.read_varint_u32()?);
+                read_blob_slice(reader)?;
+                0
+            }
+            _ => return Ok(expanded_bytes),
         };
         (0..text_count).try_for_each(|_| reader.read_bytes().map(drop))?;
         while effect_type == PUT_ROW && reader.read_varint()? != 0 {
@@ -331,6 +359,15 @@ fn decode_effects(
                     vectors.push((FieldId(field_id), read_blob(reader)?));
                 }
                 Effect::PutRow(Arc::new(Row::new(id, position, read_blob(reader)?, vectors)))
+            }
+            PATCH_ROWS => {
+                reader.read_varint_u32()?;
+                let reader = &mut Reader::new(read_blob_slice(reader)?);
+                let (patch, mut ids) = (Arc::new(RowPatch::decode(reader)?), Vec::new());
+                while !reader.is_empty() {
+                    ids.push(reader.read_str()?.into());
+                }
+                Effect::PatchRows(Arc::new(BulkPatch { ids, version: position, patch }))
             }
             DELETE_ROW => Effect::DeleteRow(reader.read_str()?.into()),
             PUT_EDGE => Effect::PutEdge(Edge {

@@ -348,11 +348,12 @@ impl Sequencer {
         let fingerprint =
             compute_fingerprint(request, |name| reads.schema.vectors.contains_key(name));
         let mut writer = RecordWriter::new(&request.request_id, &fingerprint);
-        let outcome = match evaluate_request(request, reads, &mut writer).await {
-            Ok(affected) => RequestOutcome::Committed { epoch: self.log.get_epoch(), affected },
-            Err(error) if error.outcome == Outcome::Aborted => RequestOutcome::Aborted(error),
-            Err(error) => return Err(error.into()),
-        };
+        let outcome =
+            match evaluate_request(request, self.scope.get_options(), reads, &mut writer).await {
+                Ok(affected) => RequestOutcome::Committed { epoch: self.log.get_epoch(), affected },
+                Err(error) if error.outcome == Outcome::Aborted => RequestOutcome::Aborted(error),
+                Err(error) => return Err(error.into()),
+            };
         Ok((writer.finish(&outcome), outcome))
     }
 
@@ -401,8 +402,7 @@ impl Sequencer {
                 }
             };
             let mut state = self.head.lock_state();
-            // A schema change can drop a field from these rows, which only a snapshot applies.
-            if ids.is_empty() || state.get_schema_position() <= snapshot.get_position() {
+            if ids.is_empty() || state.can_refresh_rows(snapshot.get_position())? {
                 return state.refresh_rows(ids.into_iter().zip(rows), snapshot.get_position());
             }
         }

@@ -8,7 +8,7 @@ use crate::{
     TenantContext,
     error::Result,
     objects::{ObjectRegistry, ObjectSet},
-    record::{RequestOutcome, decode_record},
+    record::{RequestOutcome, decode_record, measure_expanded_record},
 };
 
 /// A snapshot whose objects are not deleted while it is in use.
@@ -57,7 +57,7 @@ impl View {
             if !change.effects.is_empty() {
                 self.last_write_position = *position;
             }
-            self.record_bytes += record.len() as u64;
+            self.record_bytes += measure_expanded_record(record);
             let outcome = change.request.as_ref().map(|request| &request.outcome[..]);
             self.commit_count += u64::from(outcome.is_some_and(RequestOutcome::is_commit));
             changes.push(change);

@@ -1,6 +1,7 @@
 //! Builds the dictionary of a run: inverts the rows in memory, and merges the result with the
 //! dictionaries of the input runs, one block of each at a time.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use lantern_index::attribute::{
 };
 use lantern_index::codec::DecodeError;
 use lantern_scheduler::yield_if_due;
+use roaring::RoaringBitmap;
 
 use super::Directory;
 use crate::{
@@ -89,18 +91,23 @@ async fn open_run<'a>(
     let row_map = context.row_maps[input_index].as_slice();
     let directory = run.get_section::<Directory>(SectionId::Attribute, options).await?;
     let masked_fields = data.get_masked_fields(context.schema);
+    let (mut sources, mut reindexed_rows) = (Vec::new(), RoaringBitmap::new());
     if directory.converted_paths.is_none()
         && let Some(masked_prefixes) = directory.get_masked_prefixes(masked_fields)
     {
         output_directory.has_dotted_names |= directory.has_dotted_names;
         let stream = BlockStream::new(run, directory.blocks.to_vec(), options);
+        run.get_overlay().get_entries().iter().for_each(|entry| reindexed_rows |= &*entry.ordinals);
+        let mut row_map = Cow::Borrowed(row_map);
+        reindexed_rows.iter().for_each(|ordinal| row_map.to_mut()[ordinal as usize] = DEAD_ORDINAL);
         let blocks = SourceBlocks::Stored { run, stream, row_map, masked_prefixes };
-        return Ok(vec![Source { blocks, cursor: BlockCursor::new(Bytes::new()) }]);
+        sources.push(Source { blocks, cursor: BlockCursor::new(Bytes::new()) });
+    } else {
+        reindexed_rows.insert_range(0..row_map.len() as u32);
     }
     let vector_fields: Vec<VectorField> = context.schema.vectors.values().copied().collect();
     let is_live = |ordinal: &u32| row_map[*ordinal as usize] != DEAD_ORDINAL;
-    let ordinals: Vec<_> = (0..row_map.len() as u32).filter(is_live).collect();
-    let mut sources = Vec::new();
+    let ordinals: Vec<_> = reindexed_rows.iter().filter(is_live).collect();
     for batch in ordinals.chunks(REINDEX_BATCH_ROWS) {
         let rows = data.get_rows(context.schema, batch, &vector_fields, options).await?;
         let rows = batch.iter().map(|&ordinal| row_map[ordinal as usize]).zip(&rows).collect();
@@ -173,7 +180,7 @@ enum SourceBlocks<'a> {
     Stored {
         run: &'a Run,
         stream: BlockStream,
-        row_map: &'a [u32],
+        row_map: Cow<'a, [u32]>,
         masked_prefixes: Vec<&'a str>,
     },
 }

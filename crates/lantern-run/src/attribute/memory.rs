@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_index::attribute::DictionaryBuilder;
+use lantern_index::attribute::{Block, DictionaryBuilder};
 use parking_lot::Mutex;
 
 use super::Directory;
 use crate::{MemoryPart, RunError};
 
 /// Bounds the memory that queries on ever new paths can add to a part.
-const MAX_CACHED_PATHS: usize = 16;
+pub(super) const MAX_CACHED_PATHS: usize = 16;
 
 /// The dictionary of one path. Its keys are bare values.
 #[derive(Clone)]
@@ -23,10 +23,15 @@ pub(super) struct PathDictionary {
 
 impl PathDictionary {
     pub fn new(builder: DictionaryBuilder, row_count: usize) -> Self {
+        Self::from_blocks(builder.finish(row_count))
+    }
+
+    pub fn from_blocks(blocks: Vec<Block>) -> Self {
         // Copying drops the spare capacity of a block.
-        let blocks = builder.finish(row_count).into_iter();
-        let (separators, blocks): (_, Vec<_>) =
-            blocks.map(|block| (block.separator, Bytes::copy_from_slice(&block.bytes))).unzip();
+        let (separators, blocks): (_, Vec<_>) = blocks
+            .into_iter()
+            .map(|block| (block.separator, Bytes::copy_from_slice(&block.bytes)))
+            .unzip();
         let directory = Arc::new(Directory { separators, ..Directory::default() });
         Self { directory, blocks: blocks.into() }
     }

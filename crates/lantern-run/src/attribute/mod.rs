@@ -8,6 +8,7 @@
 mod build;
 mod find;
 mod memory;
+mod patched;
 mod path_index;
 mod version_1;
 
@@ -23,6 +24,7 @@ use lantern_index::codec::{DecodeError, Reader, write_bytes};
 pub(crate) use build::build_section;
 pub use find::{find_rows, find_rows_with_vector};
 pub(crate) use memory::PartCache;
+pub(crate) use patched::PatchedPaths;
 pub use path_index::{PathIndex, ValueWalk};
 
 use crate::{BlockList, Row, RunError, Section};

@@ -91,15 +91,26 @@ impl<'a> PathIndex<'a> {
         if !masked_prefixes.is_empty() {
             index.directory = Arc::default();
         }
+        let overlay =
+            part.get_run().map(Run::get_overlay).filter(|overlay| overlay.changes_path(path));
+        // The keys cannot tell whether the path is below the patched field or has a dotted name.
+        if overlay.is_some() && index.directory.has_dotted_names && path.contains('.') {
+            return Ok(None);
+        }
         match &index.directory.converted_paths {
             Some(_) if path == VERSION_FIELD => return Ok(None),
-            Some(converted_paths) if compares_instants => {
-                let conversion = Box::pin(converted_paths.load_dictionary(&index.path, &index));
-                if let Some(dictionary) = conversion.await? {
-                    return Ok(Some(Self::from_dictionary(dictionary, index.row_count)));
+            Some(converted_paths) if compares_instants || overlay.is_some() => {
+                let conversion =
+                    Box::pin(converted_paths.load_dictionary(&index.path, &index)).await?;
+                if let Some(dictionary) = conversion {
+                    index = Self::from_dictionary(dictionary, index.row_count);
                 }
             }
             _ => {}
+        }
+        if let Some(overlay) = overlay {
+            let dictionary = Box::pin(overlay.load_dictionary(path, &index)).await?;
+            index = Self::from_dictionary(dictionary, index.row_count);
         }
         Ok(Some(index))
     }

@@ -18,7 +18,7 @@ use super::{
     BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, PAYLOAD_BASE, RunReference, Section,
     SectionId,
 };
-use crate::RunError;
+use crate::{PatchOverlay, RunError};
 
 /// For reads that a client waits for, and whose blocks are likely to be read again.
 pub const QUERY_READ_OPTIONS: ReadOptions =
@@ -36,9 +36,9 @@ enum Objects {
     Bucket { cache: Cache, handles: Vec<ObjectHandle> },
 }
 
-/// An immutable, indexed part. Clones are cheap and share the decoded headers.
+/// An immutable, indexed part and its overlay. Clones are cheap and share the decoded headers.
 #[derive(Clone)]
-pub struct Run(Arc<RunState>);
+pub struct Run(Arc<RunState>, Arc<PatchOverlay>);
 
 /// The index blocks or the payload blocks of one object.
 struct Extent {
@@ -78,7 +78,17 @@ impl Run {
             }
         }
         extents.sort_unstable_by_key(|extent| extent.addresses.start);
-        Self(Arc::new(RunState { reference, objects, extents, header: RwLock::default() }))
+        let state = RunState { reference, objects, extents, header: RwLock::default() };
+        Self(Arc::new(state), Arc::default())
+    }
+
+    pub fn get_overlay(&self) -> &Arc<PatchOverlay> {
+        &self.1
+    }
+
+    /// Changes only this handle, not its clones.
+    pub fn set_overlay(&mut self, overlay: Arc<PatchOverlay>) {
+        self.1 = overlay;
     }
 
     pub fn get_reference(&self) -> &RunReference {

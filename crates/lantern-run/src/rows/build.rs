@@ -58,7 +58,7 @@ impl RowInput<'_> {
         Ok(())
     }
 
-    /// Returns the rows of the current batch without their dropped fields.
+    /// Returns the rows of the current batch with their patches and without their dropped fields.
     async fn read_batch(&self, vector_fields: &[VectorField]) -> Result<Vec<StoredRow>, RunError> {
         let run = match &self.context.inputs[self.index].data {
             _ if self.ordinals.is_empty() => return Ok(Vec::new()),
@@ -71,10 +71,11 @@ impl RowInput<'_> {
         let (mut rows, _) =
             read_stored_rows(run, &self.ordinals, vector_fields, self.context.read_options).await?;
         let masked_fields = self.context.get_masked_fields(self.index);
-        for stored_row in &mut rows {
+        for (stored_row, &ordinal) in rows.iter_mut().zip(&self.ordinals) {
             stored_row.vectors.retain(|(id, _)| vector_fields.iter().any(|field| field.id == *id));
-            if !masked_fields.is_empty() {
+            if !masked_fields.is_empty() || run.get_overlay().contains_row(ordinal) {
                 let row = std::mem::take(stored_row).decompress_row(&masked_fields, vector_fields);
+                let row = row.and_then(|row| run.get_overlay().patch_row(ordinal, row));
                 *stored_row = StoredRow::new(&row.map_err(|cause| run.report_corruption(cause))?);
                 stored_row.compress_values();
                 yield_if_due().await;

@@ -49,8 +49,9 @@ impl PartData {
         }
         let masked_fields = self.get_masked_fields(schema);
         let mut rows = Vec::with_capacity(ordinals.len());
-        for stored_row in stored_rows {
+        for (stored_row, &ordinal) in stored_rows.into_iter().zip(ordinals) {
             let mut row = (stored_row.decompress_row(&masked_fields, vector_fields))
+                .and_then(|row| run.get_overlay().patch_row(ordinal, row))
                 .map_err(|cause| run.report_corruption(cause))?;
             if let Some(reservations) = &reservations {
                 row.fields = attach_guard(row.fields, reservations.clone());

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use lantern_api::{
     ApiError, ChangeOperation, ChangePage, ChangesRequest, CommittedChange, Delete, DeleteEdges,
-    EdgeDeletion, ErrorCode, Fields, Operation, Position, SchemaOperation, Upsert, UpsertEdge,
-    VectorEncoding, encode_vector_bytes, format_time_ms,
+    EdgeDeletion, ErrorCode, Fields, Operation, Patch, Position, SchemaOperation, Upsert,
+    UpsertEdge, VectorEncoding, encode_vector_bytes, format_time_ms,
 };
-use lantern_run::{CompactString, DecodeError, Direction, EdgeScan, TenantSchema};
+use lantern_run::{BulkPatch, CompactString, DecodeError, Direction, EdgeScan, TenantSchema};
 use lantern_scheduler::{Reservation, yield_if_due};
 use lantern_snapshot::{Effect, Snapshot};
 
@@ -77,6 +77,10 @@ impl Timeline<'_> {
                                 .filter(|operations| !operations.is_empty())
                         }
                         (effects, Some(request)) if RequestOutcome::is_commit(&request.outcome) => {
+                            let patch_bytes: usize =
+                                effects.iter().map(measure_patch_operations).sum();
+                            byte_count += patch_bytes;
+                            reservation.grow(OPERATION_MEMORY_FACTOR * patch_bytes)?;
                             Some(convert_effects(effects, &schema, position)?)
                         }
                         _ => None,
@@ -181,6 +185,7 @@ impl WriteSet {
         for effect in decode_record(position, record)?.effects {
             match effect {
                 Effect::PutRow(row) => _ = self.row_ids.insert(row.id.clone()),
+                Effect::PatchRows(patch) => self.row_ids.extend(patch.ids.iter().cloned()),
                 Effect::DeleteRow(id) => _ = self.row_ids.insert(id),
                 Effect::PutEdge(edge) => {
                     _ = self.edge_selectors.insert([Some(edge.source), Some(edge.label), None])
@@ -262,6 +267,33 @@ fn describe_schema_change(
     operations.into_iter().map(ChangeOperation::Schema).collect()
 }
 
+/// Returns the size that the operations of a bulk patch would have as separate effects. The map of
+/// each takes as much memory as 96 bytes of a record do.
+fn measure_patch_operations(effect: &Effect) -> usize {
+    match effect {
+        Effect::PatchRows(bulk) => bulk.ids.len() * (96 + bulk.patch.get_byte_count()),
+        _ => 0,
+    }
+}
+
+fn convert_bulk_patch(
+    bulk: &BulkPatch,
+) -> serde_json::Result<impl Iterator<Item = ChangeOperation>> {
+    let mut patch =
+        Patch { id: String::new(), set: Fields::new(), unset: Vec::new(), create: false };
+    for (name, value) in &bulk.patch.0 {
+        match value {
+            Some(value) => {
+                _ = patch.set.insert(name.to_string(), serde_json::from_str(value.get())?)
+            }
+            None => patch.unset.push(name.to_string()),
+        }
+    }
+    Ok(bulk.ids.iter().map(move |id| {
+        ChangeOperation::Data(Operation::Patch(Patch { id: id.to_string(), ..patch.clone() }))
+    }))
+}
+
 fn convert_effects(
     effects: &[Effect],
     schema: &TenantSchema,
@@ -286,6 +318,12 @@ fn convert_effects(
                     }
                 }
                 Operation::Upsert(Upsert { id: row.id.to_string(), fields })
+            }
+            Effect::PatchRows(patch) => {
+                operations.extend(convert_bulk_patch(patch).map_err(|_| {
+                    report_corrupt_record(position, DecodeError("patch value is not JSON"))
+                })?);
+                continue;
             }
             Effect::DeleteRow(id) => {
                 Operation::Delete(Delete { id: id.to_string(), edges: EdgeDeletion::None })

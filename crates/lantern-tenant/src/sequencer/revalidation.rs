@@ -10,6 +10,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use lantern_api::{CommitRequest, Filter, Operation, Position, Precondition};
 use lantern_query::count_matching_rows;
+use lantern_run::CompactString;
 use lantern_snapshot::{Change, Effect, Snapshot};
 
 use crate::{error::Result, evaluation::ReadSet, record::decode_record};
@@ -36,11 +37,12 @@ pub(super) async fn advance_reads(
     let Some(&(head_position, _)) = later_records.last() else { return Ok(true) };
 
     let own_effects = decode_record(reads.position, record)?.effects;
-    let mut used_ids: HashSet<&str> = own_effects.iter().filter_map(get_row_id).collect();
+    let mut used_ids: HashSet<&str> =
+        own_effects.iter().flat_map(get_row_ids).map(CompactString::as_str).collect();
     used_ids.extend(reads.rows.keys());
     let is_conflict = |effect: &Effect| {
-        matches!(effect, Effect::SetSchema(_))
-            || get_row_id(effect).is_some_and(|id| used_ids.contains(id))
+        matches!(effect, Effect::SetSchema(_) | Effect::PatchRows(_))
+            || get_row_ids(effect).iter().any(|id| used_ids.contains(id.as_str()))
     };
     let effects = vec![Effect::SetSchema(reads.schema.clone())];
     let mut changes = vec![Change { position: reads.position, effects, request: None }];
@@ -72,11 +74,12 @@ fn get_filter(operation: &Operation) -> Option<&Filter> {
     }
 }
 
-fn get_row_id(effect: &Effect) -> Option<&str> {
+fn get_row_ids(effect: &Effect) -> &[CompactString] {
     match effect {
-        Effect::PutRow(row) => Some(&row.id),
-        Effect::DeleteRow(id) => Some(id),
-        _ => None,
+        Effect::PutRow(row) => std::slice::from_ref(&row.id),
+        Effect::DeleteRow(id) => std::slice::from_ref(id),
+        Effect::PatchRows(patch) => &patch.ids,
+        _ => &[],
     }
 }
 

@@ -17,6 +17,7 @@ use crate::{
     error::{Result, report_unknown_outcome},
     head::HeadState,
     record::encode_schema_record,
+    record::measure_expanded_record,
 };
 
 /// The tenant's logical size with and without one more record.
@@ -49,7 +50,8 @@ impl Sequencer {
             return StorageVerdict::Fits;
         };
         let view = self.replica.get_view();
-        let unapplied_bytes = state.get_record_bytes() - view.record_bytes + record.len() as u64;
+        let unapplied_bytes =
+            state.get_record_bytes() - view.record_bytes + measure_expanded_record(record);
         if view.snapshot.get_max_logical_bytes() + unapplied_bytes <= quota
             || request
                 .operations

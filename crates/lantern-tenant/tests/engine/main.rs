@@ -1,5 +1,6 @@
 //! Tests of one tenant on a real log and a simulated bucket, with a paused clock.
 
+mod bulk_patches;
 mod cases;
 mod corruption;
 mod graph;

@@ -35,7 +35,7 @@ async fn every_limit_is_refused_and_changes_nothing() {
         ("row size", create_commit("4", vec![upsert("a", create_text(1 << 20))])),
         ("id length", create_commit("5", vec![upsert(&"x".repeat(513), json!(1))])),
         ("depth", create_commit("6", vec![upsert("a", nested)])),
-        ("max_rows", create_commit("7", patch_all(10_001, json!(1)))),
+        ("max_rows", create_commit("7", patch_all(100_001, json!(1)))),
         ("matches", create_commit("8", patch_all(99, json!(1)))),
         ("queries", create_query(vec![json!({"type": "count"}); 33])),
         ("limit", create_query(vec![json!({"type": "scan", "limit": 10_001})])),

@@ -61,6 +61,21 @@ impl Generator {
         }
     }
 
+    /// Returns a `patch_where` that changes no vector field and, mostly, no text field.
+    pub fn generate_bulk_patch(&mut self) -> Value {
+        let all_rows = json!({"$id": {"$gte": self.generate_id()}});
+        let filter = if self.draw_chance(50) { all_rows } else { self.generate_filter() };
+        let (mut set, mut unset) = (Map::new(), Vec::new());
+        for name in ["n", "tags", "o", "note"] {
+            match self.draw_below(6) {
+                0 | 1 => _ = set.insert(name.to_owned(), self.generate_value()),
+                2 => unset.push(name),
+                _ => {}
+            }
+        }
+        json!({"op": "patch_where", "filter": filter, "set": set, "unset": unset})
+    }
+
     /// The unusual ids are drawn often, which makes them hubs.
     pub fn generate_id(&mut self) -> Value {
         match self.draw_chance(15) {

@@ -63,6 +63,7 @@ impl Comparison {
             apply_record_count: 1 << generator.draw_below(5),
             checkpoint_bytes: 20_000 << (2 * generator.draw_below(5)),
             max_inline_merge_bytes: 1_000 << (4 * generator.draw_below(3)),
+            min_bulk_patch_row_count: [0, 0, 0, 8][seed as usize % 4],
             ..TenantOptions::default()
         };
         let owner = Owner::create_with(options).await;
@@ -294,5 +295,24 @@ fn large_tenant_matches_the_reference_model() {
             comparison.owner.tenant.checkpoint().await.unwrap();
         }
         comparison.run_steps(25).await;
+    });
+}
+
+#[test]
+fn tenant_with_many_bulk_patches_matches_the_reference_model() {
+    run_seeds(0..24, async |seed| {
+        let mut comparison = Comparison::create(seed, 60).await;
+        comparison.insert_data(160).await;
+        comparison.owner.tenant.checkpoint().await.unwrap();
+        for _ in 0..30 {
+            let generator = &mut comparison.generator;
+            let generate_operation = |_| match generator.draw_chance(60) {
+                true => generator.generate_bulk_patch(),
+                false => generator.generate_operation(),
+            };
+            let operations = (0..3).map(generate_operation).collect();
+            comparison.compare_commit(operations, Vec::new()).await;
+            comparison.run_steps(3).await;
+        }
     });
 }

@@ -1,0 +1,128 @@
+//! A `patch_where` of many rows costs what it changes, and behaves like a rewrite of its rows.
+
+use futures::future::join_all;
+use lantern_api::ErrorCode;
+use lantern_tenant::TenantOptions;
+use serde_json::{Value, json};
+
+use crate::support::{Owner, get_api_error, sleep_seconds, upsert};
+
+fn patch_all(set: Value) -> Value {
+    json!([{"op": "patch_where", "filter": {"revision": 1}, "set": set, "max_rows": 100_000}])
+}
+
+async fn create_stored_rows(row_count: usize) -> Owner {
+    let owner = Owner::create().await;
+    owner.write_rows(row_count, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner
+}
+
+fn count_transferred_bytes(owner: &Owner) -> u64 {
+    let statistics = owner.client.get_statistics();
+    statistics.bytes_in + statistics.bytes_out
+}
+
+#[tokio::test(start_paused = true)]
+async fn patch_and_its_replay_and_checkpoint_transfer_no_rows() {
+    let owner = Owner::create().await;
+    let create_row = |index: usize| {
+        let padding: String =
+            (0..150).map(|_| format!("{:032x}", owner.get_runtime().random_u128())).collect();
+        upsert(&index.to_string(), json!({"revision": 1, "padding": padding}))
+    };
+    owner.commit((0..5000).map(create_row).collect()).await;
+    owner.tenant.compact().await.unwrap();
+    let start_bytes = count_transferred_bytes(&owner);
+    let owner = owner.take_over().await;
+    let position = owner.commit(patch_all(json!({"groups": ["lab"]}))).await.position;
+    let owner = owner.take_over().await;
+    owner.tenant.checkpoint().await.unwrap();
+    let owner = owner.take_over().await;
+    assert_eq!(owner.count_rows(json!({"groups": "lab", "$version": position})).await, 5000);
+    let byte_count = count_transferred_bytes(&owner) - start_bytes;
+    assert!(byte_count < 1 << 20, "{byte_count} bytes for 24 MB of rows");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_commit_patches_or_deletes_100_000_rows() {
+    let mut owner = Owner::create().await;
+    for batch in 0..10 {
+        let create_row = |index| upsert(&format!("{batch}:{index}"), json!({"revision": 1}));
+        owner.commit((0..10_000).map(create_row).collect()).await;
+    }
+    owner.tenant.checkpoint().await.unwrap();
+    let deletion = json!([{"op": "delete_where", "filter": {"n": 1}, "max_rows": 100_000}]);
+    for (operations, expected_count) in [(patch_all(json!({"n": 1})), 100_000), (deletion, 0)] {
+        assert_eq!(owner.commit(operations).await.affected, [100_000]);
+        owner = owner.take_over().await;
+        assert_eq!(owner.count_rows(json!({"n": 1})).await, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn patches_of_single_rows_keep_an_unconfirmed_bulk_patch() {
+    let owner = create_stored_rows(200).await;
+    let patch_field = |index: usize| {
+        let set = json!({format!("field{index}"): true});
+        owner.commit(if index.is_multiple_of(2) {
+            patch_all(set)
+        } else {
+            json!([{"op": "patch", "id": "0007", "set": set}])
+        })
+    };
+    join_all((0..12).map(patch_field)).await;
+    let filter: Value = (0..12).map(|index| (format!("field{index}"), true)).collect();
+    assert_eq!(owner.count_rows(filter.clone()).await, 1);
+    assert_eq!(owner.take_over().await.count_rows(filter).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn patches_during_a_merge_survive_it() {
+    let owner = create_stored_rows(1000).await;
+    owner.commit(json!([{"op": "delete", "id": "0000"}])).await;
+    let patch_field = async |index: u64| {
+        tokio::time::sleep(std::time::Duration::from_millis(30 * index)).await;
+        owner.commit(patch_all(json!({format!("field{index}"): true}))).await;
+        assert_eq!(owner.count_rows(json!({format!("field{index}"): true})).await, 999);
+    };
+    let (result, _) = futures::join!(owner.tenant.compact(), join_all((0..16).map(patch_field)));
+    result.unwrap();
+    let filter: Value = (0..16).map(|index| (format!("field{index}"), true)).collect();
+    assert_eq!(owner.count_rows(filter.clone()).await, 999);
+    owner.tenant.checkpoint().await.unwrap();
+    assert_eq!(owner.take_over().await.count_rows(filter).await, 999);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successive_patches_cannot_exceed_the_row_size_limit() {
+    let owner =
+        Owner::create_with(TenantOptions { min_bulk_patch_row_count: 1, ..Default::default() })
+            .await;
+    let padding = "x".repeat((1 << 20) - 5000);
+    owner.commit(json!([upsert("a", json!({"revision": 1, "padding": padding}))])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let value = "y".repeat(3000);
+    for _ in 0..2 {
+        owner.commit(patch_all(json!({"first": value}))).await;
+    }
+    let result = owner.send(json!({"operations": patch_all(json!({"second": value}))})).await;
+    assert_eq!(get_api_error(result).code, ErrorCode::LimitExceeded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_erases_the_values_that_a_patch_replaced() {
+    let owner = Owner::create().await;
+    let create_row =
+        |index: usize| upsert(&index.to_string(), json!({"revision": 1, "note": "secret"}));
+    owner.commit((0..200).map(create_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner.commit(patch_all(json!({"note": ""}))).await;
+    let has_secret = |key: &String| {
+        String::from_utf8_lossy(&owner.client.inspect_object(key).unwrap()).contains("secret")
+    };
+    assert!(owner.list_run_keys().iter().any(has_secret));
+    owner.tenant.compact().await.unwrap();
+    sleep_seconds(30).await;
+    assert!(!owner.list_run_keys().iter().any(has_secret));
+}
