@@ -54,11 +54,10 @@ impl Weighter<EntryKey, Bytes> for EntryWeighter {
 
 /// The hasher has a fixed seed and the shard count depends only on the limit, so that evictions
 /// repeat in a simulation. Keys start with a hash of a random object key.
-pub(crate) struct MemoryTier(
-    quick_cache::sync::Cache<EntryKey, Bytes, EntryWeighter, FixedState>,
-    /// The next namespace of derived blocks.
-    AtomicU64,
-);
+pub(crate) struct MemoryTier {
+    entries: quick_cache::sync::Cache<EntryKey, Bytes, EntryWeighter, FixedState>,
+    next_derived_namespace: AtomicU64,
+}
 
 impl MemoryTier {
     pub(crate) fn new(limit: u64) -> Self {
@@ -71,24 +70,23 @@ impl MemoryTier {
             .expect("both capacities are set");
         let lifecycle = DefaultLifecycle::default();
         let hasher = FixedState::default();
-        Self(
-            quick_cache::sync::Cache::with_options(options, EntryWeighter, hasher, lifecycle),
-            AtomicU64::new(0),
-        )
+        let entries =
+            quick_cache::sync::Cache::with_options(options, EntryWeighter, hasher, lifecycle);
+        Self { entries, next_derived_namespace: AtomicU64::new(0) }
     }
 
     pub(crate) fn get_block(&self, object: &ObjectHandle, range: BlockRange) -> Option<Bytes> {
-        self.0.get(&BlockId(object.id, range))
+        self.entries.get(&BlockId(object.id, range))
     }
 
     pub(crate) fn contains_block(&self, object: &ObjectHandle, range: BlockRange) -> bool {
-        self.0.contains_key(&BlockId(object.id, range))
-            || self.0.contains_key(&BlockId(object.id, WHOLE_OBJECT))
+        self.entries.contains_key(&BlockId(object.id, range))
+            || self.entries.contains_key(&BlockId(object.id, WHOLE_OBJECT))
     }
 
     pub(crate) fn insert_block(&self, object: &ObjectHandle, range: BlockRange, bytes: Bytes) {
         let block_id = BlockId(object.id, range);
-        self.0.insert(EntryKey { block_id, object_key: object.key.clone() }, bytes);
+        self.entries.insert(EntryKey { block_id, object_key: object.key.clone() }, bytes);
     }
 
     pub(crate) fn get_object(&self, object: &ObjectHandle) -> Option<Bytes> {
@@ -97,7 +95,7 @@ impl MemoryTier {
 
     /// Returns the size of `object` if it is here as a whole, without counting as an access.
     pub(crate) fn get_object_size(&self, object: &ObjectHandle) -> u64 {
-        self.0.peek(&BlockId(object.id, WHOLE_OBJECT)).map_or(0, |bytes| bytes.len() as u64)
+        self.entries.peek(&BlockId(object.id, WHOLE_OBJECT)).map_or(0, |bytes| bytes.len() as u64)
     }
 
     pub(crate) fn insert_object(&self, object: &ObjectHandle, bytes: Bytes) {
@@ -105,25 +103,25 @@ impl MemoryTier {
     }
 
     pub(crate) fn remove_whole_object(&self, object: &ObjectHandle) {
-        self.0.remove(&BlockId(object.id, WHOLE_OBJECT));
+        self.entries.remove(&BlockId(object.id, WHOLE_OBJECT));
     }
 
     /// Scans every entry.
     pub(crate) fn remove_matching(&self, is_removed: impl Fn(&str) -> bool) {
-        self.0.retain(|key, _| !is_removed(&key.object_key));
+        self.entries.retain(|key, _| !is_removed(&key.object_key));
     }
 
     /// Yields the object key of every entry that has one.
     pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = Arc<str>> {
-        self.0.iter().map(|(key, _)| key.object_key).filter(|key| !key.is_empty())
+        self.entries.iter().map(|(key, _)| key.object_key).filter(|key| !key.is_empty())
     }
 
     pub(crate) fn get_capacity(&self) -> u64 {
-        self.0.capacity()
+        self.entries.capacity()
     }
 
     pub(crate) fn get_size(&self) -> u64 {
-        self.0.weight()
+        self.entries.weight()
     }
 }
 
@@ -137,16 +135,16 @@ fn create_derived_block_id(namespace: u64, index: u32) -> BlockId {
 impl Cache {
     /// Returns a namespace that has no blocks yet.
     pub fn create_derived_namespace(&self) -> u64 {
-        self.0.memory.1.fetch_add(1, Ordering::Relaxed)
+        self.0.memory.next_derived_namespace.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn get_derived_block(&self, namespace: u64, index: u32) -> Option<Bytes> {
-        self.0.memory.0.get(&create_derived_block_id(namespace, index))
+        self.0.memory.entries.get(&create_derived_block_id(namespace, index))
     }
 
     /// Inserts or replaces a block.
     pub fn insert_derived_block(&self, namespace: u64, index: u32, bytes: Bytes) {
         let block_id = create_derived_block_id(namespace, index);
-        self.0.memory.0.insert(EntryKey { block_id, object_key: Arc::default() }, bytes);
+        self.0.memory.entries.insert(EntryKey { block_id, object_key: Arc::default() }, bytes);
     }
 }

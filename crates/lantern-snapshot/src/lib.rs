@@ -26,7 +26,7 @@ mod usage;
 pub use change::{Change, Effect};
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
-pub use read::RowLocation;
+pub use read::{NeighborScan, RowLocation};
 
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{

@@ -12,6 +12,7 @@ use lantern_run::{
 };
 
 use crate::{Part, PartKind, Snapshot};
+pub use neighbors::NeighborScan;
 
 /// Where a row is in one snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

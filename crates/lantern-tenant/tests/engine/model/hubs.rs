@@ -5,13 +5,13 @@ use serde_json::{Value, json};
 use super::{Comparison, Generator};
 use crate::support::upsert;
 
-const NODE_COUNT: usize = 900;
+const ROW_COUNT: usize = 900;
 const HUB_COUNT: usize = 3;
 const LABELS: [&str; 3] = ["a", "ab", "b"];
 
 impl Generator {
     fn draw_node(&mut self, hub_percent: usize) -> String {
-        let count = if self.draw_below(100) < hub_percent { HUB_COUNT } else { NODE_COUNT };
+        let count = if self.draw_below(100) < hub_percent { HUB_COUNT } else { ROW_COUNT };
         self.draw_below(count).to_string()
     }
 
@@ -52,7 +52,7 @@ impl Generator {
         let limit = [1, 7, 100, 1000][self.draw_below(4)];
         json!({"filter": self.generate_rank_filter(), "queries": [
             {"type": "traverse", "start": start, "steps": steps, "limit": limit},
-            {"type": "scan", "filter": filter, "limit": NODE_COUNT, "select": []},
+            {"type": "scan", "filter": filter, "limit": ROW_COUNT, "select": []},
         ]})
     }
 }
@@ -60,14 +60,16 @@ impl Generator {
 #[tokio::test(start_paused = true)]
 async fn hub_traversals_equal_the_model_through_rewrites() {
     for seed in 0..3 {
-        let mut comparison = Comparison::create(seed, NODE_COUNT).await;
-        let rows = (0..NODE_COUNT).map(|id| upsert(&id.to_string(), json!({"rank": id % 100})));
+        let mut comparison = Comparison::create(seed, ROW_COUNT).await;
+        let rows = (0..ROW_COUNT).map(|id| upsert(&id.to_string(), json!({"rank": id % 100})));
         let edges = (0..3000).map(|_| comparison.generator.generate_hub_edge());
         let operations = rows.chain(edges).collect();
         comparison.compare_commit(operations, Vec::new()).await;
-        for _ in 0..40 {
-            let operations =
-                (0..60).map(|_| comparison.generator.generate_hub_operation()).collect();
+        // The large commits have their edge deletions resolved in the background.
+        for operation_count in [60, 60, 60, 400].repeat(10) {
+            let operations = (0..operation_count)
+                .map(|_| comparison.generator.generate_hub_operation())
+                .collect();
             comparison.compare_commit(operations, Vec::new()).await;
             if comparison.generator.draw_chance(40) {
                 comparison.run_maintenance().await;
