@@ -4,7 +4,8 @@
 //!
 //! - A request calls [`Reservation::grow`], which is refused unless as much stays free as its tenant
 //!   holds. So `n` busy tenants get about `1 / (n + 1)` each, and a quiet one always finds memory.
-//!   A request never waits while it holds memory, so requests cannot deadlock.
+//!   A request never waits while it holds memory, so requests cannot deadlock. One large request of
+//!   each tenant has priority and needs less to stay free, so they do not all refuse each other.
 //! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. One checkpoint and one merge
 //!   may exceed the capacity, so the work that frees memory is never starved.
 //! - Confirmed data cannot be refused. [`Reservation::set_bytes`] records it, which leaves less for
@@ -17,7 +18,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -62,6 +63,10 @@ struct Totals {
     capacity: u64,
     bytes_by_use: [AtomicU64; MemoryUse::Merge as usize + 1],
     bytes_by_tenant: Box<[AtomicU64]>,
+    /// Whether a request of the tenant has priority.
+    has_priority_by_tenant: Box<[AtomicBool]>,
+    /// The part of `bytes_by_use` that belongs to builds which did not fit.
+    overcommitted_bytes: AtomicU64,
     checkpoint_overcommit: Arc<Semaphore>,
     merge_overcommit: Arc<Semaphore>,
 }
@@ -69,7 +74,19 @@ struct Totals {
 /// The memory of one build, released when this is dropped.
 pub struct BuildReservation {
     _reservation: Reservation,
-    _overcommit_permit: Option<OwnedSemaphorePermit>,
+    _overcommit: Option<Overcommit>,
+}
+
+struct Overcommit {
+    ledger: MemoryLedger,
+    byte_count: u64,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Drop for Overcommit {
+    fn drop(&mut self) {
+        self.ledger.0.overcommitted_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 impl MemoryLedger {
@@ -78,6 +95,8 @@ impl MemoryLedger {
             capacity,
             bytes_by_use: Default::default(),
             bytes_by_tenant: (0..TENANT_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            has_priority_by_tenant: (0..TENANT_SLOT_COUNT).map(|_| false.into()).collect(),
+            overcommitted_bytes: 0.into(),
             checkpoint_overcommit: Arc::new(Semaphore::new(1)),
             merge_overcommit: Arc::new(Semaphore::new(1)),
         }))
@@ -99,16 +118,17 @@ impl MemoryLedger {
         let mut acquisition = pin!(overcommit.clone().acquire_owned());
         while reservation.grow(byte_count as usize).is_err() {
             if let Ok(permit) = tokio::time::timeout(BUILD_POLL_INTERVAL, &mut acquisition).await {
-                // The excess is outside the capacity, or else every tenant's requests would be refused.
-                let free_bytes = self.0.capacity.saturating_sub(self.get_total_bytes());
-                reservation.set_bytes(byte_count.min(free_bytes / 4 * 3));
+                self.0.overcommitted_bytes.fetch_add(byte_count, Relaxed);
+                reservation.set_bytes(byte_count);
+                let overcommit =
+                    Overcommit { ledger: self.clone(), byte_count, _permit: permit.ok() };
                 return BuildReservation {
                     _reservation: reservation,
-                    _overcommit_permit: permit.ok(),
+                    _overcommit: Some(overcommit),
                 };
             }
         }
-        BuildReservation { _reservation: reservation, _overcommit_permit: None }
+        BuildReservation { _reservation: reservation, _overcommit: None }
     }
 
     pub fn get_bytes(&self, memory_use: MemoryUse) -> u64 {
@@ -122,6 +142,19 @@ impl MemoryLedger {
     /// Returns the most that one request can reserve. It fits while a tenth of the capacity is in use.
     pub fn get_max_request_bytes(&self) -> u64 {
         self.0.capacity / 5 * 3
+    }
+
+    /// Returns what stays free after `increase`, or `None` if that does not fit. Builds that did not
+    /// fit take at most 7/8 of it, or else every tenant's requests would be refused.
+    fn get_free_bytes(&self, increase: u64) -> Option<u64> {
+        let overcommitted_bytes = self.0.overcommitted_bytes.load(Relaxed);
+        let used_bytes = self.get_total_bytes().saturating_sub(overcommitted_bytes);
+        let free_bytes = self.0.capacity.checked_sub(used_bytes + increase)?;
+        Some(free_bytes.saturating_sub(overcommitted_bytes).max(free_bytes / 8))
+    }
+
+    fn get_priority_flag(&self, tenant: TenantKey) -> &AtomicBool {
+        &self.0.has_priority_by_tenant[u64::from(tenant) as usize % TENANT_SLOT_COUNT]
     }
 
     fn get_tenant_total(&self, tenant: TenantKey) -> &AtomicU64 {

@@ -27,6 +27,8 @@ use crate::{body::STALL_TIMEOUT, credentials::Credentials, tls};
 const MAX_CONCURRENT_STREAM_COUNT: u32 = 16_384;
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// An HTTP/1.1 connection keeps its read buffer while it is idle. This also limits a request's head.
+const READ_BUFFER_BYTES: usize = 32 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
@@ -129,7 +131,11 @@ async fn serve_connection(
     watcher: Watcher,
 ) -> Result<(), axum::BoxError> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(READ_BUFFER_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())

@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use lantern_api::{ApiError, ErrorCode};
@@ -10,6 +10,9 @@ use tokio::task::futures::TaskLocalFuture;
 
 use super::{MemoryLedger, MemoryUse};
 use crate::TenantKey;
+
+/// A request that holds less has done too little work to deserve priority.
+const MIN_PRIORITY_BYTES: u64 = 4 << 20;
 
 tokio::task_local! {
     static CURRENT_ACCOUNT: MemoryAccount;
@@ -25,13 +28,19 @@ struct AccountState {
     tenant: TenantKey,
     memory_use: MemoryUse,
     byte_count: AtomicU64,
+    has_priority: AtomicBool,
 }
 
 impl AccountState {
     /// Adds `difference`, in two's complement, to the totals.
     fn add_bytes(&self, difference: u64) {
         if difference != 0 {
-            self.byte_count.fetch_add(difference, Relaxed);
+            let byte_count =
+                self.byte_count.fetch_add(difference, Relaxed).wrapping_add(difference);
+            if byte_count < MIN_PRIORITY_BYTES && self.has_priority.load(Relaxed) {
+                self.has_priority.store(false, Relaxed);
+                self.ledger.get_priority_flag(self.tenant).store(false, Relaxed);
+            }
             // Stored data counts towards no share, so a tenant that loads data can still read it.
             if !matches!(
                 self.memory_use,
@@ -41,6 +50,17 @@ impl AccountState {
             }
             self.ledger.0.bytes_by_use[self.memory_use as usize].fetch_add(difference, Relaxed);
         }
+    }
+
+    /// Returns whether this is, or has now become, its tenant's one request with priority.
+    fn acquire_priority(&self) -> bool {
+        if self.memory_use == MemoryUse::Request
+            && self.byte_count.load(Relaxed) >= MIN_PRIORITY_BYTES
+            && !self.ledger.get_priority_flag(self.tenant).swap(true, Relaxed)
+        {
+            self.has_priority.store(true, Relaxed);
+        }
+        self.has_priority.load(Relaxed)
     }
 
     /// Fails unless this account may hold `increase` bytes more than it does.
@@ -55,9 +75,13 @@ impl AccountState {
         }
         let tenant_bytes = self.ledger.get_tenant_total(self.tenant).load(Relaxed) + increase;
         // An account's own bytes count half, so a tenant's newest requests are refused before the
-        // one that has come furthest, and some request finishes however many compete.
+        // one that has come furthest.
         let required_free_bytes = tenant_bytes.saturating_sub(own_bytes / 2);
-        if self.ledger.get_total_bytes() + increase + required_free_bytes > self.ledger.0.capacity {
+        let is_enough = |free_bytes| {
+            free_bytes >= required_free_bytes
+                || (free_bytes >= tenant_bytes / 3 && self.acquire_priority())
+        };
+        if !self.ledger.get_free_bytes(increase).is_some_and(is_enough) {
             let message =
                 format!("{tenant_bytes} bytes exceed the tenant's share of the node's memory");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
@@ -74,7 +98,13 @@ impl Drop for AccountState {
 
 impl MemoryAccount {
     pub(super) fn new(ledger: MemoryLedger, tenant: TenantKey, memory_use: MemoryUse) -> Self {
-        Self(Some(Arc::new(AccountState { ledger, tenant, memory_use, byte_count: 0.into() })))
+        Self(Some(Arc::new(AccountState {
+            ledger,
+            tenant,
+            memory_use,
+            byte_count: 0.into(),
+            has_priority: false.into(),
+        })))
     }
 
     /// Returns the innermost attached account, or the default one.

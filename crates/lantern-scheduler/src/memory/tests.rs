@@ -82,5 +82,33 @@ async fn one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memo
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut third).await.is_err());
     drop(replies);
     let _third = third.await;
-    assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 1000);
+    assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 2000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn build_that_did_not_fit_takes_memory_that_is_freed_later_but_never_all() {
+    for (build_bytes, expected_request_count) in [(400_000, 300), (5_000_000, 111)] {
+        let ledger = MemoryLedger::new(1_000_000);
+        let replies = open_request(&ledger, "a").record_bytes(1_000_000);
+        let merge = ledger.reserve_build(MemoryUse::Merge, build_bytes).await;
+        drop(replies);
+        assert_eq!(reserve_until_refused(&ledger, "a", 1000).len(), expected_request_count);
+        drop(merge);
+        assert_eq!(reserve_until_refused(&ledger, "a", 1000).len(), 500);
+    }
+}
+
+#[test]
+fn large_requests_that_fill_a_share_grow_one_at_a_time() {
+    let ledger = MemoryLedger::new(1000 << 20);
+    let mut bodies = reserve_until_refused(&ledger, "a", 10 << 20);
+    assert_eq!(bodies.len(), 50);
+    for _ in 0..3 {
+        let mut first = bodies.pop().unwrap();
+        first.grow(200 << 20).unwrap();
+        assert_eq!(bodies[0].grow(1).err().unwrap().code, ErrorCode::Overloaded);
+        first.grow(40 << 20).unwrap();
+        assert_eq!(first.grow(100 << 20).err().unwrap().code, ErrorCode::Overloaded);
+        assert!(reserve_until_refused(&ledger, "b", 1 << 20).len() >= 125);
+    }
 }
