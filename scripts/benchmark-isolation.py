@@ -7,10 +7,12 @@ resident memory (VmHWM, so Linux only) exceeds 1.15 times the limit or a neighbo
 
 import argparse
 import contextlib
+import functools
 import http.client
 import json
 import multiprocessing
 import re
+import resource
 import socket
 import subprocess
 import sys
@@ -355,12 +357,106 @@ def load_and_scan_with_full_cache(experiment: Experiment) -> None:
         experiment.send_until_accepted("heavy/compact")
 
 
+def create_queries(query: Json, query_count: int = 32) -> bytes:
+    return encode_json({"queries": [query] * query_count})
+
+
+def send_queries(experiment: Experiment, *queries: Json, query_count: int = 32) -> None:
+    with experiment.measure_tenant():
+        for query in queries:
+            create_body = functools.partial(create_queries, query, query_count)
+            experiment.send_concurrently("query", 32, create_body, 1)
+
+
+@register_load
+def search_many_terms(experiment: Experiment) -> None:
+    experiment.send_until_accepted("heavy", {"text": {"body": {"language": "none"}}}, "PUT")
+    body = " ".join(f"{index:x}" for index in range(13_000))
+    experiment.load_rows(2000, 50, lambda _: {"body": body})
+    experiment.send_until_accepted("heavy/compact")
+    search = {"type": "search", "text": {"field": "body", "query": body}, "select": []}
+    send_queries(experiment, search, query_count=1)
+    send_queries(experiment, search)
+
+
+@register_load
+def search_many_terms_in_memtable(experiment: Experiment) -> None:
+    experiment.send_until_accepted("heavy", {"text": {"body": {"language": "none"}}}, "PUT")
+    body = " ".join(f"{index:x}" for index in range(1000))
+    experiment.load_rows(2000, 50, lambda _: {"body": body})
+    send_queries(experiment, {"type": "search", "text": {"field": "body", "query": body}})
+
+
+@register_load
+def search_many_text_fields(experiment: Experiment) -> None:
+    """Each row of the memtable has one of 256 declared fields."""
+    names = [f"t{index}" for index in range(256)]
+    experiment.send_until_accepted("heavy", {"text": {name: {} for name in names}}, "PUT")
+    experiment.load_rows(80_000, 10_000, lambda index: {names[index % 256]: "x"})
+    text = {"query": "x", "fields": dict.fromkeys(names, 1)}
+    send_queries(experiment, {"type": "search", "text": text})
+
+
+@register_load
+def search_nearly_matching_phrase(experiment: Experiment) -> None:
+    """The phrase fails at its last word, from each of 500,000 positions of a row."""
+    experiment.send_until_accepted("heavy", {"text": {"body": {"language": "none"}}}, "PUT")
+    experiment.load_rows(4, 1, lambda _: {"body": "y " + "x " * 500_000})
+    phrase = {"field": "body", "query": "x " * 511 + "y", "match": "phrase"}
+    for _ in range(2):
+        send_queries(experiment, {"type": "search", "text": phrase}, query_count=1)
+        experiment.send_until_accepted("heavy/compact")
+    send_queries(experiment, {"type": "count"})
+
+
+@register_load
+def traverse_hubs(experiment: Experiment) -> None:
+    experiment.load_rows(500_000, 10_000, lambda _: {})
+    for start in range(0, 500_000, 5000):
+        pairs = [("00000000", f"{index:08}") for index in range(start, start + 5000)]
+        edges = [
+            {"op": "upsert_edge", "source": source, "label": "l", "target": target}
+            for pair in pairs
+            for source, target in [pair, pair[::-1]]
+        ]
+        experiment.send_until_accepted("heavy/commit", create_commit(edges))
+    traversal = {"start": "00000001", "steps": [{"direction": "both"}] * 8}
+    send_queries(experiment, {"type": "traverse", "limit": 10_000, **traversal})
+    send_queries(experiment, {"type": "count", "filter": {"$or": [{"$reachable": traversal}] * 50}})
+
+
+@register_load
+def keep_connections_open(experiment: Experiment) -> None:
+    """Each idle connection has carried a body of 1 MB."""
+    body = create_scans(1) + b" " * 1_000_000
+    with experiment.measure_tenant():
+        for _ in range(5000):
+            experiment.send_without_reading("heavy/query", len(body), body)
+
+
+def send_to_paths(experiment: Experiment, method: str, requests: list[tuple[str, bytes]]) -> None:
+    with experiment.measure_tenant(), ThreadPoolExecutor(len(requests)) as pool:
+        send = functools.partial(send_request, experiment.port, method=method)
+        experiment.statuses.update(pool.map(lambda request: send(*request), requests))
+
+
+@register_load
+def read_nested_changes(experiment: Experiment) -> None:
+    experiment.send_until_accepted("heavy/settings", {"retention_seconds": 3600}, "PUT")
+    experiment.load_rows(20, 1, lambda _: {"items": [{"": {"": 0}}] * 80_000})
+    patches = [{"op": "patch", "id": f"{index:08}", "set": {"n": 2}} for index in range(20)]
+    experiment.send_until_accepted("heavy/commit", create_commit(patches))
+    send_to_paths(experiment, "GET", [(f"heavy/changes?after={i}", b"") for i in range(3, 20)])
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/lantern")
     parser.add_argument("--memory-mib", type=int, default=1024)
     parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(LOADS))
     arguments = parser.parse_args()
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     has_failed = False
     for name in arguments.loads:
         with contextlib.ExitStack() as stack:

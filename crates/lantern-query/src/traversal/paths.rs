@@ -172,6 +172,8 @@ impl<'a> Traversal<'a> {
                 (needed_count / scan.count_lists().max(1)).max(MIN_ROUND_LIST_ENTRIES);
             yield_if_due().await;
             while !scan.is_finished() {
+                let round_memory =
+                    self.execution.budget.reserve(scan.estimate_round_bytes(max_list_entries))?;
                 let round = scan.read_round(max_list_entries, |node_index, location| {
                     if step.may_enter_row(location) {
                         let known_depth = depths.get(&location);
@@ -182,6 +184,7 @@ impl<'a> Traversal<'a> {
                     }
                 });
                 round.await?;
+                drop(round_memory);
                 self.reservation
                     .grow(hop.arrivals.len().saturating_sub(reserved_count) * VISIT_BYTES)?;
                 reserved_count = reserved_count.max(hop.arrivals.len());

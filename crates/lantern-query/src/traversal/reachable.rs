@@ -10,6 +10,9 @@ use crate::execution::Execution;
 use crate::filter::Visibility;
 use crate::row_set::RowSet;
 
+/// The location, the id, the lookup key and the edge lists of one node of a batch.
+const BATCH_NODE_BYTES: usize = 160;
+
 pub(crate) async fn find_reachable_rows<'a>(
     execution: &'a Execution<'_>,
     reachable: &Reachable,
@@ -45,6 +48,7 @@ async fn add_neighbors_of_rows(
     let mut locations = rows.iter_locations().peekable();
     while locations.peek().is_some() {
         let batch: Vec<_> = locations.by_ref().take(NODE_BATCH_SIZE).collect();
+        let _batch_memory = step.execution.budget.reserve(batch.len() * BATCH_NODE_BYTES)?;
         let ids = step.execution.read_ids(&batch).await?;
         let ids: Vec<_> = ids.iter().map(CompactString::as_str).collect();
         add_neighbors_of_nodes(step, &ids, neighbors).await?;
@@ -62,12 +66,15 @@ async fn add_neighbors_of_nodes(
         let mut scan = snapshot.open_neighbor_scan(batch, directions, step.get_label()).await?;
         yield_if_due().await;
         while !scan.is_finished() {
+            let round_memory =
+                step.execution.budget.reserve(scan.estimate_round_bytes(usize::MAX))?;
             let round = scan.read_round(usize::MAX, |_, location| {
                 if step.may_enter_row(location) {
                     neighbors.set(location, true);
                 }
             });
             round.await?;
+            drop(round_memory);
             yield_if_due().await;
         }
     }

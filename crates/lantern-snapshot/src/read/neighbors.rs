@@ -19,6 +19,8 @@ use crate::{Part, PartId, RowLocation, Snapshot};
 
 /// The entries that one round reads, which bounds its memory and its time without a yield.
 const MAX_ROUND_ENTRIES: usize = 16_384;
+/// The neighbor's id, its lookup and its location, for an entry without a hint.
+const ROUND_ENTRY_BYTES: usize = 160;
 /// A batch of this many lookups spends more round trips of a cold read to save CPU time.
 const MIN_LARGE_BATCH_COUNT: usize = 512;
 /// The pending edge deletions at which a tenant with hints resolves them ahead of its queries.
@@ -127,6 +129,13 @@ impl NeighborScan<'_> {
     /// Returns the number of unfinished lists. A node has one in each part that holds its edges.
     pub fn count_lists(&self) -> usize {
         self.tables.iter().map(|table| table.lists.len()).sum()
+    }
+
+    /// Returns the memory that the next [`Self::read_round`] may take.
+    pub fn estimate_round_bytes(&self, max_list_entries: usize) -> usize {
+        let lists = self.tables.iter().flat_map(|table| &table.lists);
+        let entry_count: usize = lists.map(|(_, list)| list.len().min(max_list_entries)).sum();
+        entry_count.min(MAX_ROUND_ENTRIES) * ROUND_ENTRY_BYTES
     }
 
     fn remove_finished_lists(&mut self) {

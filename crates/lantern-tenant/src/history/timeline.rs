@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use lantern_api::{ApiError, ErrorCode, Position, format_time_ms};
 use lantern_bucket::Priority;
-use lantern_scheduler::{MemoryAccount, Reservation};
+use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 
 use super::{
     History,
@@ -12,6 +12,9 @@ use super::{
     store::ValueReader,
 };
 use crate::{error::Result, record::decode_record, scope::TenantScope, view::View};
+
+/// A decoded row or edge, and its entries in a memory part.
+const REPLAYED_EFFECT_BYTES: usize = size_of::<lantern_run::Row>() + 128;
 
 pub(super) fn report_missing_history() -> ApiError {
     let message =
@@ -130,10 +133,11 @@ impl<'a> Timeline<'a> {
     }
 
     /// Returns the schema, rows and edges at `position`. Its memory parts have no request ids.
+    /// They stay reserved until the current request ends.
     pub async fn load_view(&self, position: Position) -> Result<View> {
         let root = self.find_root(position).await?;
         let read_root = async { Ok(self.reader.read_value::<bytes::Bytes>(&root.value).await?) };
-        let (state, (archives, _reservation)) =
+        let (state, (archives, mut reservation)) =
             futures::try_join!(read_root, self.read_archives(root.position, position))?;
         let mut view =
             View::open(self.scope.get_context(), self.scope.get_objects(), root.position, &state)?;
@@ -141,7 +145,9 @@ impl<'a> Timeline<'a> {
         for (record_position, record) in archives.iter().flat_map(Archive::iterate_records) {
             if record_position <= position {
                 let change = decode_record(record_position, record)?;
+                reservation.grow(REPLAYED_EFFECT_BYTES * change.effects.len())?;
                 changes.push(lantern_snapshot::Change { request: None, ..change });
+                yield_if_due().await;
             }
         }
         if changes.len() as u64 != position.0 - root.position.0 {
@@ -152,6 +158,7 @@ impl<'a> Timeline<'a> {
             return Err(ApiError::new(ErrorCode::Corruption, message).into());
         }
         view.snapshot = view.snapshot.apply(&changes).await?;
+        reservation.transfer_to_account(usize::MAX);
         Ok(view)
     }
 }

@@ -191,3 +191,37 @@ async fn text_search_reserves_its_clauses_and_its_postings_in_the_memtable() {
     assert_eq!(get_api_error(search_words(5000).await).code, ErrorCode::LimitExceeded);
     assert_eq!(ledger.get_total_bytes(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn traversal_reserves_the_edges_that_it_reads_at_once() {
+    let (owner, ledger) = (Owner::create().await, MemoryLedger::new(1 << 20));
+    let create_edge = |index: usize| {
+        let source = if index < 100 { "small" } else { "hub" };
+        json!({"op": "upsert_edge", "source": source, "label": "l", "target": index.to_string()})
+    };
+    owner.commit((0..10_000).map(create_edge).collect()).await;
+    for (start, expected_code) in [("small", None), ("hub", Some(ErrorCode::LimitExceeded))] {
+        let filter = json!({"$reachable": {"start": start, "steps": [{}]}});
+        let traversal = json!({"type": "traverse", "start": start, "steps": [{}, {}]});
+        for query in [json!({"type": "count", "filter": filter}), traversal] {
+            let query = owner.query(json!({"queries": [query]}));
+            let result = open_account(&ledger).attach_to(query).await;
+            assert_eq!(result.is_err().then(|| get_api_error(result).code), expected_code);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replayed_rows_of_a_past_position_stay_reserved_until_the_request_ends() {
+    let (owner, ledger) = (Owner::create().await, MemoryLedger::new(100 << 20));
+    let settings = crate::support::parse(json!({"retention_seconds": 3600}));
+    owner.tenant.update_settings(settings, u64::MAX).await.unwrap();
+    let rows = (0..5000).map(|index| upsert(&index.to_string(), json!({})));
+    let position = owner.commit(rows.collect()).await.position;
+    let request = json!({"at_position": position, "queries": [{"type": "count"}]});
+    let account = open_account(&ledger);
+    account.clone().attach_to(owner.query(request)).await.unwrap();
+    assert!(ledger.get_total_bytes() as usize > 5000 * size_of::<lantern_run::Row>());
+    drop(account);
+    assert_eq!(ledger.get_total_bytes(), 0);
+}
