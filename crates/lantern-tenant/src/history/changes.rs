@@ -6,10 +6,10 @@ use bytes::Bytes;
 use lantern_api::{
     ApiError, ChangeOperation, ChangePage, ChangesRequest, CommittedChange, Delete, DeleteEdges,
     EdgeDeletion, ErrorCode, Fields, Operation, Patch, Position, SchemaOperation, Upsert,
-    UpsertEdge, VectorEncoding, encode_vector_bytes, format_time_ms,
+    UpsertEdge, VectorEncoding, encode_vector_bytes, estimate_parsed_bytes, format_time_ms,
 };
 use lantern_run::{BulkPatch, CompactString, DecodeError, Direction, EdgeScan, TenantSchema};
-use lantern_scheduler::{Reservation, yield_if_due};
+use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 use lantern_snapshot::{Effect, Snapshot};
 
 use super::{
@@ -43,22 +43,30 @@ struct WriteSet {
 }
 
 impl Timeline<'_> {
-    /// Returns a page that is empty only if there is no change after `request.after`.
+    /// Returns a page that is empty only if there is no change after `request.after`. It stays
+    /// reserved until the current request ends.
     pub async fn read_changes(&self, request: ChangesRequest) -> Result<ChangePage> {
+        let mut reservation = MemoryAccount::get_current().record_bytes(0);
+        let page = self.read_page(request, &mut reservation).await?;
+        reservation.transfer_to_account(usize::MAX);
+        Ok(page)
+    }
+
+    async fn read_page(
+        &self,
+        request: ChangesRequest,
+        reservation: &mut Reservation,
+    ) -> Result<ChangePage> {
         let mut page = ChangePage { changes: Vec::new(), position: request.after };
         let mut byte_count = 0;
         loop {
-            let (archive, mut reservation) = self.read_next_records(page.position).await?;
-            reservation.grow(OPERATION_MEMORY_FACTOR * byte_count)?;
+            let (archive, _archive_memory) = self.read_next_records(page.position).await?;
             let mut schema = archive.schema.clone();
             for (position, record) in archive.iterate_records() {
                 byte_count += record.len();
                 reservation.grow(OPERATION_MEMORY_FACTOR * record.len())?;
                 let operations = if let Some(restoration) = Restoration::decode_record(record) {
-                    match self
-                        .describe_restore(restoration, position, &schema, &mut reservation)
-                        .await
-                    {
+                    match self.describe_restore(restoration, position, &schema, reservation).await {
                         Err(_) if !page.changes.is_empty() => return Ok(page),
                         result => {
                             let (operations, restored_bytes) = result?;
@@ -77,10 +85,7 @@ impl Timeline<'_> {
                                 .filter(|operations| !operations.is_empty())
                         }
                         (effects, Some(request)) if RequestOutcome::is_commit(&request.outcome) => {
-                            let patch_bytes: usize =
-                                effects.iter().map(measure_patch_operations).sum();
-                            byte_count += patch_bytes;
-                            reservation.grow(OPERATION_MEMORY_FACTOR * patch_bytes)?;
+                            byte_count += reserve_operations(effects, reservation)?;
                             Some(convert_effects(effects, &schema, position)?)
                         }
                         _ => None,
@@ -131,6 +136,7 @@ impl Timeline<'_> {
         let view = self.load_view(position).await?;
         let effects = read_effects(&view.snapshot, writes, reservation).await?;
         let (effects, byte_count) = effects.ok_or_else(report_discontinuity)?;
+        let byte_count = byte_count + reserve_operations(&effects, reservation)?;
         let schema = view.snapshot.get_schema();
         let old_names = old_schema.vectors.keys().chain(old_schema.text.keys()).map(String::as_str);
         let dropped_names = old_names.filter(|name| !schema.is_declared(name)).collect();
@@ -267,13 +273,25 @@ fn describe_schema_change(
     operations.into_iter().map(ChangeOperation::Schema).collect()
 }
 
-/// Returns the size that the operations of a bulk patch would have as separate effects. The map of
-/// each takes as much memory as 96 bytes of a record do.
-fn measure_patch_operations(effect: &Effect) -> usize {
-    match effect {
-        Effect::PatchRows(bulk) => bulk.ids.len() * (96 + bulk.patch.get_byte_count()),
+/// Reserves the parsed fields of the operations of `effects`, and returns the number of record bytes
+/// that take as much memory.
+fn reserve_operations(effects: &[Effect], reservation: &mut Reservation) -> Result<usize> {
+    let estimate_memory = |effect: &Effect| match effect {
+        Effect::PutRow(row) => estimate_parsed_bytes(&row.fields),
+        Effect::PutEdge(edge) => estimate_parsed_bytes(&edge.fields),
+        Effect::PatchRows(bulk) => {
+            let values = bulk.patch.0.values().flatten();
+            let value_bytes: usize =
+                values.map(|value| estimate_parsed_bytes(value.get().as_bytes())).sum();
+            let map_bytes = estimate_parsed_bytes(b"{}")
+                + OPERATION_MEMORY_FACTOR * bulk.patch.get_byte_count();
+            bulk.ids.len() * (map_bytes + value_bytes)
+        }
         _ => 0,
-    }
+    };
+    let memory_bytes = effects.iter().map(estimate_memory).sum();
+    reservation.grow(memory_bytes)?;
+    Ok(memory_bytes / OPERATION_MEMORY_FACTOR)
 }
 
 fn convert_bulk_patch(
