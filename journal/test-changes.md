@@ -187,9 +187,15 @@ share is larger, so the memtable is full after 151 commits. Refusals take no vir
 ended before any checkpoint could. The client now obeys `Retry-After` after a round without a commit, and gets 693
 commits. Every assertion and limit is unchanged.
 
+## The ledger's forced checkpoint
+
+`one_checkpoint_runs_on_a_full_ledger…` had come to expect 1,000 bytes instead of 2,000, because a build that did not fit was recorded only
+up to the memory that was free at its start. A second reader found that weaker: requests could then take the whole capacity beside it.
+The ledger now records such a build in full, and the test expects 2,000 again.
+
 ## Two new tests of placement
 
-No second reader has checked these yet. Both changed before their first commit.
+Both changed before their first commit. A second reader accepts them: neither replaced an earlier check.
 
 - `slow_node_ends_with_fewer_tenants_and_then_nothing_moves` had copied a limit of 1.5 s for a commit from tests whose nodes need no CPU time. With one of three
   seeds, a move off its saturated node took 1.63 s. The limit is 3 s. Its assertions on moves and errors are unchanged.
@@ -197,7 +203,7 @@ No second reader has checked these yet. Both changed before their first commit.
 
 ## The retention of the simulated history
 
-No second reader has checked this yet. The tenant whose history must not expire had a retention of one day. With `--history`, seed 1042
+A second reader accepts the reasons for both changes. The tenant whose history must not expire had a retention of one day. With `--history`, seed 1042
 moves a node's wall clock by more than that, and the node rightly answered `snapshot_expired`. The retention is now ten years, for the
 reason that the pins of the maintenance client have their lifetime. Every assertion is unchanged, and three seeds in ten still use 6 s.
 
@@ -206,7 +212,7 @@ now starts just before the first commit, and so still has to reproduce every one
 
 ## The new tests of readers
 
-No second reader has checked these yet. All changed before their first commit.
+All changed before their first commit. A second reader confirmed that the measured phases allow no refusal.
 
 - The cluster tests in `simulated/readers.rs` had 64 clients, but four simulated nodes admit about 58 queries, so some were refused without any
   fault. They have 32, which need three nodes. Refusals are allowed only in the 30 s before and after the measured phase, while readers are being added.
