@@ -186,6 +186,7 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
     lower_setting(random, &mut tenant.build_bytes_per_second, random.draw(0..4) << 10);
     lower_setting(random, &mut tenant.max_inline_merge_bytes, random.draw(0..8) << 10);
     lower_setting(random, &mut tenant.apply_record_count, random.draw(1..10));
+    tenant.min_bulk_patch_row_count = 1;
     lower_setting(random, &mut tenant.freeze_row_count, random.draw(2..20));
     lower_setting(random, &mut tenant.compaction.min_run_bytes, random.draw(1..4) << 10);
     lower_setting(random, &mut tenant.deletion_interval, random.draw_duration(10..5000));

@@ -136,6 +136,22 @@ async fn large_layouts_of_version_0_1_are_readable_before_and_after_compaction()
 }
 
 #[tokio::test(start_paused = true)]
+async fn runs_of_version_0_1_accept_a_bulk_patch() {
+    let node = open_fixture("0.1-archive").await;
+    let send = async |operation, body| send_request(&node, "archive", operation, body).await;
+    let patch = json!({"op": "patch_where", "filter": {"is_even": true}, "set": {"n": 1}});
+    let reply =
+        send(TenantOperation::Commit, json!({"request_id": "patch", "operations": [patch]})).await;
+    let filter = json!({"n": 1, "$version": reply["position"]});
+    for _ in 0..2 {
+        let count = json!({"queries": [{"type": "count", "filter": filter}]});
+        assert_eq!(send(TenantOperation::Query, count).await["results"][0]["count"], 149);
+        check_archive(&node).await;
+        send(TenantOperation::Compact, json!({})).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn runs_of_version_0_1_compare_instants_and_row_versions() {
     let node = open_fixture("0.1-times").await;
     let send = async |operation, body| send_request(&node, "times", operation, body).await;
