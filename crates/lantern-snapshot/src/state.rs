@@ -25,6 +25,9 @@ const FORMAT_VERSION: u8 = 2;
 const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
 const MAX_INLINE_MARK_BYTES: usize = 64 << 10;
+/// A search reads about half of an index of this size, so it is downloaded in large pieces. The
+/// first search of a larger tenant has more bytes to wait for already.
+const MAX_SMALL_INDEX_BYTES: u64 = 24 << 20;
 
 /// Version 1 has another schema, other run references, and no logical sizes.
 #[derive(Serialize, Deserialize)]
@@ -195,9 +198,16 @@ impl Snapshot {
         let Some(stored) = decode_state(state)? else { return Ok(Self(Arc::new(snapshot))) };
         snapshot.schema = stored.schema;
         snapshot.request_horizon_ms = stored.request_horizon_ms;
+        let index_bytes: u64 =
+            stored.runs.iter().map(|run| run.reference.count_index_bytes()).sum();
         for (mut run, logical_size) in stored.runs.into_iter().zip(stored.logical_sizes) {
             run.reference.summary.logical_size = logical_size;
-            let data = PartData::Run(Run::open(&snapshot.lineage.store, run.reference));
+            let open_run =
+                match index_bytes <= MAX_SMALL_INDEX_BYTES && run.reference.get_version() > 1 {
+                    true => Run::open_with_small_index,
+                    false => Run::open,
+                };
+            let data = PartData::Run(open_run(&snapshot.lineage.store, run.reference));
             let mut part = snapshot.lineage.create_part(data);
             part.dead_row_count = run.dead_row_count;
             part.overlay_size = run.overlay_size;

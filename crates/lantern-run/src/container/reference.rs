@@ -73,15 +73,15 @@ impl RunReference {
         if self.checksum_seed.is_some() { 2 } else { 1 }
     }
 
+    pub fn count_index_bytes(&self) -> u64 {
+        self.objects.iter().map(|object| u64::from(object.index_bytes)).sum()
+    }
+
     /// Returns the run's objects with their index ranges.
     pub fn iterate_objects(&self) -> impl Iterator<Item = StoredObject> {
-        let index_object_count =
-            self.objects.iter().filter(|object| object.index_bytes > 0).count();
-        self.get_object_keys().zip(&self.objects).enumerate().map(move |(index, (key, object))| {
+        self.get_object_keys().zip(&self.objects).enumerate().map(|(index, (key, object))| {
             let seed = self.checksum_seed.map(|seed| derive_object_seed(seed, index));
             let (handle, index_end) = (object.create_handle(key, seed), object.get_index_end());
-            let is_small = self.get_version() > 1 && index_object_count == 1;
-            let handle = if is_small { handle.with_small_index(index_end) } else { handle };
             StoredObject { handle, index_range: 0..index_end }
         })
     }

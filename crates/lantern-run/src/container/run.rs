@@ -62,6 +62,14 @@ impl Run {
         Self::new(reference, Objects::Bucket { cache: store.cache.clone(), handles })
     }
 
+    /// Like [`Self::open`], but a miss in the index downloads a large piece of it.
+    pub fn open_with_small_index(store: &RunStore, reference: RunReference) -> Self {
+        let objects = reference.iterate_objects();
+        let handles =
+            objects.map(|object| object.handle.with_small_index(object.index_range.end)).collect();
+        Self::new(reference, Objects::Bucket { cache: store.cache.clone(), handles })
+    }
+
     pub(super) fn from_memory(reference: RunReference, objects: Vec<Bytes>) -> Self {
         Self::new(reference, Objects::Memory(objects))
     }
