@@ -219,3 +219,14 @@ All changed before their first commit. A second reader confirmed that the measur
 - They expected a reader to serve again 30 s after its fault. An evicted node gets no role for 120 s by design, so they wait for 130 s.
 - `reader_answers_like_the_owner…` withheld a record until a compaction had covered it, which makes a reader cold. It now delivers the record
   first, and `reader_that_missed_records…` covers the other order.
+
+## Compressed rows
+
+The tenants of `node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more` and its neighbours were padded with one repeated letter,
+which now compresses to nothing. They have random digits instead, of the same stored size.
+
+`cold_queries_finish_in_order_and_delay_no_other_tenant` has twice the digits for the same reason. It then served 330 queries, more than
+the read rate allows with separate GETs: all queries started at once, so their reads could share GETs, and the last ones were refused for
+memory. They now start 2 ms apart. Its assertions are unchanged.
+
+The simulation and the model tests lower `min_bulk_patch_row_count`, without drawing a random number, so that their small tenants use overlays.
