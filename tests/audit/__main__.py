@@ -3,6 +3,7 @@
 import argparse
 import gc
 import os
+import re
 import shutil
 import signal
 import sys
@@ -13,9 +14,14 @@ from pathlib import Path
 from .checks import check_record
 from .faults import FAULT_KINDS, SIMULATOR_FAULT_KINDS
 from .placement import PLACEMENT_FAULT_KINDS
+from .readers import READER_FAULT_KINDS
 from .record import Record
 from .resending import CLIENT_KINDS, STEP_WEIGHTS
 from .scenario import Options, run_scenario
+
+LARGE_FAULT_KINDS = PLACEMENT_FAULT_KINDS + READER_FAULT_KINDS
+# The metrics that show whether a run reached the mechanisms that clients cannot observe.
+FEATURE_METRICS = "reader|replica|home|peer|pack|standby|moves"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -23,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="selects the order of the faults and the requests")
     parser.add_argument("--duration", type=float, default=0, help="seconds of load; each fault runs at least once")
     parser.add_argument("--layout", choices=["shared", "dedicated"], default="shared")
-    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS + PLACEMENT_FAULT_KINDS)
+    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS + LARGE_FAULT_KINDS)
     parser.add_argument(
         "--large-tenants", action="store_true", help="add tenants that exceed the caches, and faults that move them"
     )
@@ -40,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket of a clean run too")
     parser.add_argument("--record", type=Path, help="check this record.json instead of starting a cluster")
     arguments = parser.parse_args()
-    fault_kinds = FAULT_KINDS + PLACEMENT_FAULT_KINDS if arguments.large_tenants else FAULT_KINDS
+    fault_kinds = FAULT_KINDS + LARGE_FAULT_KINDS if arguments.large_tenants else FAULT_KINDS
     if arguments.external_store:
         if "LANTERN_TEST_S3_ENDPOINT" not in os.environ:
             parser.error("--external-store requires LANTERN_TEST_S3_ENDPOINT, which scripts/with-external-s3 sets")
@@ -77,6 +83,7 @@ def main() -> int:
             arguments.large_tenants,
             resending_clients=arguments.resending_clients,
             resending_steps=arguments.resending_steps,
+            has_full_backups=True,
         )
         if arguments.external_store:
             endpoint = os.environ["LANTERN_TEST_S3_ENDPOINT"]
@@ -95,6 +102,9 @@ def main() -> int:
     copy_counts = Counter(node_state for call in record.calls for node_state in call.abandoned_copies)
     print(f"{len(record.calls)} calls: {dict(call_outcomes)}; abandoned copies by node state: {dict(copy_counts)}")
     print(f"Longest time without a commit, in seconds: {report.longest_gaps}")
+    print(f"{len(record.backups)} backups; errors: {[backup.error for backup in record.backups if backup.error]}")
+    metrics = {name: value for name, value in record.peak_metrics.items() if re.search(FEATURE_METRICS, name)}
+    print(f"Highest values on one node: {metrics}")
     if record.large_tenants:
         print(f"Observed moves, by placement rule: {record.move_counts}")
     print(report.format_verdicts())

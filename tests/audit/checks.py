@@ -11,9 +11,11 @@ from collections import defaultdict
 from dataclasses import dataclass, replace
 
 from .call_checks import check_calls
-from .lifecycle import check_lifecycles
+from .history_checks import check_histories
+from .lifecycle import check_lifecycles, is_answered
 from .model import Abort, Model
-from .record import NOT_DELIVERED, Exchange, Json, Record, Report
+from .outcomes import Watermark, get_outcome
+from .record import NOT_DELIVERED, Backup, Exchange, Json, Record, Report
 from .workload import ACCOUNT_IDS, BALANCE_QUERY, INITIAL_BALANCE
 
 MAX_UNAVAILABLE_SECONDS = 10
@@ -28,26 +30,6 @@ class Request:
     attempts: list[Exchange]
     # None if the id did not commit.
     position: int | None
-
-
-class Watermark:
-    """The highest position among the replies that had arrived by a given time."""
-
-    def __init__(self, exchanges: list[Exchange]) -> None:
-        replies = sorted((exchange.end_time, exchange.reply["position"]) for exchange in exchanges)
-        self.times = [end_time for end_time, _ in replies]
-        self.positions = [0, *itertools.accumulate((position for _, position in replies), max)]
-
-    def get_position(self, time: float) -> int:
-        return int(self.positions[bisect.bisect_left(self.times, time)])
-
-
-def get_outcome(exchange: Exchange) -> int | str | None:
-    """Returns the position or "aborted" that an exchange claims for its request id, or None."""
-    if exchange.status == 200 and "position" in exchange.reply:
-        return int(exchange.reply["position"])
-    is_aborted = "aborted" in (exchange.reply.get("outcome"), exchange.get_error("outcome"))
-    return "aborted" if is_aborted else None
 
 
 def check_request_id(exchanges: list[Exchange], report: Report) -> Request:
@@ -100,6 +82,7 @@ class TenantChecker:
             elif "request_id" in exchange.request:
                 by_request_id[exchange.request["request_id"]].append(exchange)
         self.requests = [check_request_id(group, report) for group in by_request_id.values()]
+        self.request_positions = {request.body["request_id"]: request.position for request in self.requests}
         self.replies = [exchange for exchange in exchanges if exchange.status == 200 and "position" in exchange.reply]
         self.observed = Watermark(self.replies)
         self.acknowledged = Watermark([reply for reply in self.replies if reply.route in ("/commit", "/resolve")])
@@ -203,7 +186,29 @@ class TenantChecker:
         unexpected = versions.keys() - model.receipts.keys()
         self.report.check("P2", not unexpected, f"receipts without a commit: {sorted(unexpected)[:5]}")
 
-    def replay_log(self) -> None:
+    def is_backup_of(self, model: Model, position: int, exchanges: list[Exchange]) -> bool:
+        """Whether the replies of a restored tenant show the data and the request ids of `position`."""
+        read, *lookups = exchanges
+        if any(exchange.status != 200 for exchange in exchanges):
+            return False
+        for lookup in lookups:
+            commit_position = self.request_positions[lookup.route.removeprefix("/requests/")] or math.inf
+            if get_outcome(lookup) != (commit_position if commit_position <= position else None):
+                return False
+        results = zip(read.request["queries"], read.reply["results"], strict=True)
+        return not any(model.find_difference(query, result, self.ignored_fields) for query, result in results)
+
+    def collect_backups(self, backups: list[Backup]) -> list[tuple[int, list[Exchange]]]:
+        """Returns the lowest position that each backup may hold, with the replies of its restored tenant."""
+        tenant = self.exchanges[0].tenant
+        return [
+            (self.acknowledged.get_position(backup.start_time), exchanges)
+            for backup in backups
+            if (exchanges := [e for e in backup.exchanges if e.tenant == tenant and is_answered(e)])
+        ]
+
+    def replay_log(self, backups: list[Backup]) -> None:
+        unmatched_backups = self.collect_backups(backups)
         commits = {request.position: request for request in self.requests if request.position}
         drops = {drop.reply["position"]: drop.route.removeprefix("/fields/") for drop in self.drops}
         reads, future_aborts = self.collect_reads(), self.collect_aborts()
@@ -221,12 +226,19 @@ class TenantChecker:
                 model.drop_field(drops[position], position)
             for read in reads.get(position, []):
                 self.check_read(model, read, increment_count)
+            for floor, exchanges in list(unmatched_backups):
+                if position >= floor and self.is_backup_of(model, position, exchanges):
+                    unmatched_backups.remove((floor, exchanges))
+                    holds = exchanges[0].reply["position"] > self.observed.get_position(math.inf)
+                    self.report.check("backup", holds, "the position is not above the source's", exchanges[0])
             while future_aborts and future_aborts[-1][0] <= position:
                 open_aborts.append(future_aborts.pop())
             for abort in list(open_aborts):
                 if (is_justified := self.is_abort_justified(model, abort[2])) or position >= abort[1]:
                     self.report.check("abort-cause", is_justified, f"no cause at positions {abort[:2]}", abort[2])
                     open_aborts.remove(abort)
+        for floor, exchanges in unmatched_backups:
+            self.report.check("backup", False, f"it equals no state from position {floor}", exchanges[0])
         for abort in open_aborts:
             self.report.check("abort-cause", False, f"no cause from position {abort[0]}", abort[2])
 
@@ -267,6 +279,13 @@ def check_errors(record: Record, report: Report) -> None:
             report.check("moves", 200 <= exchange.status < 429, "a commit failed", exchange)
 
 
+def check_backup_commands(record: Record, report: Report) -> None:
+    outages = [fault for fault in record.faults if fault.kind in ("bucket_outage", "kill_in_outage", "hostile")]
+    for backup in record.backups:
+        if not any(fault.start_time < backup.end_time and backup.start_time < fault.end_time for fault in outages):
+            report.check("backup", not backup.error, f"at {backup.end_time:.1f} s, {backup.error}")
+
+
 def check_record(record: Record) -> Report:
     report = Report()
     for tenant in record.tenants + record.sparse_tenants:
@@ -275,10 +294,12 @@ def check_record(record: Record) -> Report:
         checker = TenantChecker(exchanges, report)
         checker.check_commit_order()
         checker.check_read_positions()
-        checker.replay_log()
+        checker.replay_log(record.backups)
         if tenant in record.tenants:
             check_availability(record, exchanges, report)
     check_lifecycles(record, report)
     check_calls(record, report)
+    check_histories(record, report)
+    check_backup_commands(record, report)
     check_errors(record, report)
     return report

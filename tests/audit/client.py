@@ -49,20 +49,33 @@ class Client:
         raise TimeoutError("no node was routable for 300 s")
 
     def send(
-        self, tenant: str, method: str, route: str, body: Json | None = None, label: str = "", node: Node | None = None
+        self,
+        tenant: str,
+        method: str,
+        route: str,
+        body: Json | None = None,
+        label: str = "",
+        node: Node | None = None,
+        headers: Json | None = None,
     ) -> Exchange:
         node = node or self.choose_node()
-        exchange = self.state.recorder.send(node, tenant, method, route, body or {}, self.timeout, label)
+        exchange = self.state.recorder.send(node, tenant, method, route, body or {}, self.timeout, label, headers)
         if exchange.status == 200 and "position" in exchange.reply:
             self.state.positions[tenant] = max(self.state.positions.get(tenant, 0), exchange.reply["position"])
         return exchange
 
     def send_until_answered(
-        self, tenant: str, method: str, route: str, body: Json | None = None, label: str = ""
+        self,
+        tenant: str,
+        method: str,
+        route: str,
+        body: Json | None = None,
+        label: str = "",
+        headers: Json | None = None,
     ) -> Exchange:
         """Repeats an idempotent request while it gets no reply or a retryable error."""
         for _ in range(MAX_ATTEMPT_COUNT):
-            exchange = self.send(tenant, method, route, body, label)
+            exchange = self.send(tenant, method, route, body, label, headers=headers)
             if exchange.status > 0 and not exchange.get_error("retryable"):
                 return exchange
             time.sleep(0.2)

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import select
 import signal
 import subprocess
@@ -94,6 +95,12 @@ class Node:
         except (FileNotFoundError, ProcessLookupError):
             return None
 
+    def read_metrics(self) -> dict[str, float]:
+        with contextlib.closing(http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=30)) as connection:
+            connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+        return {name: float(value) for name, value in re.findall(r"^lantern_(\w+) (\S+)$", text, re.MULTILINE)}
+
     def send_signal(self, signal_number: int) -> None:
         if not self.has_exited():
             os.kill(self.pid, signal_number)
@@ -129,15 +136,21 @@ class Cluster:
         for index in range(1, node_count):
             self.nodes.append(self.start_node(index, "127.0.0.1:0"))
 
-    def start_node(self, index: int, address: str) -> Node:
-        cache_directory = self.nodes[index].cache_directory if index < len(self.nodes) else None
-        cache_directory = cache_directory or self.directory / f"audit-node-{index}"
-        access_key = self.bucket["access_key_id"] if self.has_external_store else f"audit-{index}"
-        environment = {
+    def get_access_key(self, name: str) -> str:
+        return str(self.bucket["access_key_id"]) if self.has_external_store else f"audit-{name}"
+
+    def build_environment(self, access_key: str) -> dict[str, str]:
+        return {
             "AWS_ACCESS_KEY_ID": access_key,
             "AWS_SECRET_ACCESS_KEY": self.bucket["secret_access_key"],
             "AWS_REGION": "us-east-1",
         }
+
+    def start_node(self, index: int, address: str) -> Node:
+        cache_directory = self.nodes[index].cache_directory if index < len(self.nodes) else None
+        cache_directory = cache_directory or self.directory / f"audit-node-{index}"
+        access_key = self.get_access_key(str(index))
+        environment = self.build_environment(access_key)
         command = [self.executable, "serve", "--bucket", self.bucket["uri"], "--endpoint", self.bucket["url"]]
         command += ["--listen", address, "--cache-dir", str(cache_directory), *self.serve_flags]
         log_path = self.directory / f"audit-node-{index}.log"
@@ -189,7 +202,15 @@ class Recorder:
         return time.monotonic() - self.origin_time
 
     def send(
-        self, node: Node, tenant: str, method: str, route: str, body: Json, timeout: float, label: str = ""
+        self,
+        node: Node,
+        tenant: str,
+        method: str,
+        route: str,
+        body: Json,
+        timeout: float,
+        label: str = "",
+        headers: Json | None = None,
     ) -> Exchange:
         connections = vars(self.thread_state).setdefault("connections", {})
         if node.pid not in connections:
@@ -200,7 +221,7 @@ class Recorder:
             if other.sock is not None and wait_until_readable(other.sock.fileno(), 0):
                 other.close()
         start_time = self.get_time()
-        status, reply = send_request(connection, method, f"/v1/tenants/{tenant}{route}", body, timeout)
+        status, reply = send_request(connection, method, f"/v1/tenants/{tenant}{route}", body, timeout, headers)
         exchange = Exchange(tenant, method, route, body, node.url, start_time, self.get_time(), status, reply, label)
         self.record.exchanges.append(exchange)
         return exchange

@@ -47,6 +47,9 @@ class Injector(Workload):
         for node in self.state.cluster.nodes:
             if node.has_exited():
                 recorder.record.unexpected_exits.append(f"{node.url} exited before {recorder.get_time():.1f} s")
+                continue
+            for name, value in node.read_metrics().items():
+                recorder.record.peak_metrics[name] = max(recorder.record.peak_metrics.get(name, 0), value)
         index = self.choose_owner_index()
         fault = Fault(kind, recorder.get_time(), 0.0)
         getattr(self, f"inject_{kind}")(index, fault)

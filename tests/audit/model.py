@@ -77,6 +77,7 @@ class Model:
                 self.rows[row_id] = {"id": row_id, "version": position, "fields": fields}
             case "delete":
                 self.rows.pop(row_id, None)
+                self.receipts.pop(row_id, None)
                 mode = operation.get("edges", "all")
                 if mode != "none":
                     self.delete_edges({"source": row_id})

@@ -1,12 +1,8 @@
 """The faults that make nodes move or release large tenants, and the metrics that show whether they did."""
 
-import http.client
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 
-from .cluster import Node
 from .faults import Injector
 from .large_workload import LargeWorkload
 from .record import Fault
@@ -24,13 +20,6 @@ IDLE_SECONDS = 13
 SAMPLE_INTERVAL = 0.1
 
 
-def read_metrics(node: Node) -> dict[str, float]:
-    with closing(http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=30)) as connection:
-        connection.request("GET", "/metrics")
-        text = connection.getresponse().read().decode()
-    return {name: float(value) for name, value in re.findall(r"^lantern_(\w+) (\S+)$", text, re.MULTILINE)}
-
-
 class PlacementInjector(Injector, LargeWorkload):
     def count_moves(self, rule: str, end_time: float, stop_at_first: bool = False) -> int | None:
         """Adds the moves until `end_time` to `rule` in the record, and returns the index of the last source.
@@ -38,10 +27,10 @@ class PlacementInjector(Injector, LargeWorkload):
         For the rule "overfull", a move counts only if its source's runs exceeded their bound just before.
         """
         recorder, nodes, source_index = self.state.recorder, self.state.cluster.nodes, None
-        samples = [read_metrics(node) for node in nodes]
+        samples = [node.read_metrics() for node in nodes]
         while recorder.get_time() < end_time and not (stop_at_first and source_index is not None):
             time.sleep(SAMPLE_INTERVAL)
-            old_samples, samples = samples, [read_metrics(node) for node in nodes]
+            old_samples, samples = samples, [node.read_metrics() for node in nodes]
             mean_bytes = sum(sample["run_bytes"] for sample in old_samples) / len(nodes)
             max_bytes = TOLERATED_CACHE_FILL * max(CACHE_LIMIT_BYTES, mean_bytes / MAX_MEAN_CACHE_FILL)
             for index, (old, new) in enumerate(zip(old_samples, samples, strict=True)):

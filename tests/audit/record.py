@@ -89,6 +89,18 @@ class Fault:
 
 
 @dataclass
+class Backup:
+    """One run of `lantern backup`, `verify` and `restore`."""
+
+    start_time: float
+    end_time: float = 0.0
+    # The output of the command that failed.
+    error: str = ""
+    # The exchanges with a node of the restored database.
+    exchanges: list[Exchange] = field(default_factory=list)
+
+
+@dataclass
 class Record:
     tenants: list[str] = field(default_factory=list)
     # Each has one sequential client, and neither its receipts nor its availability are checked.
@@ -100,6 +112,11 @@ class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    backups: list[Backup] = field(default_factory=list)
+    # For each wall-clock time in a request, the start and end of an interval of the record's clock that contains it.
+    time_intervals: dict[str, list[float]] = field(default_factory=dict)
+    # The highest value of each metric that any node reported before a fault.
+    peak_metrics: dict[str, float] = field(default_factory=dict)
     load_start_time: float = 0.0
     load_end_time: float = 0.0
     # The files that still held each deleted tenant's marker string at the erasure deadline.
@@ -115,11 +132,15 @@ class Record:
         exchanges: list[Any] = record.exchanges
         calls: list[Any] = record.calls
         faults: list[Any] = record.faults
+        backups: list[Any] = record.backups
+        for backup in backups:
+            backup["exchanges"] = [Exchange(**exchange) for exchange in backup["exchanges"]]
         return dataclasses.replace(
             record,
             exchanges=[Exchange(**exchange) for exchange in exchanges],
             calls=[Call(**call) for call in calls],
             faults=[Fault(**fault) for fault in faults],
+            backups=[Backup(**backup) for backup in backups],
         )
 
 
@@ -154,6 +175,13 @@ PROMISES = {
     "paused-copy": "a plain HTTP request that was abandoned on a paused node undoes no later change",
     "pins": "a pin keeps its rows readable until its holder removes it or the tenant is deleted",
     "filter-score": "scores under a permission filter are those of a tenant with only the visible rows",
+    "past-read": "a read at a position or time within the retention equals the model's state there",
+    "restore": "a restore takes effect once, at one position, and later reads continue from its point",
+    "undelete": "a deleted tenant comes back once with its last state, and never by a late copy of the request",
+    "copy": "a copy is created once, equals one state of its source, and is independent of it",
+    "feed": "the change feed reproduces every state, and is interrupted only where the manual says",
+    "purge": "a purged tenant cannot be restored",
+    "backup": "a restored backup has the data and request ids of one position, at or after the backup's start",
     "erasure": "a deleted tenant's bytes leave the bucket and the caches",
     "sigterm": "no commit fails during a drain, and the node exits within 30 s",
     "moves": "no commit fails while tenants move for the sake of the caches",

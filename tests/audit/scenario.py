@@ -10,13 +10,16 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .checks import get_outcome
+from .backup import BACKUP_DIRECTORY, BackupClient
 from .client import LONG_TIMEOUT, SHORT_TIMEOUT, SharedState
 from .cluster import Cluster, Recorder
 from .faults import Injector
+from .history import HISTORY_PREFIX, list_live_tenants, read_final_history, run_history_tenant
 from .large_workload import PASSAGE_SCAN, PASSAGE_SCHEMA, LargeWorkload
 from .lifecycle import MARKER_PATTERN, Lifecycle
-from .placement import CACHE_LIMIT_BYTES, PlacementInjector
+from .outcomes import get_outcome
+from .placement import CACHE_LIMIT_BYTES
+from .readers import ReaderInjector
 from .record import Record
 from .resending import CLIENT_KINDS, STEP_WEIGHTS, read_final_rows, run_tenant_clients
 from .workload import RECEIPT_SCAN, Workload
@@ -46,9 +49,13 @@ class Options:
     store_flags: list[str] = field(default_factory=list)
     resending_clients: list[str] = field(default_factory=lambda: list(CLIENT_KINDS))
     resending_steps: list[str] = field(default_factory=lambda: list(STEP_WEIGHTS))
+    # A full backup takes at least 30 s. Otherwise only the long-lived tenants are backed up.
+    has_full_backups: bool = False
 
 
-def build_client_loops(state: SharedState, options: Options) -> list[tuple[Callable[[], None], float]]:
+def build_client_loops(
+    state: SharedState, backup_cluster: Cluster, options: Options
+) -> list[tuple[Callable[[], None], float]]:
     """Returns each client's iteration and the mean interval between iterations in seconds."""
     loops: list[tuple[Callable[[], None], float]] = []
     seed = options.seed
@@ -69,6 +76,10 @@ def build_client_loops(state: SharedState, options: Options) -> list[tuple[Calla
     for index, kind in enumerate(2 * options.resending_clients):
         generator = random.Random(f"{seed}-resending-{index}")
         loops.append((functools.partial(run_tenant_clients, state, kind, options.resending_steps, generator), 0.1))
+    for index in range(3):
+        loops.append((functools.partial(run_history_tenant, Workload(state, f"{seed}-history-{index}", 0)), 0.1))
+    client = (LargeWorkload if options.has_large_tenants else Workload)(state, f"{seed}-backup", LONG_TIMEOUT)
+    loops.append((BackupClient(client, backup_cluster, options.has_full_backups).run_backup, 5))
     record = state.recorder.record
     for tenant in record.tenants:
         client = Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT)
@@ -90,8 +101,8 @@ def run_client_loop(state: SharedState, run_iteration: Callable[[], None], inter
             return
 
 
-def apply_load_and_faults(state: SharedState, injector: Injector, options: Options) -> None:
-    recorder, loops = state.recorder, build_client_loops(state, options)
+def apply_load_and_faults(state: SharedState, injector: Injector, backup_cluster: Cluster, options: Options) -> None:
+    recorder, loops = state.recorder, build_client_loops(state, backup_cluster, options)
     schedule_random = random.Random(options.seed)
     recorder.record.load_start_time = recorder.get_time()
     with ThreadPoolExecutor(len(loops)) as executor:
@@ -116,6 +127,8 @@ def apply_load_and_faults(state: SharedState, injector: Injector, options: Optio
 def find_markers(directory: Path, markers: list[str]) -> dict[str, list[str]]:
     marker_files: dict[str, list[str]] = {marker: [] for marker in markers}
     for path in directory.rglob("*"):
+        if path.is_relative_to(directory / BACKUP_DIRECTORY):
+            continue
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
             for marker in set(re.findall(MARKER_PATTERN, path.read_bytes())):
                 marker_files.get(marker.decode(), []).append(str(path.relative_to(directory)))
@@ -156,6 +169,8 @@ def read_final_state(state: SharedState, client: Workload) -> None:
         ]
         client_kinds = {call.tenant: call.client_kind for call in record.calls}
         futures += [executor.submit(read_final_rows, state, tenant, kind) for tenant, kind in client_kinds.items()]
+        history_tenants = list_live_tenants(record.exchanges, HISTORY_PREFIX)
+        futures += [executor.submit(read_final_history, client, tenant) for tenant in history_tenants]
     for future in futures:
         future.result()
     for tenant in record.tenants + record.sparse_tenants:
@@ -197,8 +212,11 @@ def run_scenario(options: Options) -> Record:
             for tenant in record.tenants + record.sparse_tenants:
                 injector.send_until_answered(tenant, "PUT", "", PASSAGE_SCHEMA)
             create_large_tenants(state, options.seed)
-            injector = PlacementInjector(state, f"{options.seed}-placement", LONG_TIMEOUT)
-        apply_load_and_faults(state, injector, options)
+            injector = ReaderInjector(state, f"{options.seed}-placement", LONG_TIMEOUT)
+        backup_cluster = Cluster(options.executable, options.directory / BACKUP_DIRECTORY, options.layout, None, [])
+        with contextlib.closing(backup_cluster):
+            backup_cluster.start_nodes(1)
+            apply_load_and_faults(state, injector, backup_cluster, options)
         if options.erasure_timeout:
             wait_for_erasure(state, injector, options)
         injector.inject_fault("kill_all")

@@ -9,6 +9,7 @@ import pytest
 
 from .checks import check_record
 from .corpus import compute_bm25_score
+from .history_falsifications import HISTORY_FALSIFICATIONS
 from .record import PROMISES, Call, Exchange, Fault, Json, Record
 from .scenario import Options, run_scenario
 from .workload import RECEIPT_SCAN
@@ -275,7 +276,7 @@ FALSIFICATIONS: dict[Callable[[Record], None], str] = {
 
 
 def test_every_promise_has_a_falsification() -> None:
-    assert set(FALSIFICATIONS.values()) == set(PROMISES)
+    assert {*FALSIFICATIONS.values(), *HISTORY_FALSIFICATIONS.values()} == set(PROMISES)
 
 
 @pytest.mark.parametrize("falsify", FALSIFICATIONS, ids=lambda function: function.__name__)
@@ -283,3 +284,16 @@ def test_checker_rejects_falsified_record(record: Record, falsify: Callable[[Rec
     falsified = dataclasses.replace(record, exchanges=list(record.exchanges))
     falsify(falsified)
     assert FALSIFICATIONS[falsify] in check_record(falsified).get_violated_promises()
+
+
+@pytest.mark.parametrize("falsify", HISTORY_FALSIFICATIONS, ids=lambda function: function.__name__)
+def test_checker_rejects_falsified_history(record: Record, falsify: Callable[[Record], None]) -> None:
+    promise = HISTORY_FALSIFICATIONS[falsify]
+    # Replaying the long-lived tenants takes most of a check's time.
+    tenants = record.tenants[-1:] if promise == "backup" else []
+    falsified = dataclasses.replace(
+        record, exchanges=list(record.exchanges), tenants=tenants, sparse_tenants=[], calls=[]
+    )
+    assert promise not in check_record(falsified).get_violated_promises()
+    falsify(falsified)
+    assert promise in check_record(falsified).get_violated_promises()
