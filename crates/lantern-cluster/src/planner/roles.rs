@@ -18,6 +18,10 @@ const ROLE_COUNT_HYSTERESIS: f64 = 1.6;
 const MAX_UNDIVIDED_CACHE: f64 = 1.0 / 4.0;
 const MAX_CACHE_PER_HOME: f64 = 1.0 / 16.0;
 
+/// A node with a tenant's index is not its home if both together would exceed this fill. The rest
+/// is for merges, and for shares that the hash makes larger than the mean.
+const MAX_INDEX_AND_SHARE_FILL: f64 = 0.7;
+
 /// A tenant has enough readers to take at most this fraction of its owner's CPU.
 const MAX_OWNER_CPU: f64 = 0.5;
 
@@ -50,14 +54,22 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], nodes: &mut [NodeModel])
 fn assign_cache_homes(tenant: &mut TenantModel, nodes: &[NodeModel]) {
     let margin = if tenant.cache_homes.is_empty() { 1.0 } else { ROLE_COUNT_HYSTERESIS };
     let is_divided = (tenant.index + tenant.payload).cache * margin > MAX_UNDIVIDED_CACHE;
+    let index_nodes = [&[tenant.owner], tenant.standby.as_slice(), &tenant.readers].concat();
+    let other_count = (0..nodes.len()).filter(|node| !index_nodes.contains(node)).count();
+    let fill = tenant.index.cache + tenant.payload.cache / nodes.len() as f64;
+    let fill_margin = if tenant.cache_homes.contains(&tenant.owner) { 1.0 } else { margin };
+    let excludes_index_nodes = other_count > 1
+        && fill * fill_margin
+            > MAX_INDEX_AND_SHARE_FILL.max(tenant.payload.cache / other_count as f64);
     let count = count_nodes(tenant.payload.cache / MAX_CACHE_PER_HOME, tenant.cache_homes.len())
-        .min(nodes.len());
+        .min(if excludes_index_nodes { other_count } else { nodes.len() });
     let count = if is_divided && count > 1 { count } else { 0 };
     let share = tenant.payload * (1.0 / count as f64);
     let find_price = |node: usize| {
         let has_index = node == tenant.owner || tenant.standby == Some(node);
         let demand = if has_index { share + tenant.index } else { share };
-        Some(nodes[node].get_cache_fill(demand) + nodes[node].get_cache_price(demand))
+        (!excludes_index_nodes || !index_nodes.contains(&node))
+            .then(|| nodes[node].get_cache_fill(demand) + nodes[node].get_cache_price(demand))
     };
     tenant.cache_homes = choose_nodes(nodes, count, &tenant.cache_homes, find_price);
 }

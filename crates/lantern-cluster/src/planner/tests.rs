@@ -254,6 +254,19 @@ fn readers_follow_the_queries_of_a_tenant() {
 }
 
 #[test]
+fn tenant_of_three_caches_fits_six_nodes() {
+    let mut cluster = ModelCluster::new(0.1);
+    cluster.nodes.retain(|id, _| id.0 < 6);
+    cluster.tenants.truncate(1);
+    let (load, owner) = &mut cluster.tenants[0];
+    *owner = NodeId(0);
+    (load.index_bytes, load.payload_bytes) = (CACHE_BYTES / 10 * 7, CACHE_BYTES / 10 * 23);
+    cluster.run_until_stable();
+    cluster.assert_within_capacity(1.0);
+    assert!(cluster.get_assignment(0).standby.is_some());
+}
+
+#[test]
 fn data_beyond_all_caches_is_spread_evenly() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.tenants.iter_mut().for_each(|(load, _)| load.payload_bytes *= 4);
