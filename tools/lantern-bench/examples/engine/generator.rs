@@ -10,10 +10,12 @@ use lantern_check::{
 use lantern_node::NodeRequest;
 use lantern_runtime::Runtime;
 use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex, rngs::SmallRng};
+use serde_json::Value;
 
 use crate::{
     Arguments,
     dataset::{ChunkVersion, Dataset, GROUP_COUNT, PERMANENT_KEY_INTERVAL, generate_targets},
+    searches::{FilterScope, SearchSides},
 };
 
 const PRELOAD_BATCH_ROW_COUNT: u32 = 100;
@@ -139,17 +141,43 @@ impl Generator {
         self.finish_commit(index, body)
     }
 
-    fn generate_query(&mut self, index: usize) -> NodeRequest {
+    fn generate_hybrid_search(&mut self) -> Value {
         let mut vector = Vec::new();
         append_base64_vector(&self.dataset.generate_vector(&mut self.random), &mut vector);
-        let mut search = serde_json::json!({
+        serde_json::json!({
             "type": "search",
             "vector": {"field": "embedding", "value": String::from_utf8_lossy(&vector)},
             "text": {"field": "body", "query": self.dataset.generate_query_text(&mut self.random)},
-        });
+        })
+    }
+
+    /// Returns a filter that an eighth of the rows pass.
+    fn generate_filter(&mut self) -> Value {
+        let group = format!("group-{}", self.random.random_range(0..GROUP_COUNT));
+        serde_json::json!({"groups": group})
+    }
+
+    /// Returns a search of the largest tenant.
+    pub fn generate_search(&mut self, sides: SearchSides, filter: FilterScope) -> NodeRequest {
+        let mut body = serde_json::json!({"queries": [self.generate_hybrid_search()]});
+        match sides {
+            SearchSides::Hybrid => {}
+            SearchSides::Text => body["queries"][0]["vector"] = Value::Null,
+            SearchSides::Vector => body["queries"][0]["text"] = Value::Null,
+        }
+        match filter {
+            FilterScope::None => {}
+            FilterScope::Query => body["queries"][0]["filter"] = self.generate_filter(),
+            FilterScope::Request => body["filter"] = self.generate_filter(),
+        }
+        body["min_position"] = 0.into();
+        self.create_request(0, TenantOperation::Query, body.to_string().into_bytes())
+    }
+
+    fn generate_query(&mut self, index: usize) -> NodeRequest {
+        let mut search = self.generate_hybrid_search();
         if self.random.random() {
-            let group = format!("group-{}", self.random.random_range(0..GROUP_COUNT));
-            search["filter"] = serde_json::json!({"groups": group});
+            search["filter"] = self.generate_filter();
         }
         let mut queries = vec![search];
         if self.random.random_ratio(1, 10) {

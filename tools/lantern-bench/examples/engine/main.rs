@@ -14,6 +14,7 @@
 mod dataset;
 mod generator;
 mod report;
+mod searches;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -33,6 +34,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Requests are sent in groups at this interval, as a socket would deliver them.
 const SEND_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Preloading can outrun checkpoints, and is then refused until they catch up.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -65,6 +70,10 @@ struct Arguments {
     /// Idle seconds after the load, before the bucket's size is read.
     #[arg(long, default_value_t = 0)]
     settle_seconds: u64,
+    /// After the load, sends this many searches of each kind to the largest tenant, one at a time,
+    /// and prints their CPU time.
+    #[arg(long, default_value_t = 0)]
+    search_count: u32,
     /// Prints a line of figures at this interval.
     #[arg(long, default_value_t = 30)]
     report_seconds: u64,
@@ -106,7 +115,12 @@ fn main() -> Result<()> {
 }
 
 async fn send_checked(node: &Node, request: NodeRequest) -> Result<NodeReply> {
-    let reply = node.handle_request(request).await;
+    let deadline = Instant::now() + OVERLOAD_TIMEOUT;
+    let mut reply = node.handle_request(request.clone()).await;
+    while reply.status == 429 && Instant::now() < deadline {
+        tokio::time::sleep(OVERLOAD_RETRY_INTERVAL).await;
+        reply = node.handle_request(request.clone()).await;
+    }
     ensure!(
         reply.status < 300,
         "status {}: {}",
@@ -238,6 +252,9 @@ async fn run_load(arguments: &Arguments, runtime: Runtime) -> Result<()> {
 
     // Commits that are still in flight finish.
     tokio::time::sleep(Duration::from_secs(1)).await;
+    if arguments.search_count > 0 {
+        searches::measure_searches(&node, &mut generator, arguments.search_count).await?;
+    }
     let mut row_count = 0;
     for reply in
         send_all(&node, generator.create_tenant_requests(TenantOperation::Describe).into_iter())

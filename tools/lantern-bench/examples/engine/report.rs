@@ -15,6 +15,10 @@ fn read_clock(clock: ClockId) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+pub fn get_process_cpu_time() -> Duration {
+    read_clock(ClockId::ProcessCPUTime)
+}
+
 pub fn get_thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
@@ -87,7 +91,7 @@ impl Sample {
     ) -> Self {
         Self {
             time,
-            cpu_time: read_clock(ClockId::ProcessCPUTime) - generator_time,
+            cpu_time: get_process_cpu_time() - generator_time,
             commit_count: recorder.commits.lock().success_count,
             chunk_bytes: generator.chunk_bytes,
             live_bytes: generator.get_live_bytes(),
