@@ -3,6 +3,7 @@
 pub mod attribute;
 pub mod bloom;
 pub mod codec;
+mod dispatch;
 pub mod edge;
 pub mod prefetch;
 pub mod table;

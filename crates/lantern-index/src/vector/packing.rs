@@ -12,6 +12,8 @@
 //! its low half, and that of `i + ceil(n/2)` in its high half. Exceptions hold the smaller values.
 
 use crate::codec::{DecodeError, Reader};
+use crate::dispatch::dispatch;
+use crate::prefetch::prefetch;
 
 /// Packs at most 65,536 little-endian `values`. The result may be longer than they are.
 pub fn pack_floats(values: &[u8]) -> Vec<u8> {
@@ -44,16 +46,22 @@ pub fn unpack_floats(packed: &[u8], count: usize) -> Result<Vec<u8>, DecodeError
     let (base, half_count) = (reader.read_u8()?, count.div_ceil(2));
     let (low, middle) = (reader.read_slice(2 * count)?.as_chunks().0, reader.read_slice(count)?);
     let nibbles = reader.read_slice(half_count)?;
-    let mut values = Vec::with_capacity(count);
-    for (start, shift) in [(0, 0), (half_count, 4)] {
-        let parts = low[start..].iter().zip(&middle[start..]).zip(nibbles);
-        values.extend(parts.map(|((&low, &middle), &nibbles)| {
-            let nibble = u16::from(nibbles) >> shift;
-            let high = (nibble & 8) << 12 | ((nibble & 7) + u16::from(base)) << 8;
-            (u32::from(high | u16::from(middle)) << 16 | u32::from(u16::from_le_bytes(low)))
-                .to_le_bytes()
-        }));
-    }
+    prefetch(packed);
+    let mut values = vec![[0; 4]; count];
+    dispatch(
+        #[inline(always)]
+        || {
+            for (start, shift) in [(0, 0), (half_count, 4)] {
+                let parts = low[start..].iter().zip(&middle[start..]).zip(nibbles);
+                for (value, ((&low, &middle), &nibbles)) in values[start..].iter_mut().zip(parts) {
+                    let nibble = u32::from(nibbles) >> shift;
+                    let top = (nibble & 8) << 28 | ((nibble & 7) + u32::from(base)) << 24;
+                    *value = (top | u32::from(middle) << 16 | u32::from(u16::from_le_bytes(low)))
+                        .to_le_bytes();
+                }
+            }
+        },
+    );
     for &[index_low, index_high, top_byte] in reader.get_remaining().as_chunks().0 {
         let value = values.get_mut(usize::from(u16::from_le_bytes([index_low, index_high])));
         value.ok_or(DecodeError("exception index exceeds the dimension count"))?[3] = top_byte;

@@ -7,9 +7,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 
-use super::simd::{InstructionSet, MAX_INSTRUCTION_SET};
 use super::*;
 use crate::codec::{DecodeError, Reader};
+use crate::dispatch::{InstructionSet, MAX_INSTRUCTION_SET};
 
 const METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::Euclidean];
 
