@@ -109,11 +109,13 @@ impl<'a> Execution<'a> {
         }
     }
 
-    /// Returns the rows that pass the request's top-level filter, or `None` if it has none.
+    /// Returns the live rows that pass the request's top-level filter, or `None` if it has none.
     pub async fn get_visible_rows(&self) -> Result<Option<&[FixedBitSet]>, ApiError> {
         let Some(filter) = self.permission_filter else { return Ok(None) };
         let evaluate = || async {
-            Ok::<_, ApiError>(evaluate_filter(self, filter, Visibility::AllRows).await?.parts)
+            let mut rows = evaluate_filter(self, filter, Visibility::AllRows).await?;
+            rows.remove_dead(self.parts);
+            Ok::<_, ApiError>(rows.parts)
         };
         Ok(Some(self.visible_rows.get_or_try_init(evaluate).await?))
     }

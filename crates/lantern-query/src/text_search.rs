@@ -1,16 +1,14 @@
 //! The text side of a search.
 //!
-//! A first pass over all parts finds the postings and sums the statistics of the live, visible rows.
+//! A first step over all parts finds the postings and sums the statistics of the live, visible rows.
 //! A second one scores the allowed rows, and carries the score to beat from part to part.
-
-use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, TextQuery, check_limit, limits};
 use lantern_index::text::{
-    Bm25Scorer, ClausePostings, FieldStatistics, ParsedQuery, PhraseMatcher, RowPosting, RunSearch,
-    ScoredRow,
+    Bm25Scorer, ClausePostings, CountedRows, FieldStatistics, ParsedQuery, PhraseMatcher,
+    RowPosting, RunSearch, ScoredRow,
 };
 use lantern_run::text::TextBlocks;
 use lantern_run::{
@@ -55,13 +53,18 @@ pub(crate) async fn search_text(
     };
     let mut part_matches = Vec::with_capacity(parts.len());
     for (part_index, (part, blocks)) in parts.iter().zip(&blocks).enumerate() {
-        let absent_rows = &find_absent_rows(part, visible_rows.map(|rows| &rows[part_index]));
+        // Statistics omit the rows that the top-level filter hides, or scores would reveal their terms.
+        let counted_rows = match visible_rows {
+            Some(rows) => CountedRows::Only(&rows[part_index]),
+            None if part.get_live_row_count() == part.get_row_count() => CountedRows::All,
+            None => CountedRows::Except(part.get_dead_rows()),
+        };
         part_matches.push(match part.get_data() {
             PartData::Memory(rows) => {
-                search.scan_rows(absent_rows, rows, &mut statistics, &mut posting_memory).await?
+                search.scan_rows(counted_rows, rows, &mut statistics, &mut posting_memory).await?
             }
             PartData::Run(run) => {
-                let postings = search.find_postings(absent_rows, blocks, &mut statistics).await;
+                let postings = search.find_postings(counted_rows, blocks, &mut statistics).await;
                 PartMatches::Run(run, postings.map_err(|cause| run.report_corruption(cause))?)
             }
         });
@@ -72,27 +75,35 @@ pub(crate) async fn search_text(
     // The largest part most likely has the best rows, which lets the others prune the most.
     let mut order: Vec<usize> = (0..parts.len()).collect();
     order.sort_by_key(|&index| std::cmp::Reverse(parts[index].get_row_count()));
-    let (mut hits, mut min_score) = (Vec::new(), 0.0);
-    for part_index in order {
-        let rows = search
-            .score_rows(&part_matches[part_index], &scorer, &allowed[part_index], limit, min_score)
-            .await?;
-        if !rows.is_empty() {
-            hits.extend(rows.iter().map(|row| Hit::new(part_index, row.ordinal, row.score)));
-            min_score = keep_best_hits(&mut hits, limit).unwrap_or(min_score);
+    let (mut hits, mut min_score) = (Vec::<Hit>::new(), 0.0);
+    for (pass_index, pass) in scorer.get_passes().iter().enumerate() {
+        for &part_index in &order {
+            let allowed = &allowed[part_index];
+            let rows = match &part_matches[part_index] {
+                PartMatches::Run(run, postings) if pass.get_max_score() >= min_score => {
+                    let report = |cause| run.report_corruption(cause);
+                    let mut search =
+                        RunSearch::new(&scorer, pass, postings, allowed, limit, min_score)
+                            .map_err(report)?;
+                    let earlier_hits = hits.iter().filter(|hit| hit.part_index == part_index);
+                    search.exclude_rows(earlier_hits.map(|hit| hit.ordinal).collect());
+                    while search.search_window().map_err(report)? {
+                        yield_if_due().await;
+                    }
+                    search.finish()
+                }
+                PartMatches::Memory(part, postings) if pass_index == 0 => {
+                    search.score_rows(part, postings, &scorer, allowed, min_score).await?
+                }
+                _ => continue,
+            };
+            if !rows.is_empty() {
+                hits.extend(rows.iter().map(|row| Hit::new(part_index, row.ordinal, row.score)));
+                min_score = keep_best_hits(&mut hits, limit).unwrap_or(min_score);
+            }
         }
     }
     Ok(hits)
-}
-
-/// Returns the rows of `part` that no statistic counts: the dead ones, and those that the top-level
-/// filter hides, whose terms the scores would otherwise reveal.
-fn find_absent_rows(part: &Part, visible_rows: Option<&FixedBitSet>) -> Arc<FixedBitSet> {
-    let Some(visible_rows) = visible_rows else { return part.get_dead_rows().clone() };
-    let mut absent_rows = visible_rows.clone();
-    absent_rows.toggle_range(..);
-    absent_rows.union_with(part.get_dead_rows());
-    Arc::new(absent_rows)
 }
 
 /// Starts the downloads that [`search_text`] will need, whatever the allowed rows.
@@ -118,7 +129,7 @@ struct Statistics {
     document_frequencies: Vec<u64>,
 }
 
-/// What the first pass found in one part.
+/// What the first step found in one part.
 enum PartMatches<'a> {
     /// The postings of each clause.
     Run(&'a Run, Vec<Option<ClausePostings<'a>>>),
@@ -168,15 +179,14 @@ impl<'a> TextSearch<'a> {
 
     async fn find_postings<'b>(
         &self,
-        absent_rows: &Arc<FixedBitSet>,
+        counted_rows: CountedRows<'_>,
         blocks: &'b [Option<TextBlocks>],
         statistics: &mut Statistics,
     ) -> Result<Vec<Option<ClausePostings<'b>>>, DecodeError> {
-        let has_absent_rows = !absent_rows.is_clear();
         for (total, blocks) in statistics.fields.iter_mut().zip(blocks) {
             *total += blocks
                 .as_ref()
-                .map(|blocks| blocks.get_live_statistics(absent_rows))
+                .map(|blocks| blocks.compute_statistics(counted_rows))
                 .unwrap_or_default();
         }
         let mut found = Vec::with_capacity(self.query.get_clauses().len());
@@ -186,11 +196,9 @@ impl<'a> TextSearch<'a> {
             let blocks = blocks.get(clause.field_index).and_then(Option::as_ref);
             let postings =
                 blocks.map(|blocks| blocks.find_postings(clause.term)).transpose()?.flatten();
-            *total += u64::from(match postings {
-                None => 0,
-                Some(postings) if !has_absent_rows => postings.list.get_posting_count(),
-                Some(postings) => postings.list.count_live(absent_rows)?,
-            });
+            if let Some(postings) = postings {
+                *total += u64::from(counted_rows.count_postings(postings.list)?);
+            }
             found.push(postings);
             yield_if_due().await;
         }
@@ -199,7 +207,7 @@ impl<'a> TextSearch<'a> {
 
     async fn scan_rows<'b>(
         &self,
-        absent_rows: &Arc<FixedBitSet>,
+        counted_rows: CountedRows<'_>,
         rows: &'b MemoryPart,
         statistics: &mut Statistics,
         memory: &mut Reservation,
@@ -208,72 +216,59 @@ impl<'a> TextSearch<'a> {
         let mut fields = Vec::with_capacity(self.field_ids.len());
         for (&field_id, total) in self.field_ids.iter().zip(&mut statistics.fields) {
             let columns = rows.load_text_columns(self.schema, field_id).await?;
-            *total += columns.get_live_statistics(absent_rows);
+            *total += columns.compute_statistics(counted_rows);
             fields.push((field_id, columns));
         }
         let postings =
-            rows.find_postings(self.schema, &fields, clauses, absent_rows, memory).await?;
+            rows.find_postings(self.schema, &fields, clauses, counted_rows, memory).await?;
         for posting in &postings {
             statistics.document_frequencies[posting.clause_index] += 1;
         }
         Ok(PartMatches::Memory(rows, postings))
     }
 
-    /// Returns at least the best `limit` rows in `allowed` that reach `min_score`.
+    /// Returns the `allowed` rows of a memory part that match and reach `min_score`.
     async fn score_rows(
         &self,
-        matches: &PartMatches<'_>,
+        part: &MemoryPart,
+        postings: &[RowPosting],
         scorer: &Bm25Scorer<'_>,
         allowed: &FixedBitSet,
-        limit: usize,
         min_score: f64,
     ) -> Result<Vec<ScoredRow>, RunError> {
-        match matches {
-            PartMatches::Run(run, postings) => {
-                let report = |cause| run.report_corruption(cause);
-                let mut search =
-                    RunSearch::new(scorer, postings, allowed, limit, min_score).map_err(report)?;
-                while search.search_window().map_err(report)? {
-                    yield_if_due().await;
-                }
-                Ok(search.finish())
-            }
-            PartMatches::Memory(part, postings) => {
-                let is_allowed = |posting: &&RowPosting| allowed.contains(posting.ordinal as usize);
-                let mut rows = scorer.sum_postings(postings.iter().filter(is_allowed));
-                rows.retain(|row| row.score >= min_score);
-                if self.query.is_disjunction() {
-                    return Ok(rows);
-                }
-                let (mut matching_rows, mut texts) = (Vec::new(), Vec::new());
-                let (mut matcher, mut positions) = (PhraseMatcher::default(), Vec::new());
-                for (index, row) in rows.into_iter().enumerate() {
-                    if index % 32 == 31 {
-                        yield_if_due().await;
-                    }
-                    texts.clear();
-                    let stored_row = &part.get_rows()[row.ordinal as usize];
-                    for &field_id in &self.field_ids {
-                        texts.push(stored_row.get_analyzed_text(self.schema, field_id)?);
-                    }
-                    if scorer.score_terms(&texts).is_none() {
-                        continue;
-                    }
-                    if self.query.needs_positions() {
-                        let clauses = self.query.get_clauses().iter();
-                        positions.clear();
-                        positions.extend(clauses.map(|clause| clause.get_positions(&texts)));
-                    }
-                    let is_match = loop {
-                        match matcher.match_row(&self.query, &positions) {
-                            Some(is_match) => break is_match,
-                            None => yield_if_due().await,
-                        }
-                    };
-                    matching_rows.extend(is_match.then_some(row));
-                }
-                Ok(matching_rows)
-            }
+        let is_allowed = |posting: &&RowPosting| allowed.contains(posting.ordinal as usize);
+        let mut rows = scorer.sum_postings(postings.iter().filter(is_allowed));
+        rows.retain(|row| row.score >= min_score);
+        if self.query.is_disjunction() {
+            return Ok(rows);
         }
+        let (mut matching_rows, mut texts) = (Vec::new(), Vec::new());
+        let (mut matcher, mut positions) = (PhraseMatcher::default(), Vec::new());
+        for (index, row) in rows.into_iter().enumerate() {
+            if index % 32 == 31 {
+                yield_if_due().await;
+            }
+            texts.clear();
+            let stored_row = &part.get_rows()[row.ordinal as usize];
+            for &field_id in &self.field_ids {
+                texts.push(stored_row.get_analyzed_text(self.schema, field_id)?);
+            }
+            if scorer.score_terms(&texts).is_none() {
+                continue;
+            }
+            if self.query.needs_positions() {
+                let clauses = self.query.get_clauses().iter();
+                positions.clear();
+                positions.extend(clauses.map(|clause| clause.get_positions(&texts)));
+            }
+            let is_match = loop {
+                match matcher.match_row(&self.query, &positions) {
+                    Some(is_match) => break is_match,
+                    None => yield_if_due().await,
+                }
+            };
+            matching_rows.extend(is_match.then_some(row));
+        }
+        Ok(matching_rows)
     }
 }

@@ -1,6 +1,7 @@
 //! BM25 scores that depend only on the live rows, never on how they are divided into parts.
 
-use super::postings::BlockBound;
+use super::passes::{SearchPass, plan_passes};
+use super::skip_entry::BlockBound;
 use super::{AnalyzedText, FieldStatistics, ParsedQuery, ScoredRow};
 
 const K1: f64 = 1.2;
@@ -25,6 +26,24 @@ impl ClauseScorer {
         (self.max_score * (frequency / saturation) + self.rounding_offset) - self.rounding_offset
     }
 
+    /// Returns at most the frequency of every posting in a block that reaches `min_score`, or `None`
+    /// if none can.
+    #[inline(always)]
+    pub fn compute_min_frequency(&self, bound: BlockBound, min_score: f64) -> Option<u32> {
+        if self.compute_bound(bound) < min_score {
+            return None;
+        }
+        let score = min_score - self.get_margin();
+        let saturation = K1 * (1.0 - B) + self.length_factor * f64::from(bound.get_min_length());
+        Some((score / (self.max_score - score) * saturation).ceil() as u32)
+    }
+
+    /// Covers the rounding errors of a bound and of sums of bounds.
+    #[inline(always)]
+    fn get_margin(&self) -> f64 {
+        self.rounding_offset * 1e-11
+    }
+
     /// Returns at least the score of every posting in a block.
     #[inline]
     pub fn compute_bound(&self, bound: BlockBound) -> f64 {
@@ -35,8 +54,7 @@ impl ClauseScorer {
         let ratio = f64::from(bound.min_ratio) / f64::from(BlockBound::RATIO_SCALE);
         let score =
             self.max_score / (1.0 + K1 * (1.0 - B) / frequency + self.length_factor * ratio);
-        // The margin covers the rounding errors of this formula and of sums of bounds.
-        score + self.rounding_offset * 1e-11
+        score + self.get_margin()
     }
 }
 
@@ -54,6 +72,7 @@ pub struct RowPosting {
 pub struct Bm25Scorer<'a> {
     pub(super) query: &'a ParsedQuery,
     pub(super) clauses: Vec<ClauseScorer>,
+    passes: Vec<SearchPass>,
 }
 
 impl<'a> Bm25Scorer<'a> {
@@ -78,7 +97,13 @@ impl<'a> Bm25Scorer<'a> {
         let max_total: f64 = clauses.iter().map(|clause| clause.max_score).sum();
         let rounding_offset = f64::from_bits(((max_total.to_bits() >> 52) + 1) << 52);
         clauses.iter_mut().for_each(|clause| clause.rounding_offset = rounding_offset);
-        Self { query, clauses }
+        let passes = plan_passes(query, &clauses, document_frequencies);
+        Self { query, clauses, passes }
+    }
+
+    /// Returns the passes that together find every matching row of a run, in their order.
+    pub fn get_passes(&self) -> &[SearchPass] {
+        &self.passes
     }
 
     /// Returns the total score of each row in `postings`, by ordinal. Whether a row matches a

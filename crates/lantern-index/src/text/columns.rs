@@ -3,10 +3,8 @@
 //! They are copied out of the rows into columns, so that a query reads one consecutive word of
 //! each row for a term, and follows a pointer only to the rows that probably have it.
 
-use fixedbitset::FixedBitSet;
-
 use super::analyzed::{FILTER_WORD_COUNT, get_filter_bits};
-use super::{AnalyzedText, FieldStatistics, Term};
+use super::{AnalyzedText, CountedRows, FieldStatistics, Term};
 
 /// Has only the rows with the field, so its size does not depend on the other rows.
 pub struct TextColumns {
@@ -34,10 +32,20 @@ impl TextColumns {
         Self { ordinals, statistics, lengths, filter_words }
     }
 
-    /// Returns the statistics of the rows outside `dead`.
-    pub fn get_live_statistics(&self, dead: &FixedBitSet) -> FieldStatistics {
+    pub fn compute_statistics(&self, rows: CountedRows) -> FieldStatistics {
         let mut statistics = self.statistics;
-        dead.ones().for_each(|ordinal| statistics.remove_row(self.find_length(ordinal as u32)));
+        match rows {
+            CountedRows::All => {}
+            CountedRows::Except(dead) => {
+                dead.ones()
+                    .for_each(|ordinal| statistics.remove_row(self.find_length(ordinal as u32)));
+            }
+            CountedRows::Only(rows) => {
+                statistics = FieldStatistics::default();
+                rows.ones()
+                    .for_each(|ordinal| statistics.add_row(self.find_length(ordinal as u32)));
+            }
+        }
         statistics
     }
 

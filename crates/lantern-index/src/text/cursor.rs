@@ -2,20 +2,30 @@
 
 use std::ops::Range;
 
-use super::postings::{BLOCK_LENGTH, BlockBound, PostingList, split_positions};
+use fixedbitset::FixedBitSet;
+
+use super::ScoredRow;
+use super::posting_batch::PostingBatch;
+use super::postings::{BLOCK_LENGTH, PostingList, split_positions};
+use super::skip_entry::BlockBound;
 use crate::codec::{DecodeError, Reader};
 
 pub(super) struct PostingCursor<'a> {
     list: PostingList<'a>,
     ordinals: [u32; BLOCK_LENGTH],
     frequencies: [u32; BLOCK_LENGTH],
-    /// The postings of the current block that have not been passed; `None` until it is decoded.
-    unread: Option<Range<usize>>,
+    /// Of the current block; `None` until it is decoded.
+    block_length: Option<usize>,
 }
 
 impl<'a> PostingCursor<'a> {
     pub fn new(list: PostingList<'a>) -> Self {
-        Self { list, ordinals: [0; BLOCK_LENGTH], frequencies: [0; BLOCK_LENGTH], unread: None }
+        Self {
+            list,
+            ordinals: [0; BLOCK_LENGTH],
+            frequencies: [0; BLOCK_LENGTH],
+            block_length: None,
+        }
     }
 
     /// The list, positioned at the current block.
@@ -24,63 +34,144 @@ impl<'a> PostingCursor<'a> {
     }
 
     /// Skips the blocks that end before `ordinal`.
-    #[inline]
+    #[inline(always)]
     pub fn skip_blocks(&mut self, ordinal: u32) {
         while self.list.get_block_summary().is_some_and(|(last, _)| last < ordinal) {
             self.list.skip_block();
-            self.unread = None;
+            self.block_length = None;
         }
     }
 
-    /// Moves within the current block to the first posting at or after `ordinal`, and returns the
-    /// range of the block's remaining postings.
-    #[inline]
-    fn seek_in_block(&mut self, ordinal: u32) -> Result<Range<usize>, DecodeError> {
-        let end = match &self.unread {
-            Some(unread) => unread.end,
-            None => {
-                let length = self.list.decode_block(&mut self.ordinals, &mut self.frequencies)?;
-                self.ordinals[length..].fill(u32::MAX);
-                length
-            }
-        };
-        // A branchless search in two steps, each of which compiles to a few vector comparisons.
+    /// Decodes the current block unless it is decoded already, and returns its length.
+    #[inline(always)]
+    fn decode_block(&mut self) -> Result<usize, DecodeError> {
+        if let Some(length) = self.block_length {
+            return Ok(length);
+        }
+        let length = self.list.decode_block(&mut self.ordinals, &mut self.frequencies)?;
+        self.ordinals[length..].fill(u32::MAX);
+        Ok(*self.block_length.insert(length))
+    }
+
+    /// Returns whether the decoded block has `ordinal` and, if so, its index. The two steps of the
+    /// search each compile to a few comparisons without a branch.
+    #[inline(always)]
+    fn find_index(&self, ordinal: u32) -> (bool, usize) {
         let groups = self.ordinals.as_chunks::<16>().0;
-        let group = groups[..7].iter().filter(|group| group[15] < ordinal).count();
-        let start = group * 16 + groups[group].iter().filter(|&&other| other < ordinal).count();
-        self.unread = Some(start..end);
-        Ok(start..end)
+        let (mut group_index, mut mask) = (0, 0u16);
+        for group in &groups[..7] {
+            group_index += usize::from(group[15] < ordinal);
+        }
+        for (lane, &other) in groups[group_index].iter().enumerate() {
+            mask |= u16::from(other == ordinal) << lane;
+        }
+        (mask != 0, (group_index * 16 + mask.trailing_zeros() as usize) % BLOCK_LENGTH)
     }
 
-    /// Returns the frequency of the term in the row `ordinal`, or `None` if it does not occur.
-    #[inline]
-    pub fn find_frequency(&mut self, ordinal: u32) -> Result<Option<u32>, DecodeError> {
-        self.skip_blocks(ordinal);
-        let index = self.seek_in_block(ordinal)?.next();
-        Ok(index.filter(|&i| self.ordinals[i] == ordinal).map(|i| self.frequencies[i]))
-    }
-
-    /// Calls `visit` with the ordinals and frequencies within `window`, block by block, skipping
-    /// the full blocks whose bound fails `is_competitive`.
-    #[inline]
-    pub fn visit_window(
+    /// Appends the postings of the ascending `rows` to `batch`, with the row's index as the key.
+    #[inline(always)]
+    pub fn probe_rows(
         &mut self,
-        window: Range<u32>,
-        is_competitive: impl Fn(BlockBound) -> bool,
-        mut visit: impl FnMut(&[u32], &[u32]),
+        rows: &[ScoredRow],
+        batch: &mut PostingBatch,
     ) -> Result<(), DecodeError> {
-        let mut start = window.start;
-        while start < window.end {
-            self.skip_blocks(start);
-            let summary = self.list.get_block_summary();
-            if summary.is_none_or(|(_, bound)| is_competitive(bound)) {
-                let first = self.seek_in_block(start)?.start;
-                let range = first..self.seek_in_block(window.end)?.start;
-                visit(&self.ordinals[range.clone()], &self.frequencies[range]);
+        let mut row_index = 0;
+        while let Some(first_row) = rows.get(row_index) {
+            self.skip_blocks(first_row.ordinal);
+            let last_ordinal = self.list.get_block_summary().map_or(u32::MAX, |summary| summary.0);
+            let dense_block = self.list.get_dense_block()?;
+            if dense_block.is_none() {
+                self.decode_block()?;
             }
-            start = summary.map_or(window.end, |(last, _)| last.saturating_add(1));
+            let get_ordinal = |index: usize| {
+                rows.get(index).map(|row| row.ordinal).filter(|&ordinal| ordinal <= last_ordinal)
+            };
+            batch.append_block(
+                #[inline(always)]
+                |keys, frequencies| {
+                    let (mut count, mut next) = (0, row_index);
+                    if let Some(block) = dense_block {
+                        while let Some(ordinal) = get_ordinal(next) {
+                            (keys[count], frequencies[count]) = (next as u32, ordinal);
+                            let is_match = block.ordinals.contains_ordinal(ordinal);
+                            (count, next) =
+                                (BLOCK_LENGTH.min(count + usize::from(is_match)), next + 1);
+                        }
+                        block.replace_with_frequencies(&mut frequencies[..count]);
+                    } else {
+                        while let Some(ordinal) = get_ordinal(next) {
+                            let (is_match, index) = self.find_index(ordinal);
+                            (keys[count], frequencies[count]) =
+                                (next as u32, self.frequencies[index]);
+                            (count, next) = (count + usize::from(is_match), next + 1);
+                        }
+                    }
+                    row_index = next;
+                    count
+                },
+            );
         }
         Ok(())
+    }
+
+    /// Appends the `allowed` postings within `window` to `batch`, with the ordinal as the key. It
+    /// omits those below `get_min_frequency` of their block, and the whole block for `None`.
+    #[inline(always)]
+    pub fn collect_window(
+        &mut self,
+        window: Range<u32>,
+        allowed: &FixedBitSet,
+        get_min_frequency: impl Fn(BlockBound) -> Option<u32>,
+        batch: &mut PostingBatch,
+    ) -> Result<(), DecodeError> {
+        let (mut start, allowed_words) = (window.start, allowed.as_slice());
+        while start < window.end {
+            self.skip_blocks(start);
+            let (last_ordinal, bound) =
+                self.list.get_block_summary().unwrap_or((u32::MAX, BlockBound::UNLIMITED));
+            if let Some(min_frequency) = get_min_frequency(bound) {
+                self.decode_block()?;
+                let masks = self.select_postings(start..window.end, min_frequency);
+                batch.append_block(
+                    #[inline(always)]
+                    |keys, frequencies| {
+                        let mut count = 0;
+                        for (first_index, mut mask) in [0, 64].into_iter().zip(masks) {
+                            while mask != 0 {
+                                let index = first_index + mask.trailing_zeros() as usize;
+                                let ordinal = self.ordinals[index];
+                                (keys[count], frequencies[count]) =
+                                    (ordinal, self.frequencies[index]);
+                                let word = allowed_words.get(ordinal as usize / 64).unwrap_or(&0);
+                                count += word >> (ordinal % 64) & 1;
+                                mask &= mask - 1;
+                            }
+                        }
+                        count
+                    },
+                );
+            }
+            start = last_ordinal.saturating_add(1);
+        }
+        Ok(())
+    }
+
+    /// Returns a bit for each posting of the decoded block that is in `range` and reaches `min_frequency`.
+    #[inline(always)]
+    fn select_postings(&self, range: Range<u32>, min_frequency: u32) -> [u64; 2] {
+        let mut masks = [0; 2];
+        let groups =
+            self.ordinals.as_chunks::<32>().0.iter().zip(self.frequencies.as_chunks::<32>().0);
+        for (index, (ordinals, frequencies)) in groups.enumerate() {
+            let mut mask = 0;
+            for lane in 0..32 {
+                let is_in_range =
+                    ordinals[lane].wrapping_sub(range.start) < range.end - range.start;
+                mask |= u32::from(is_in_range & (frequencies[lane] >= min_frequency)) << lane;
+            }
+            masks[index / 2] |= u64::from(mask) << (index % 2 * 32);
+        }
+        masks
     }
 
     /// Replaces `output` with the positions of the term in the row `ordinal`, given the term's
@@ -92,8 +183,10 @@ impl<'a> PostingCursor<'a> {
         output: &mut Vec<u32>,
     ) -> Result<(), DecodeError> {
         output.clear();
-        let Some(frequency) = self.find_frequency(ordinal)? else { return Ok(()) };
-        let index = self.unread.as_ref().map_or(0, |unread| unread.start);
+        self.skip_blocks(ordinal);
+        self.decode_block()?;
+        let (true, index) = self.find_index(ordinal) else { return Ok(()) };
+        let frequency = self.frequencies[index];
         let skipped_count = self.frequencies[..index].iter().fold(0u32, |a, &b| a.wrapping_add(b));
         let mut positions = self.list.get_block_positions(positions)?;
         split_positions(&mut positions, skipped_count)?;
@@ -104,5 +197,51 @@ impl<'a> PostingCursor<'a> {
             output.push(position);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::text::RowLengths;
+    use crate::text::postings::{Posting, encode_postings};
+
+    proptest! {
+        /// The gaps put blocks on both sides of the density limit of a bitmap.
+        #[test]
+        fn packed_and_bitmap_blocks_keep_their_postings(
+            entries in prop::collection::vec(any::<(u16, u32, bool)>(), 0..700),
+            max_gap in 1..60u32,
+            frequency_shift in 0..=32u32,
+        ) {
+            let (mut postings, mut rows, mut ordinal) = (Vec::new(), FixedBitSet::new(), 0);
+            for (gap, frequency, is_member) in entries {
+                ordinal += u32::from(gap) % max_gap;
+                let frequency = frequency.unbounded_shr(frequency_shift).max(1);
+                postings.push(Posting { ordinal, frequency, positions: &[] });
+                rows.extend(is_member.then_some(ordinal as usize));
+                ordinal += 1;
+            }
+            let mut bytes = Vec::new();
+            encode_postings(&postings, &RowLengths::new(&[]), &mut bytes, &mut Vec::new());
+            let mut cursor = PostingCursor::new(PostingList::decode(&bytes)?);
+            prop_assert_eq!(cursor.list.count_in(&rows)? as usize, rows.count_ones(..));
+            for Posting { ordinal, frequency, .. } in postings {
+                cursor.skip_blocks(ordinal);
+                cursor.decode_block()?;
+                let (is_match, index) = cursor.find_index(ordinal);
+                prop_assert_eq!((is_match, cursor.frequencies[index]), (true, frequency));
+                if let Some((_, bound)) = cursor.list.get_block_summary() {
+                    prop_assert!(bound.max_frequency >= frequency.try_into().unwrap_or(u16::MAX));
+                }
+                if let Some(block) = cursor.list.get_dense_block()? {
+                    let mut values = [ordinal];
+                    block.replace_with_frequencies(&mut values);
+                    prop_assert_eq!(values, [frequency]);
+                }
+            }
+        }
     }
 }

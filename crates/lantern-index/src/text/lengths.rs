@@ -1,9 +1,13 @@
 //! The length of a text field in every row of a run, and the statistics that BM25 takes from it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 
+use super::PostingList;
 use crate::codec::DecodeError;
+use crate::dispatch::dispatch;
 
 /// The rows that have a text field, and the sum of their lengths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,6 +33,35 @@ impl std::ops::AddAssign for FieldStatistics {
     fn add_assign(&mut self, other: Self) {
         self.row_count = self.row_count.saturating_add(other.row_count);
         self.total_length = self.total_length.saturating_add(other.total_length);
+    }
+}
+
+/// The rows of one part that statistics count.
+#[derive(Clone, Copy)]
+pub enum CountedRows<'a> {
+    All,
+    /// All but these dead rows, which change little between queries.
+    Except(&'a Arc<FixedBitSet>),
+    Only(&'a FixedBitSet),
+}
+
+impl CountedRows<'_> {
+    #[inline]
+    pub fn contains_row(self, ordinal: u32) -> bool {
+        match self {
+            Self::All => true,
+            Self::Except(dead) => !dead.contains(ordinal as usize),
+            Self::Only(rows) => rows.contains(ordinal as usize),
+        }
+    }
+
+    /// Returns the document frequency of a term among these rows.
+    pub fn count_postings(self, list: PostingList) -> Result<u32, DecodeError> {
+        match self {
+            Self::All => Ok(list.get_posting_count()),
+            Self::Except(dead) => Ok(list.get_posting_count() - list.count_in(dead)?),
+            Self::Only(rows) => list.count_in(rows),
+        }
     }
 }
 
@@ -71,8 +104,7 @@ impl RowLengths {
     /// Returns `None` if the row lacks the field.
     #[inline]
     pub fn find_length(&self, ordinal: u32) -> Option<u32> {
-        let entry = self.bytes.get(ordinal as usize * self.width..)?.first_chunk()?;
-        (u32::from_le_bytes(*entry) & (u32::MAX >> (32 - 8 * self.width))).checked_sub(1)
+        load_entry(&self.bytes, self.width, ordinal).checked_sub(1)
     }
 
     /// Returns zero if the row lacks the field.
@@ -81,24 +113,91 @@ impl RowLengths {
         self.find_length(ordinal).unwrap_or(0)
     }
 
+    /// Writes [`Self::get_length`] of each of `ordinals` to the start of `lengths`.
+    #[inline(always)]
+    pub(super) fn get_lengths(&self, ordinals: impl Iterator<Item = u32>, lengths: &mut [u32]) {
+        let (bytes, width) = (&*self.bytes, self.width);
+        for (length, ordinal) in lengths.iter_mut().zip(ordinals) {
+            *length = load_entry(bytes, width, ordinal).saturating_sub(1);
+        }
+    }
+
+    /// Returns the statistics of `rows`, in one sequential pass.
+    pub fn compute_statistics(&self, rows: &FixedBitSet) -> FieldStatistics {
+        let entries = &self.bytes[..self.bytes.len() - 4];
+        dispatch(
+            #[inline(always)]
+            || match self.width {
+                1 => sum_entries::<1>(entries, rows),
+                2 => sum_entries::<2>(entries, rows),
+                3 => sum_entries::<3>(entries, rows),
+                _ => sum_entries::<4>(entries, rows),
+            },
+        )
+    }
+
     /// Given the `statistics` of the rows outside `old_dead`, returns those of the rows outside
-    /// `new_dead`. Visits only the rows that differ.
+    /// `new_dead`, which must have the same length. Visits only the rows that differ.
     pub fn update_statistics(
         &self,
         mut statistics: FieldStatistics,
         old_dead: &FixedBitSet,
         new_dead: &FixedBitSet,
     ) -> FieldStatistics {
-        let mut changed = new_dead.clone();
-        changed.symmetric_difference_with(old_dead);
-        for ordinal in changed.ones() {
-            let length = self.find_length(ordinal as u32);
-            if new_dead.contains(ordinal) {
-                statistics.remove_row(length);
-            } else {
-                statistics.add_row(length);
+        let (old_words, new_words) = (old_dead.as_slice(), new_dead.as_slice());
+        for (index, (&old_word, &new_word)) in old_words.iter().zip(new_words).enumerate() {
+            let mut changed = old_word ^ new_word;
+            while changed != 0 {
+                let bit = changed.trailing_zeros();
+                let length = self.find_length(index as u32 * usize::BITS + bit);
+                if new_word >> bit & 1 == 1 {
+                    statistics.remove_row(length);
+                } else {
+                    statistics.add_row(length);
+                }
+                changed &= changed - 1;
             }
         }
         statistics
     }
+}
+
+/// Returns zero if `ordinal` is out of bounds.
+#[inline(always)]
+fn load_entry(bytes: &[u8], width: usize, ordinal: u32) -> u32 {
+    let start = ordinal as usize * width;
+    let entry = bytes.get(start..start + 4).and_then(<[u8]>::first_chunk);
+    entry.map_or(0, |&entry| u32::from_le_bytes(entry) & (u32::MAX >> (32 - 8 * width)))
+}
+
+/// The rows that one step of [`sum_entries`] adds, each to a sum of its own.
+const LANE_COUNT: usize = 32;
+
+#[inline(always)]
+fn sum_entries<const WIDTH: usize>(bytes: &[u8], rows: &FixedBitSet) -> FieldStatistics {
+    let (groups, remainder) = bytes.as_chunks::<WIDTH>().0.as_chunks::<LANE_COUNT>();
+    let mut last_group = [[0; WIDTH]; LANE_COUNT];
+    last_group[..remainder.len()].copy_from_slice(remainder);
+    // This many entries cannot overflow a 32-bit sum.
+    let batch_size = 1 << (32 - 8 * WIDTH);
+    let (words, mut group_index, mut total) = (rows.as_slice(), 0, FieldStatistics::default());
+    for batch in groups.chunks(batch_size).chain([&[last_group][..]]) {
+        let (mut sums, mut counts) = ([0u32; LANE_COUNT], [0u32; LANE_COUNT]);
+        for group in batch {
+            let mask = (words.get(group_index / 2).unwrap_or(&0) >> (group_index % 2 * 32)) as u32;
+            for lane in 0..LANE_COUNT {
+                let mut entry = [0; 4];
+                entry[..WIDTH].copy_from_slice(&group[lane]);
+                let entry = if mask & 1 << lane != 0 { u32::from_le_bytes(entry) } else { 0 };
+                sums[lane] = sums[lane].wrapping_add(entry);
+                counts[lane] = counts[lane].wrapping_add(entry.min(1));
+            }
+            group_index += 1;
+        }
+        for (sum, count) in sums.into_iter().zip(counts) {
+            total +=
+                FieldStatistics { row_count: count.into(), total_length: (sum - count).into() };
+        }
+    }
+    total
 }

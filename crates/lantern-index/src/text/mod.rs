@@ -6,15 +6,20 @@
 
 mod analyzed;
 mod analyzer;
+mod bitmap_block;
 mod bm25;
+mod clause_cursor;
 mod columns;
 mod cursor;
 mod lengths;
 mod merge;
+mod passes;
 mod phrase;
+mod posting_batch;
 mod postings;
 mod query;
 mod search;
+mod skip_entry;
 mod spans;
 mod stem_cache;
 mod term_block;
@@ -28,8 +33,9 @@ pub use analyzer::{
 };
 pub use bm25::{Bm25Scorer, RowPosting};
 pub use columns::TextColumns;
-pub use lengths::{FieldStatistics, RowLengths};
+pub use lengths::{CountedRows, FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
+pub use passes::SearchPass;
 pub use phrase::PhraseMatcher;
 pub use postings::PostingList;
 pub use query::{Clause, ParsedQuery};

@@ -1,17 +1,23 @@
 //! The posting list of one term, and its positions.
 //!
-//! A list is a varint count, a skip entry for each full block of 128 postings, the bit-packed
-//! blocks (ordinal gaps, then frequencies minus one), and the remaining postings as varints.
+//! A list is a varint count, a skip entry for each full block of 128 postings, the blocks, and the
+//! remaining postings as varints. A block has its ordinals as bit-packed gaps or as a bitmap, and
+//! then its bit-packed frequencies minus one.
+//!
 //! Positions are stored apart, since only phrases read them: the byte offset of each block after
 //! the first, then each posting's position gaps as varints.
 
 use bitpacking::{BitPacker, BitPacker4x};
+use fixedbitset::FixedBitSet;
 
 use super::RowLengths;
+use super::bitmap_block::{BitmapBlock, encode_bitmap};
+use super::skip_entry::{BITMAP_FLAG, BlockBound, SKIP_ENTRY_BYTES, SkipEntry, get_packed_bytes};
 use crate::codec::{DecodeError, Reader, write_varint};
+use crate::dispatch::dispatch;
 
 pub(super) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
-const SKIP_ENTRY_BYTES: usize = 10;
+const MALFORMED_BLOCK: DecodeError = DecodeError("posting block is malformed");
 
 /// The occurrences of a term in one row.
 #[derive(Clone, Copy, Default)]
@@ -20,77 +26,6 @@ pub(super) struct Posting<'a> {
     pub frequency: u32,
     /// The gaps between ascending positions, as varints.
     pub positions: &'a [u8],
-}
-
-/// Limits the BM25 score of a block under any statistics: the score rises with the frequency and
-/// falls with the ratio of length to frequency.
-#[derive(Clone, Copy)]
-pub(super) struct BlockBound {
-    /// `u16::MAX` stands for any greater value too.
-    pub max_frequency: u16,
-    /// The least length divided by frequency, rounded down, in units of `1 / RATIO_SCALE`.
-    pub min_ratio: u16,
-}
-
-impl BlockBound {
-    pub const RATIO_SCALE: f32 = 8.0;
-
-    fn compute(ordinals: &[u32], frequencies: &[u32], lengths: &RowLengths) -> Self {
-        let max_frequency = frequencies.iter().copied().max().unwrap_or(0);
-        let (mut length, mut frequency) = (u64::from(u32::MAX), 1);
-        for (&ordinal, &other_frequency) in ordinals.iter().zip(frequencies) {
-            let other = (u64::from(lengths.get_length(ordinal)), u64::from(other_frequency));
-            if other.0 * frequency < length * other.1 {
-                (length, frequency) = other;
-            }
-        }
-        Self {
-            max_frequency: max_frequency.try_into().unwrap_or(u16::MAX),
-            min_ratio: (length * Self::RATIO_SCALE as u64 / frequency)
-                .try_into()
-                .unwrap_or(u16::MAX),
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-struct SkipEntry {
-    last_ordinal: u32,
-    ordinal_bits: u8,
-    frequency_bits: u8,
-    bound: BlockBound,
-}
-
-impl SkipEntry {
-    fn encode(self) -> [u8; SKIP_ENTRY_BYTES] {
-        let mut bytes = [0; SKIP_ENTRY_BYTES];
-        bytes[..4].copy_from_slice(&self.last_ordinal.to_le_bytes());
-        bytes[4..6].copy_from_slice(&[self.ordinal_bits, self.frequency_bits]);
-        bytes[6..8].copy_from_slice(&self.bound.max_frequency.to_le_bytes());
-        bytes[8..].copy_from_slice(&self.bound.min_ratio.to_le_bytes());
-        bytes
-    }
-
-    #[inline]
-    fn decode(bytes: &[u8; SKIP_ENTRY_BYTES]) -> Self {
-        Self {
-            last_ordinal: u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]),
-            ordinal_bits: bytes[4],
-            frequency_bits: bytes[5],
-            bound: BlockBound {
-                max_frequency: u16::from_le_bytes([bytes[6], bytes[7]]),
-                min_ratio: u16::from_le_bytes([bytes[8], bytes[9]]),
-            },
-        }
-    }
-
-    fn get_block_bytes(self) -> usize {
-        get_packed_bytes(self.ordinal_bits) + get_packed_bytes(self.frequency_bits)
-    }
-}
-
-fn get_packed_bytes(bits: u8) -> usize {
-    usize::from(bits) * BLOCK_LENGTH / 8
 }
 
 /// Splits the encoded positions of one posting off the front of `bytes`.
@@ -165,18 +100,64 @@ fn encode_block(
     let ordinals: [u32; BLOCK_LENGTH] = std::array::from_fn(|index| block[index].ordinal);
     let frequencies: [u32; BLOCK_LENGTH] = std::array::from_fn(|index| block[index].frequency);
     let repeats = frequencies.map(|frequency| frequency.wrapping_sub(1));
-    let entry = SkipEntry {
-        last_ordinal: ordinals[BLOCK_LENGTH - 1],
-        ordinal_bits: packer.num_bits_strictly_sorted(previous, &ordinals),
-        frequency_bits: packer.num_bits(&repeats),
-        bound: BlockBound::compute(&ordinals, &frequencies, lengths),
+    let ordinal_encoding = match encode_bitmap(&ordinals, list) {
+        Some(word_count) => BITMAP_FLAG + word_count,
+        None => {
+            let bits = packer.num_bits_strictly_sorted(previous, &ordinals);
+            packer.compress_strictly_sorted(previous, &ordinals, append_zeros(list, bits), bits);
+            bits
+        }
     };
+    let frequency_bits = packer.num_bits(&repeats);
+    packer.compress(&repeats, append_zeros(list, frequency_bits), frequency_bits);
+    let bound = BlockBound::compute(&ordinals, &frequencies, lengths);
+    SkipEntry { last_ordinal: ordinals[BLOCK_LENGTH - 1], ordinal_encoding, frequency_bits, bound }
+}
+
+/// Appends and returns the bytes for a block of packed values of `bits` bits.
+fn append_zeros(list: &mut Vec<u8>, bits: u8) -> &mut [u8] {
     let start = list.len();
-    list.resize(start + entry.get_block_bytes(), 0);
-    let output = &mut list[start..];
-    let written = packer.compress_strictly_sorted(previous, &ordinals, output, entry.ordinal_bits);
-    packer.compress(&repeats, &mut output[written..], entry.frequency_bits);
-    entry
+    list.resize(start + get_packed_bytes(bits), 0);
+    &mut list[start..]
+}
+
+/// Returns value `index` of a block of [`BitPacker4x`], which interleaves the 32-bit words of four
+/// bit streams. `bits` must be at most 32.
+#[inline(always)]
+fn unpack_value(packed: &[u8], bits: u8, index: usize) -> u32 {
+    let (words, bit_offset) = (packed.as_chunks().0, index / 4 * usize::from(bits));
+    let load_word = |stream_index: usize| {
+        words
+            .get(stream_index * 4 + index % 4)
+            .map_or(0, |&word| u64::from(u32::from_le_bytes(word)))
+    };
+    let pair = load_word(bit_offset / 32) | load_word(bit_offset / 32 + 1) << 32;
+    (pair >> (bit_offset % 32) & ((1 << bits) - 1)) as u32
+}
+
+/// A block whose postings can be looked up without decoding it.
+#[derive(Clone, Copy)]
+pub(super) struct DenseBlock<'a> {
+    pub ordinals: BitmapBlock<'a>,
+    packed_frequencies: &'a [u8],
+    frequency_bits: u8,
+}
+
+impl DenseBlock<'_> {
+    /// Replaces each of `ordinals`, which the block must have, with its frequency.
+    #[inline(always)]
+    pub fn replace_with_frequencies(self, ordinals: &mut [u32]) {
+        self.ordinals.replace_with_indexes(ordinals);
+        for value in ordinals {
+            *value = unpack_value(self.packed_frequencies, self.frequency_bits, *value as usize)
+                .wrapping_add(1);
+        }
+    }
+}
+
+#[inline(always)]
+fn count_members(ordinals: &[u32], rows: &FixedBitSet) -> u32 {
+    ordinals.iter().map(|&ordinal| u32::from(rows.contains(ordinal as usize))).sum()
 }
 
 /// An encoded posting list, positioned at one of its blocks. The last block is the varint tail.
@@ -207,20 +188,50 @@ impl<'a> PostingList<'a> {
         self.posting_count
     }
 
-    /// Counts the postings whose row is not in `dead`.
-    pub fn count_live(mut self, dead: &fixedbitset::FixedBitSet) -> Result<u32, DecodeError> {
+    /// Counts the postings whose row is in `rows`.
+    pub fn count_in(mut self, rows: &FixedBitSet) -> Result<u32, DecodeError> {
         let (mut ordinals, mut frequencies) = ([0; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
-        let count_live = |ordinals: &[u32]| {
-            ordinals.iter().map(|&ordinal| u32::from(!dead.contains(ordinal as usize))).sum::<u32>()
-        };
-        let mut live_count = 0;
-        while !self.is_at_tail() {
-            self.decode_ordinals(&mut ordinals)?;
-            live_count += count_live(&ordinals);
-            self.skip_block();
+        dispatch(
+            #[inline(always)]
+            || {
+                let mut count = 0;
+                while !self.is_at_tail() {
+                    count += u64::from(match self.get_dense_block()? {
+                        Some(block) => block.ordinals.count_in(rows),
+                        None => {
+                            self.decode_ordinals(&mut ordinals)?;
+                            count_members(&ordinals, rows)
+                        }
+                    });
+                    self.skip_block();
+                }
+                let length = self.decode_tail(&mut ordinals, &mut frequencies)?;
+                count += u64::from(count_members(&ordinals[..length], rows));
+                (count <= self.posting_count.into()).then_some(count as u32).ok_or(MALFORMED_BLOCK)
+            },
+        )
+    }
+
+    /// Returns the current block if its ordinals are a bitmap.
+    #[inline(always)]
+    pub(super) fn get_dense_block(&self) -> Result<Option<DenseBlock<'a>>, DecodeError> {
+        if !self.entries.first().map(SkipEntry::decode).is_some_and(SkipEntry::is_bitmap) {
+            return Ok(None);
         }
-        let length = self.decode_block(&mut ordinals, &mut frequencies)?;
-        Ok(live_count + count_live(&ordinals[..length]))
+        let entry = self.get_checked_entry()?;
+        let (bitmap, packed_frequencies) = self.data.split_at(entry.get_ordinal_bytes());
+        let ordinals = BitmapBlock::new(bitmap, entry.last_ordinal);
+        Ok(Some(DenseBlock { ordinals, packed_frequencies, frequency_bits: entry.frequency_bits }))
+    }
+
+    /// Requires a full block.
+    #[inline(always)]
+    fn get_checked_entry(&self) -> Result<SkipEntry, DecodeError> {
+        let entry = SkipEntry::decode(&self.entries[0]);
+        let is_valid = (entry.is_bitmap() || entry.ordinal_encoding <= 32)
+            && entry.frequency_bits <= 32
+            && entry.get_block_bytes() <= self.data.len();
+        is_valid.then_some(entry).ok_or(MALFORMED_BLOCK)
     }
 
     #[inline]
@@ -260,7 +271,7 @@ impl<'a> PostingList<'a> {
 
     /// Decodes the current block and returns its length. The ordinals are strictly ascending and
     /// follow those of the earlier blocks.
-    #[inline]
+    #[inline(always)]
     pub(super) fn decode_block(
         &self,
         ordinals: &mut [u32; BLOCK_LENGTH],
@@ -270,14 +281,17 @@ impl<'a> PostingList<'a> {
             return self.decode_tail(ordinals, frequencies);
         }
         let entry = self.decode_ordinals(ordinals)?;
-        let is_ascending = ordinals.windows(2).fold(true, |all, pair| all & (pair[0] < pair[1]));
+        let mut is_ascending = true;
+        for index in 1..BLOCK_LENGTH {
+            is_ascending &= ordinals[index - 1] < ordinals[index];
+        }
         if !is_ascending
             || Some(ordinals[0]) <= self.previous
             || ordinals[BLOCK_LENGTH - 1] != entry.last_ordinal
         {
             return Err(DecodeError("posting ordinals are out of order"));
         }
-        let packed = &self.data[get_packed_bytes(entry.ordinal_bits)..];
+        let packed = &self.data[entry.get_ordinal_bytes()..];
         BitPacker4x::new().decompress(packed, frequencies, entry.frequency_bits);
         frequencies.iter_mut().for_each(|frequency| *frequency = frequency.wrapping_add(1));
         Ok(BLOCK_LENGTH)
@@ -289,12 +303,16 @@ impl<'a> PostingList<'a> {
         &self,
         ordinals: &mut [u32; BLOCK_LENGTH],
     ) -> Result<SkipEntry, DecodeError> {
-        let entry = SkipEntry::decode(&self.entries[0]);
-        let bits = entry.ordinal_bits;
-        if bits.max(entry.frequency_bits) > 32 || self.data.len() < entry.get_block_bytes() {
-            return Err(DecodeError("posting block is malformed"));
+        let entry = self.get_checked_entry()?;
+        let (bytes, bits) = (&self.data[..entry.get_ordinal_bytes()], entry.ordinal_encoding);
+        if !entry.is_bitmap() {
+            BitPacker4x::new().decompress_strictly_sorted(self.previous, bytes, ordinals, bits);
+        } else if !dispatch(
+            #[inline(always)]
+            || BitmapBlock::new(bytes, entry.last_ordinal).decode_ordinals(ordinals),
+        ) {
+            return Err(MALFORMED_BLOCK);
         }
-        BitPacker4x::new().decompress_strictly_sorted(self.previous, self.data, ordinals, bits);
         Ok(entry)
     }
 

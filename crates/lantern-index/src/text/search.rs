@@ -8,12 +8,14 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::bm25::ClauseScorer;
+use super::clause_cursor::ClauseCursor;
 use super::cursor::PostingCursor;
-use super::{Bm25Scorer, PhraseMatcher, PostingList, RowLengths};
+use super::passes::ClauseRole;
+use super::posting_batch::PostingBatch;
+use super::{Bm25Scorer, PhraseMatcher, PostingList, RowLengths, SearchPass};
 use crate::codec::DecodeError;
 
-/// The first window is small so that a threshold exists early; later ones double up to the limit.
+/// Without a threshold the first window is small, so that one exists early. Later windows double.
 const FIRST_WINDOW_ROW_COUNT: u32 = 512;
 const MAX_WINDOW_ROW_COUNT: u32 = 8192;
 
@@ -32,67 +34,6 @@ pub struct ScoredRow {
     pub score: f64,
 }
 
-struct ClauseCursor<'a> {
-    cursor: PostingCursor<'a>,
-    scorer: ClauseScorer,
-    lengths: &'a RowLengths,
-    group_index: usize,
-    posting_count: u32,
-    /// The ordinals that the varint tail of the list spans, and its best score.
-    tail: (Range<u32>, f64),
-    /// At least the score of every posting in the current window; `None` if there is none.
-    bound: Option<f64>,
-}
-
-impl<'a> ClauseCursor<'a> {
-    fn new(
-        postings: ClausePostings<'a>,
-        scorer: ClauseScorer,
-        group_index: usize,
-    ) -> Result<Self, DecodeError> {
-        let ClausePostings { list, lengths, .. } = postings;
-        let mut tail_cursor = PostingCursor::new(list);
-        tail_cursor.skip_blocks(u32::MAX);
-        let mut tail = (0..0, 0.0);
-        tail_cursor.visit_window(
-            0..u32::MAX,
-            |_| true,
-            |ordinals, frequencies| {
-                if let (Some(&first), Some(&last)) = (ordinals.first(), ordinals.last()) {
-                    let scores =
-                        (ordinals.iter().zip(frequencies)).map(|(&ordinal, &frequency)| {
-                            scorer.compute_score(frequency, lengths.get_length(ordinal))
-                        });
-                    tail = (first..last + 1, scores.fold(0.0, f64::max));
-                }
-            },
-        )?;
-        let posting_count = list.get_posting_count();
-        // A list without full blocks is already decoded.
-        let cursor = if list.is_at_tail() { tail_cursor } else { PostingCursor::new(list) };
-        Ok(Self { cursor, scorer, lengths, group_index, posting_count, tail, bound: None })
-    }
-
-    fn start_window(&mut self, window: &Range<u32>) {
-        self.cursor.skip_blocks(window.start);
-        let (tail_ordinals, tail_score) = &self.tail;
-        let has_tail = tail_ordinals.start < window.end && window.start < tail_ordinals.end;
-        self.bound = has_tail.then_some(*tail_score);
-        let mut list = self.cursor.get_list();
-        while let Some((last_ordinal, block)) = list.get_block_summary() {
-            self.bound = Some(self.scorer.compute_bound(block).max(self.get_bound()));
-            if last_ordinal >= window.end - 1 {
-                break;
-            }
-            list.skip_block();
-        }
-    }
-
-    fn get_bound(&self) -> f64 {
-        self.bound.unwrap_or(0.0)
-    }
-}
-
 /// The state of a search of one run. Call [`RunSearch::search_window`] until it returns false.
 pub struct RunSearch<'a> {
     scorer: &'a Bm25Scorer<'a>,
@@ -102,7 +43,10 @@ pub struct RunSearch<'a> {
     phrase_cursors: Vec<(PostingCursor<'a>, &'a [u8])>,
     /// For a conjunction, the number of leading cursors that belong to its rarest token.
     required_driver_count: Option<usize>,
+    batch: PostingBatch,
     allowed: &'a FixedBitSet,
+    /// Ascending.
+    excluded_ordinals: Vec<u32>,
     limit: usize,
     next_window: Range<u32>,
     /// A row needs at least this score.
@@ -118,12 +62,13 @@ pub struct RunSearch<'a> {
 
 impl<'a> RunSearch<'a> {
     /// The memory of one clause: its cursor, and the spare capacity of their list.
-    pub const CLAUSE_BYTES: usize = 2 * size_of::<ClauseCursor>();
+    pub const CLAUSE_BYTES: usize = size_of::<PostingCursor>() + 2 * size_of::<ClauseCursor>();
 
     /// Searches for the best `limit` rows in `allowed` that score at least `min_score`. `postings`
     /// has an entry for each clause.
     pub fn new(
         scorer: &'a Bm25Scorer<'a>,
+        pass: &SearchPass,
         postings: &[Option<ClausePostings<'a>>],
         allowed: &'a FixedBitSet,
         limit: usize,
@@ -140,11 +85,21 @@ impl<'a> RunSearch<'a> {
         if limit == 0 || driver_group.is_some_and(|index| count_postings(index) == 0) {
             group_order.clear();
         }
-        let mut cursors = Vec::new();
+        let (mut cursors, mut batch) = (Vec::new(), PostingBatch::default());
         for group_index in group_order {
             for index in groups[group_index].clauses.clone() {
-                if let Some(postings) = postings[index] {
-                    cursors.push(ClauseCursor::new(postings, scorer.clauses[index], group_index)?);
+                let (role, scorer) = (pass.roles[index], scorer.clauses[index]);
+                if let Some(postings) = postings[index].filter(|_| role != ClauseRole::Finished) {
+                    let can_drive = role == ClauseRole::Searched;
+                    let cursor = ClauseCursor::new(
+                        postings,
+                        scorer,
+                        group_index,
+                        can_drive,
+                        allowed,
+                        &mut batch,
+                    );
+                    cursors.push(cursor?);
                 }
             }
         }
@@ -162,14 +117,27 @@ impl<'a> RunSearch<'a> {
             cursors,
             phrase_cursors,
             required_driver_count,
+            batch,
             allowed,
+            excluded_ordinals: Vec::new(),
             limit,
-            next_window: 0..FIRST_WINDOW_ROW_COUNT,
+            next_window: 0..if min_score > 0.0 {
+                MAX_WINDOW_ROW_COUNT
+            } else {
+                FIRST_WINDOW_ROW_COUNT
+            },
             threshold: min_score,
             accumulators: Vec::new(),
             candidates: Vec::new(),
             best_rows: Vec::new(),
         })
+    }
+
+    /// Omits the rows that the caller has kept from an earlier pass. This pass would return them
+    /// without the scores of the finished clauses.
+    pub fn exclude_rows(&mut self, mut ordinals: Vec<u32>) {
+        ordinals.sort_unstable();
+        self.excluded_ordinals = ordinals;
     }
 
     /// Searches the next window of rows, or continues to match its phrases. Returns false if none
@@ -188,6 +156,9 @@ impl<'a> RunSearch<'a> {
         let total_bound: f64 = self.cursors.iter().map(|cursor| cursor.get_bound()).sum();
         if total_bound >= self.threshold {
             let driver_count = self.required_driver_count.unwrap_or_else(|| self.choose_drivers());
+            if driver_count == 0 {
+                return Ok(true);
+            }
             self.collect_candidates(window, driver_count, total_bound)?;
             self.probe_candidates(driver_count)?;
             self.accept_candidates(0)?;
@@ -206,11 +177,14 @@ impl<'a> RunSearch<'a> {
     fn choose_drivers(&mut self) -> usize {
         let get_priority =
             |cursor: &ClauseCursor| cursor.get_bound() / f64::from(cursor.posting_count);
-        self.cursors.sort_by(|left, right| get_priority(right).total_cmp(&get_priority(left)));
+        self.cursors.sort_by(|left, right| {
+            (right.can_drive.cmp(&left.can_drive))
+                .then_with(|| get_priority(right).total_cmp(&get_priority(left)))
+        });
         let mut probed_bound = 0.0;
         let last_driver = self.cursors.iter().rposition(|cursor| {
             probed_bound += cursor.get_bound();
-            cursor.bound.is_some() && probed_bound >= self.threshold
+            cursor.can_drive && cursor.bound.is_some() && probed_bound >= self.threshold
         });
         last_driver.map_or(0, |index| index + 1)
     }
@@ -224,36 +198,39 @@ impl<'a> RunSearch<'a> {
     ) -> Result<(), DecodeError> {
         let (drivers, probed) = self.cursors.split_at_mut(driver_count);
         let probed_bound: f64 = probed.iter().map(|cursor| cursor.get_bound()).sum();
-        let (threshold, allowed, candidates) = (self.threshold, self.allowed, &mut self.candidates);
+        let (threshold, candidates) = (self.threshold, &mut self.candidates);
+        let (allowed, batch) = (self.allowed, &mut self.batch);
+        let get_min_score = |driver: &ClauseCursor| threshold - (total_bound - driver.get_bound());
         candidates.clear();
-        let mut add_candidate = |ordinal: u32, score: f64| {
-            if score + probed_bound >= threshold && allowed.contains(ordinal as usize) {
-                candidates.push(ScoredRow { ordinal, score });
-            }
-        };
         if let [driver] = drivers {
-            return driver.visit_scores(window, total_bound, threshold, add_candidate);
+            let (ordinals, scores) =
+                driver.score_window(window, allowed, get_min_score(driver), batch)?;
+            let create_row = |(&ordinal, &score)| ScoredRow { ordinal, score };
+            candidates.extend(ordinals.iter().zip(scores).map(create_row));
+            retain_rows(candidates, |_, score| score + probed_bound >= threshold);
+            return Ok(());
         }
         let accumulators = &mut self.accumulators;
         accumulators.resize(accumulators.len().max(window.len()), 0.0);
         let mut matched = [0u64; MAX_WINDOW_ROW_COUNT as usize / 64];
         for driver in drivers {
-            driver.visit_scores(window.clone(), total_bound, threshold, |ordinal, score| {
+            let (ordinals, scores) =
+                driver.score_window(window.clone(), allowed, get_min_score(driver), batch)?;
+            for (ordinal, score) in ordinals.iter().zip(scores) {
                 let index = (ordinal - window.start) as usize;
                 accumulators[index] += score;
                 matched[index / 64] |= 1 << (index % 64);
-            })?;
+            }
         }
         for (word_index, &(mut word)) in matched[..window.len().div_ceil(64)].iter().enumerate() {
             while word != 0 {
                 let index = word_index * 64 + word.trailing_zeros() as usize;
-                add_candidate(
-                    window.start + index as u32,
-                    std::mem::take(&mut accumulators[index]),
-                );
+                let score = std::mem::take(&mut accumulators[index]);
+                candidates.push(ScoredRow { ordinal: window.start + index as u32, score });
                 word &= word - 1;
             }
         }
+        retain_rows(candidates, |_, score| score + probed_bound >= threshold);
         Ok(())
     }
 
@@ -269,22 +246,20 @@ impl<'a> RunSearch<'a> {
             let group;
             (group, remaining) = remaining.split_at_mut(length);
             let remaining_bound: f64 = remaining.iter().map(|cursor| cursor.get_bound()).sum();
-            let mut kept_count = 0;
-            for index in 0..self.candidates.len() {
-                let ScoredRow { ordinal, mut score } = self.candidates[index];
-                let mut is_match = !is_required;
-                for clause in group.iter_mut().filter(|clause| clause.bound.is_some()) {
-                    if let Some(frequency) = clause.cursor.find_frequency(ordinal)? {
-                        score += clause
-                            .scorer
-                            .compute_score(frequency, clause.lengths.get_length(ordinal));
-                        is_match = true;
+            let mut is_match = vec![false; if is_required { self.candidates.len() } else { 0 }];
+            for clause in group.iter_mut().filter(|clause| clause.bound.is_some()) {
+                let (indexes, scores) = clause.score_rows(&self.candidates, &mut self.batch)?;
+                for (&index, score) in indexes.iter().zip(scores) {
+                    self.candidates[index as usize].score += score;
+                    if is_required {
+                        is_match[index as usize] = true;
                     }
                 }
-                self.candidates[kept_count] = ScoredRow { ordinal, score };
-                kept_count += usize::from(is_match && score + remaining_bound >= self.threshold);
             }
-            self.candidates.truncate(kept_count);
+            let threshold = self.threshold;
+            retain_rows(&mut self.candidates, |index, score| {
+                (!is_required || is_match[index]) & (score + remaining_bound >= threshold)
+            });
         }
         Ok(())
     }
@@ -292,7 +267,9 @@ impl<'a> RunSearch<'a> {
     fn accept_candidates(&mut self, first_index: usize) -> Result<(), DecodeError> {
         for index in first_index..self.candidates.len() {
             let row = self.candidates[index];
-            if row.score < self.threshold {
+            if row.score < self.threshold
+                || self.excluded_ordinals.binary_search(&row.ordinal).is_ok()
+            {
                 continue;
             }
             if !self.phrase_matcher.is_within_row() {
@@ -330,27 +307,14 @@ impl<'a> RunSearch<'a> {
     }
 }
 
-impl ClauseCursor<'_> {
-    /// Calls `visit` with the ordinal and score of each posting in `window`, except in blocks
-    /// whose rows cannot reach `threshold` even with the best scores of all other clauses.
-    #[inline]
-    fn visit_scores(
-        &mut self,
-        window: Range<u32>,
-        total_bound: f64,
-        threshold: f64,
-        mut visit: impl FnMut(u32, f64),
-    ) -> Result<(), DecodeError> {
-        let (scorer, lengths, other_bound) =
-            (self.scorer, self.lengths, total_bound - self.get_bound());
-        self.cursor.visit_window(
-            window,
-            |block| scorer.compute_bound(block) + other_bound >= threshold,
-            |ordinals, frequencies| {
-                for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
-                    visit(ordinal, scorer.compute_score(frequency, lengths.get_length(ordinal)));
-                }
-            },
-        )
+/// Like [`Vec::retain`], but without a branch. `is_kept` takes the index and the score of a row.
+#[inline]
+fn retain_rows(rows: &mut Vec<ScoredRow>, is_kept: impl Fn(usize, f64) -> bool) {
+    let (slice, mut kept_count) = (rows.as_mut_slice(), 0);
+    for index in 0..slice.len() {
+        let row = slice[index];
+        slice[kept_count] = row;
+        kept_count += usize::from(is_kept(index, row.score));
     }
+    rows.truncate(kept_count);
 }

@@ -77,14 +77,21 @@ fn search_blocks(
             if let Some(index) = block.find_term(clause.term) {
                 let positions = block.get_positions(&encoded.positions, index)?;
                 let list = block.get_list(index)?;
-                list.count_live(allowed)?;
+                list.count_in(allowed)?;
                 *output = Some(ClausePostings { list, positions, lengths });
             }
         }
     }
-    let mut search = RunSearch::new(scorer, &postings, allowed, limit, 0.0)?;
-    while search.search_window()? {}
-    Ok(sort_rows(search.finish()))
+    let mut rows = Vec::<ScoredRow>::new();
+    for pass in scorer.get_passes() {
+        let min_score = rows.get(limit - 1).map_or(0.0, |row| row.score);
+        let mut search = RunSearch::new(scorer, pass, &postings, allowed, limit, min_score)?;
+        search.exclude_rows(rows.iter().map(|row| row.ordinal).collect());
+        while pass.get_max_score() >= min_score && search.search_window()? {}
+        rows = sort_rows([rows, search.finish()].concat());
+        rows.truncate(limit);
+    }
+    Ok(rows)
 }
 
 fn sort_rows(mut rows: Vec<ScoredRow>) -> Vec<ScoredRow> {
@@ -119,7 +126,8 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
     dead.extend((0..rows.len()).step_by(3));
     let mut expected = FieldStatistics::default();
     dead.zeroes().for_each(|ordinal| expected.add_row(get_text(ordinal).map(|t| t.get_length())));
-    assert_eq!(columns.get_live_statistics(&dead), expected);
+    assert_eq!(columns.compute_statistics(CountedRows::Only(&dead.zeroes().collect())), expected);
+    assert_eq!(columns.compute_statistics(CountedRows::Except(&dead.into())), expected);
 
     for (term, _) in rows.iter().take(20).flat_map(AnalyzedText::iterate_occurrences) {
         let has_term = |ordinal: &u32| {
@@ -141,9 +149,9 @@ fn pruned_search_equals_scoring_every_row() {
     let (blocks, lengths) = (index_rows(&rows), get_lengths(&rows));
     let fields =
         [(get_analyzer(), 1.0), (Analyzer::new(Language::None, AnalyzerVersion::LATEST), 0.3)];
-    for index in 0..300 {
+    for index in 0..600 {
         let mode = [MatchMode::Any, MatchMode::All, MatchMode::Phrase][index % 3];
-        let text = generate_text(&mut random, 1 + index % 5);
+        let text = generate_text(&mut random, 1 + index % if index < 300 { 5 } else { 13 });
         let query = ParsedQuery::new(&text, &fields[..1 + index % 2], mode);
         let scorer = create_scorer(&query, &rows);
         let selectivity = [1.0, 0.5, 0.01][random.random_range(0..3)];
@@ -235,16 +243,21 @@ fn merging_equals_indexing_the_remaining_rows() {
 proptest! {
     #[test]
     fn lengths_round_trip_and_give_live_statistics(
-        rows in prop::collection::vec((prop::option::of(0..100_000u32), any::<[bool; 2]>()), 0..200),
+        rows in prop::collection::vec((prop::option::of(0..u32::MAX), any::<[bool; 2]>()), 0..200),
+        shift in 0..32u32,
     ) {
+        let rows: Vec<_> = rows.iter().map(|row| (row.0.map(|n| n >> shift), row.1)).collect();
         let encoded = RowLengths::new(&rows.iter().map(|row| row.0).collect::<Vec<_>>());
         let lengths = RowLengths::decode(encoded.get_bytes().to_vec().into(), rows.len() as u32)?;
         let [old, new] = [0, 1].map(|version| {
             let mut statistics = FieldStatistics::default();
             rows.iter().filter(|row| !row.1[version]).for_each(|row| statistics.add_row(row.0));
-            (statistics, (0..rows.len()).filter(|&i| rows[i].1[version]).collect::<FixedBitSet>())
+            let mut dead = FixedBitSet::with_capacity(rows.len());
+            dead.extend((0..rows.len()).filter(|&i| rows[i].1[version]));
+            (statistics, dead)
         });
         prop_assert_eq!(lengths.update_statistics(old.0, &old.1, &new.1), new.0);
+        prop_assert_eq!(lengths.compute_statistics(&new.1.zeroes().collect()), new.0);
     }
 
     #[test]

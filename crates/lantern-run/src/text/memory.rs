@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
 use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
-use lantern_index::text::{Clause, RowPosting, TextColumns};
+use lantern_index::text::{Clause, CountedRows, RowPosting, TextColumns};
 use lantern_scheduler::{Reservation, yield_if_due};
 
 use crate::{FieldId, MemoryPart, RunError, TenantSchema};
@@ -42,7 +41,7 @@ impl MemoryPart {
         Ok(self.field_caches.text.insert_value(field_id, TextColumns::new(&texts)))
     }
 
-    /// Returns the postings of `clauses` in the rows outside `dead`, by clause and then by ordinal.
+    /// Returns the postings of `clauses` in `counted_rows`, by clause and then by ordinal.
     /// `fields` has the id and the columns of each field that the clauses refer to. `memory` grows by
     /// the size of the result.
     pub async fn find_postings(
@@ -50,7 +49,7 @@ impl MemoryPart {
         schema: &TenantSchema,
         fields: &[(FieldId, Arc<TextColumns>)],
         clauses: &[Clause],
-        dead: &FixedBitSet,
+        counted_rows: CountedRows<'_>,
         memory: &mut Reservation,
     ) -> Result<Vec<RowPosting>, RunError> {
         let (rows, mut postings, mut candidates) = (self.get_rows(), Vec::new(), Vec::new());
@@ -58,7 +57,7 @@ impl MemoryPart {
         for start in (0..clauses.len()).step_by(CLAUSE_BATCH_SIZE) {
             for (clause_index, clause) in (start..).zip(&clauses[start..]).take(CLAUSE_BATCH_SIZE) {
                 fields[clause.field_index].1.visit_candidates(clause.term, |ordinal| {
-                    if !dead.contains(ordinal as usize) {
+                    if counted_rows.contains_row(ordinal) {
                         prefetch(&rows[ordinal as usize].text_cache);
                         candidates.push((clause_index, ordinal, None));
                     }

@@ -17,7 +17,9 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
-use lantern_index::text::{ClausePostings, FieldStatistics, RowLengths, Term, TermBlock};
+use lantern_index::text::{
+    ClausePostings, CountedRows, FieldStatistics, RowLengths, Term, TermBlock,
+};
 use parking_lot::Mutex;
 
 pub(crate) use build::build_section;
@@ -130,18 +132,28 @@ impl TextBlocks {
         Ok(Some(ClausePostings { list: block.get_list(index)?, positions, lengths: &self.lengths }))
     }
 
+    pub fn compute_statistics(&self, rows: CountedRows) -> FieldStatistics {
+        match rows {
+            CountedRows::All => self.index.statistics,
+            CountedRows::Except(dead) => self.get_live_statistics(dead),
+            CountedRows::Only(rows) => self.lengths.compute_statistics(rows),
+        }
+    }
+
     /// Returns the statistics of the rows outside `dead`, in time proportional to the rows that
     /// have died since the previous call.
-    pub fn get_live_statistics(&self, dead: &Arc<FixedBitSet>) -> FieldStatistics {
+    fn get_live_statistics(&self, dead: &Arc<FixedBitSet>) -> FieldStatistics {
         let previous = self.index.live_statistics.lock().clone();
         let statistics = match previous {
             Some((old_dead, statistics)) if Arc::ptr_eq(&old_dead, dead) => return statistics,
             Some((old_dead, statistics)) => {
                 self.lengths.update_statistics(statistics, &old_dead, dead)
             }
-            None => {
-                self.lengths.update_statistics(self.index.statistics, &FixedBitSet::new(), dead)
-            }
+            None => self.lengths.update_statistics(
+                self.index.statistics,
+                &FixedBitSet::with_capacity(dead.len()),
+                dead,
+            ),
         };
         *self.index.live_statistics.lock() = Some((dead.clone(), statistics));
         statistics

@@ -202,3 +202,28 @@ async fn results_under_a_permission_filter_equal_those_of_the_visible_rows_alone
         assert_eq!(actual.results, expected.results);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn runs_rank_rare_and_common_terms_like_rows_in_memory() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let (run_owner, memory_owner) = (Owner::create().await, Owner::create().await);
+    for batch in 0..3 {
+        let create_row = |index: usize| {
+            let mut body = generate_text(random, index % 20) + &"common ".repeat(index % 4);
+            body += if index % 37 == batch { "rare" } else { "" };
+            upsert(&format!("{index:04}"), json!({"body": body}))
+        };
+        let rows: Vec<Value> = (batch * 400..batch * 400 + 600).map(create_row).collect();
+        memory_owner.commit(rows.clone().into()).await;
+        run_owner.commit(rows.into()).await;
+        run_owner.tenant.checkpoint().await.unwrap();
+    }
+    for query in ["rare common", "rare w1 common", "rare w1 w2 w3 w4 w5 common"] {
+        let search = json!({"type": "search", "text": {"field": "body", "query": query}});
+        let expected = find_scores(&memory_owner, &search, 1000).await;
+        for limit in [1, 10, 30, 100, 1000] {
+            assert_eq!(find_scores(&run_owner, &search, limit).await, expected[..limit]);
+        }
+    }
+    assert!(memory_owner.list_run_keys().is_empty());
+}
