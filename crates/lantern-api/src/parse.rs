@@ -58,7 +58,12 @@ fn check_json_depth(body: &[u8]) -> Result<(), ApiError> {
     }
     let (mut depth, mut is_in_string) = (0usize, false);
     let mut bytes = body.iter();
-    while let Some(byte) = bytes.next() {
+    loop {
+        let skipped_count = match is_in_string {
+            true => memchr::memchr2(b'"', b'\\', bytes.as_slice()).unwrap_or(body.len()),
+            false => 0,
+        };
+        let Some(byte) = bytes.nth(skipped_count) else { return Ok(()) };
         match (is_in_string, byte) {
             (_, b'"') => is_in_string = !is_in_string,
             (true, b'\\') => drop(bytes.next()),
@@ -70,7 +75,6 @@ fn check_json_depth(body: &[u8]) -> Result<(), ApiError> {
             _ => {}
         }
     }
-    Ok(())
 }
 
 /// Returns `limit_exceeded` if `value`, described by `subject`, is above `limit`.
