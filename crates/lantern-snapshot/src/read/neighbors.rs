@@ -21,8 +21,10 @@ use crate::{Part, PartId, RowLocation, Snapshot};
 const MAX_ROUND_ENTRIES: usize = 16_384;
 /// The neighbor's id, its lookup and its location, for an entry without a hint.
 const ROUND_ENTRY_BYTES: usize = 160;
-/// A batch of this many lookups spends more round trips of a cold read to save CPU time.
-const MIN_LARGE_BATCH_COUNT: usize = 512;
+/// Batches of these sizes spend one more round trip of a cold read to save CPU time: on a lookup in
+/// the part that has the edge, and on the filter blocks.
+const MIN_OWN_PART_BATCH_SIZE: usize = 64;
+const MIN_FILTERED_BATCH_SIZE: usize = 512;
 /// The pending edge deletions at which a tenant with hints resolves them ahead of its queries.
 const MAX_PENDING_DELETION_COUNT: usize = 128;
 
@@ -57,7 +59,7 @@ struct Misses {
 type Neighbor = (u32, Option<CompactString>);
 
 fn select_filter_use(lookup_count: usize) -> FilterUse {
-    if lookup_count >= MIN_LARGE_BATCH_COUNT { FilterUse::All } else { FilterUse::Inline }
+    if lookup_count >= MIN_FILTERED_BATCH_SIZE { FilterUse::All } else { FilterUse::Inline }
 }
 
 impl Snapshot {
@@ -244,7 +246,7 @@ impl NeighborScan<'_> {
             id_ranges.push(start..ids.len());
         }
         let mut locations = vec![None; ids.len()];
-        if ids.len() >= MIN_LARGE_BATCH_COUNT {
+        if ids.len() >= MIN_OWN_PART_BATCH_SIZE {
             // A row is usually in the part that has its edges, since they were committed together.
             let mut lookups = Vec::new();
             for (table, range) in self.tables.iter().zip(&id_ranges) {
