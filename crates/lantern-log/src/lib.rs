@@ -43,6 +43,7 @@
 mod barrier;
 mod collect;
 mod copies;
+mod deferred;
 mod erase;
 mod error;
 pub mod format;
@@ -67,6 +68,7 @@ mod upload;
 pub use barrier::READ_LEASE;
 pub use collect::Collection;
 pub use copies::SegmentCopies;
+pub use deferred::{DeferredRecords, KeyHash, KeyHasher};
 pub use erase::PlaceholderClaim;
 pub use error::LogError;
 pub use ids::{

@@ -8,7 +8,7 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    FlushPolicy, LogError, NodeIdentity, StoredManifest, Stream, StreamId, store::Store,
+    FlushPolicy, KeyHasher, LogError, NodeIdentity, StoredManifest, Stream, StreamId, store::Store,
     tail::TailCache,
 };
 
@@ -32,6 +32,8 @@ pub struct LogOptions {
     /// A pack ends at every multiple of this many slots. Each successor reads the segments after
     /// the newest one, and finds it sooner if it has the writer's value.
     pub pack_slot_count: u64,
+    /// Gives the hashes that packs store for [`crate::Claim::recover_or_defer`].
+    pub hash_key: KeyHasher,
 }
 
 impl Default for LogOptions {
@@ -44,6 +46,7 @@ impl Default for LogOptions {
             max_stream_unconfirmed_bytes: 384 << 20,
             trim_interval: Duration::from_secs(2),
             pack_slot_count: 24,
+            hash_key: |_| None,
         }
     }
 }

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Slot,
+    KeyHasher, Slot,
     format::{Batch, StoredRecord},
     mutation::Mutation,
     pack::PackQueue,
@@ -126,7 +126,8 @@ pub(crate) struct StreamQueue {
     pub(crate) first_unconfirmed_slot: Slot,
     /// The end slot of the newest stored pack.
     pub(crate) first_unpacked_slot: Slot,
-    has_packs: bool,
+    /// `None` if the stream has no packs.
+    hash_key: Option<KeyHasher>,
     flushed_bytes: u64,
     pub(crate) unconfirmed_bytes: u64,
     /// The issue time of the newest segment in the confirmed prefix.
@@ -160,9 +161,9 @@ impl StreamQueue {
         self.next_queue_id
     }
 
-    pub(crate) fn enable_packs(&mut self) {
+    pub(crate) fn enable_packs(&mut self, hash_key: KeyHasher) {
         assert_eq!(self.get_next_slot(), Slot(0), "packs must be enabled before the first segment");
-        self.has_packs = true;
+        self.hash_key = Some(hash_key);
     }
 
     /// Iterates over the tenant epochs with uncovered batches, deposed ones included.
@@ -243,8 +244,8 @@ impl StreamQueue {
             self.flushed_bytes += bytes;
             queue.in_flight_bytes += bytes;
             queue.uncovered_batches.push_back((slot, last_position));
-            if self.has_packs {
-                queue.packs.push_batch(slot, first_position, &records);
+            if let Some(hash_key) = self.hash_key {
+                queue.packs.push_batch(slot, first_position, &records, hash_key);
             }
             unconfirmed_batches.push((id, last_position, bytes));
             let (tenant, epoch) = (queue.progress.tenant.clone(), queue.progress.epoch);

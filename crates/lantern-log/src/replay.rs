@@ -8,6 +8,7 @@ use lantern_api::{Epoch, Position};
 
 use crate::{
     Binding, Extent, Log, LogError, Manifest, Slot,
+    deferred::{RecordSummary, hash_keys},
     format::{DecodeError, StoredRecord},
     get_blob_key,
     mutation::Mutation,
@@ -20,6 +21,8 @@ const MAX_BLOB_READ_COUNT: usize = 16;
 pub(crate) struct Replay<'a> {
     log: &'a Log,
     manifest: &'a Manifest,
+    /// The position before that of the first record.
+    start_position: Position,
     records: Vec<(Epoch, Position, StoredRecord)>,
 }
 
@@ -34,11 +37,11 @@ struct ExtentScan {
 
 impl<'a> Replay<'a> {
     pub(crate) fn new(log: &'a Log, manifest: &'a Manifest) -> Self {
-        Self { log, manifest, records: Vec::new() }
+        Self { log, manifest, start_position: manifest.checkpoint_position, records: Vec::new() }
     }
 
     pub(crate) fn get_last_position(&self) -> Position {
-        Position(self.manifest.checkpoint_position.0 + self.records.len() as u64)
+        Position(self.start_position.0 + self.records.len() as u64)
     }
 
     pub(crate) async fn read_closed_extent(&mut self, extent: &Extent) -> Result<(), LogError> {
@@ -62,6 +65,8 @@ impl<'a> Replay<'a> {
         let mut scan = ExtentScan { binding, extent: None, damage: None };
         let tail = stream.read_packed_tail(end_slot).await?;
         let clip_slots = |slots: &Range<Slot>| slots.start.max(binding.first_slot)..slots.end;
+        let unpacked_slots = clip_slots(&(tail.index.end_slot..end_slot));
+        stream.prefetch_segments(unpacked_slots.clone());
         let mut reads = Vec::new();
         for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
             if fragment.last_position > self.manifest.checkpoint_position {
@@ -74,8 +79,6 @@ impl<'a> Replay<'a> {
                 ));
             }
         }
-        let unpacked_slots = clip_slots(&(tail.index.end_slot..end_slot));
-        stream.prefetch_segments(unpacked_slots.clone());
         for (slots, read) in reads {
             match read.await? {
                 Some(records) => self.add_records(&mut scan, slots, Ok(records))?,
@@ -87,6 +90,40 @@ impl<'a> Replay<'a> {
             self.read_segments(&mut scan, stream, unpacked_slots).await?;
         }
         scan.damage.map_or(Ok(scan.extent), Err)
+    }
+
+    /// Like [`Self::read_extent`] from the checkpoint on, but reads only the index and the segments
+    /// after it. Returns `None` unless there are fragments, and every record has a key hash.
+    pub(crate) async fn summarize_extent(
+        mut self,
+        stream: &Arc<SealedStream>,
+        binding: Binding,
+        end_slot: Slot,
+    ) -> Result<Option<RecordSummary>, LogError> {
+        let mut scan = ExtentScan { binding, extent: None, damage: None };
+        let (tail, mut key_hashes) = (stream.read_packed_tail(end_slot).await?, Vec::new());
+        for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
+            if fragment.last_position <= self.manifest.checkpoint_position {
+                continue;
+            }
+            let covered_count = self.start_position.next().0.checked_sub(fragment.first_position.0);
+            let Some((hashes, covered_count)) = fragment.key_hashes.as_ref().zip(covered_count)
+            else {
+                return Ok(None);
+            };
+            key_hashes.extend(hashes.iter().skip(covered_count as usize));
+            self.start_position = fragment.last_position;
+            let slots = fragment.slots.start.max(binding.first_slot)..fragment.slots.end;
+            self.add_records(&mut scan, slots, Ok(Vec::new()))?;
+        }
+        if key_hashes.is_empty() {
+            return Ok(None);
+        }
+        self.read_segments(&mut scan, stream, tail.index.end_slot..end_slot).await?;
+        let records = self.records.iter().map(|(_, _, record)| record);
+        Ok(hash_keys(records, self.log.0.options.hash_key).zip(scan.extent).map(
+            |(hashes, extent)| RecordSummary { key_hashes: [key_hashes, hashes].concat(), extent },
+        ))
     }
 
     async fn read_segments(

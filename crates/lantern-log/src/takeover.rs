@@ -8,9 +8,15 @@ use lantern_bucket::Priority;
 use tokio::time::sleep;
 
 use crate::{
-    Binding, Extent, Log, LogError, Manifest, ManifestState, StoredManifest, Stream, TenantLog,
-    barrier::LEASE_WAIT, get_manifest_key, mutation::Mutation, replay::Replay,
-    store::ManifestWrite, tail::SealedStream,
+    Binding, DeferredRecords, Extent, Log, LogError, Manifest, ManifestState, StoredManifest,
+    Stream, TenantLog,
+    barrier::LEASE_WAIT,
+    deferred::RecordSummary,
+    get_manifest_key,
+    mutation::Mutation,
+    replay::Replay,
+    store::{Backoff, ManifestWrite},
+    tail::SealedStream,
 };
 
 /// The right to recover a tenant, until another node claims it in turn.
@@ -39,6 +45,8 @@ pub struct Recovered {
     pub checkpoint_state: Bytes,
     /// The records after the checkpoint, with consecutive positions.
     pub records: Vec<(Position, Bytes)>,
+    /// Stands in for `records`, after [`Claim::recover_or_defer`].
+    pub deferred_records: Option<DeferredRecords>,
     pub times: RecoveryTimes,
     claim: Claim,
     last_position: Position,
@@ -136,21 +144,52 @@ impl Claim {
     /// Fixes the end of the old stream and reads every record after the checkpoint. Concurrent
     /// recoveries from one stream share the seal and the segment reads.
     pub async fn recover(self) -> Result<Recovered, LogError> {
-        let mut recovered = Recovered {
-            checkpoint_position: self.manifest.checkpoint_position,
-            checkpoint_state: self.manifest.checkpoint_state.clone(),
-            records: Vec::new(),
-            times: RecoveryTimes::default(),
-            last_position: self.manifest.checkpoint_position,
-            new_extent: None,
-            blobs: Vec::new(),
-            lease_end_time: Duration::ZERO,
-            claim: self,
-        };
+        let mut recovered = Recovered::new(self);
         match recovered.read_records().await {
             Ok(()) => Ok(recovered),
             Err(error) => Err(recovered.claim.classify_error(error).await),
         }
+    }
+
+    /// Like [`Self::recover`], but may defer the records that are still missing when the lease ends.
+    pub async fn recover_or_defer(self) -> Result<Recovered, LogError> {
+        let mut recovered = Recovered::new(self.duplicate_claim());
+        let mut recovery = Box::pin(self.duplicate_claim().recover());
+        let summary = tokio::select! {
+            biased;
+            result = &mut recovery => return result,
+            Ok(Some(summary)) = recovered.summarize_records() => summary,
+        };
+        let (log, key_hashes) = (self.log.clone(), Arc::<[_]>::from(summary.key_hashes));
+        let expected_hashes = key_hashes.clone();
+        let download = log.0.runtime.spawn(async move {
+            let (mut result, mut backoff) = (recovery.await, Backoff::new(&self.log.0.runtime));
+            while matches!(&result, Err(LogError::Bucket(error)) if error.is_retryable()) {
+                backoff.wait_before_retry().await;
+                result = self.duplicate_claim().recover().await;
+            }
+            let records = result?.records;
+            let hashes = records.iter().map(|(_, record)| (self.log.0.options.hash_key)(record));
+            if !hashes.eq(expected_hashes.iter().copied().map(Some)) {
+                let key = get_manifest_key(&self.manifest.tenant);
+                return Err(LogError::new_corruption(
+                    key,
+                    "its records differ from their pack's index",
+                ));
+            }
+            Ok(records)
+        });
+        (recovered.last_position, recovered.new_extent) =
+            (summary.extent.last_position, Some(summary.extent));
+        recovered.deferred_records =
+            Some(DeferredRecords { key_hashes, download: download.abort_on_drop() });
+        Ok(recovered)
+    }
+
+    /// Only one of the two may be opened, which is why a claim is not `Clone`.
+    fn duplicate_claim(&self) -> Self {
+        let Self { log, manifest, epoch, stream } = self;
+        Self { log: log.clone(), manifest: manifest.clone(), epoch: *epoch, stream: stream.clone() }
     }
 
     /// A later claimant may have checkpointed and collected what this recovery was reading, so
@@ -170,6 +209,36 @@ impl Claim {
 }
 
 impl Recovered {
+    fn new(claim: Claim) -> Self {
+        Self {
+            checkpoint_position: claim.manifest.checkpoint_position,
+            checkpoint_state: claim.manifest.checkpoint_state.clone(),
+            records: Vec::new(),
+            deferred_records: None,
+            times: RecoveryTimes::default(),
+            last_position: claim.manifest.checkpoint_position,
+            new_extent: None,
+            blobs: Vec::new(),
+            lease_end_time: Duration::ZERO,
+            claim,
+        }
+    }
+
+    /// Waits out the lease first. A tenant with a closed extent has no summary, so damage that
+    /// ended a deferred download is reported by the next takeover.
+    async fn summarize_records(&mut self) -> Result<Option<RecordSummary>, LogError> {
+        let Claim { log, manifest, stream, .. } = &self.claim;
+        let (Some(stream), Some(binding), []) =
+            (stream, manifest.binding, &manifest.closed_extents[..])
+        else {
+            return Ok(None);
+        };
+        let end = stream.seal(binding.first_slot).await?;
+        self.lease_end_time = end.known_time + LEASE_WAIT;
+        sleep(self.get_lease_wait()).await;
+        Replay::new(log, manifest).summarize_extent(stream, binding, end.slot).await
+    }
+
     async fn read_records(&mut self) -> Result<(), LogError> {
         let Claim { log, manifest, stream, epoch } = &self.claim;
         let (Some(stream), Some(mut binding)) = (stream, manifest.binding) else { return Ok(()) };

@@ -10,7 +10,6 @@ mod harness;
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use harness::{TestCluster, create_options, sleep_seconds};
 use lantern_api::TenantOperation::{self, Commit, PutSchema, Query};
 use lantern_bucket::FaultProfile;
@@ -80,7 +79,10 @@ impl Workload {
                 }
             }));
         }
-        let mut latencies = join_all(requests).await;
+        let mut latencies = Vec::new();
+        for request in requests {
+            latencies.push(request.await);
+        }
         let (steady, takeover) = latencies.split_at_mut(find_index(self.crash_seconds - 1));
         let steady = &mut steady[find_index(self.warm_up_seconds)..];
         for (name, window) in [("steady", steady), ("takeover", takeover)] {
@@ -92,6 +94,29 @@ impl Workload {
             println!(
                 "{operation:?}, {name}: p50, p99, p99.9, max {quantiles:.0?} ms, {failure_count} failed"
             );
+        }
+    }
+
+    /// Gives each other node `rate` small commits a second, and so an equal share of a request budget.
+    async fn load_other_nodes(&self, rate: f64) {
+        let mut tenants = std::collections::BTreeMap::new();
+        while tenants.len() < self.node_count {
+            let tenant = format!("other{}", self.cluster.runtime.random_u64());
+            tenants.insert(self.cluster.create_tenant(0, &tenant).await, tenant);
+        }
+        let commit_count = (rate * (self.crash_seconds - 1) as f64) as u64;
+        for (node, tenant) in tenants.into_iter().skip(1) {
+            let cluster = self.cluster.clone();
+            self.cluster.runtime.spawn(async move {
+                let start_time = Instant::now();
+                for index in 0..commit_count {
+                    sleep_until(start_time + Duration::from_secs_f64(index as f64 / rate)).await;
+                    let (client, tenant) = (cluster.clone(), tenant.clone());
+                    let commit =
+                        async move { client.commit_row(node, &tenant, &index.to_string()).await };
+                    cluster.runtime.spawn(commit);
+                }
+            });
         }
     }
 
@@ -136,7 +161,7 @@ impl Workload {
         cluster.store.set_profile(profile);
         let read_totals = || {
             [
-                cluster.sum_metric(|node| node.bucket.requests.get),
+                cluster.sum_metric(|node| node.bucket.requests.get - node.log.probe_count),
                 cluster.sum_metric(|node| node.bucket.throttled_count),
                 cluster.sum_metric(|node| node.bucket.downloaded_bytes) >> 20,
             ]
@@ -151,7 +176,7 @@ impl Workload {
         let [get_count, throttled_count, mebibytes] =
             [0, 1, 2].map(|index| last[index] - first[index]);
         println!(
-            "All open after {duration:?}: {get_count} GETs, {throttled_count} throttled, {mebibytes} MiB"
+            "All open after {duration:?}: {get_count} GETs besides probes, {throttled_count} throttled, {mebibytes} MiB"
         );
     }
 }
@@ -197,6 +222,9 @@ async fn main() {
     cluster.start_nodes(1..node_count).await;
     cluster.store.set_profile(profile);
     let workload = Workload { cluster, node_count, weight_sums, warm_up_seconds, crash_seconds };
+    if workload.cluster.options.request_budget.is_some() {
+        workload.load_other_nodes(commit_rate).await;
+    }
     tokio::join!(
         workload.run_traffic(Commit, commit_rate),
         workload.run_traffic(Query, query_rate),

@@ -80,7 +80,7 @@ impl Default for NodeOptions {
             min_pause: Duration::from_secs(1),
             is_rebalancing_enabled: true,
             cluster: ClusterOptions::default(),
-            log: LogOptions::default(),
+            log: LogOptions { hash_key: lantern_tenant::hash_record_key, ..LogOptions::default() },
             tenant: TenantOptions::default(),
         }
     }

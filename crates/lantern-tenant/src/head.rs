@@ -1,5 +1,7 @@
 //! What the owner knows about the records up to the head of its log, confirmed or not.
 
+mod deferred;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use lantern_scheduler::{Class, MemoryLedger, MemoryUse};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+pub use self::deferred::hash_record_key;
 use crate::{
     error::Result,
     evaluation::{ReadSet, has_filter},
@@ -54,6 +57,7 @@ pub(crate) struct HeadState {
     unarchived: UnarchivedRecords,
     feeds: Option<FeedState>,
     meter: RequestMeter,
+    deferred: Option<deferred::DeferredState>,
 }
 
 impl HeadState {
@@ -70,6 +74,7 @@ impl HeadState {
             record_bytes: 0,
             memtable: MemtableSize::new(ledger),
             feeds: None,
+            deferred: None,
             unarchived: UnarchivedRecords::default(),
             meter: RequestMeter::default(),
         }

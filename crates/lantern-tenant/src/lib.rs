@@ -61,6 +61,7 @@ pub use collection::format_object_prefix;
 pub use context::{TenantContext, TenantMetrics};
 pub use error::TenantError;
 pub use feed::Feed;
+pub use head::hash_record_key;
 pub use history::{
     PreparedRestore, REMINDER_PREFIX, RestorePlan, format_copied_key, parse_reminder_key,
 };

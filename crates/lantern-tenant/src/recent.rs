@@ -77,6 +77,12 @@ impl RecentRecords {
         }
     }
 
+    /// Replaces the placeholder at `position`.
+    pub fn replace_record(&mut self, position: Position, record: Bytes, key: RequestKey) {
+        self.records[(position.0 - self.trimmed_position.0 - 1) as usize] = record;
+        self.request_positions.insert(key, position);
+    }
+
     /// Returns the records after `start` up to `end`. `start` must be applied or guarded.
     pub fn get_records(&self, start: Position, end: Position) -> Vec<(Position, Bytes)> {
         let positions = (start.0 + 1..=end.0).map(Position);

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lantern_api::{ApiError, Epoch, Position, QueryRequest, TenantName};
-use lantern_log::TenantLog;
+use lantern_log::{DeferredRecords, TenantLog};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request, get_cursor_position};
 use lantern_run::PartData;
 use lantern_runtime::{AbortOnDrop, Task};
 use lantern_scheduler::{Class, CpuScheduler, TaskSize, WorkContext, yield_if_due};
 use lantern_snapshot::Snapshot;
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     TenantContext,
@@ -33,6 +33,8 @@ pub struct Recovery {
     restored: RestoredState,
     /// Yields the view after the recovered records, if there are any.
     replay: Option<AbortOnDrop<Result<View>>>,
+    /// The guard wakes the commits that wait for these records.
+    deferred: Option<(DeferredRecords, DropGuard)>,
 }
 
 impl Recovery {
@@ -54,14 +56,20 @@ impl Recovery {
         )?;
         let (cpu, view) = (context.cpu.clone(), restored.checkpoint.get_view().clone());
         let has_records = !records.is_empty();
-        let replay = async move {
-            let view = view.apply_records(&records).await?;
-            start_row_analysis(&cpu, &view.snapshot).await?;
-            Ok(view)
-        };
+        let replay = replay_records(cpu, view, records);
         let replay = has_records
             .then(|| spawn_recovery_task(&context.cpu, Class::Log, replay).abort_on_drop());
-        Ok(Self { restored, replay })
+        Ok(Self { restored, replay, deferred: None })
+    }
+
+    /// Adds the records, if any, that the log is still downloading. [`Self::start`] then had none.
+    pub fn defer_records(mut self, records: Option<DeferredRecords>) -> Self {
+        self.deferred = records.map(|records| {
+            let download_end = CancellationToken::new();
+            self.restored.head.defer_records(&records.key_hashes, download_end.clone());
+            (records, download_end.drop_guard())
+        });
+        self
     }
 
     /// Starts to read the run headers and the dead marks. Errors are left to their first reader.
@@ -92,8 +100,37 @@ impl Recovery {
         if let Some(replay) = self.replay {
             engine.replica.adopt_replay(replay);
         }
+        if let Some((deferred, download_guard)) = self.deferred {
+            let (head, log, view) =
+                (engine.head.clone(), engine.log.clone(), engine.replica.get_view());
+            let cpu = engine.scope.get_context().cpu.clone();
+            let replay = engine.scope.spawn_task(Class::Log, async move {
+                let insert_records = async {
+                    let records = deferred.download.await?;
+                    head.lock_state().insert_deferred_records(&records)?;
+                    Result::<_>::Ok(records)
+                };
+                let records = insert_records.await.inspect_err(|error| {
+                    tracing::warn!(tenant = %log.get_tenant(), %error, "cannot read the tail");
+                    log.abandon();
+                })?;
+                drop(download_guard);
+                replay_records(cpu, view, records).await
+            });
+            engine.replica.adopt_replay(replay.abort_on_drop());
+        }
         Ok((engine, guard))
     }
+}
+
+async fn replay_records(
+    cpu: CpuScheduler,
+    view: View,
+    records: Vec<(Position, Bytes)>,
+) -> Result<View> {
+    let view = view.apply_records(&records).await?;
+    start_row_analysis(&cpu, &view.snapshot).await?;
+    Ok(view)
 }
 
 /// Runs `future` for the tenant of the current [`WorkContext`], which has no engine yet.

@@ -205,7 +205,7 @@ impl Sequencer {
 
     pub async fn get_request(&self, request_id: &str) -> Result<RequestStatus> {
         let barrier = self.log.take_barrier();
-        let result = self.find_decision(request_id, &RequestKey::new(request_id)).await;
+        let result = self.find_decision(request_id, &RequestKey::new(request_id), None).await;
         let Some(decision) = verify_corruption(&self.log, result).await?.0 else {
             barrier.await?;
             return Ok(RequestStatus::NotSeen);
@@ -216,7 +216,19 @@ impl Sequencer {
     }
 
     /// Looks a request id up in every record. If it is new, the base keeps all later records.
-    async fn find_decision(&self, id: &str, key: &RequestKey) -> Result<(Option<Decision>, Base)> {
+    async fn find_decision(
+        &self,
+        id: &str,
+        key: &RequestKey,
+        request: Option<&CommitRequest>,
+    ) -> Result<(Option<Decision>, Base)> {
+        let find_download = || self.head.lock_state().find_blocking_download(id, request);
+        if let Some(download) = find_download().map(Box::pin) {
+            download.await;
+            if find_download().is_some() {
+                return Err(crate::TenantError::NotOwner);
+            }
+        }
         let (record, base) = {
             let state = self.head.lock_state();
             let (recent, schema) = (state.get_recent_records(), state.get_schema().clone());
@@ -245,7 +257,7 @@ impl Sequencer {
         request: Option<&CommitRequest>,
     ) -> Result<Decision> {
         let key = RequestKey::new(request_id);
-        let (decision, base) = self.find_decision(request_id, &key).await?;
+        let (decision, base) = self.find_decision(request_id, &key, request).await?;
         if let Some(decision) = decision {
             return Ok(decision);
         }

@@ -11,7 +11,7 @@ use super::{
     segment::{decode_records, encode_records},
     serialize_value, unwrap_payload, verify_checksum, wrap_payload,
 };
-use crate::{Slot, StreamId};
+use crate::{KeyHash, Slot, StreamId};
 
 const PACK_FORMAT: Format = Format { name: "pack", magic: *b"LNPK", version: 1 };
 
@@ -46,6 +46,8 @@ pub struct Fragment {
     pub payload_length: u64,
     /// `None` if only the segments hold the records.
     pub location: Option<PayloadLocation>,
+    /// One for each record, if all have one and are large enough for that to save time.
+    pub key_hashes: Option<Vec<KeyHash>>,
 }
 
 /// The address of a fragment's payload, which is encoded like that of a batch.

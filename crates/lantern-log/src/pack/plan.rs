@@ -5,13 +5,19 @@ use std::collections::VecDeque;
 use lantern_api::Position;
 
 use crate::{
-    Slot,
+    KeyHasher, Slot,
+    deferred::hash_keys,
     format::{Fragment, StoredRecord},
 };
 
 /// This many bytes are worth a read of their own, so they are not copied to save one. A memtable of
 /// 64 MiB then takes at most 256 reads, and the largest tenants add nothing to the packs.
 const MIN_SEPARATE_READ_BYTES: u64 = 256 << 10;
+
+/// Every index repeats the key hashes, so a fragment keeps them only if they are few, or if it has
+/// this many payload bytes for each.
+const MAX_UNCONDITIONAL_HASH_COUNT: u64 = 64;
+const MIN_BYTES_PER_HASH: u64 = 1024;
 
 /// The uncovered records of one tenant epoch.
 #[derive(Default)]
@@ -28,6 +34,7 @@ impl PackQueue {
         slot: Slot,
         first_position: Position,
         records: &[StoredRecord],
+        hash_key: KeyHasher,
     ) {
         let fragment = Fragment {
             slots: slot..slot + 1,
@@ -35,6 +42,7 @@ impl PackQueue {
             last_position: Position(first_position.0 + records.len() as u64 - 1),
             payload_length: records.iter().map(StoredRecord::get_encoded_length).sum(),
             location: None,
+            key_hashes: hash_keys(records, hash_key),
         };
         self.batches.push_back((fragment, records.to_vec()));
     }
@@ -100,12 +108,19 @@ impl PackQueue {
 
     /// Returns the fragment of the batches from `start_index` up to, and excluding, `end_index`.
     fn join_batches(&self, start_index: usize, end_index: usize) -> Option<Fragment> {
-        let batches = self.batches.range(start_index..end_index).map(|(batch, _)| batch.clone());
-        batches.reduce(|joined, next| Fragment {
-            slots: joined.slots.start..next.slots.end,
-            last_position: next.last_position,
-            payload_length: joined.payload_length + next.payload_length,
-            ..joined
-        })
+        let mut batches = self.batches.range(start_index..end_index).map(|(batch, _)| batch);
+        let mut joined = batches.next()?.clone();
+        for next in batches {
+            (joined.slots.end, joined.last_position) = (next.slots.end, next.last_position);
+            joined.payload_length += next.payload_length;
+            match (&mut joined.key_hashes, &next.key_hashes) {
+                (Some(hashes), Some(next_hashes)) => hashes.extend(next_hashes),
+                _ => joined.key_hashes = None,
+            }
+        }
+        let max_count =
+            MAX_UNCONDITIONAL_HASH_COUNT.max(joined.payload_length / MIN_BYTES_PER_HASH);
+        joined.key_hashes.take_if(|hashes| hashes.len() as u64 > max_count);
+        Some(joined)
     }
 }

@@ -13,8 +13,8 @@ use crate::{
     tail::SealedStream,
 };
 
-/// The first read of a pack has this length. The index of 200 tenants takes about 100 KiB.
-const INDEX_READ_BYTES: u64 = 256 << 10;
+/// The first read of a pack has this length. The index of a full tail takes about 300 KiB.
+const INDEX_READ_BYTES: u64 = 384 << 10;
 
 /// How many packs are tried by their expected keys, and then from a listing.
 const MAX_PACK_ATTEMPT_COUNT: usize = 3;

@@ -50,7 +50,7 @@ impl Stream {
         choose_successor: impl Fn(&TenantName) -> Option<u64> + Send + 'static,
     ) {
         let writer = self.get_writer().clone();
-        writer.state.lock().queue.enable_packs();
+        writer.state.lock().queue.enable_packs(writer.log.0.options.hash_key);
         self.get_writer().spawn_until_stopped(async move {
             loop {
                 let end_slot = writer.wait_until_pack_is_due().await;

@@ -168,11 +168,13 @@ impl Ownership {
         let recover = async {
             let claim = self.context.log.claim(manifest).await?;
             let claim_time = runtime.now();
-            let mut recovered = claim.recover().await?;
+            let mut recovered = claim.recover_or_defer().await?;
             let (position, state) =
                 (recovered.checkpoint_position, recovered.checkpoint_state.clone());
             let records = std::mem::take(&mut recovered.records);
-            let record_count = records.len() as u64;
+            let deferred = recovered.deferred_records.take();
+            let record_count =
+                deferred.as_ref().map_or(records.len(), |records| records.key_hashes.len()) as u64;
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
             let recovery = Recovery::start(
@@ -182,6 +184,7 @@ impl Ownership {
                 state,
                 records,
             )
+            .map(|recovery| recovery.defer_records(deferred))
             .inspect(Recovery::prefetch_headers);
             let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {
                 let (query, reservation) =

@@ -1,0 +1,100 @@
+//! On a slow link, blind writes resume before the tail has been downloaded.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lantern_api::TenantOperation::{Commit, Describe};
+use lantern_bucket::FaultProfile;
+use lantern_node::Layout;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Reply, TestCluster, create_options};
+
+const ROW_COUNT: u64 = 1000;
+
+fn create_large_commit(index: u64) -> Value {
+    let upsert =
+        json!({"op": "upsert", "id": index.to_string(), "fields": {"note": "x".repeat(4000)}});
+    json!({"request_id": index.to_string(), "operations": [upsert]})
+}
+
+async fn send_commit(cluster: &TestCluster, node: usize, commit: Value) -> Reply {
+    cluster.send_request(node, "tenant", Commit, &commit).await.unwrap()
+}
+
+/// Crashes the owner of a tail that node 1 needs 12 s to download.
+async fn crash_owner_of_long_tail() -> TestCluster {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "tenant").await;
+    cluster.start_nodes([1]).await;
+    let commit_row = async |index: u64| {
+        sleep(Duration::from_millis(50 * index)).await;
+        assert_eq!(send_commit(&cluster, 0, create_large_commit(index)).await.status, 200);
+    };
+    join_all((0..ROW_COUNT).map(commit_row)).await;
+    let link_bytes_per_second = cluster.get_metrics(0).tail_bytes as f64 / 12.0;
+    cluster.store.set_profile(FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD });
+    cluster.kill_node(0);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn blind_write_passes_the_download_and_all_other_requests_see_its_records() {
+    let (cluster, start_time) = (crash_owner_of_long_tail().await, Instant::now());
+    let reply = cluster.commit_row(1, "tenant", "blind").await;
+    assert_eq!(reply.body["position"], ROW_COUNT + 1, "{reply:?}");
+    assert!(start_time.elapsed() < Duration::from_secs(6), "{:?}", start_time.elapsed());
+
+    let create_conditional_commit = |id: &str, precondition: Value| {
+        let delete = json!({"op": "delete", "id": "7"});
+        json!({"request_id": id, "preconditions": [precondition], "operations": [delete]})
+    };
+    let (replay, absence_check, description) = tokio::join!(
+        send_commit(&cluster, 1, create_large_commit(4)),
+        send_commit(
+            &cluster,
+            1,
+            create_conditional_commit("a", json!({"id": "7", "version": null}))
+        ),
+        cluster.call_operation(1, "tenant", Describe),
+    );
+    assert_eq!((&replay.body["replayed"], &replay.body["position"]), (&json!(true), &json!(5)));
+    assert_eq!(absence_check.body["error"]["code"], "precondition_failed", "{absence_check:?}");
+    assert_eq!(description.body["row_count"], ROW_COUNT + 1, "{description:?}");
+    assert!(start_time.elapsed() > Duration::from_secs(11), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_during_the_download_loses_neither_the_tail_nor_a_blind_write() {
+    let cluster = crash_owner_of_long_tail().await;
+    assert_eq!(cluster.commit_row(1, "tenant", "blind").await.status, 200);
+    assert!(cluster.get_metrics(1).tenant.memtable_bytes < 4000);
+    cluster.kill_node(1);
+    cluster.store.set_profile(FaultProfile::STANDARD);
+    cluster.start_nodes([0, 1]).await;
+    let description = cluster.call_operation(1, "tenant", Describe).await;
+    assert_eq!(description.body["row_count"], ROW_COUNT + 1, "{description:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_turn_out_to_be_lost_are_reported_as_corruption() {
+    let cluster = crash_owner_of_long_tail().await;
+    for key in cluster.store.inspect_keys("streams/") {
+        if key.rsplit('/').next().unwrap().parse().is_ok_and(|slot: u64| slot < 720) {
+            let mut content = cluster.store.inspect_object(&key).unwrap().to_vec();
+            *content.last_mut().unwrap() ^= 1;
+            cluster.store.overwrite_object(&key, Some(content.into()));
+        }
+    }
+    assert_eq!(cluster.commit_row(1, "tenant", "blind").await.status, 200);
+    cluster.store.set_profile(FaultProfile::STANDARD);
+    let (replay, description) = tokio::join!(
+        send_commit(&cluster, 1, create_large_commit(4)),
+        cluster.call_operation(1, "tenant", Describe),
+    );
+    assert!(replay.status >= 500 && description.status >= 500, "{replay:?} {description:?}");
+    sleep(Duration::from_secs(10)).await;
+    let description = cluster.call_operation(1, "tenant", Describe).await;
+    assert_eq!(description.body["error"]["code"], "corruption", "{description:?}");
+}
