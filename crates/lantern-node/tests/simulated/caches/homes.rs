@@ -14,7 +14,7 @@ use twox_hash::XxHash3_128;
 use crate::harness::{TestCluster, TestNode, create_options, get_address, sleep_seconds};
 
 const TENANT: &str = "large";
-const NODE_COUNT: usize = 8;
+const HOST_COUNT: usize = 8;
 const OWNER: usize = 0;
 const ROWS_PER_QUERY: usize = 10;
 
@@ -56,7 +56,7 @@ impl LargeTenant {
             assert_eq!(reply.status, 200);
             cluster.call_operation(OWNER, TENANT, Checkpoint).await;
         }
-        cluster.start_nodes(1..NODE_COUNT).await;
+        cluster.start_nodes(1..HOST_COUNT).await;
         let tenant = Self { cluster, directory, row_count, read_row_count: Cell::new(0) };
         tenant.run_queries(2).await;
         sleep_seconds(12).await;
@@ -93,7 +93,7 @@ impl LargeTenant {
 
     fn find_largest_home(&self) -> usize {
         let get_size = |index: &usize| self.cluster.get_metrics(*index).cache.disk_bytes;
-        (1..NODE_COUNT).max_by_key(get_size).unwrap()
+        (1..HOST_COUNT).max_by_key(get_size).unwrap()
     }
 
     fn list_cache_files(&self, index: usize) -> Vec<PathBuf> {
@@ -181,7 +181,7 @@ async fn partitioned_home_fails_no_query() {
 
 #[tokio::test(start_paused = true)]
 async fn loss_of_every_home_fails_no_query() {
-    check_home_fault(|tenant, _| (1..NODE_COUNT).for_each(|home| tenant.cluster.kill_node(home)))
+    check_home_fault(|tenant, _| (1..HOST_COUNT).for_each(|home| tenant.cluster.kill_node(home)))
         .await;
 }
 
@@ -219,7 +219,7 @@ async fn merge_reads_from_the_homes_and_erased_data_leaves_them() {
     let tenant = LargeTenant::start(48, 40_000_000).await;
     let cluster = &tenant.cluster;
     let list_home_files =
-        || Vec::from_iter((1..NODE_COUNT).flat_map(|index| tenant.list_cache_files(index)));
+        || Vec::from_iter((1..HOST_COUNT).flat_map(|index| tenant.list_cache_files(index)));
     let (original_files, before) = (list_home_files(), cluster.get_metrics(OWNER).cache);
     let ids = (1..tenant.row_count).step_by(ROWS_PER_RUN);
     let operations: Vec<_> = ids.map(|id| json!({"op": "delete", "id": id.to_string()})).collect();
