@@ -8,6 +8,7 @@ use fixedbitset::FixedBitSet;
 use super::PostingList;
 use crate::codec::DecodeError;
 use crate::dispatch::dispatch;
+use crate::prefetch::prefetch_line;
 
 /// The rows that have a text field, and the sum of their lengths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -172,6 +173,8 @@ fn load_entry(bytes: &[u8], width: usize, ordinal: u32) -> u32 {
 
 /// The rows that one step of [`sum_entries`] adds, each to a sum of its own.
 const LANE_COUNT: usize = 32;
+/// In steps. The hardware prefetcher stops at the end of each page.
+const PREFETCH_DISTANCE: usize = 64;
 
 #[inline(always)]
 fn sum_entries<const WIDTH: usize>(bytes: &[u8], rows: &FixedBitSet) -> FieldStatistics {
@@ -193,6 +196,7 @@ fn sum_entries<const WIDTH: usize>(bytes: &[u8], rows: &FixedBitSet) -> FieldSta
                 counts[lane] = counts[lane].wrapping_add(entry.min(1));
             }
             group_index += 1;
+            groups.get(group_index + PREFETCH_DISTANCE).inspect(|&group| prefetch_line(group));
         }
         for (sum, count) in sums.into_iter().zip(counts) {
             total +=
