@@ -63,7 +63,7 @@ impl Engine {
         }
         let (scope, guard) =
             TenantScope::new(context, log.get_tenant().clone(), log.get_epoch(), objects);
-        let head = Head::new(&scope, log.clone(), head);
+        let head = Head::new(log.clone(), head);
         let replica = Replica::new(&scope, head.clone(), checkpoint.get_view().clone());
         let checkpointer = Checkpointer::new(
             scope.clone(),

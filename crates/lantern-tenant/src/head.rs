@@ -10,7 +10,7 @@ use lantern_index::codec::DecodeError;
 use lantern_log::TenantLog;
 use lantern_run::{RequestKey, Row, TenantSchema};
 use lantern_runtime::Runtime;
-use lantern_scheduler::{Class, MemoryLedger, MemoryUse};
+use lantern_scheduler::{Class, MemoryLedger};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -26,7 +26,6 @@ use crate::{
     record_queue::RecordQueue,
     replica::RecordSource,
     request_meter::RequestMeter,
-    scope::TenantScope,
     view::View,
 };
 
@@ -257,11 +256,7 @@ pub(crate) struct Head {
 }
 
 impl Head {
-    pub fn new(scope: &TenantScope, log: TenantLog, mut state: HeadState) -> Arc<Self> {
-        let ledger = &scope.get_context().ledger;
-        state
-            .memtable
-            .set_account(ledger.open_account(scope.get_tenant_key(), MemoryUse::Memtable));
+    pub fn new(log: TenantLog, state: HeadState) -> Arc<Self> {
         Arc::new(Self { log, state: state.into() })
     }
 
