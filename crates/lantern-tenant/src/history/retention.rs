@@ -6,6 +6,7 @@ use lantern_api::{
     ApiError, ChangePage, ChangesRequest, ErrorCode, HistoryRange, Position, format_time_ms,
 };
 use lantern_log::TenantLog;
+use tokio::sync::{Mutex, MutexGuard};
 
 use super::timeline::{Timeline, report_missing_history};
 use crate::{
@@ -24,6 +25,7 @@ pub(crate) struct Retention {
     checkpointer: Arc<Checkpointer>,
     cursors: Arc<Cursors>,
     expiry_job: Job,
+    purge_lock: Mutex<()>,
 }
 
 impl Retention {
@@ -35,7 +37,8 @@ impl Retention {
         cursors: Arc<Cursors>,
     ) -> Arc<Self> {
         let expiry_job = Job::new("HistoryExpiry", &scope);
-        Arc::new(Self { scope, log, head, checkpointer, cursors, expiry_job })
+        let purge_lock = Mutex::default();
+        Arc::new(Self { scope, log, head, checkpointer, cursors, expiry_job, purge_lock })
     }
 
     /// Returns the history up to at least the confirmed position.
@@ -157,6 +160,12 @@ impl Retention {
         self.checkpointer
             .publish_checkpoint(&mut checkpoint, self.checkpointer.get_unexpired_pins())
             .await
+    }
+
+    /// Held from before a purge takes its position until [`Self::purge_before`] returns. Otherwise
+    /// an earlier purge could start the history after that position, with runs not yet compacted.
+    pub async fn lock_purge(&self) -> MutexGuard<'_, ()> {
+        self.purge_lock.lock().await
     }
 
     /// Erases the pins before `position`, and the history if it starts before that.

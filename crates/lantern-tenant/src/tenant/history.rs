@@ -54,6 +54,7 @@ impl Tenant {
     pub async fn purge(&self, drop_generation: u64) -> Result<CompactResponse> {
         let position = self
             .run_task(|engine| async move {
+                let _purge_guard = engine.retention.lock_purge().await;
                 let purge_position = engine.sequencer.sequence_purge(drop_generation).await?;
                 let position = engine.maintenance.compact().await?;
                 engine.retention.purge_before(purge_position).await?;

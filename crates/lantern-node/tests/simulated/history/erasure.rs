@@ -1,6 +1,7 @@
 //! History leaves the bucket when it expires or is purged.
 
 use lantern_api::{TenantGeneration, TenantOperation::*};
+use lantern_bucket::FaultProfile;
 use serde_json::json;
 
 use super::{DAY_SECONDS, TestTenant};
@@ -79,6 +80,40 @@ async fn purge_erases_history_and_pins_but_its_late_copy_nothing_newer() {
     sleep_seconds(ERASURE_SECONDS).await;
     assert!(!tenant.is_stored(SECRET_ID));
     assert_eq!(tenant.list_ids(json!({"at_position": position})).await, json!(["a", "b"]));
+}
+
+/// The first purge starts its history at a checkpoint that the second has not compacted yet.
+#[tokio::test(start_paused = true)]
+async fn purge_erases_a_row_that_was_deleted_during_another_purge() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let commit_operation = async |operation| {
+        let operations = json!([{"op": operation, "id": SECRET_ID}]);
+        let commit = json!({"request_id": operation, "operations": operations});
+        tenant.call_operation(Commit, commit).await
+    };
+    commit_operation("upsert").await;
+    for index in 0..100 {
+        let words = (0..500).map(|_| format!("{:x}", tenant.cluster.runtime.random_u128()));
+        tenant.upsert_row(&index.to_string(), &words.collect::<String>()).await;
+    }
+    tenant.call_operation(Checkpoint, json!({})).await;
+    tenant.upsert_row("a", "kept").await;
+    // A merge of these rows now takes several seconds.
+    let profile = FaultProfile { bytes_per_second: 300e3, ..FaultProfile::STANDARD };
+    tenant.cluster.store.set_profile(profile);
+
+    let delete_and_purge = async {
+        sleep_seconds(1).await;
+        commit_operation("delete").await;
+        tenant.call_operation(Purge, json!({})).await
+    };
+    let write_checkpoint = async {
+        sleep_seconds(2).await;
+        tenant.call_operation(Checkpoint, json!({})).await
+    };
+    tokio::join!(tenant.call_operation(Purge, json!({})), delete_and_purge, write_checkpoint);
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(!tenant.is_stored(SECRET_ID));
 }
 
 #[tokio::test(start_paused = true)]
