@@ -15,7 +15,7 @@ pub use restore::restore_database;
 
 /// Holds the names of a backup's tenants, one on each line, so a restore depends on no listing. It
 /// also keeps either command from taking a database for a backup.
-const CATALOG_KEY: &str = "backup";
+pub const CATALOG_KEY: &str = "backup";
 
 /// How many tenants are transferred at once.
 const TENANT_CONCURRENCY: usize = 32;

@@ -132,6 +132,19 @@ impl Verifier<'_> {
         let objects = self.bucket.list(MANIFEST_PREFIX, PRIORITY).await?;
         let tenants = objects.iter().filter_map(|object| parse_manifest_key(&object.key));
         self.suspects = tenants.map(|tenant| (tenant, Vec::new())).collect();
+        // A backup names its tenants, which a listing may not show yet.
+        if let Some(catalog) = self.bucket.get(lantern_backup::CATALOG_KEY, PRIORITY).await? {
+            let names = String::from_utf8_lossy(&catalog.bytes);
+            for name in names.lines() {
+                match TenantName::new(name) {
+                    Ok(tenant) => _ = self.suspects.insert(tenant, Vec::new()),
+                    Err(error) => self.report.add_finding(
+                        Finding::new_invalid(lantern_backup::CATALOG_KEY, error),
+                        None,
+                    ),
+                }
+            }
+        }
         self.checks_whole_bucket = true;
         match self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await? {
             None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use lantern_api::{Position, PurgeOptions};
-use lantern_tenant::{RestorePlan, TenantError};
+use bytes::Bytes;
+use lantern_api::{ChangesRequest, ErrorCode, Position, PurgeOptions};
+use lantern_scheduler::{TaskSize, WorkContext};
+use lantern_tenant::{RestorePlan, Tenant, TenantError};
 
 use super::{Executor, mark_outcome_unknown};
-use crate::{NodeRequest, ownership::OpenTenant};
+use crate::{NodeRequest, encoding::encode_query_response, ownership::OpenTenant};
 
 /// Returns whether a deletion also erases the history.
 pub(crate) fn is_purge(request: &NodeRequest) -> bool {
@@ -14,6 +16,30 @@ pub(crate) fn is_purge(request: &NodeRequest) -> bool {
 }
 
 impl Executor {
+    /// A change that no request may hold would block the feed for good. It is read outside the
+    /// memory ledger instead, alone in its page and one at a time on this node.
+    pub(super) async fn read_changes(
+        &self,
+        tenant: &Tenant,
+        request: ChangesRequest,
+    ) -> Result<Bytes, TenantError> {
+        let read_page = |tenant: Tenant, request| async move {
+            encode_query_response(tenant.read_changes(request).await?)
+        };
+        match read_page(tenant.clone(), request).await {
+            Err(TenantError::Api(error)) if error.code == ErrorCode::LimitExceeded => {
+                let _guard = self.oversized_change_lock.lock().await;
+                let read =
+                    Box::pin(read_page(tenant.clone(), ChangesRequest { limit: 1, ..request }));
+                let cpu = self.context.tenant_context.get_cpu_scheduler();
+                cpu.spawn(WorkContext::get_current(), TaskSize::Unbounded, read)
+                    .abort_on_drop()
+                    .await
+            }
+            result => result,
+        }
+    }
+
     pub(super) async fn restore_tenant(
         &self,
         open: &Arc<OpenTenant>,

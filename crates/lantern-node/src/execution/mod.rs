@@ -24,7 +24,7 @@ use crate::{
     NodeReply, NodeRequest,
     admission::{Admission, MAX_INLINE_BODY_BYTES, classify_body},
     context::NodeContext,
-    encoding::{encode_query_response, encode_response},
+    encoding::encode_response,
     message::AttemptResult,
     ownership::{OpenTenant, Ownership},
     readers::QueryDispatcher,
@@ -39,6 +39,8 @@ pub(crate) fn has_commit_timeout(operation: &TenantOperation) -> bool {
 }
 
 pub(crate) struct Executor {
+    /// Held while a change that exceeds the memory of one request is read.
+    oversized_change_lock: tokio::sync::Mutex<()>,
     context: Arc<NodeContext>,
     admission: Arc<Admission>,
     ownership: Arc<Ownership>,
@@ -52,6 +54,7 @@ impl Executor {
         ownership: Arc<Ownership>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            oversized_change_lock: Default::default(),
             dispatcher: QueryDispatcher::new(context.clone()),
             context,
             admission,
@@ -266,7 +269,7 @@ impl Executor {
             }
             TenantOperation::GetChanges => {
                 let (changes, _reservation) = self.admission.parse_body(request)?;
-                encode_query_response(tenant.read_changes(changes).await?)
+                self.read_changes(tenant, changes).await
             }
             TenantOperation::GetHistory => encode_response(&tenant.read_history_range().await?),
             TenantOperation::DescribeAt { position } => {

@@ -96,6 +96,10 @@ async fn backup_is_incremental_and_restores_one_tenant_into_a_running_cluster() 
     tenant.upsert_row("a", &random_words.collect::<String>()).await;
     tenant.call_operation(Checkpoint, json!({})).await;
     assert!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes > 100_000);
+    let bucket = backup.open_bucket(&tenant.cluster.runtime);
+    let report =
+        lantern_verify::verify_bucket(&bucket, Vec::new(), &ProgressBar::hidden()).await.unwrap();
+    assert_eq!((report.tenant_count, report.damaged_objects.len()), (1, 0));
     tenant.upsert_row("b", "in the log").await;
     assert!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes < 10_000);
     assert_eq!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes, 0);

@@ -193,3 +193,24 @@ async fn creation_stores_no_object_before_its_manifest() {
     assert_eq!(tenant.cluster.store.inspect_keys("runs/"), Vec::<String>::new());
     assert_eq!(tenant.list_ids(json!({"at_position": 0})).await, json!([]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn feed_returns_a_change_that_exceeds_the_memory_of_one_request() {
+    let mut tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.cluster.kill_node(0);
+    tenant.cluster.options.memory_limit = 256 << 20;
+    tenant.cluster.start_nodes([0]).await;
+    for index in 0..20 {
+        tenant.upsert_row(&index.to_string(), &"x".repeat(900_000)).await;
+    }
+    let patches =
+        Vec::from_iter((0..20).map(
+            |index| json!({"op": "patch", "id": index.to_string(), "set": {"vector": [3, 4]}}),
+        ));
+    tenant.call_operation(Commit, json!({"request_id": "large", "operations": patches})).await;
+    let page = tenant.call_operation(GetChanges, json!({"after": 20})).await;
+    assert_eq!(
+        page["changes"][0]["operations"][19]["fields"]["text"].as_str().map(str::len),
+        Some(900_000)
+    );
+}
