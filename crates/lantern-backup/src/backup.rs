@@ -33,6 +33,9 @@ struct TenantBackup {
     copied_keys: BTreeSet<String>,
     /// The source's manifest and the records after it, or why this attempt has failed.
     attempt: Result<(StoredManifest, Vec<(Position, Bytes)>)>,
+    /// The distinct checkpoint positions that this run has read. A checkpoint begins after the one
+    /// before it is published, so the third has every commit from before the first was read.
+    seen_positions: BTreeSet<Position>,
     is_written: bool,
 }
 
@@ -146,6 +149,7 @@ impl Backup<'_> {
                 .unwrap_or_default(),
             old_manifest,
             attempt: Ok((self.read_source_manifest(name).await?, Vec::new())),
+            seen_positions: BTreeSet::new(),
             is_written: false,
         })
     }
@@ -174,6 +178,7 @@ impl Backup<'_> {
 
     async fn copy_checkpoint(&self, tenant: &mut TenantBackup) -> Result<StoredManifest> {
         let manifest = self.read_source_manifest(&tenant.name).await?;
+        tenant.seen_positions.insert(manifest.checkpoint_position);
         self.target
             .copy_objects(self.source, &manifest, &mut tenant.copied_keys, str::to_owned)
             .await?;
@@ -183,7 +188,7 @@ impl Backup<'_> {
     /// Moves the attempt to a state that is no older than the start of the backup.
     async fn read_records(&self, tenant: &mut TenantBackup, tails: &Tails) -> Result<()> {
         let Ok((manifest, records)) = &mut tenant.attempt else { return Ok(()) };
-        if manifest.binding.is_none() {
+        if manifest.binding.is_none() || tenant.seen_positions.len() >= 3 {
             return Ok(());
         }
         *records = tails.resolve_records(&self.source.bucket, manifest).await?;
