@@ -73,6 +73,8 @@ pub struct BucketHealth {
     pub pending_download: Option<PendingTransfer>,
     /// The recent fraction of writes that were throttled.
     pub write_throttle_ratio: f64,
+    /// The same for reads.
+    pub read_throttle_ratio: f64,
 }
 
 /// An exponentially weighted fraction of throttled responses.
@@ -166,6 +168,7 @@ impl Monitor {
             pending_upload: self.uploads.find_oldest(now),
             pending_download: self.downloads.find_oldest(now),
             write_throttle_ratio: self.get_throttle_ratio(RequestKind::Put, now),
+            read_throttle_ratio: self.get_throttle_ratio(RequestKind::Get, now),
         }
     }
 }

@@ -22,7 +22,7 @@ const COST_SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
 /// The median PUT latency that a new stream assumes, in seconds.
 const INITIAL_MEDIAN_LATENCY: f64 = 0.05;
 
-/// The fraction of throttled PUTs above which extra requests would only add to an overload.
+/// The fraction of throttled requests above which extra requests would only add to an overload.
 const OVERLOAD_THROTTLE_RATIO: f64 = 0.25;
 
 /// How many segments' worth of unused budget a quiet stream may spend without waiting.
@@ -120,6 +120,7 @@ pub(crate) struct FlushSchedule {
     median_latency_seconds: f64,
     latency_sample_count: u32,
     throttle_ratio: f64,
+    are_reads_throttled: bool,
     upload_window_bytes: u64,
     /// Lowers the policy's request rates.
     pub(crate) max_request_rate: f64,
@@ -137,6 +138,7 @@ impl FlushSchedule {
             median_latency_seconds: INITIAL_MEDIAN_LATENCY,
             latency_sample_count: 0,
             throttle_ratio: 0.0,
+            are_reads_throttled: false,
             upload_window_bytes: u64::MAX,
             max_request_rate: f64::INFINITY,
         }
@@ -144,7 +146,9 @@ impl FlushSchedule {
 
     /// Adopts the bucket's current estimates of throttling and of the link.
     pub(crate) fn observe_bucket(&mut self, bucket: &Bucket) {
-        self.throttle_ratio = bucket.get_health().write_throttle_ratio;
+        let health = bucket.get_health();
+        self.throttle_ratio = health.write_throttle_ratio;
+        self.are_reads_throttled = health.read_throttle_ratio > OVERLOAD_THROTTLE_RATIO;
         self.upload_window_bytes = bucket.get_upload_window_bytes();
     }
 
@@ -203,7 +207,13 @@ impl FlushSchedule {
                 && is_copy_affordable
                 && self.copy_gain.decide_copy(self.policy.segment_copies),
             hedge_delays: self.policy.hedge_delays.iter().map(scale).collect(),
-            probe_delays: self.policy.probe_delays.iter().map(scale).collect(),
+            probe_delays: self
+                .policy
+                .probe_delays
+                .iter()
+                .filter(|_| !self.are_reads_throttled)
+                .map(scale)
+                .collect(),
             retries_immediately: self.policy.retries_immediately,
         }
     }

@@ -66,7 +66,9 @@ impl<'a> Replay<'a> {
         let tail = stream.read_packed_tail(end_slot).await?;
         let clip_slots = |slots: &Range<Slot>| slots.start.max(binding.first_slot)..slots.end;
         let unpacked_slots = clip_slots(&(tail.index.end_slot..end_slot));
-        stream.prefetch_segments(unpacked_slots.clone());
+        // Every tenant's open needs these segments, so no fragment competes with them for the link.
+        let mut reader = TailReader::new(stream, unpacked_slots.clone());
+        while tail.index.end_slot > Slot(0) && reader.read_next().await?.is_some() {}
         let mut reads = Vec::new();
         for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
             if fragment.last_position > self.manifest.checkpoint_position {

@@ -54,7 +54,11 @@ fn draw_request(cluster: &TestCluster, operation: &TenantOperation, row_count: u
     let id = (runtime.random_u64() % row_count).to_string();
     let fields = json!({"embedding": vector, "body": draw_text(200), "note": "x".repeat(500)});
     let upsert = json!({"op": "upsert", "id": id, "fields": fields});
-    json!({"request_id": runtime.random_u64().to_string(), "operations": [upsert]})
+    // A UUIDv7, as the SDKs send.
+    let (time_ms, random_bits) = (runtime.get_unix_time().as_millis(), runtime.random_u64() >> 16);
+    let request_id =
+        format!("{:08x}-{:04x}-7000-8000-{random_bits:012x}", time_ms >> 16, time_ms as u16);
+    json!({"request_id": request_id, "operations": [upsert]})
 }
 
 impl Workload {

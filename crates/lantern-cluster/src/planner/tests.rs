@@ -278,7 +278,7 @@ fn data_beyond_all_caches_is_spread_evenly() {
 }
 
 #[test]
-fn plan_for_60_nodes_omits_idle_tenants_and_bounds_the_readers_of_a_tail() {
+fn plan_for_60_nodes_omits_idle_tenants_and_gives_each_standby_of_an_owner_its_own_node() {
     let mut cluster = ModelCluster::new(1.0);
     let idle_load = TenantLoad {
         write_cores: 0.0,
@@ -301,7 +301,7 @@ fn plan_for_60_nodes_omits_idle_tenants_and_bounds_the_readers_of_a_tail() {
     assert_eq!(cluster.plan.iterate_assignments().count(), 3000);
     for owner in 0..60 {
         let standbys = (owner..3000).step_by(60).map(|index| cluster.get_assignment(index).standby);
-        assert_eq!(BTreeSet::from_iter(standbys).len(), 16);
+        assert_eq!(BTreeSet::from_iter(standbys).len(), 50);
     }
 }
 

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Priority;
+use tokio::sync::Semaphore;
 
 use crate::{
     LogError, Slot,
@@ -22,16 +23,21 @@ const MAX_PACK_ATTEMPT_COUNT: usize = 3;
 /// One read spans unneeded bytes between two payloads up to this length times the number of groups.
 /// More successors have more bandwidth between them, but share the bucket's limit on reads.
 const MAX_GAP_BYTES_PER_GROUP: u64 = 64 << 10;
+const MAX_SCALED_GROUP_COUNT: u64 = 16;
 
-/// A range is not extended beyond this length, which one connection reads in about 100 ms.
-const MAX_RANGE_BYTES: u64 = 8 << 20;
+/// A range is at most this multiple of the longest gap. On a slow link, small requests queue behind it.
+const MAX_RANGE_FACTOR: u64 = 8;
 
-/// The part of a stream's tail that an index describes. The default describes no slot.
-#[derive(Default)]
+/// This many ranges are read at once at first, and one more for each that has arrived. On a slow
+/// link the queue then stays short, for the open and the first commits.
+const INITIAL_RANGE_READ_COUNT: usize = 8;
+
+/// The part of a stream's tail that an index describes.
 pub(crate) struct PackedTail {
     pub(crate) index: PackIndex,
     /// The end offset of each range to read, by its pack and start offset.
     range_ends: BTreeMap<(Slot, u64), u64>,
+    read_permits: Arc<Semaphore>,
 }
 
 impl PackedTail {
@@ -42,12 +48,13 @@ impl PackedTail {
             payloads.extend(ranges.map(|(pack, range)| (pack, tenant.group, range)));
         }
         let group_count = index.tenants.iter().map(|tenant| u64::from(tenant.group) + 1).max();
-        let max_gap_bytes = MAX_GAP_BYTES_PER_GROUP * group_count.unwrap_or(0);
+        let max_gap_bytes =
+            MAX_GAP_BYTES_PER_GROUP * group_count.unwrap_or(0).min(MAX_SCALED_GROUP_COUNT);
         payloads.sort_by_key(|(pack, _, range)| (*pack, range.start));
         payloads.dedup_by(|(pack, group, range), (previous_pack, previous_group, previous)| {
             let is_joined = (pack, group) == (previous_pack, previous_group)
                 && range.start.saturating_sub(previous.end) <= max_gap_bytes
-                && range.end - previous.start <= MAX_RANGE_BYTES;
+                && range.end - previous.start <= MAX_RANGE_FACTOR * max_gap_bytes;
             if is_joined {
                 previous.end = range.end;
             }
@@ -55,7 +62,8 @@ impl PackedTail {
         });
         let range_ends =
             payloads.into_iter().map(|(pack, _, range)| ((pack, range.start), range.end));
-        Self { index, range_ends: range_ends.collect() }
+        let read_permits = Arc::new(Semaphore::new(INITIAL_RANGE_READ_COUNT));
+        Self { index, range_ends: range_ends.collect(), read_permits }
     }
 
     pub(crate) fn find_fragments(&self, tenant: &TenantName, epoch: Epoch) -> &[Fragment] {
@@ -74,11 +82,11 @@ impl SealedStream {
     ) -> Result<Arc<PackedTail>, LogError> {
         let pack = self.store.round_to_pack(end_slot);
         if self.id.is_dedicated() || pack <= self.get_known_trim() {
-            return Ok(Arc::default());
+            return Ok(Arc::new(PackedTail::new(PackIndex::default())));
         }
         let stream = self.clone();
         let download = async move {
-            Ok(Arc::new(stream.find_index(pack).await?.map(PackedTail::new).unwrap_or_default()))
+            Ok(Arc::new(PackedTail::new(stream.find_index(pack).await?.unwrap_or_default())))
         };
         self.share_read(|reads| &mut reads.indexes, pack, download).await
     }
@@ -107,14 +115,16 @@ impl SealedStream {
 
     /// Returns `None` if the pack is missing, damaged or in a newer format.
     async fn download_index(&self, pack: Slot) -> Result<Option<PackIndex>, LogError> {
-        let mut prefix = self.download_range(pack, 0..INDEX_READ_BYTES).await?;
+        let mut prefix = self.download_range(pack, 0..INDEX_READ_BYTES, Priority::Segment).await?;
         if prefix.is_empty() {
             return Ok(None);
         }
         if let Ok(length) = PackIndex::decode_length(self.id, pack, &prefix)
             && length > prefix.len()
         {
-            let remainder = self.download_range(pack, prefix.len() as u64..length as u64).await?;
+            let remainder = self
+                .download_range(pack, prefix.len() as u64..length as u64, Priority::Segment)
+                .await?;
             prefix = [prefix, remainder].concat().into();
         }
         let index = PackIndex::decode(self.id, pack, &prefix);
@@ -122,9 +132,14 @@ impl SealedStream {
     }
 
     /// Returns the part of `range` that exists, which is empty for a missing pack.
-    async fn download_range(&self, pack: Slot, range: Range<u64>) -> Result<Bytes, LogError> {
+    async fn download_range(
+        &self,
+        pack: Slot,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, LogError> {
         let key = self.id.get_pack_key(pack);
-        match self.store.read_range(&key, range, Priority::Segment).await {
+        match self.store.read_range(&key, range, priority).await {
             // After any other failure, reading the segments would only add to an overload.
             Err(LogError::Bucket(error)) if !error.is_retryable() => Ok(Bytes::new()),
             result => Ok(result?.unwrap_or_default()),
@@ -146,8 +161,13 @@ impl SealedStream {
         let read = fragment.get_payload_range().and_then(|(pack, payload)| {
             let (&(_, start), &end) =
                 tail.range_ends.range(..=(pack, payload.start)).next_back()?;
-            let stream = self.clone();
-            let download = async move { stream.download_range(pack, start..end).await };
+            let (stream, permits) = (self.clone(), tail.read_permits.clone());
+            let download = async move {
+                let _permit = permits.acquire().await;
+                let result = stream.download_range(pack, start..end, Priority::Blob).await;
+                permits.add_permits(1);
+                result
+            };
             let read = self.share_read(|reads| &mut reads.ranges, (pack, start, end), download);
             Some((pack, read, (payload.start - start) as usize..(payload.end - start) as usize))
         });

@@ -208,3 +208,17 @@ async fn pack_that_lands_after_its_tenant_was_deleted_is_swept() {
     sleep(Duration::from_secs(300)).await;
     assert_eq!(list_packs(&bucket, &node), [""; 0]);
 }
+
+/// Probes would use up the reads that the recoveries need.
+#[tokio::test(start_paused = true)]
+async fn writer_sends_few_probes_while_reads_are_throttled() {
+    let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+    let mut options = LogOptions::default();
+    options.shared_policy.segment_copies = lantern_log::SegmentCopies::One;
+    let node = TestNode::start(&bucket, 1, options);
+    let log = node.create_tenant("t").await;
+    bucket.set_profile(FaultProfile { max_reads_per_second: 5.0, ..FaultProfile::STANDARD });
+    commit_texts(&log, &["a"; 1000]).await;
+    let counters = node.log.get_counters();
+    assert!(counters.probe_count < counters.segment_count, "{counters:?}");
+}
