@@ -122,6 +122,7 @@ impl<'a> Replay<'a> {
             return Ok(None);
         }
         self.read_segments(&mut scan, stream, tail.index.end_slot..end_slot).await?;
+        scan.damage.map_or(Ok(()), Err)?;
         let records = self.records.iter().map(|(_, _, record)| record);
         Ok(hash_keys(records, self.log.0.options.hash_key).zip(scan.extent).map(
             |(hashes, extent)| RecordSummary { key_hashes: [key_hashes, hashes].concat(), extent },

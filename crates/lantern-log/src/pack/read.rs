@@ -14,8 +14,8 @@ use crate::{
     tail::SealedStream,
 };
 
-/// The first read of a pack has this length. The index of a full tail takes about 300 KiB.
-const INDEX_READ_BYTES: u64 = 384 << 10;
+/// The first read of a pack has this length. The index of a full tail needs a second one.
+const INDEX_READ_BYTES: u64 = 64 << 10;
 
 /// How many packs are tried by their expected keys, and then from a listing.
 const MAX_PACK_ATTEMPT_COUNT: usize = 3;
@@ -30,7 +30,7 @@ const MAX_RANGE_FACTOR: u64 = 8;
 
 /// This many ranges are read at once at first, and one more for each that has arrived. On a slow
 /// link the queue then stays short, for the open and the first commits.
-const INITIAL_RANGE_READ_COUNT: usize = 8;
+const INITIAL_RANGE_READ_COUNT: usize = 4;
 
 /// The part of a stream's tail that an index describes.
 pub(crate) struct PackedTail {

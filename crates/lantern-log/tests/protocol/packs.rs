@@ -222,3 +222,38 @@ async fn writer_sends_few_probes_while_reads_are_throttled() {
     let counters = node.log.get_counters();
     assert!(counters.probe_count < counters.segment_count, "{counters:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn records_are_not_deferred_past_a_damaged_segment() {
+    for is_damaged in [false, true] {
+        let bucket = MemoryBucket::default();
+        let options =
+            LogOptions { pack_slot_count: 4, hash_key: |_| Some([0; 4]), ..LogOptions::default() };
+        let [old, new] = [1, 2].map(|id| TestNode::start(&bucket, id, options.clone()));
+        start_packing(&old.stream, 1);
+        let logs = [old.create_tenant("t").await];
+        commit_in_turn(&logs, 9).await;
+        if is_damaged {
+            let key = old.get_slot_key(8);
+            bucket
+                .overwrite_object(&key, bucket.inspect_object(&key).map(|bytes| bytes.slice(..60)));
+        }
+        let first_pack = old.stream.get_id().get_pack_key(Slot(4));
+        let gate = new.backend.add_gate(RequestKind::Get, &first_pack, Stage::BeforeEffect);
+        new.runtime.spawn(async move {
+            sleep(Duration::from_millis(1500)).await;
+            gate.open();
+        });
+        match new.claim("t").await.recover_or_defer().await {
+            Ok(recovered) if !is_damaged => {
+                let deferred = recovered.deferred_records.unwrap();
+                assert_eq!(
+                    (deferred.key_hashes.len(), deferred.download.await.unwrap().len()),
+                    (9, 9)
+                );
+            }
+            Err(lantern_log::LogError::Corruption { .. }) if is_damaged => {}
+            result => panic!("is_damaged is {is_damaged}, and the error {:?}", result.err()),
+        }
+    }
+}
