@@ -230,3 +230,13 @@ the read rate allows with separate GETs: all queries started at once, so their r
 memory. They now start 2 ms apart. Its assertions are unchanged.
 
 The simulation and the model tests lower `min_bulk_patch_row_count`, without drawing a random number, so that their small tenants use overlays.
+
+## Tests that counted successors
+
+No second reader has checked these yet. [Packs](packs.md) removed the caps that they asserted. No limit, timing, workload or seed changed.
+
+| Test, by its new name | Before | Now |
+|---|---|---|
+| `crash_moves_200_tenants_to_all_other_nodes_within_3_seconds` | Exactly 3 of 5 nodes take tenants | Exactly 5 |
+| `tenants_spread_over_all_successors_that_are_not_draining` | Exactly 3 | Exactly 5 |
+| `plan_for_60_nodes_omits_idle_tenants_and_gives_each_standby_of_an_owner_its_own_node` | 50 standbys on 16 nodes | On 50 |

@@ -1,0 +1,79 @@
+# Packs
+
+Every successor read a failed node's whole tail. Six of them needed up to 7,200 GETs and 3 to 7 s on a busy bucket, and keeping
+the tail at 1,200 segments made every tenant checkpoint each 30 s or sooner.
+
+All figures are from the `node_share` example on virtual time, one run each: 200 tenants, 1,667 commits/s, 14 successors.
+
+## Variants
+
+45 s of commits without queries, and then a crash with 700 reads a second available.
+
+| Variant | All open | GETs, and how many got 503 | MiB read | $ a million | MB/s uploaded |
+|---|---|---|---|---|---|
+| No packs, 1,200 segments | 18.0 s; 15,307 commits failed | 218,557; 205,306 | 3,388 | 0.212 | 21.2 |
+| **A pack every 24 slots** | 1.4 s | 1,306; 15 | 344 | 0.176 | 29.5 |
+| A pack every 96 slots | 1.4 s | 1,142; 13 | 317 | 0.177 | 27.9 |
+
+The first row's GETs include the successors' probes. The last row was lucky: its crash came 15 slots after a pack. At 95 slots, 14
+successors read 1,330 segments, which alone nearly uses up the target of 1,500, so 24 stays. With packs, 45 s is too short for
+the first checkpoints; after 150 s the bill is $0.184 to $0.185.
+
+These were rejected by arithmetic, for a tail of 4,800 segments, and not built:
+
+| Variant | Why not |
+|---|---|
+| No merging | 200 packs times 14 successors are 2,800 reads |
+| Tenants ordered by name | 200 tenants times about 20 fragments are 4,000 reads |
+| A second level of packs | As few reads, but an object of 65 to 130 MB every 20 s. Merging one group in each pack needs no extra PUT and no burst |
+| Deleting packed segments | It saves only storage, and makes a pack the only copy |
+
+## What it costs
+
+Packs are 1.4 times the records' bytes on 15 nodes and 1.25 times on five. I expected 1.2, and that the largest tenants would
+be left out, but even a tenant with a third of a node's commits has only 110 KB in a segment. The bucket holds about 45 GB
+of log at the whole peak (arithmetic).
+
+| Link, records | Commit p99 without packs | With |
+|---|---|---|
+| Unlimited, 7.7 MB/s | 106 ms | 109 ms |
+| 1 Gbit/s, 7.7 MB/s | 116 ms | 119 ms |
+| 100 Mbit/s, 1.8 MB/s, three nodes | 389 ms | 491 ms |
+
+## Finding the end
+
+The search took about 75 header reads, which 14 successors multiply to 1,050. Probes between nodes now carry the writer's first
+unconfirmed slot. It only says where to look first, and all 14 together read 154 headers. A full tail at a tenth of the load
+then took 14 index reads, 31 trims, 490 to 510 ranges and 100 to 180 segments.
+
+## Who checkpoints
+
+With a long tail, memory decides. A tenant that writes `r` bytes a second and checkpoints every `t` seconds holds `r t / 2`, and
+the sum of `1 / t` is lowest when `r t²`, its size times its age, is equal for all. For 600 Zipf tenants on one of five nodes,
+that predicts about half the checkpoints of "largest first" (11 against 23 a second; the latter was not run). Measured: 12.5 and 13.2.
+
+## Blind writes
+
+I planned a section of record headers in each fragment, which would have doubled the range reads. Four bytes of hash in the
+index are enough, because a match only makes the commit wait. On 100 Mbit/s links:
+
+| | 14 successors: all open, commit p99, failed | 2 successors: commit p99, failed |
+|---|---|---|
+| Packs alone | 8.2 s, 10.0 s, 159 | infinite, 1,516 |
+| Open before the fragments arrive | 3.4 s, 3.0 s, 0 | infinite, 785 |
+| Fragments in a lower class, and shorter ranges for few successors | 2.1 s, 2.4 s, 0 | 1.7 s, 0 |
+| The same with UUIDv7 ids, which need no run | 1.5 s, 1.7 s, 0 | 1.8 s, 0 |
+
+Over one commit in a thousand still takes about 8 s, and the longest with two successors 10.1 to 11.5 s. The cause is not traced.
+
+On a link of 2.7 Mbit/s, 18 ranges in flight added 0.9 s to each round trip. Reads now start four at a time and double.
+
+The first version had a wrong answer, which simulation seed 715 found: the summary ignored a damaged segment after the newest
+pack, so the tenant reused its positions.
+
+## Weaknesses that the new timing exposed
+
+- Sealers whose PUTs rejected each other gave up. They now go on, and poll for the winner's seal meanwhile.
+- The outage after a lost bucket was dated from a poll up to a second late.
+- Eight concurrent handovers from a saturated node held requests for 2.6 to 3.4 s. Three run at once now.
+- Fourteen successors' probes are about 1,000 reads a second. They stop while reads are throttled.
