@@ -239,12 +239,13 @@ impl Tenant {
         drop_generation: u64,
     ) -> Result<TenantSettings> {
         let settings = self.engine.sequencer.update_settings(update, drop_generation).await?;
-        if update.retention_seconds.is_some() {
+        self.engine.retention.start_expiry();
+        if update.retention_seconds.is_some()
+            && !self.engine.retention.has_retention(settings.retention_seconds)
+        {
             // A history starts, ends and changes its retention with a checkpoint.
-            let apply_retention = |engine: Arc<Engine>| async move {
-                engine.retention.start_expiry();
-                engine.maintenance.write_checkpoint().await
-            };
+            let apply_retention =
+                |engine: Arc<Engine>| async move { engine.maintenance.write_checkpoint().await };
             self.run_task(apply_retention).await.map_err(|error| {
                 ApiError::new(lantern_api::ErrorCode::Unavailable, error.to_string())
                     .with_outcome(lantern_api::Outcome::Unknown)

@@ -118,6 +118,14 @@ impl Retention {
         self.detect_expiry(async { self.get_timeline()?.read_changes(request).await }).await
     }
 
+    /// Returns whether the history already is what a retention of `seconds` requires.
+    pub fn has_retention(&self, seconds: u64) -> bool {
+        match self.checkpointer.get_history() {
+            None => seconds == 0,
+            Some(history) => history.retention_ms / 1000 == seconds && self.get_timeline().is_ok(),
+        }
+    }
+
     /// Starts the task that removes expired history, if the tenant has a history or needs one.
     pub fn start_expiry(self: &Arc<Self>) {
         if self.is_enabled() {
