@@ -10,10 +10,10 @@ use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lantern_api::{Epoch, TenantName};
 use lantern_cluster::MEMBER_LIST_KEY;
-use lantern_log::{Manifest, ManifestState};
+use lantern_log::{Log, Manifest, ManifestState};
 use lantern_tenant::format_copied_key;
 
-use crate::{CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary};
+use crate::{CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary, database::PRIORITY};
 
 /// Copies `tenants` from `backup` to `target`, whose cluster may be running. Without `tenants`, it
 /// copies all of them to a prefix that no node has used, and continues an interrupted restore.
@@ -31,6 +31,10 @@ pub async fn restore_database(
     );
     let names = if tenants.is_empty() { all_names } else { tenants.iter().cloned().collect() };
     ensure!(!names.is_empty(), "the backup has no tenants");
+    if tenants.is_empty() {
+        let position = target.log.get_recovery_origin().0.to_string();
+        target.bucket.create(Log::RESTORED_KEY, position.into_bytes(), PRIORITY).await?;
+    }
     progress.set_length(names.len() as u64);
     let restores = stream::iter(names).map(async |name| {
         let result = restore_tenant(backup, target, &name, tenants.is_empty()).await;

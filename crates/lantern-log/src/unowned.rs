@@ -19,6 +19,10 @@ impl Manifest {
 }
 
 impl Log {
+    /// Holds, in decimal, the position at which a database was restored from a backup. Its clients
+    /// may have seen earlier positions of tenants that the backup lacks.
+    pub const RESTORED_KEY: &str = "restored";
+
     /// Writes a tombstone at `min_position` or later in place of `tombstone`, or for an unused name.
     /// Objects of the next epoch can then be stored without being taken for those of a lost manifest.
     pub async fn reserve_name(

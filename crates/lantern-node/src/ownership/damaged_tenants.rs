@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::{join_all, try_join_all};
-use lantern_api::{ApiError, Epoch, TenantName};
+use lantern_api::{ApiError, Epoch, Position, TenantName};
 use lantern_bucket::{ListRequest, Priority};
-use lantern_log::{LogError, ManifestState, StoredManifest, StreamId, get_blob_prefix};
+use lantern_log::{Log, LogError, ManifestState, StoredManifest, StreamId, get_blob_prefix};
 use lantern_tenant::{TenantError, format_object_prefix};
 
 use super::{
@@ -95,19 +95,26 @@ impl Ownership {
         }
     }
 
-    /// Returns whether `tenant`, which had no manifest, has runs or blobs. It then has one now.
+    /// Returns whether `tenant`, which had no manifest, has one now: because it has runs or blobs, or
+    /// because it may have existed before the database was restored.
     pub async fn detect_lost_manifest(&self, tenant: &TenantName) -> Result<bool, LogError> {
         let requests = [format_object_prefix(tenant), get_blob_prefix(tenant)]
             .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
         let bucket = self.context.cache.get_bucket();
-        let pages = try_join_all(
+        let listings = try_join_all(
             requests.each_ref().map(|request| bucket.list_page(request, Priority::Query)),
-        )
-        .await?;
+        );
+        let (pages, restore_marker) =
+            futures::try_join!(listings, bucket.get(Log::RESTORED_KEY, Priority::Query))?;
         let has_objects = pages.iter().any(|page| !page.objects.is_empty());
         if has_objects {
             self.context.log.mark_lost_manifest(tenant).await?;
+        } else if let Some(marker) = &restore_marker {
+            let (position, epoch) = self.context.log.get_recovery_origin();
+            let restore_position = String::from_utf8_lossy(&marker.bytes).parse().unwrap_or(0);
+            let position = position.max(Position(restore_position));
+            self.context.log.reserve_name(tenant, None, position, epoch).await?;
         }
-        Ok(has_objects)
+        Ok(has_objects || restore_marker.is_some())
     }
 }

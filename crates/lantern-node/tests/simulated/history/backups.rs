@@ -84,6 +84,11 @@ async fn backup_under_writes_merges_and_crashes_has_every_earlier_commit() {
             json!(Vec::from_iter((0..expected_count).map(|index| format!("{index:04}"))))
         );
         assert_eq!(tenant.upsert_row("0000", "x").await, 1);
+        let new_tenant = tenant.with_name("absent-from-the-backup");
+        assert!(
+            new_tenant.call_operation(PutSchema, json!({})).await["position"].as_u64()
+                > Some(seen_position)
+        );
         seen_position = tenant.upsert_row("lost", "x").await;
     }
 }
