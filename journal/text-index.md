@@ -32,9 +32,9 @@ Without a yield in proportion to the number of terms, a query of 64 KiB could ha
 timeout, and a long phrase against a repetitive row for minutes. Both were found by reading, not by a test;
 phrases now have a limit of 512 tokens.
 
+Bitmaps and a pass for rare terms [came later](text-search-cpu.md).
+
 ## Not tried
 
-- A first threshold from the rarest term, which would spare the first windows their exhaustive scoring.
-- Bitmap blocks for very common terms, which would make counting their dead rows a population count.
 - Fixed costs: a phrase or conjunction of rare terms is slower than tantivy at the median, because reading
   the ten result rows and decoding each list's tail outweigh the search.
