@@ -14,6 +14,9 @@ PASSAGE_COUNT = 9000
 LOAD_BATCH_SIZE = 3000
 DIMENSION_COUNT = 16
 TOPIC_COUNT = 4
+# With this many random bytes in each initial passage, a tenant exceeds a quarter of a cache and gets cache homes.
+ATTACHMENT_BYTES = 600
+TENANTS_WITH_ATTACHMENTS = ("large-0", "large-1")
 TERMS = [f"w{index}" for index in range(3000)]
 CUMULATIVE_TERM_WEIGHTS = list(itertools.accumulate(1 / (rank + 5) for rank in range(len(TERMS))))
 PASSAGE_SCHEMA = {
@@ -34,6 +37,9 @@ class LargeWorkload(Workload):
         self.send_until_answered(tenant, "PUT", "", PASSAGE_SCHEMA)
         for start in range(0, PASSAGE_COUNT, LOAD_BATCH_SIZE):
             operations = [self.generate_passage(index) for index in range(start, start + LOAD_BATCH_SIZE)]
+            if tenant in TENANTS_WITH_ATTACHMENTS:
+                for operation in operations:
+                    operation["fields"]["attachment"] = self.random.randbytes(ATTACHMENT_BYTES).hex()
             self.send_until_answered(tenant, "POST", "/commit", self.build_commit(operations))
         self.send_until_answered(tenant, "POST", "/checkpoint")
 
