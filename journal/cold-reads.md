@@ -1,7 +1,7 @@
 # The first query on an empty cache
 
 Three problems: the first hybrid query after a takeover took twice as long on ten times the data, a
-cold query on a small tenant downloaded a third of it, and T6 was missed.
+cold query on a small tenant downloaded a third of it, and the latency target for cold queries was missed.
 
 Simulated figures come from the `cold_query` example, in a development build: one tenant, 60 samples
 (100 at a million rows), no CPU time and no link limit. "Old" is `ed82038`, and "new" is `c68e135`
