@@ -56,17 +56,12 @@ impl CpuScheduler {
     /// class and size have a persistent backlog.
     pub fn admit_task(&self, context: WorkContext, size: TaskSize) -> bool {
         let (_, threads, group) = self.select_pool(context, size);
-        let is_admitted = threads.admit_task(group);
-        if !is_admitted {
-            self.meter.record_refusal(context.tenant, context.class);
-        }
-        is_admitted
+        threads.admit_task(group)
     }
 
-    /// Returns the CPU time that each tenant has used since the previous call, or more if its
-    /// requests were refused.
-    pub fn take_cpu_demand(&self) -> CpuTimes {
-        self.meter.take_demand()
+    /// Returns the CPU time that each tenant has used since the previous call.
+    pub fn take_cpu_times(&self) -> CpuTimes {
+        self.meter.take_times()
     }
 
     /// Runs `future` on the calling thread, unscheduled, and adds its time to the current tenant's.

@@ -99,7 +99,7 @@ impl LoadMeter {
     /// Samples the CPU time of `tenants`, and forgets all others.
     pub fn sample_tenants(&self, tenants: BTreeSet<TenantName>) {
         let now = self.context.runtime.now();
-        let cpu_times = self.context.tenant_context.get_cpu_scheduler().take_cpu_demand();
+        let cpu_times = self.context.tenant_context.get_cpu_scheduler().take_cpu_times();
         let Measurements { tenants: averages, sample_time, .. } = &mut *self.measurements.lock();
         let interval = now.saturating_sub(std::mem::replace(sample_time, now)).max(SAMPLE_INTERVAL);
         averages.retain(|tenant, _| tenants.contains(tenant));
