@@ -80,6 +80,21 @@ impl LifecycleClient {
         }
     }
 
+    /// Records a delete that is being sent now, and may take effect at any later time.
+    pub(crate) fn record_pending_delete(&self) {
+        let (send_time, reply_time) = (self.cluster.recorder.now(), Duration::MAX);
+        self.events.lock().push(Event { send_time, reply_time, outcome: Outcome::MaybeDeleted });
+    }
+
+    /// Records that the pending deletes have been answered, so that no copy may take effect later.
+    pub(crate) fn finish_pending_deletes(&self) {
+        let now = self.cluster.recorder.now();
+        self.events
+            .lock()
+            .iter_mut()
+            .for_each(|event| event.reply_time = event.reply_time.min(now));
+    }
+
     /// Makes one attempt, records it, and returns whether it has a definite outcome.
     async fn send_operation(&self, operation: TenantOperation) -> bool {
         let (cluster, recorder) = (&self.cluster, &self.cluster.recorder);
@@ -92,13 +107,8 @@ impl LifecycleClient {
             TenantOperation::Query => json!({"queries": [{"type": "scan"}]}),
             _ => json!({}),
         };
-        let is_delete = operation == TenantOperation::Delete;
-        if is_delete {
-            self.events.lock().push(Event {
-                send_time,
-                reply_time: Duration::MAX,
-                outcome: Outcome::MaybeDeleted,
-            });
+        if operation == TenantOperation::Delete {
+            self.record_pending_delete();
         }
         let (body, client_timeout) = (body.to_string(), draw_client_timeout(cluster));
         let result = cluster

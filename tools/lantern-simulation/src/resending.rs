@@ -5,9 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_api::{
-    ClockEcho, ErrorResponse, RequestConditions, TenantGeneration, TenantName, TenantOperation,
-};
+use lantern_api::{ClockEcho, ErrorResponse, RequestConditions, TenantGeneration, TenantOperation};
 use lantern_node::{NodeReply, NodeRequest};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -17,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     SimulatedCluster,
     clients::{LONG_TIMEOUT, RETRY_DELAY},
+    lifecycle::LifecycleClient,
 };
 
 /// What the client and its load balancer do.
@@ -39,7 +38,8 @@ impl ResendingOptions {
 #[derive(Clone)]
 pub(crate) struct ResendingClient {
     cluster: SimulatedCluster,
-    name: TenantName,
+    /// Audits the tenant after the load, when a delete of this client may be unanswered.
+    auditor: LifecycleClient,
     options: ResendingOptions,
     stop: CancellationToken,
     /// By node id: its sample, and when the request for it was sent.
@@ -49,12 +49,12 @@ pub(crate) struct ResendingClient {
 impl ResendingClient {
     pub(crate) fn start(
         cluster: &SimulatedCluster,
-        name: TenantName,
+        auditor: LifecycleClient,
         options: ResendingOptions,
         stop: CancellationToken,
     ) {
         let clock_samples = Arc::default();
-        let client = Self { cluster: cluster.clone(), name, options, stop, clock_samples };
+        let client = Self { cluster: cluster.clone(), auditor, options, stop, clock_samples };
         client.spawn_task(client.clone().run_calls());
     }
 
@@ -97,7 +97,11 @@ impl ResendingClient {
                 incarnation = change.conditions.incarnation;
             }
             self.schedule_copy(change.clone());
+            if change.operation == Delete {
+                self.auditor.record_pending_delete();
+            }
             let reply = self.complete_request(&change).await;
+            self.auditor.finish_pending_deletes();
             let Some(position) = parse_body(&reply)["position"].as_u64() else {
                 return self.record_failure(format!("{:?} failed: {reply:?}", change.operation));
             };
@@ -114,7 +118,7 @@ impl ResendingClient {
     }
 
     fn create_request(&self, operation: TenantOperation, body: &Value) -> NodeRequest {
-        NodeRequest::new(self.name.clone(), operation, body.to_string().into())
+        NodeRequest::new(self.auditor.name.clone(), operation, body.to_string().into())
     }
 
     /// Sends `request` to one node after another. An abandoned copy may still run.
@@ -189,7 +193,9 @@ impl ResendingClient {
     }
 
     fn record_failure(&self, message: String) {
-        self.cluster.recorder.record_failure(format!("history of {}: {message}", self.name));
+        self.cluster
+            .recorder
+            .record_failure(format!("history of {}: {message}", self.auditor.name));
     }
 }
 

@@ -172,7 +172,7 @@ impl Simulation {
         let lifecycle_client =
             configuration.has_recreated_tenant.then(|| LifecycleClient::new(&cluster));
         if let (Some(client), Some(options)) = (&lifecycle_client, resending) {
-            ResendingClient::start(&cluster, client.name.clone(), options, stop.clone());
+            ResendingClient::start(&cluster, client.clone(), options, stop.clone());
         } else {
             for client in lifecycle_client.iter().chain(&lifecycle_client) {
                 runtime.spawn(client.clone().run_calls(stop.clone()));
