@@ -7,6 +7,7 @@ import os
 import re
 import select
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -123,6 +124,7 @@ class Cluster:
             self.serve_flags += ["--cache-limit", str(cache_limit)]
         self.nodes: list[Node] = []
         self.bucket: Json = {}
+        self.port_reservations = contextlib.ExitStack()
         arguments = ["dev", "--nodes", "1", "--port", "0", "--data-dir", str(directory), *store_flags]
         arguments += ["--", *self.serve_flags]
         self.dev_process = subprocess.Popen([executable, *arguments], stdout=subprocess.DEVNULL)
@@ -165,7 +167,15 @@ class Cluster:
             raise ChildProcessError(f"node {index} did not start on {address}; see {log_path}")
         return Node(line.split()[-1], process.pid, cache_directory, access_key, process)
 
+    def reserve_port(self, node: Node) -> None:
+        """Keeps the OS from giving an exited node's port to another process, since clients still send to it."""
+        reservation = self.port_reservations.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        with contextlib.suppress(OSError):
+            reservation.bind(("127.0.0.1", int(node.url.rpartition(":")[2])))
+
     def restart_node(self, index: int, keep_address: bool) -> None:
+        self.reserve_port(self.nodes[index])
         if keep_address:
             # Another process may have been given the port meanwhile.
             with contextlib.suppress(ChildProcessError):
@@ -178,6 +188,8 @@ class Cluster:
             node.is_routable = False
             node.send_signal(signal.SIGKILL)
         wait_until(lambda: all(node.has_exited() for node in nodes), 60, "the exit of the killed nodes")
+        for node in nodes:
+            self.reserve_port(node)
 
     def change_profile(self, settings: Json) -> None:
         status, reply = send_single_request(self.bucket["url"], "PUT", "/_admin/profile", settings)
@@ -188,6 +200,7 @@ class Cluster:
         self.kill_nodes(self.nodes)
         self.dev_process.terminate()
         self.dev_process.wait()
+        self.port_reservations.close()
 
 
 class Recorder:

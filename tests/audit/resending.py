@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import lantern_client
 
 from .callers import HttpCaller, SdkCaller
-from .client import MAX_ATTEMPT_COUNT, SHORT_TIMEOUT, SharedState
+from .client import LONG_TIMEOUT, MAX_ATTEMPT_COUNT, SHORT_TIMEOUT, SharedState
 from .load_balancer import LoadBalancer
 from .record import Call, Json
 from .workload import WORDS
@@ -79,7 +79,10 @@ def open_client(state: SharedState, kind: str, tenant: str, generator: random.Ra
         if kind.startswith("sdk"):
             timeout = generator.choice([SHORT_TIMEOUT, 5 * SHORT_TIMEOUT])
             client = lantern_client.Client(
-                urls, timeout=timeout, follow_owner=not balancer and generator.random() < 0.5
+                urls,
+                timeout=timeout,
+                maintenance_timeout=LONG_TIMEOUT,
+                follow_owner=not balancer and generator.random() < 0.5,
             )
             caller = SdkCaller(stack.enter_context(client))
         else:
