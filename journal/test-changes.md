@@ -227,16 +227,29 @@ which now compresses to nothing. They have random digits instead, of the same st
 
 `cold_queries_finish_in_order_and_delay_no_other_tenant` has twice the digits for the same reason. It then served 330 queries, more than
 the read rate allows with separate GETs: all queries started at once, so their reads could share GETs, and the last ones were refused for
-memory. They now start 2 ms apart. Its assertions are unchanged.
+memory. They now start 2 ms apart. Its assertions are unchanged. A second reader accepts this, by reading: the bound that failed only shows that
+the bucket is the bottleneck, and arrivals over 0.8 s still overlap for most of the 5 s timeout. But this test no longer covers simultaneous cold queries.
 
 The simulation and the model tests lower `min_bulk_patch_row_count`, without drawing a random number, so that their small tenants use overlays.
 
 ## Tests that counted successors
 
-No second reader has checked these yet. [Packs](packs.md) removed the caps that they asserted. No limit, timing, workload or seed changed.
+A second reader accepts them, since each is still an exact count. [Packs](packs.md) removed the caps that they asserted. No limit, timing, workload or seed changed.
 
 | Test, by its new name | Before | Now |
 |---|---|---|
 | `crash_moves_200_tenants_to_all_other_nodes_within_3_seconds` | Exactly 3 of 5 nodes take tenants | Exactly 5 |
 | `tenants_spread_over_all_successors_that_are_not_draining` | Exactly 3 | Exactly 5 |
 | `plan_for_60_nodes_omits_idle_tenants_and_gives_each_standby_of_an_owner_its_own_node` | 50 standbys on 16 nodes | On 50 |
+
+## An unanswered delete in the simulation
+
+Seed 1781 reported a lost tenant. The load had ended during a delete of the resending client, which then took effect between the two final
+reads, and only the other client's deletes were recorded. Now its delete excuses a missing tenant from when it is sent until it is answered.
+A second reader accepts this, by reading: a late copy of an answered delete still fails the check, and no random draw or timing changed.
+
+## The audit's dead ports
+
+An SDK client of the audit reached [another cluster](independent-check.md#history-backups-and-readers) on a dead node's port. The audit now
+keeps those ports bound. A pin of a client whose nodes have all gone would then retry for an hour, so its timeout is 45 s. No check changed.
+No second reader has checked this yet.
