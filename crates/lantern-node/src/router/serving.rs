@@ -127,6 +127,12 @@ impl Router {
                     }),
                 }
             }
+            // This answers another request's deletion of an earlier incarnation.
+            Acquisition::Failed(error)
+                if !is_initiator && error.code == ErrorCode::TenantNotFound =>
+            {
+                None
+            }
             Acquisition::Absent(tombstone) => self.serve_absent_tenant(request, tombstone).await,
             Acquisition::OwnedBy(owner) if Some(owner.id) == routing.unusable_owner => {
                 self.relay_request(&owner, request, routing).await

@@ -195,3 +195,29 @@ async fn tenant_with_a_newer_state_is_reported_and_keeps_its_objects() {
         assert_eq!(cluster.commit_row(0, "neighbour", "later").await.status, 200);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_deletion_does_not_make_a_damaged_tenant_look_absent() {
+    let cluster = start_cluster(Layout::Shared).await;
+    let generation = cluster.call_operation(0, "lab", GetGeneration).await.body;
+    let conditions = serde_json::from_value::<TenantGeneration>(generation).unwrap().into();
+    cluster.call_operation(0, "lab", Delete).await;
+    cluster.create_tenant(0, "lab").await;
+    change_checkpoint_state(&cluster, |state| state.truncate(2));
+    restart_node(&cluster).await;
+    assert_eq!(cluster.call_operation(0, "lab", Describe).await.status, 500);
+
+    let describe_after = async |delay_ms| {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        cluster.call_operation(0, "lab", Describe).await
+    };
+    let body = json!({});
+    let (deletion, replies) = tokio::join!(
+        cluster.send_conditional_request(0, "lab", Delete, &body, conditions),
+        futures::future::join_all((0..3000).step_by(10).map(describe_after)),
+    );
+    assert_eq!(deletion.unwrap().status, 404);
+    for reply in replies {
+        assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
+    }
+}
