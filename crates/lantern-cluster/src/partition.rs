@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use crate::{Cluster, ClusterView, Health, NodeId, member_list::MemberList};
 
-/// A side with less than half of the members waits 2.5 s longer, in which a larger side evicts it.
-/// One with less than a third could not carry all tenants, and evicts no live member.
-const MINORITY_TICK_COUNT: u32 = 10;
+/// A side with less than half of the members waits 3.25 s longer, in which a larger side evicts it
+/// even if congestion has raised only that side's probe timeout to 3 s. At 4 s, a three-way split
+/// would exceed the 10 s bound.
+/// A side with less than a third could not carry all tenants, and evicts no live member.
+const MINORITY_TICK_COUNT: u32 = 13;
 
 /// What this node has learned about a member since it became unreachable.
 pub(crate) struct Outage {

@@ -87,6 +87,20 @@ fn half_of_an_even_split_that_has_clients_takes_all_tenants() {
 }
 
 #[test]
+fn third_of_a_three_way_split_that_has_clients_takes_all_tenants() {
+    check_scenario(use_nodes(3), async |simulation| {
+        let (owner, others) = split_nodes(simulation);
+        simulation.stop_load();
+        sleep_seconds(1).await;
+        let partitions = vec![
+            Fault::partition(&[owner], &others, true),
+            Fault::partition(&others[..1], &others[1..], true),
+        ];
+        check_takeover(simulation, &[owner, others[1]], partitions).await;
+    });
+}
+
+#[test]
 fn successor_whose_large_downloads_hang_is_replaced() {
     let configure = |configuration: &mut Configuration| configuration.node_count = 3;
     check_scenario(configure, async |simulation| {
