@@ -41,6 +41,7 @@ impl Stream {
             schedule: FlushSchedule::new(policy.clone()),
             demand: ProofDemand::default(),
             is_upload_queued: false,
+            has_damaged_trim: false,
             idle_trimmer: Some(Trimmer::default()),
             next_sweep_time: Duration::ZERO,
         };
@@ -71,6 +72,16 @@ impl Stream {
         writer.state.lock().queue.get_tail(writer.log.0.runtime.now())
     }
 
+    /// Returns whether the trim is unreadable, so that no segment can be collected or recovered.
+    pub fn has_damaged_trim(&self) -> bool {
+        self.get_writer().state.lock().has_damaged_trim
+    }
+
+    /// Returns whether any tenant is bound to this stream, or is being bound.
+    pub fn has_tenants(&self) -> bool {
+        self.get_writer().state.lock().queue.has_tenants()
+    }
+
     /// Returns whether the writer has found a seal or was abandoned.
     pub fn is_stopped(&self) -> bool {
         self.get_writer().stopped.is_cancelled()
@@ -94,6 +105,7 @@ pub(crate) struct WriterState {
     /// The newest segment waits for the bucket scheduler, so later records stay in `queue`.
     is_upload_queued: bool,
     /// `None` while a task is trimming.
+    has_damaged_trim: bool,
     idle_trimmer: Option<Trimmer>,
     next_sweep_time: Duration,
 }
@@ -258,6 +270,8 @@ impl StreamWriter {
                 Ok(()) => trimmer.first_undeleted_slot = target,
                 Err(error) => {
                     tracing::warn!(stream = %self.id, %error, "trimming failed");
+                    self.state.lock().has_damaged_trim |=
+                        matches!(error, crate::LogError::Corruption { .. });
                     if self.stopped.is_cancelled() && !self.id.is_dedicated() {
                         return;
                     }

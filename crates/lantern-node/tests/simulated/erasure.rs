@@ -221,3 +221,19 @@ async fn late_deletion_does_not_make_a_damaged_tenant_look_absent() {
         assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn running_writer_replaces_a_stream_whose_trim_is_damaged() {
+    let cluster = start_cluster(Layout::Shared).await;
+    let keys = cluster.store.inspect_keys("streams/");
+    let trim_key = keys.iter().find(|key| key.ends_with("/trim")).unwrap();
+    cluster.store.overwrite_object(trim_key, Some(Bytes::from("damaged")));
+    assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
+    for index in 0..90 {
+        assert_eq!(cluster.commit_row(0, "neighbour", &index.to_string()).await.status, 200);
+        sleep_seconds(10).await;
+    }
+    assert_eq!(list_keys_with_secret(&cluster, ""), Vec::<String>::new());
+    restart_node(&cluster).await;
+    assert_eq!(cluster.call_operation(0, "neighbour", Describe).await.body["row_count"], 94);
+}
