@@ -36,6 +36,12 @@ memory for each minute of load, and several times that with `--large-tenants`.
 | `invariants` | Conditional updates lose nothing | Transfers keep their total, and a counter equals its committed increments, in every read |
 | `cursor`, `snapshot` | Pages never mix positions; pins survive takeovers | Slow paging during faults; the concatenated pages equal the model |
 | `schema`, `deletion` | Declared and dropped fields; deleted and recreated tenants | Sequential clients take names through three incarnations. Busy tenants have a field dropped every few seconds |
+| `past-read` | Any position or time within the retention is readable | The reply equals the model there. A time selects a position between what was acknowledged before it and what was sent after it, and always the same |
+| `restore`, `undelete` | Once, and atomically; request ids keep their outcomes | Concurrent and late copies and a racing `resolve` agree on one position, and the model continues from the restored state |
+| `copy` | Once, of one state, and independent | The target is exported, written under an id of the source, copied to again, and read after the source's purge |
+| `feed` | The change feed reproduces the tenant | A replica equals the model at every position of every page. An interruption needs a documented cause |
+| `purge` | A purge ends the history | A restore fails, and the marker falls under `erasure` |
+| `backup` | One position, with all earlier acknowledgements | Incremental backups to a second store run throughout. Each is verified, restored and read through a new node; data and sampled request ids must match one position |
 | `erasure` | A deleted tenant's bytes leave the bucket and live caches within 15 minutes | The files are searched for a marker string of each. A live tenant's marker must be found |
 | `sigterm` | No commit fails in a drain, which ends within 30 s | Clients stop choosing the node when `/readyz` fails, as a load balancer would |
 | `moves` | No commit fails in a planned move | With `--large-tenants`: every commit from 10 to 60 s after a node was replaced, while tenants move for the caches |
@@ -67,7 +73,7 @@ A general linearizability search was not needed. After the last `resolve` every 
 aborted, so the checker replays the commits in position order on two dictionaries and compares each read
 with them. The cost is linear, and every byte of a reply is checked.
 
-`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 25 ways, at least one for
+`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 52 ways, at least one for
 each verdict; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
 enforces neither of the two verdicts that depend on the machine's speed.
 
@@ -135,6 +141,59 @@ The run prints the moves that `lantern_moves_total` showed for each rule. In the
 faults, 65,767 exchanges, no violation) it counted 3 cold moves and 9 of overfull nodes. The logs agreed: moves
 came 2 to 4 s after their tenants' takeovers and 30 s after a failure, and the idle tenant was released.
 Cold moves are few, because a tenant of this size is often downloaded before they may start.
+
+### History, backups and readers
+
+Three tenants with a retention run at a time. Each alternates between 3 s of nine concurrent clients and one sequential step: a schema
+change, a deletion with an undeletion, or a recreation. `history_checks.py` keeps the state at every position, so a restore is a lookup.
+It skips the positions of a deleted tenant, and those at which a resent schema change may have taken effect.
+
+The earlier workload never reached a reader, because its larger requests have a scan and no tenant needed half a node. `fail_reader` and
+`fail_owner_of_readers` add expensive counts until a reader has answered 50 queries, check requests without a scan beside them, and pause
+and kill that reader or the owner. Two large tenants now exceed a quarter of a cache, and so get cache homes. A run prints the highest
+count of reader queries and home hits on one node; the former includes the unchecked counts.
+
+The early build is a release build from before packs. The machine's load average was about 45 to 115.
+
+| Build | Seed, layout | Faults | Exchanges; calls; backups | Longest gap | Violated |
+|---|---|---|---|---|---|
+| Early | 103, shared | 18 | 87,555; 12,302; 6 | 5.8 s | none. All 205 markers were erased within 643 s of the load's end |
+| Early | 104, shared, on MinIO | 12 | 56,510; 6,722; 4 | 6.8 s | none |
+| Early | 105, dedicated | 18 | 89,807; 12,815; 5 | 8.4 s | `backup`: finding 1 |
+| Early | 106, shared, large tenants | 24 | 280,398; 20,018; 10 | 6.7 s | `once-sdk`, by the audit's own error (see below) |
+| A debug build of that time | 111, shared | 18 | 90,365; 0; 6 | 6.3 s | none |
+| A later release build | 112, large tenants, `fail_reader` | 2 | 27,471; 0; 2 | 4.9 s | none |
+| `8573154` | 103, shared | 18 | 96,925; 13,726; 6 | 6.0 s | none |
+| `8573154` | 104, shared, on MinIO | 12 | 91,142; 10,921; 5 | 7.2 s | none |
+| `8573154` | 105, dedicated | 18 | 96,258; 13,717; 5 | 6.8 s | none |
+| `8573154` | 106, shared, large tenants | 6 | 77,305; 6,212; 3 | 5.0 s | none; 577 reader queries, 48 home hits |
+| `8573154` | 107, shared, large tenants | 6 | 79,001; 6,973; 3 | 3.3 s | none; 67 home hits |
+| `8573154` | 108, shared | 4 | 17,338; 2,155; 1 | 1.5 s | none. All 43 markers were erased within 717 s of the load's end |
+| `8573154` | 113, dedicated | 18 | 100,032; 14,536; 5 | 6.3 s | none |
+| `8573154` | 114, shared | 18 | 97,370; 13,897; 5 | 6.3 s | none |
+
+Erasure was skipped unless a row reports it. On `8573154`, seeds 106 and 107 divided the six faults of large tenants and four of the others between them.
+
+The recovery guide was also followed by a script, step by step, which gave findings 2 to 5.
+
+| | Finding on the early build | State in `8573154` |
+|---|---|---|
+| 1 | One backup failed on a healthy bucket. Three tenants with about 1.5 checkpoints a second overtook it, and a fourth's blob was gone. One such tenant alone passed 36 of 36 | Changed, and not seen in 33 backups. It had appeared once in 25 backups, so that proves little |
+| 2 | `lantern verify` right after a backup used a stale listing: it found no database, or passed with 20 of 40 tenants | Fixed and retested |
+| 3 | After a restore of the database, a running client got `position_not_reached` on a tenant that was newer than the backup and created again | Fixed and retested |
+| 4 | The feed lacks the schema of the `PUT` that created the tenant | Documented |
+| 5 | The guide said to send the feed's changes again, although they include the bad commits and the restore | Rewritten |
+
+In the early seed 106 a tenant seemed to return to position 0. A client's four nodes had all been replaced, and its pin retried their ports for 5 minutes,
+until the OS gave one to an unrelated cluster on the machine. The client created its tenant there. The audited nodes' logs have neither those
+requests nor that owner, and the final read found the tenant intact. The audit now keeps dead nodes' ports bound.
+
+By script, on the early build: with a retention of 60 s, replaced rows and deleted tenants that nobody opened again left the bucket and the caches
+after 300 s, after 312 s if all nodes were killed, and after 392 s if all were drained. The resumed owner's false acknowledgement appeared in 0 of 33
+tenants there, and in 0 of 23 on `8573154`. No run reported the other three findings of [resent requests](#resent-requests) again.
+
+Not checked: the scopes of the history routes, a killed `backup` or `restore` command, a restore that undoes over 32 MiB, reads while the
+history expires, and whether a takeover read a pack or landed on a standby. Only the long-lived tenants of a backup are compared, and they have no retention.
 
 ## Runs
 
