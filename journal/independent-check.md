@@ -171,14 +171,19 @@ The early build is a release build from before packs. The machine's load average
 | `8573154` | 108, shared | 4 | 17,338; 2,155; 1 | 1.5 s | none. All 43 markers were erased within 717 s of the load's end |
 | `8573154` | 113, dedicated | 18 | 100,032; 14,536; 5 | 6.3 s | none |
 | `8573154` | 114, shared | 18 | 97,370; 13,897; 5 | 6.3 s | none |
+| `9e3f302` | 103, shared | 18 | 90,376; 12,413; 6 | 6.1 s | none |
+| `9e3f302` | 104, shared, on MinIO | 12 | 73,548; 8,344; 5 | 7.0 s | none |
+| `9e3f302` | 105, dedicated | 18 | 92,543; 12,962; 5 | 6.2 s | none |
+| `9e3f302` | 106, shared, large tenants | 6 | 86,184; 6,320; 4 | 5.0 s | none; 77 reader queries, 114 home hits |
+| `9e3f302` | 107, shared, large tenants | 6 | 70,458; 5,791; 3 | 3.8 s | none; 1,550 home hits |
 
-Erasure was skipped unless a row reports it. On `8573154`, seeds 106 and 107 divided the six faults of large tenants and four of the others between them.
+Erasure was skipped unless a row reports it. On the last two builds, seeds 106 and 107 divided the six faults of large tenants and four of the others between them.
 
 The recovery guide was also followed by a script, step by step, which gave findings 2 to 5.
 
 | | Finding on the early build | State in `8573154` |
 |---|---|---|
-| 1 | One backup failed on a healthy bucket. Three tenants with about 1.5 checkpoints a second overtook it, and a fourth's blob was gone. One such tenant alone passed 36 of 36 | Changed, and not seen in 33 backups. It had appeared once in 25 backups, so that proves little |
+| 1 | One backup failed on a healthy bucket. Three tenants with about 1.5 checkpoints a second overtook it, and a fourth's blob was gone. One such tenant alone passed 36 of 36 | Changed, and not seen in 56 backups of the last two builds. It had appeared once in 25 backups, so that proves little |
 | 2 | `lantern verify` right after a backup used a stale listing: it found no database, or passed with 20 of 40 tenants | Fixed and retested |
 | 3 | After a restore of the database, a running client got `position_not_reached` on a tenant that was newer than the backup and created again | Fixed and retested |
 | 4 | The feed lacks the schema of the `PUT` that created the tenant | Documented |
@@ -190,7 +195,7 @@ requests nor that owner, and the final read found the tenant intact. The audit n
 
 By script, on the early build: with a retention of 60 s, replaced rows and deleted tenants that nobody opened again left the bucket and the caches
 after 300 s, after 312 s if all nodes were killed, and after 392 s if all were drained. The resumed owner's false acknowledgement appeared in 0 of 33
-tenants there, and in 0 of 23 on `8573154`. No run reported the other three findings of [resent requests](#resent-requests) again.
+tenants there, 0 of 23 on `8573154` and 0 of 27 on `9e3f302`. No run reported the other three findings of [resent requests](#resent-requests) again.
 
 Not checked: the scopes of the history routes, a killed `backup` or `restore` command, a restore that undoes over 32 MiB, reads while the
 history expires, and whether a takeover read a pack or landed on a standby. Only the long-lived tenants of a backup are compared, and they have no retention.
