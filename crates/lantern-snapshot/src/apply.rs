@@ -53,7 +53,7 @@ impl Snapshot {
             }
         }
         state.merge_small_memory_parts().await?;
-        Ok(Self(Arc::new(state)))
+        Ok(state.into_snapshot())
     }
 }
 

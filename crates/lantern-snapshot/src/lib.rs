@@ -16,6 +16,7 @@ mod change;
 mod edge_marks;
 mod merge;
 mod part;
+mod part_list;
 mod read;
 mod restore;
 mod snapshot;

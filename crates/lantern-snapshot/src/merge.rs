@@ -56,11 +56,12 @@ impl Snapshot {
     /// caller must not reserve during an `apply` whose result it will keep.
     pub fn reserve_parts(&self, part_ids: &[PartId]) -> Option<Reservation> {
         let mut reservation = Reservation(Vec::new());
-        for part in select_parts(&self.0.parts, part_ids).ok()? {
-            if part.shared.is_reserved.swap(true, Ordering::Relaxed) {
+        for id in part_ids {
+            let part = self.0.parts.iterate_metadata().find(|part| part.get_id() == *id)?;
+            if part.get_shared_state().is_reserved.swap(true, Ordering::Relaxed) {
                 return None;
             }
-            reservation.0.push(part.shared.clone());
+            reservation.0.push(part.get_shared_state().clone());
         }
         Some(reservation)
     }
@@ -99,13 +100,10 @@ impl Snapshot {
         if self.0.position < merge.position {
             return Err(RunError::InvalidArgument("the snapshot is older than the merge"));
         }
-        let parts = match &self.0.stored_marks {
-            None => &self.0.parts,
-            // Every snapshot that can have been merged derives from this one, which loaded them.
-            Some(marks) => marks.get_loaded_parts().ok_or(MISSING_PART)?,
-        };
+        // Every snapshot that can have been merged derives from this one, which loaded the marks.
+        let parts = self.0.parts.get_loaded().ok_or(MISSING_PART)?;
         let inputs = select_parts(parts, &merge.input_ids)?;
-        let mut state = self.copy_state(parts);
+        let mut state = self.0.with_parts(parts.to_vec());
         state.parts.retain(|part| !merge.input_ids.contains(&part.id));
         state.request_horizon_ms = state.request_horizon_ms.max(merge.request_horizon_ms);
         if let Some(mut part) = merge.part.clone() {
@@ -119,7 +117,7 @@ impl Snapshot {
             state.parts.push(part);
         }
         state.parts.extend(merge.request_part.clone());
-        Ok(Self(Arc::new(state)))
+        Ok(state.into_snapshot())
     }
 }
 

@@ -11,7 +11,7 @@ use lantern_run::{
     Row, RunError, VectorField,
 };
 
-use crate::{Part, PartKind, Snapshot};
+use crate::{Part, Snapshot};
 pub use neighbors::NeighborScan;
 
 /// Where a row is in one snapshot.
@@ -35,13 +35,14 @@ impl Snapshot {
         locations: &[RowLocation],
         vector_fields: &[VectorField],
     ) -> Result<Vec<Arc<Row>>, RunError> {
+        let parts = self.load_parts().await?;
         let mut order: Vec<usize> = (0..locations.len()).collect();
         order.sort_unstable_by_key(|&index| locations[index]);
         let mut reads = Vec::new();
         for group in order
             .chunk_by(|&left, &right| locations[left].part_index == locations[right].part_index)
         {
-            let part = (self.0.parts.get(locations[group[0]].part_index))
+            let part = (parts.get(locations[group[0]].part_index))
                 .ok_or(RunError::InvalidArgument("part_index exceeds the part count"))?;
             let ordinals: Vec<u32> = group.iter().map(|&index| locations[index].ordinal).collect();
             reads.push(async move {
@@ -71,20 +72,13 @@ impl Snapshot {
     /// Returns false only if [`Self::find_request`] would find nothing. It reads nothing, and is
     /// false for a UUIDv7 that is newer than every id in the snapshot.
     pub fn may_contain_request(&self, key: &RequestKey) -> bool {
-        self.0.parts.iter().any(|part| part.data.get_summary().may_contain_request(key))
+        self.0.parts.iterate_metadata().any(|part| part.get_summary().may_contain_request(key))
     }
 
     /// Returns the record of the request `id`. For `None`, also see
     /// [`Self::get_request_horizon_ms`].
     pub async fn find_request(&self, id: &str) -> Result<Option<RequestRecord>, RunError> {
-        let key = RequestKey::new(id);
-        let mut lookups = Vec::new();
-        for part in &self.0.parts {
-            if part.data.get_summary().may_contain_request(&key) {
-                lookups.push(part.data.find_request(id, &key, QUERY_READ_OPTIONS));
-            }
-        }
-        Ok(try_join_all(lookups).await?.into_iter().flatten().next())
+        self.0.parts.find_request(id).await
     }
 
     /// Returns the first `scan.limit` live edges that match `scan`. The cost depends on the limit,
@@ -111,11 +105,7 @@ impl Snapshot {
 
     /// Loads the edge directories of `direction`, which large runs keep outside their headers.
     pub async fn prefetch_edge_directories(&self, direction: Direction) -> Result<(), RunError> {
-        let mut reads = Vec::new();
-        for part in self.0.parts.iter().filter(|part| part.get_kind() == PartKind::Stored) {
-            reads.push(part.data.prefetch_edge_directory(direction, QUERY_READ_OPTIONS));
-        }
-        try_join_all(reads).await.map(drop)
+        self.0.parts.prefetch_edge_directories(direction).await
     }
 }
 

@@ -51,23 +51,12 @@ impl Snapshot {
             state.parts.push(part);
         }
         state.schema = schema;
-        Ok(Self(Arc::new(state)))
+        Ok(state.into_snapshot())
     }
 
     /// Returns this snapshot with each object's key replaced by the key of its copy.
     pub fn rename_objects(&self, get_new_key: impl Fn(&str) -> String) -> Self {
-        let mut state = (*self.0).clone();
-        if let Some(marks) = &mut state.stored_marks {
-            *marks = Arc::new(marks.with_key(get_new_key(marks.get_key())));
-        }
-        for part in &mut state.parts {
-            if let PartData::Run(run) = &part.data {
-                let mut reference = run.get_reference().clone();
-                reference.key = get_new_key(&reference.key);
-                part.replace_run(Run::open(self.get_store(), reference));
-            }
-        }
-        Self(Arc::new(state))
+        self.0.create_snapshot(self.0.parts.rename_objects(self.get_store(), get_new_key))
     }
 
     /// Nothing reads a table whose count in the summary is 0, and the next merge drops it.

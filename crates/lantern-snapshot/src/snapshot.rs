@@ -3,27 +3,24 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::future::try_join_all;
 use lantern_api::Position;
 use lantern_bucket::Priority;
-use lantern_run::{PartData, QUERY_READ_OPTIONS, Run, RunError, RunStore, TenantSchema};
+use lantern_run::{PartData, RunError, RunStore, TenantSchema};
 
-use crate::stored_marks::StoredMarks;
-use crate::{Part, PartId, PartKind, PartStatistics};
+use crate::part_list::PartList;
+use crate::{Part, PartId, PartStatistics};
 
 /// A tenant's data at one position. Clones are cheap.
 #[derive(Clone)]
-pub struct Snapshot(pub(crate) Arc<SnapshotState>);
+pub struct Snapshot(pub(crate) Arc<SnapshotState<PartList>>);
 
-#[derive(Clone)]
-pub(crate) struct SnapshotState {
+/// With a `Vec<Part>`, this is a snapshot under construction, whose parts all have their marks.
+pub(crate) struct SnapshotState<Parts = Vec<Part>> {
     pub lineage: Arc<Lineage>,
     pub position: Position,
     pub schema: Arc<TenantSchema>,
     pub request_horizon_ms: Option<u64>,
-    /// While `stored_marks` is set, these have the right counts but no marks.
-    pub parts: Vec<Part>,
-    pub stored_marks: Option<Arc<StoredMarks>>,
+    pub parts: Parts,
 }
 
 /// What all snapshots that derive from one another share.
@@ -63,15 +60,35 @@ impl SnapshotState {
             schema: Arc::default(),
             request_horizon_ms: None,
             parts: Vec::new(),
-            stored_marks: None,
         }
+    }
+
+    pub fn into_snapshot(mut self) -> Snapshot {
+        let parts = PartList::new(std::mem::take(&mut self.parts), None);
+        self.create_snapshot(parts)
+    }
+}
+
+impl<Parts> SnapshotState<Parts> {
+    pub fn with_parts<NewParts>(&self, parts: NewParts) -> SnapshotState<NewParts> {
+        SnapshotState {
+            lineage: self.lineage.clone(),
+            position: self.position,
+            schema: self.schema.clone(),
+            request_horizon_ms: self.request_horizon_ms,
+            parts,
+        }
+    }
+
+    pub fn create_snapshot(&self, parts: PartList) -> Snapshot {
+        Snapshot(Arc::new(self.with_parts(parts)))
     }
 }
 
 impl Snapshot {
     /// Returns a snapshot without data or declared fields.
     pub fn new(store: RunStore, position: Position) -> Self {
-        Self(Arc::new(SnapshotState::new(store, position)))
+        SnapshotState::new(store, position).into_snapshot()
     }
 
     pub fn get_position(&self) -> Position {
@@ -94,121 +111,61 @@ impl Snapshot {
 
     /// Returns the number of live rows.
     pub fn get_row_count(&self) -> u64 {
-        self.0.parts.iter().map(|part| u64::from(part.get_live_row_count())).sum()
+        self.0.parts.iterate_metadata().map(|part| u64::from(part.get_live_row_count())).sum()
     }
 
     /// Returns an upper bound on the size of an edge's `fields`.
     pub fn get_max_edge_field_bytes(&self) -> usize {
-        let sizes = self.0.parts.iter().map(|part| part.data.get_summary().max_edge_field_bytes);
+        let sizes =
+            self.0.parts.iterate_metadata().map(|part| part.get_summary().max_edge_field_bytes);
         sizes.max().unwrap_or(0) as usize
     }
 
     /// Returns the parts, always in the same order. This waits only on the first use of an opened
     /// checkpoint whose dead marks have an object of their own.
     pub async fn load_parts(&self) -> Result<&[Part], RunError> {
-        match &self.0.stored_marks {
-            None => Ok(&self.0.parts),
-            Some(marks) => Box::pin(marks.load_parts(self)).await,
-        }
+        self.0.parts.load(self.get_store()).await
     }
 
     /// Returns a copy of the state, with its marks loaded, to derive another snapshot from.
     pub(crate) async fn fork_state(&self) -> Result<SnapshotState, RunError> {
-        Ok(self.copy_state(self.load_parts().await?))
-    }
-
-    pub(crate) fn copy_state(&self, parts: &[Part]) -> SnapshotState {
-        SnapshotState {
-            lineage: self.0.lineage.clone(),
-            schema: self.0.schema.clone(),
-            parts: parts.to_vec(),
-            stored_marks: None,
-            ..*self.0
-        }
+        Ok(self.0.with_parts(self.load_parts().await?.to_vec()))
     }
 
     /// Describes each part without reading anything.
     pub fn get_part_statistics(&self) -> Vec<PartStatistics> {
-        let describe_part = |part: &Part| PartStatistics {
-            id: part.id,
-            kind: part.get_kind(),
-            summary: part.data.get_summary().clone(),
-            dead_row_count: part.dead_row_count,
-            dead_edge_count: part.shared.dead_edge_count.load(Ordering::Relaxed) as u32,
-            has_masked_fields: !part.data.get_masked_fields(&self.0.schema).is_empty(),
-            overlay_size: part.overlay_size,
-            is_reserved: part.is_reserved(),
-        };
-        self.0.parts.iter().map(describe_part).collect()
+        self.0.parts.iterate_metadata().map(|part| part.get_statistics(&self.0.schema)).collect()
     }
 
     /// Returns the key of every object that this snapshot may read.
     pub fn get_object_keys(&self) -> Vec<String> {
-        let runs = self.get_runs().filter(|run| !run.is_in_memory());
-        let marks_key = self.0.stored_marks.as_ref().map(|marks| marks.get_key().to_owned());
-        runs.flat_map(|run| run.get_reference().get_object_keys()).chain(marks_key).collect()
+        self.0.parts.get_object_keys()
     }
 
     pub fn get_memory_usage(&self) -> MemoryUsage {
         let mut usage = MemoryUsage::default();
-        for part in &self.0.parts {
-            let summary = part.data.get_summary();
-            if part.get_kind() != PartKind::Stored {
-                usage.memtable_bytes += summary.byte_count;
-            }
-            usage.header_bytes += part.data.get_run().map_or(0, Run::get_header_bytes) as u64;
-            usage.mark_bytes +=
-                part.data.get_run().map_or(0, |run| run.get_overlay().get_memory_bytes()) as u64;
-            let dead_edge_count = part.shared.dead_edge_count.load(Ordering::Relaxed);
-            usage.mark_bytes += u64::from(summary.row_count / 8)
-                + (2 * dead_edge_count).min(u64::from(summary.edge_count / 4));
-        }
+        self.0.parts.iterate_metadata().for_each(|part| part.add_memory_usage(&mut usage));
         usage
     }
 
     /// Makes a snapshot that was just opened share the decoded headers of the runs that `other` has too.
     pub fn share_runs(&mut self, other: &Self) {
-        for part in &mut Arc::make_mut(&mut self.0).parts {
-            let key = part.data.get_run().map(|run| &run.get_reference().key);
-            let mut stored_runs = other.get_runs().filter(|run| !run.is_in_memory());
-            if let Some(run) = stored_runs.find(|run| Some(&run.get_reference().key) == key) {
-                part.replace_run(run.clone());
-            }
-        }
+        *self = self.0.create_snapshot(self.0.parts.share_runs(&other.0.parts));
     }
 
     /// Frees the decoded headers of all runs. Reads load them again through the cache.
     pub fn release_headers(&self) {
-        self.get_runs().for_each(Run::release_header);
+        self.0.parts.release_headers();
     }
 
     /// Loads the dead marks and the headers of all runs with rows or edges in one round trip.
     pub async fn prefetch_headers(&self) -> Result<(), RunError> {
-        futures::try_join!(self.load_parts(), self.prefetch_run_headers()).map(drop)
-    }
-
-    pub(crate) async fn prefetch_run_headers(&self) -> Result<(), RunError> {
-        let mut reads = Vec::new();
-        for run in self.get_runs() {
-            let summary = &run.get_reference().summary;
-            if summary.row_count > 0 || summary.edge_count > 0 {
-                reads.push(run.prefetch_header(QUERY_READ_OPTIONS));
-            }
-        }
-        try_join_all(reads).await.map(drop)
+        futures::try_join!(self.load_parts(), self.0.parts.prefetch_headers()).map(drop)
     }
 
     /// Loads the headers, and downloads all runs into the cache.
     pub async fn warm(&self, priority: Priority) -> Result<(), RunError> {
         self.prefetch_headers().await?;
-        let mut downloads = Vec::new();
-        for run in self.get_runs() {
-            downloads.push(run.prefetch_objects(priority));
-        }
-        try_join_all(downloads).await.map(drop)
-    }
-
-    fn get_runs(&self) -> impl Iterator<Item = &Run> {
-        self.0.parts.iter().filter_map(|part| part.data.get_run())
+        self.0.parts.prefetch_objects(priority).await
     }
 }

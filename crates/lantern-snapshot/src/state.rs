@@ -16,8 +16,9 @@ use lantern_run::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::part_list::PartList;
 use crate::snapshot::SnapshotState;
-use crate::stored_marks::{self, StoredMarks};
+use crate::stored_marks;
 use crate::{PartId, Snapshot};
 
 const FORMAT_VERSION: u8 = 2;
@@ -195,11 +196,12 @@ impl Snapshot {
     /// an empty one if `state` is empty. Nothing is read until the snapshot is used.
     pub fn open(store: RunStore, position: Position, state: &[u8]) -> Result<Self, RunError> {
         let mut snapshot = SnapshotState::new(store, position);
-        let Some(stored) = decode_state(state)? else { return Ok(Self(Arc::new(snapshot))) };
+        let Some(stored) = decode_state(state)? else { return Ok(snapshot.into_snapshot()) };
         snapshot.schema = stored.schema;
         snapshot.request_horizon_ms = stored.request_horizon_ms;
         let index_bytes: u64 =
             stored.runs.iter().map(|run| run.reference.count_index_bytes()).sum();
+        let mut parts = Vec::with_capacity(stored.runs.len());
         for (mut run, logical_size) in stored.runs.into_iter().zip(stored.logical_sizes) {
             run.reference.summary.logical_size = logical_size;
             let open_run =
@@ -212,19 +214,16 @@ impl Snapshot {
             part.dead_row_count = run.dead_row_count;
             part.overlay_size = run.overlay_size;
             part.shared.dead_edge_count.store(run.dead_edge_count.into(), Ordering::Relaxed);
-            snapshot.parts.push(part);
+            parts.push(part);
         }
-        match stored.marks {
+        let marks_object = match stored.marks {
             MarksLocation::Inline(marks) => {
-                stored_marks::decode_marks(&marks, &mut snapshot.parts)
-                    .map_err(report_corruption)?;
+                stored_marks::decode_marks(&marks, &mut parts).map_err(report_corruption)?;
+                None
             }
-            MarksLocation::Object { key, size } => {
-                let marks = StoredMarks::new(ObjectHandle::new(key, size.into()));
-                snapshot.stored_marks = Some(Arc::new(marks));
-            }
-        }
-        Ok(Self(Arc::new(snapshot)))
+            MarksLocation::Object { key, size } => Some(ObjectHandle::new(key, size.into())),
+        };
+        Ok(snapshot.create_snapshot(PartList::new(parts, marks_object)))
     }
 }
 

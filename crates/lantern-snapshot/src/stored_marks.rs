@@ -9,61 +9,30 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_api::Position;
 use lantern_cache::{BlockRange, ObjectHandle, ReadOptions, finish_block};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use lantern_run::{
-    DeadEdges, OverlayEntry, PatchOverlay, QUERY_READ_OPTIONS, RowPatch, RunError,
+    DeadEdges, OverlayEntry, PatchOverlay, QUERY_READ_OPTIONS, RowPatch, RunError, RunStore,
     strip_object_prefix,
 };
 use roaring::RoaringBitmap;
-use tokio::sync::OnceCell;
 
+use crate::Part;
 use crate::edge_marks::EdgeMarks;
-use crate::{Part, Snapshot};
 
 const OBJECT_PREFIX: &[u8; 8] = b"LMRK\x02\0\0\0";
 
-/// Marks in an object of their own, which is read on first use.
-pub(crate) struct StoredMarks {
-    object: ObjectHandle,
-    parts: OnceCell<Vec<Part>>,
-}
-
-impl StoredMarks {
-    pub fn new(object: ObjectHandle) -> Self {
-        Self { object, parts: OnceCell::new() }
-    }
-
-    /// Returns the marks in a copy of the object at `key`.
-    pub fn with_key(&self, key: String) -> Self {
-        Self::new(ObjectHandle::new(key, self.object.get_size()))
-    }
-
-    pub fn get_key(&self) -> &str {
-        self.object.get_key()
-    }
-
-    pub fn get_loaded_parts(&self) -> Option<&[Part]> {
-        self.parts.get().map(Vec::as_slice)
-    }
-
-    /// Returns the parts of `snapshot` with these marks.
-    pub async fn load_parts(&self, snapshot: &Snapshot) -> Result<&[Part], RunError> {
-        let load = || async {
-            let range = BlockRange { offset: 0, length: self.object.get_size() as u32 };
-            let options = ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
-            let read = snapshot.get_store().cache.read_block(&self.object, range, options);
-            // Whoever needs the marks needs the headers next, and reports a failure to read them.
-            let (payload, _) = futures::join!(read, snapshot.prefetch_run_headers());
-            let mut parts = snapshot.0.parts.clone();
-            decode_marks(decode_object(self.get_key(), &payload?)?, &mut parts)
-                .map_err(|cause| RunError::Corrupt { key: self.get_key().to_owned(), cause })?;
-            Ok(parts)
-        };
-        self.parts.get_or_try_init(load).await.map(Vec::as_slice)
-    }
+/// Returns the verified payload of the marks `object`.
+pub(crate) async fn read_object(
+    store: &RunStore,
+    object: &ObjectHandle,
+) -> Result<Bytes, RunError> {
+    let range = BlockRange { offset: 0, length: object.get_size() as u32 };
+    let options = ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
+    Ok(store.cache.read_block(object, range, options).await?)
 }
 
 /// Resolves the edge deletions of `parts` and encodes all their marks.

@@ -3,7 +3,8 @@
 use futures::future::try_join_all;
 use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError};
 
-use crate::{Part, Snapshot};
+use crate::part_list::PartMetadata;
+use crate::{PartKind, Snapshot};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DataUsage {
@@ -20,7 +21,9 @@ impl Snapshot {
         for part in parts {
             resolutions.push(part.resolve_dead_edges(QUERY_READ_OPTIONS));
         }
-        for (part, dead_edges) in parts.iter().zip(try_join_all(resolutions).await?) {
+        let dead_edges = try_join_all(resolutions).await?;
+        let parts = parts.iter().zip(self.0.parts.iterate_metadata());
+        for ((part, metadata), dead_edges) in parts.zip(dead_edges) {
             let summary = part.data.get_summary();
             let edge_count = summary.edge_count - dead_edges.outgoing.len() as u32;
             let row_bytes = match &part.data {
@@ -31,7 +34,7 @@ impl Snapshot {
                         .map(|ordinal| rows.get_rows()[ordinal].get_byte_count());
                     summary.logical_size.row_bytes - dead_sizes.sum::<usize>() as u64
                 }
-                PartData::Run(_) => estimate_row_bytes(part),
+                PartData::Run(_) => estimate_row_bytes(metadata),
             };
             usage.edge_count += u64::from(edge_count);
             usage.logical_bytes += row_bytes
@@ -42,24 +45,24 @@ impl Snapshot {
 
     /// Returns an upper bound on [`DataUsage::logical_bytes`], without reading anything.
     pub fn get_max_logical_bytes(&self) -> u64 {
-        let get_bytes = |part: &Part| {
-            estimate_row_bytes(part) + part.data.get_summary().logical_size.edge_bytes
+        let get_bytes = |part: PartMetadata| {
+            estimate_row_bytes(part) + part.get_summary().logical_size.edge_bytes
         };
-        self.0.parts.iter().map(get_bytes).sum()
+        self.0.parts.iterate_metadata().map(get_bytes).sum()
     }
 }
 
 /// Includes the dead rows of a memory part.
-fn estimate_row_bytes(part: &Part) -> u64 {
-    let summary = part.data.get_summary();
-    match part.data {
-        PartData::Memory(_) => summary.logical_size.row_bytes,
-        PartData::Run(_) => {
+fn estimate_row_bytes(part: PartMetadata) -> u64 {
+    let summary = part.get_summary();
+    match part.get_kind() {
+        PartKind::Memory => summary.logical_size.row_bytes,
+        PartKind::Frozen | PartKind::Stored => {
             scale_bytes(
                 summary.logical_size.row_bytes,
                 part.get_live_row_count(),
                 summary.row_count,
-            ) + part.overlay_size.max_growth_bytes
+            ) + part.get_overlay_size().max_growth_bytes
         }
     }
 }

@@ -15,6 +15,7 @@ use roaring::RoaringBitmap;
 use super::hints::{Hint, HintTable};
 use super::locate_rows;
 use crate::edge_marks::MarkChain;
+use crate::part_list::PartMetadata;
 use crate::{Part, PartId, RowLocation, Snapshot};
 
 /// The entries that one round reads, which bounds its memory and its time without a yield.
@@ -66,12 +67,14 @@ impl Snapshot {
     /// Returns whether long lists are being scanned, and the next scan would first have to resolve
     /// many edge deletions.
     pub fn has_edge_deletion_backlog(&self) -> bool {
-        let has_hints = |part: &&Part| {
-            part.shared.hint_namespaces.iter().any(|namespace| namespace.get().is_some())
+        let has_hints = |part: &PartMetadata| {
+            part.get_shared_state()
+                .hint_namespaces
+                .iter()
+                .any(|namespace| namespace.get().is_some())
         };
-        (self.0.parts.iter().find(has_hints)).is_some_and(|part| {
-            part.edge_marks.get_chain().count_deletions() >= MAX_PENDING_DELETION_COUNT
-        })
+        (self.0.parts.iterate_metadata().find(has_hints))
+            .is_some_and(|part| part.count_pending_edge_deletions() >= MAX_PENDING_DELETION_COUNT)
     }
 
     /// Turns the pending edge deletions into dead marks, for this snapshot and all later ones.

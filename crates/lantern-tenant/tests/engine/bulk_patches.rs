@@ -126,3 +126,34 @@ async fn compaction_erases_the_values_that_a_patch_replaced() {
     sleep_seconds(30).await;
     assert!(!owner.list_run_keys().iter().any(has_secret));
 }
+
+/// Overlays above 64 KiB have an object of their own, which an opened snapshot loads on first use.
+#[tokio::test(start_paused = true)]
+async fn reopened_tenant_applies_overlays_that_are_stored_outside_the_manifest() {
+    let options =
+        TenantOptions { max_inline_merge_bytes: 0, max_merge_count: 0, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    owner.write_rows(200, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let mut expected_fields = json!({"revision": 1});
+    for index in 0..20 {
+        let (name, value) = (format!("field{index}"), "x".repeat(4000));
+        owner.commit(patch_all(json!({&name: value}))).await;
+        expected_fields[name] = value.into();
+    }
+    let names: Vec<_> = expected_fields.as_object().unwrap().keys().cloned().collect();
+    let has_expected_fields = async |owner: &Owner| {
+        let result =
+            owner.query_one(json!({"type": "get", "ids": ["0007"], "select": names})).await;
+        Value::from(result.rows.unwrap().remove(0).fields) == expected_fields
+    };
+    owner.tenant.checkpoint().await.unwrap();
+    let is_marks = |key: &String| owner.client.inspect_object(key).unwrap().starts_with(b"LMRK");
+    assert!(owner.list_run_keys().iter().any(is_marks));
+
+    let owner = owner.take_over().await;
+    assert!(has_expected_fields(&owner).await, "a read ignored the overlay");
+    let owner = owner.take_over().await;
+    owner.commit(json!([{"op": "patch", "id": "0007", "set": {"other": 1}}])).await;
+    assert!(has_expected_fields(&owner).await, "a patch reverted the overlay");
+}

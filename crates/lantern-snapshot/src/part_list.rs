@@ -1,0 +1,226 @@
+//! The parts of a snapshot, whose dead marks and overlays may still be in the bucket.
+//!
+//! A [`Part`] without them would return deleted rows and unpatched values, so none leaves this
+//! module. [`PartList::load`] waits for the marks, and [`PartMetadata`] offers only what is correct
+//! without them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::try_join_all;
+use lantern_bucket::Priority;
+use lantern_cache::ObjectHandle;
+use lantern_run::{
+    Direction, OverlaySize, PartSummary, QUERY_READ_OPTIONS, RequestKey, RequestRecord, Run,
+    RunError, RunStore, TenantSchema,
+};
+use tokio::sync::OnceCell;
+
+use crate::part::SharedPartState;
+use crate::stored_marks::{decode_marks, decode_object, read_object};
+use crate::{MemoryUsage, Part, PartId, PartKind, PartStatistics};
+
+#[derive(Clone)]
+pub(crate) struct PartList {
+    /// If `stored_marks` is set, these have the right counts but no marks and no overlays.
+    parts: Vec<Part>,
+    stored_marks: Option<Arc<StoredMarks>>,
+}
+
+/// Marks in an object of their own, which is read on first use.
+struct StoredMarks {
+    object: ObjectHandle,
+    marked_parts: OnceCell<Vec<Part>>,
+}
+
+impl PartList {
+    /// `marks_object` holds the marks of `parts`; with `None`, they have their marks already.
+    pub fn new(parts: Vec<Part>, marks_object: Option<ObjectHandle>) -> Self {
+        let create_marks = |object| Arc::new(StoredMarks { object, marked_parts: OnceCell::new() });
+        Self { parts, stored_marks: marks_object.map(create_marks) }
+    }
+
+    /// Returns the parts with their marks and overlays.
+    pub async fn load(&self, store: &RunStore) -> Result<&[Part], RunError> {
+        let Some(marks) = &self.stored_marks else { return Ok(&self.parts) };
+        let load = || async {
+            // Whoever needs the marks needs the headers next, and reports a failure to read them.
+            let (payload, _) =
+                futures::join!(read_object(store, &marks.object), self.prefetch_headers());
+            let (key, mut parts) = (marks.object.get_key(), self.parts.clone());
+            decode_marks(decode_object(key, &payload?)?, &mut parts)
+                .map_err(|cause| RunError::Corrupt { key: key.to_owned(), cause })?;
+            Ok(parts)
+        };
+        Box::pin(marks.marked_parts.get_or_try_init(load)).await.map(Vec::as_slice)
+    }
+
+    /// Returns the result of [`Self::load`], or `None` if that has to read the marks.
+    pub fn get_loaded(&self) -> Option<&[Part]> {
+        match &self.stored_marks {
+            None => Some(&self.parts),
+            Some(marks) => marks.marked_parts.get().map(Vec::as_slice),
+        }
+    }
+
+    pub fn iterate_metadata(&self) -> impl Iterator<Item = PartMetadata<'_>> {
+        self.get_loaded().unwrap_or(&self.parts).iter().map(PartMetadata)
+    }
+
+    pub fn get_object_keys(&self) -> Vec<String> {
+        let marks_key = self.get_marks_object().map(|object| object.get_key().to_owned());
+        let runs = self.iterate_stored_runs();
+        runs.flat_map(|run| run.get_reference().get_object_keys()).chain(marks_key).collect()
+    }
+
+    /// Returns these parts with the run handles of `other`, where it has the same run.
+    pub fn share_runs(&self, other: &Self) -> Self {
+        let parts = self.replace_runs(|run| {
+            let key = &run.get_reference().key;
+            let shared_run =
+                other.iterate_stored_runs().find(|run| run.get_reference().key == *key);
+            shared_run.unwrap_or(run).clone()
+        });
+        Self::new(parts, self.get_marks_object().cloned())
+    }
+
+    pub fn rename_objects(&self, store: &RunStore, get_new_key: impl Fn(&str) -> String) -> Self {
+        let parts = self.replace_runs(|run| {
+            let mut reference = run.get_reference().clone();
+            reference.key = get_new_key(&reference.key);
+            Run::open(store, reference)
+        });
+        let marks_object = (self.get_marks_object())
+            .map(|object| ObjectHandle::new(get_new_key(object.get_key()), object.get_size()));
+        Self::new(parts, marks_object)
+    }
+
+    pub fn release_headers(&self) {
+        self.iterate_runs().for_each(Run::release_header);
+    }
+
+    /// Loads the headers of all runs with rows or edges.
+    pub async fn prefetch_headers(&self) -> Result<(), RunError> {
+        let mut reads = Vec::new();
+        for run in self.iterate_runs() {
+            let summary = &run.get_reference().summary;
+            if summary.row_count > 0 || summary.edge_count > 0 {
+                reads.push(run.prefetch_header(QUERY_READ_OPTIONS));
+            }
+        }
+        try_join_all(reads).await.map(drop)
+    }
+
+    pub async fn prefetch_objects(&self, priority: Priority) -> Result<(), RunError> {
+        let mut downloads = Vec::new();
+        for run in self.iterate_runs() {
+            downloads.push(run.prefetch_objects(priority));
+        }
+        try_join_all(downloads).await.map(drop)
+    }
+
+    pub async fn prefetch_edge_directories(&self, direction: Direction) -> Result<(), RunError> {
+        let mut reads = Vec::new();
+        for part in self.parts.iter().filter(|part| part.get_kind() == PartKind::Stored) {
+            reads.push(part.data.prefetch_edge_directory(direction, QUERY_READ_OPTIONS));
+        }
+        try_join_all(reads).await.map(drop)
+    }
+
+    /// Request ids have no marks.
+    pub async fn find_request(&self, id: &str) -> Result<Option<RequestRecord>, RunError> {
+        let key = RequestKey::new(id);
+        let mut lookups = Vec::new();
+        for part in &self.parts {
+            if part.data.get_summary().may_contain_request(&key) {
+                lookups.push(part.data.find_request(id, &key, QUERY_READ_OPTIONS));
+            }
+        }
+        Ok(try_join_all(lookups).await?.into_iter().flatten().next())
+    }
+
+    fn get_marks_object(&self) -> Option<&ObjectHandle> {
+        self.stored_marks.as_ref().map(|marks| &marks.object)
+    }
+
+    fn replace_runs(&self, get_new_run: impl Fn(&Run) -> Run) -> Vec<Part> {
+        let mut parts = self.parts.clone();
+        for part in &mut parts {
+            if let Some(run) = part.data.get_run() {
+                part.replace_run(get_new_run(run));
+            }
+        }
+        parts
+    }
+
+    fn iterate_runs(&self) -> impl Iterator<Item = &Run> {
+        self.parts.iter().filter_map(|part| part.data.get_run())
+    }
+
+    fn iterate_stored_runs(&self) -> impl Iterator<Item = &Run> {
+        self.iterate_runs().filter(|run| !run.is_in_memory())
+    }
+}
+
+/// The counts and sizes of a part whose marks may not be loaded. It gives no access to rows or edges.
+#[derive(Clone, Copy)]
+pub(crate) struct PartMetadata<'a>(&'a Part);
+
+impl<'a> PartMetadata<'a> {
+    pub fn get_id(self) -> PartId {
+        self.0.id
+    }
+
+    pub fn get_kind(self) -> PartKind {
+        self.0.get_kind()
+    }
+
+    pub fn get_summary(self) -> &'a PartSummary {
+        self.0.data.get_summary()
+    }
+
+    pub fn get_live_row_count(self) -> u32 {
+        self.0.get_live_row_count()
+    }
+
+    pub fn get_overlay_size(self) -> OverlaySize {
+        self.0.overlay_size
+    }
+
+    pub fn get_shared_state(self) -> &'a Arc<SharedPartState> {
+        &self.0.shared
+    }
+
+    /// Stored marks have no pending deletions.
+    pub fn count_pending_edge_deletions(self) -> usize {
+        self.0.edge_marks.get_chain().count_deletions()
+    }
+
+    pub fn get_statistics(self, schema: &TenantSchema) -> PartStatistics {
+        let Self(part) = self;
+        PartStatistics {
+            id: part.id,
+            kind: part.get_kind(),
+            summary: part.data.get_summary().clone(),
+            dead_row_count: part.dead_row_count,
+            dead_edge_count: part.shared.dead_edge_count.load(Ordering::Relaxed) as u32,
+            has_masked_fields: !part.data.get_masked_fields(schema).is_empty(),
+            overlay_size: part.overlay_size,
+            is_reserved: part.is_reserved(),
+        }
+    }
+
+    pub fn add_memory_usage(self, usage: &mut MemoryUsage) {
+        let summary = self.get_summary();
+        if self.get_kind() != PartKind::Stored {
+            usage.memtable_bytes += summary.byte_count;
+        }
+        if let Some(run) = self.0.data.get_run() {
+            usage.header_bytes += run.get_header_bytes() as u64;
+            usage.mark_bytes += run.get_overlay().get_memory_bytes() as u64;
+        }
+        let dead_edge_count = self.0.shared.dead_edge_count.load(Ordering::Relaxed);
+        usage.mark_bytes += u64::from(summary.row_count / 8)
+            + (2 * dead_edge_count).min(u64::from(summary.edge_count / 4));
+    }
+}
