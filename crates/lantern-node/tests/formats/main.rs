@@ -3,12 +3,18 @@
 //! A fixture is never regenerated. A new format adds one beside it, with the example
 //! `write_format_fixture`; `docs/testing.md` has the commands.
 
-use std::{fs, path::Path};
+mod recorded;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use lantern_api::{TenantName, TenantOperation};
 use lantern_bucket::MemoryBucket;
 use lantern_node::{MemoryNetwork, Node, NodeOptions, NodeRequest};
-use lantern_runtime::Runtime;
+use lantern_runtime::SimulatedProcess;
 use serde_json::{Value, json};
 
 fn load_objects(store: &MemoryBucket, root: &Path, directory: &Path) {
@@ -63,27 +69,46 @@ async fn check_library(node: &Node) {
     assert_eq!(reply, json!({"outcome": "committed", "position": 23}));
 }
 
-async fn open_fixture(name: &str) -> Node {
-    let (store, runtime) = (MemoryBucket::default(), Runtime::new_simulated(99));
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(name);
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(name)
+}
+
+fn load_fixture(name: &str) -> MemoryBucket {
+    let (store, root) = (MemoryBucket::default(), get_fixture_path(name));
     load_objects(&store, &root, &root);
-    lantern_cluster::check_member_list(&store.inspect_object("cluster/members").unwrap()).unwrap();
+    if let Some(member_list) = store.inspect_object("cluster/members") {
+        lantern_cluster::check_member_list(&member_list).unwrap();
+    }
+    store
+}
+
+/// Starts a node whose clock is at least `downtime` after the last write of any fixture.
+async fn start_node(store: &MemoryBucket, downtime: Duration) -> Node {
+    let process = SimulatedProcess::new(99);
+    let runtime = process.get_runtime();
+    process.set_unix_time(runtime.get_unix_time() + Duration::from_mins(5) + downtime);
     let transport = MemoryNetwork::new(1).get_transport("node");
     let bucket = store.open_bucket(&runtime);
     Node::start(NodeOptions::default(), runtime, bucket, transport).await.unwrap()
 }
 
+async fn open_fixture(name: &str) -> Node {
+    start_node(&load_fixture(name), Duration::ZERO).await
+}
+
 #[tokio::test(start_paused = true)]
-async fn bucket_of_version_0_1_is_readable_before_and_after_compaction() {
-    let node = open_fixture("0.1").await;
-    check_library(&node).await;
-    let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
-    let pin = json!({"type": "pin", "position": 20, "expires_at": 2_098_761_841});
-    assert_eq!(reply, json!({"position": 23, "retained_by": [pin]}));
-    check_library(&node).await;
-    assert_eq!(find_chunks(&node, "released", None, json!({"type": "scan"})).await, [0]);
-    let reply = send_request(&node, "deleted", TenantOperation::Describe, json!({})).await;
-    assert_eq!(reply["error"]["code"], "tenant_not_found");
+async fn released_buckets_are_readable_before_and_after_compaction() {
+    for fixture in ["0.1", "0.2"] {
+        let node = open_fixture(fixture).await;
+        check_library(&node).await;
+        let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
+        let pin = json!({"type": "pin", "position": 20, "expires_at": 2_098_761_841});
+        assert_eq!(reply, json!({"position": 23, "retained_by": [pin]}));
+        check_library(&node).await;
+        assert_eq!(find_chunks(&node, "released", None, json!({"type": "scan"})).await, [0]);
+        let reply = send_request(&node, "deleted", TenantOperation::Describe, json!({})).await;
+        assert_eq!(reply["error"]["code"], "tenant_not_found");
+    }
 }
 
 async fn check_archive(node: &Node) {
@@ -127,59 +152,67 @@ async fn check_archive(node: &Node) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_layouts_of_version_0_1_are_readable_before_and_after_compaction() {
-    let node = open_fixture("0.1-archive").await;
-    check_archive(&node).await;
-    let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
-    assert_eq!(reply, json!({"position": 305, "retained_by": []}));
-    check_archive(&node).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn runs_of_version_0_1_accept_a_bulk_patch() {
-    let node = open_fixture("0.1-archive").await;
-    let send = async |operation, body| send_request(&node, "archive", operation, body).await;
-    let patch = json!({"op": "patch_where", "filter": {"is_even": true}, "set": {"n": 1}});
-    let reply =
-        send(TenantOperation::Commit, json!({"request_id": "patch", "operations": [patch]})).await;
-    let filter = json!({"n": 1, "$version": reply["position"]});
-    for _ in 0..2 {
-        let count = json!({"queries": [{"type": "count", "filter": filter}]});
-        assert_eq!(send(TenantOperation::Query, count).await["results"][0]["count"], 149);
+async fn released_large_layouts_are_readable_before_and_after_compaction() {
+    for fixture in ["0.1-archive", "0.2-archive"] {
+        let node = open_fixture(fixture).await;
         check_archive(&node).await;
-        send(TenantOperation::Compact, json!({})).await;
+        let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
+        assert_eq!(reply, json!({"position": 305, "retained_by": []}));
+        check_archive(&node).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn runs_of_version_0_1_compare_instants_and_row_versions() {
-    let node = open_fixture("0.1-times").await;
-    let send = async |operation, body| send_request(&node, "times", operation, body).await;
-    let find = async |key: &str, value| {
-        find_chunks(&node, "times", None, json!({"type": "scan", key: value})).await
-    };
-    for request_id in ["before the merge", "after the merge"] {
-        for (filter, expected) in [
-            (json!({"time": {"$gte": "2024-03-04T06:00:00Z"}}), &[1, 5][..]),
-            (json!({"time": "2024-03-04T05:06:07.000Z"}), &[3, 4]),
-            (json!({"time": {"$prefix": "2024-03-04T1"}}), &[0, 4]),
-            (json!({"$version": {"$gt": 4}}), &[0, 1]),
-        ] {
-            assert_eq!(find("filter", filter.clone()).await, expected, "{filter} {request_id}");
+async fn released_runs_accept_a_bulk_patch() {
+    for fixture in ["0.1-archive", "0.2-archive"] {
+        let node = open_fixture(fixture).await;
+        let send = async |operation, body| send_request(&node, "archive", operation, body).await;
+        let patch = json!({"op": "patch_where", "filter": {"is_even": true}, "set": {"n": 1}});
+        let reply =
+            send(TenantOperation::Commit, json!({"request_id": "patch", "operations": [patch]}))
+                .await;
+        let filter = json!({"n": 1, "$version": reply["position"]});
+        for _ in 0..2 {
+            let count = json!({"queries": [{"type": "count", "filter": filter}]});
+            assert_eq!(send(TenantOperation::Query, count).await["results"][0]["count"], 149);
+            check_archive(&node).await;
+            send(TenantOperation::Compact, json!({})).await;
         }
-        assert_eq!(find("order_by", json!({"field": "time"})).await, [0, 3, 4, 2, 1, 5]);
-        assert_eq!(find("order_by", json!({"field": "$version"})).await, [5, 4, 3, 2, 1, 0]);
-        let count = json!({"queries": [{"type": "count", "group_by": "time", "limit": 1}]});
-        assert_eq!(
-            send(TenantOperation::Query, count).await["results"][0]["groups"],
-            json!([{"value": "2024-03-04 05:06:07+00", "count": 2}])
-        );
+    }
+}
 
-        let fields = json!({"time": "2024-03-04T12:00+09"});
-        let operations = json!([{"op": "upsert", "id": "chunk:0", "fields": fields}]);
-        let request = json!({"request_id": request_id, "operations": operations});
-        let position = send(TenantOperation::Commit, request).await["position"].as_u64().unwrap();
-        assert_eq!(send(TenantOperation::Compact, json!({})).await["position"], position);
+#[tokio::test(start_paused = true)]
+async fn released_runs_compare_instants_and_row_versions() {
+    for fixture in ["0.1-times", "0.2-times"] {
+        let node = open_fixture(fixture).await;
+        let send = async |operation, body| send_request(&node, "times", operation, body).await;
+        let find = async |key: &str, value| {
+            find_chunks(&node, "times", None, json!({"type": "scan", key: value})).await
+        };
+        for request_id in ["before the merge", "after the merge"] {
+            for (filter, expected) in [
+                (json!({"time": {"$gte": "2024-03-04T06:00:00Z"}}), &[1, 5][..]),
+                (json!({"time": "2024-03-04T05:06:07.000Z"}), &[3, 4]),
+                (json!({"time": {"$prefix": "2024-03-04T1"}}), &[0, 4]),
+                (json!({"$version": {"$gt": 4}}), &[0, 1]),
+            ] {
+                assert_eq!(find("filter", filter.clone()).await, expected, "{filter} {request_id}");
+            }
+            assert_eq!(find("order_by", json!({"field": "time"})).await, [0, 3, 4, 2, 1, 5]);
+            assert_eq!(find("order_by", json!({"field": "$version"})).await, [5, 4, 3, 2, 1, 0]);
+            let count = json!({"queries": [{"type": "count", "group_by": "time", "limit": 1}]});
+            assert_eq!(
+                send(TenantOperation::Query, count).await["results"][0]["groups"],
+                json!([{"value": "2024-03-04 05:06:07+00", "count": 2}])
+            );
+
+            let fields = json!({"time": "2024-03-04T12:00+09"});
+            let operations = json!([{"op": "upsert", "id": "chunk:0", "fields": fields}]);
+            let request = json!({"request_id": request_id, "operations": operations});
+            let position =
+                send(TenantOperation::Commit, request).await["position"].as_u64().unwrap();
+            assert_eq!(send(TenantOperation::Compact, json!({})).await["position"], position);
+        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! Writes a small bucket as files, for `tests/formats`.
 //!
-//! Usage: `write_format_fixture library|archive|times OUTPUT_DIRECTORY`
+//! Usage: `write_format_fixture library|archive|times|overlays|packs|history|backup OUTPUT_DIRECTORY`
+
+mod recorded;
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -171,13 +173,20 @@ async fn write_times(store: &MemoryBucket) {
 async fn main() -> std::io::Result<()> {
     let arguments: Vec<String> = std::env::args().collect();
     let store = MemoryBucket::default();
-    match &arguments[..] {
-        [_, name, _] if name == "library" => write_library(&store).await,
-        [_, name, _] if name == "archive" => write_archive(&store).await,
-        [_, name, _] if name == "times" => write_times(&store).await,
-        _ => panic!("expected library|archive|times OUTPUT_DIRECTORY"),
+    let [_, name, output_directory] = &arguments[..] else {
+        panic!("expected NAME OUTPUT_DIRECTORY")
+    };
+    match name.as_str() {
+        "library" => write_library(&store).await,
+        "archive" => write_archive(&store).await,
+        "times" => write_times(&store).await,
+        _ => {
+            let exchanges = recorded::write_fixture(name, &store).await;
+            let lines = String::from_iter(exchanges.iter().map(|exchange| format!("{exchange}\n")));
+            fs::write(format!("{output_directory}.jsonl"), lines)?;
+        }
     }
-    let output_directory = PathBuf::from(&arguments[2]);
+    let output_directory = PathBuf::from(output_directory);
     for key in store.inspect_keys("") {
         let path = output_directory.join(&key);
         fs::create_dir_all(path.parent().expect("a key has a directory"))?;

@@ -1,0 +1,170 @@
+//! Fixtures that come with the replies of the node that wrote them, which later releases must repeat.
+
+use std::time::Duration;
+
+use indicatif::ProgressBar;
+use lantern_api::TenantOperation::{self, *};
+use lantern_backup::{Database, back_up_database};
+use lantern_bucket::MemoryBucket;
+use lantern_node::{Layout, Node};
+use lantern_runtime::Runtime;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::{commit_chunk, get_reply, send_request, start_node};
+
+struct Recorder {
+    node: Node,
+    /// Each is `[tenant, operation, request, reply]`.
+    exchanges: Vec<Value>,
+}
+
+impl Recorder {
+    async fn create_tenant(&self, tenant: &str, chunk_count: u32) {
+        let schema = json!({
+            "vectors": {"embedding": {"dimensions": 2, "metric": "cosine"}},
+            "text": {"body": {"language": "english"}},
+        });
+        send_request(&self.node, tenant, PutSchema, schema).await;
+        for index in 0..chunk_count {
+            commit_chunk(&self.node, tenant, index, tenant).await;
+        }
+    }
+
+    async fn commit_operation(&self, tenant: &str, request_id: &str, operation: Value) {
+        let request = json!({"request_id": request_id, "operations": [operation]});
+        send_request(&self.node, tenant, Commit, request).await;
+    }
+
+    async fn record_reply(&mut self, tenant: &str, operation: TenantOperation, request: Value) {
+        let reply = get_reply(&self.node, tenant, operation.clone(), request.clone()).await;
+        assert_eq!(reply.status, 200, "{reply:?}");
+        let reply: Value = serde_json::from_slice(&reply.body).unwrap();
+        self.exchanges.push(json!([tenant, operation, request, reply]));
+    }
+
+    /// Records all rows and edges at `position`, or else the present ones.
+    async fn record_state(&mut self, tenant: &str, position: Option<u64>) {
+        let queries = json!([{"type": "scan", "select": ["*"]}, {"type": "edges"}]);
+        let mut request = json!({"queries": queries});
+        if let Some(position) = position {
+            request["at_position"] = position.into();
+        }
+        self.record_reply(tenant, Query, request).await;
+    }
+
+    /// The tenant `patched` has two overlay entries in a pin, one more in its checkpoint, and a bulk
+    /// patch in its tail.
+    async fn write_overlays(&mut self) {
+        self.create_tenant("patched", 0).await;
+        let upserts = (0..400).map(|index| {
+            let fields = json!({"n": index, "readers": ["all"], "draft": true});
+            json!({"op": "upsert", "id": format!("{index:03}"), "fields": fields})
+        });
+        let request = json!({"request_id": "load", "operations": Vec::from_iter(upserts)});
+        send_request(&self.node, "patched", Commit, request).await;
+        send_request(&self.node, "patched", Compact, json!({})).await;
+        let pin = CreatePin { id: "export".into() };
+        for (start, set, unset, next_operation) in [
+            (0, json!({"readers": ["staff"]}), json!([]), Describe),
+            (100, json!({}), json!(["draft"]), pin),
+            (200, json!({"readers": []}), json!([]), Checkpoint),
+            (50, json!({"year": 1}), json!([]), Describe),
+        ] {
+            let filter = json!({"n": {"$gte": start, "$lt": start + 150}});
+            let patch = json!({"op": "patch_where", "filter": filter, "set": set, "unset": unset});
+            self.commit_operation("patched", &format!("patch-{start}"), patch).await;
+            let request = json!({"ttl_seconds": 300_000_000});
+            send_request(&self.node, "patched", next_operation, request).await;
+        }
+        self.record_state("patched", None).await;
+        self.record_state("patched", Some(3)).await;
+        let count = json!({"queries": [{"type": "count", "group_by": "readers"}]});
+        self.record_reply("patched", Query, count).await;
+        self.record_reply("patched", ListSnapshots, json!({})).await;
+    }
+
+    /// `restored` has more roots and archives than a page holds, and `copy` is its position 4.
+    /// `deleted` is restorable, and `recreated` had other rows at position 4.
+    async fn write_history(&mut self) {
+        let settings = json!({"retention_seconds": 86_400, "quotas": {"logical_bytes": 1_000_000}});
+        for tenant in ["restored", "deleted", "recreated"] {
+            self.create_tenant(tenant, 0).await;
+            send_request(&self.node, tenant, PutSettings, settings.clone()).await;
+            for index in 0..3 {
+                commit_chunk(&self.node, tenant, index, "first incarnation").await;
+            }
+        }
+        for index in 3..21 {
+            let body = if index % 8 == 0 { "archived ".repeat(60) } else { "undone".into() };
+            commit_chunk(&self.node, "restored", index, &body).await;
+            let request = json!({"request_id": format!("restore-{index}"), "position": 4});
+            send_request(&self.node, "restored", Restore, request).await;
+        }
+        self.commit_operation("restored", "delete", json!({"op": "delete", "id": "chunk:01"}))
+            .await;
+        send_request(&self.node, "restored", Checkpoint, json!({})).await;
+        let copy = CopyFrom { source: "restored".parse().unwrap() };
+        let request = json!({"request_id": "copy", "target": "copy", "position": 4});
+        send_request(&self.node, "copy", copy, request).await;
+        for tenant in ["deleted", "recreated"] {
+            send_request(&self.node, tenant, Delete, json!({})).await;
+        }
+        self.create_tenant("recreated", 1).await;
+        sleep(Duration::from_secs(20)).await;
+        commit_chunk(&self.node, "restored", 21, "in the tail").await;
+
+        for tenant in ["restored", "copy", "recreated"] {
+            self.record_state(tenant, None).await;
+            self.record_reply(tenant, GetSettings, json!({})).await;
+        }
+        for position in [1, 3, 5, 6, 15, 31, 39, 41] {
+            self.record_state("restored", Some(position)).await;
+        }
+        self.record_reply("restored", GetHistory, json!({})).await;
+        self.record_reply("restored", GetChanges, json!({"after": 1})).await;
+    }
+
+    /// `even` and `odd` have their rows only in an unsealed stream: in two packs, and after them.
+    async fn write_packs(&mut self) {
+        let tenants = ["even", "odd"];
+        for tenant in tenants {
+            self.create_tenant(tenant, 0).await;
+        }
+        for index in 0..52 {
+            commit_chunk(&self.node, tenants[index as usize % 2], index, "packed").await;
+        }
+        for tenant in tenants {
+            self.record_state(tenant, None).await;
+        }
+    }
+}
+
+/// Writes the fixture `name` to `output`, and returns the recorded exchanges.
+pub async fn write_fixture(name: &str, output: &MemoryBucket) -> Vec<Value> {
+    let store = if name == "backup" { &MemoryBucket::default() } else { output };
+    let (node, process) = start_node(store, 1, Layout::Shared).await;
+    let mut recorder = Recorder { node, exchanges: Vec::new() };
+    match name {
+        "overlays" => recorder.write_overlays().await,
+        "packs" => recorder.write_packs().await,
+        "history" | "backup" => recorder.write_history().await,
+        _ => panic!("unknown fixture name {name:?}"),
+    }
+    process.kill();
+    if name == "backup" {
+        let runtime = &Runtime::new_simulated(2);
+        let [source, target] =
+            &[store, output].map(|store| Database::new(store.open_bucket(runtime), runtime));
+        back_up_database(source, target, &[], Duration::ZERO, &ProgressBar::hidden())
+            .await
+            .unwrap();
+        // A backup has only the present state, and a restore gives it a new position.
+        recorder.exchanges.retain_mut(|exchange| {
+            exchange[3].as_object_mut().unwrap().remove("position");
+            (exchange[1] == "Query" && exchange[2]["at_position"].is_null())
+                || exchange[1] == "GetSettings"
+        });
+    }
+    recorder.exchanges
+}

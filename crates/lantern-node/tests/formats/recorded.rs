@@ -1,0 +1,102 @@
+//! Fixtures that come with the replies of the node that wrote them.
+
+use std::{fs, time::Duration};
+
+use indicatif::ProgressBar;
+use lantern_api::TenantOperation::{self, *};
+use lantern_backup::{Database, restore_database};
+use lantern_bucket::MemoryBucket;
+use lantern_node::Node;
+use lantern_runtime::Runtime;
+use serde_json::{Value, json};
+
+use crate::{find_chunks, get_fixture_path, load_fixture, open_fixture, send_request, start_node};
+
+/// Removes the keys that later releases have added to a reply. The fields of a row stay whole.
+fn remove_new_keys(actual: &mut Value, expected: &Value) {
+    match (actual, expected) {
+        (Value::Object(actual), Value::Object(expected)) => {
+            actual.retain(|key, _| expected.contains_key(key));
+            for (key, value) in actual.iter_mut().filter(|(key, _)| *key != "fields") {
+                remove_new_keys(value, &expected[key]);
+            }
+        }
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.iter_mut().zip(expected).for_each(|pair| remove_new_keys(pair.0, pair.1));
+        }
+        _ => {}
+    }
+}
+
+/// Expects the replies in `file_name`, before and after a compaction of their tenants.
+async fn check_replies(node: &Node, file_name: &str) {
+    let text = fs::read_to_string(get_fixture_path(file_name)).unwrap();
+    let exchanges: Vec<(String, TenantOperation, Value, Value)> =
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    for preparation in [Describe, Compact] {
+        for (tenant, operation, request, expected) in &exchanges {
+            let reply = send_request(node, tenant, preparation.clone(), json!({})).await;
+            assert!(reply["error"].is_null(), "{reply}");
+            let mut reply = send_request(node, tenant, operation.clone(), request.clone()).await;
+            assert!(reply["error"].is_null(), "{tenant} {request}: {reply}");
+            remove_new_keys(&mut reply, expected);
+            assert_eq!(&reply, expected, "{tenant} {operation:?} {request} after {preparation:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn inline_overlays_of_version_0_2_are_readable() {
+    check_replies(&open_fixture("0.2-overlays").await, "0.2-overlays.jsonl").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_of_version_0_2_are_readable() {
+    // A successor replaces an unreadable pack by its segments, so one segment of each is damaged.
+    let store = load_fixture("0.2-packs");
+    let segment_keys = store.inspect_keys("streams/");
+    for slot in [10, 30] {
+        let mut bytes = store.inspect_object(&segment_keys[slot]).unwrap().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        store.overwrite_object(&segment_keys[slot], Some(bytes.into()));
+    }
+    check_replies(&start_node(&store, Duration::ZERO).await, "0.2-packs.jsonl").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_of_version_0_2_is_readable_and_restorable() {
+    let node = &open_fixture("0.2-history").await;
+    check_replies(node, "0.2-history.jsonl").await;
+    let copy = CopyFrom { source: "recreated".parse().unwrap() };
+    for (tenant, operation, request, expected) in [
+        ("restored", Restore, json!({"request_id": "restore-3", "position": 4}), &[0, 2, 21][..]),
+        ("restored", Restore, json!({"request_id": "new", "position": 5}), &[0, 1, 2, 3]),
+        ("deleted", Restore, json!({"request_id": "new"}), &[0, 1, 2]),
+        ("old", copy, json!({"request_id": "new", "target": "old", "position": 4}), &[0, 1, 2]),
+    ] {
+        let reply = send_request(node, tenant, operation, request).await;
+        assert!(reply["error"].is_null(), "{reply}");
+        assert_eq!(find_chunks(node, tenant, None, json!({"type": "scan"})).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reminders_of_version_0_2_erase_a_deleted_tenant() {
+    let store = load_fixture("0.2-history");
+    assert_eq!(store.inspect_keys("runs/deleted/").len(), 1);
+    let _node = start_node(&store, Duration::from_hours(24)).await;
+    tokio::time::sleep(Duration::from_mins(15)).await;
+    assert_eq!(store.inspect_keys("runs/deleted/"), Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_of_version_0_2_is_restorable() {
+    let (store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(1));
+    let [backup, target] = &[&load_fixture("0.2-backup"), &store]
+        .map(|store| Database::new(store.open_bucket(runtime), runtime));
+    restore_database(backup, target, &[], &ProgressBar::hidden()).await.unwrap();
+    let node = start_node(&store, Duration::ZERO).await;
+    check_replies(&node, "0.2-backup.jsonl").await;
+    let reply = send_request(&node, "deleted", Describe, json!({})).await;
+    assert_eq!(reply["error"]["code"], "tenant_not_found");
+}
