@@ -41,8 +41,10 @@ impl Cluster {
         }
         let addition = self.update_list(|list| {
             if is_obsolete(list) {
+                // A new database has no earlier release to roll back to.
+                let is_new = *list == MemberList::default();
                 list.evict_members(|_| true);
-                list.write_version = versions.min;
+                list.write_version = if is_new { versions.max } else { versions.min };
             }
             list.add_member(&self.0.local, versions);
         });

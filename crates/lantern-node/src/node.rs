@@ -76,10 +76,13 @@ impl Node {
         );
         let cluster = cluster.await?;
         cache.set_homes(Arc::new(HomeClient::new(cluster.clone(), runtime.clone())));
+        let membership = cluster.clone();
+        let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options)
+            .with_write_version(move || membership.get_write_version());
         let context = Arc::new(NodeContext {
             cluster,
             log: Log::new(bucket, runtime.clone(), identity, options.log.clone()),
-            tenant_context: TenantContext::new(runtime.clone(), cache.clone(), tenant_options),
+            tenant_context,
             cache,
             memory,
             counters: Counters::default(),

@@ -10,6 +10,8 @@
 //!   may exceed the capacity, so the work that frees memory is never starved.
 //! - Confirmed data cannot be refused. [`Reservation::set_bytes`] records it, which leaves less for
 //!   the other two.
+//!
+//! Before it refuses a reservation, the ledger takes back what is only kept in case it is used again.
 
 mod account;
 mod buffer;
@@ -17,7 +19,7 @@ mod buffer;
 use std::{
     pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -69,6 +71,7 @@ struct Totals {
     overcommitted_bytes: AtomicU64,
     checkpoint_overcommit: Arc<Semaphore>,
     merge_overcommit: Arc<Semaphore>,
+    evict_entry: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 /// The memory of one build, released when this is dropped.
@@ -99,7 +102,14 @@ impl MemoryLedger {
             overcommitted_bytes: 0.into(),
             checkpoint_overcommit: Arc::new(Semaphore::new(1)),
             merge_overcommit: Arc::new(Semaphore::new(1)),
+            evict_entry: OnceLock::new(),
         }))
+    }
+
+    /// Makes a reservation that does not fit call `evict_entry` until it fits or that returns `false`.
+    /// `evict_entry` must not grow a reservation. Only the first call has an effect.
+    pub fn set_evictor(&self, evict_entry: impl Fn() -> bool + Send + Sync + 'static) {
+        self.0.evict_entry.get_or_init(|| Box::new(evict_entry));
     }
 
     /// Opens an account for one request, or for one use of a tenant's data.

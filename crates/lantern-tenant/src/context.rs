@@ -14,6 +14,7 @@ use crate::{
     TenantOptions,
     checkpoint_state::CheckpointState,
     counters::Counters,
+    cursors::CursorRegistry,
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
 };
@@ -45,10 +46,12 @@ pub struct TenantContext {
     pub(crate) ledger: MemoryLedger,
     pub(crate) options: Arc<TenantOptions>,
     pub(crate) counters: Arc<Counters>,
+    pub(crate) cursors: Arc<CursorRegistry>,
     pub(crate) deletion_queue: DeletionQueue,
     /// One for each background merge that may run on this node.
     pub(crate) merge_permits: Arc<Semaphore>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    write_version_source: Arc<dyn Fn() -> u8 + Send + Sync>,
 }
 
 impl TenantContext {
@@ -70,16 +73,29 @@ impl TenantContext {
         );
         let store = RunStore { cache, runtime };
         let merge_permits = Arc::new(Semaphore::new(options.max_node_merge_count));
+        let ledger = MemoryLedger::new(options.ledger_capacity_bytes);
         Self {
             cpu: CpuScheduler::new(store.runtime.clone()),
             store,
-            ledger: MemoryLedger::new(options.ledger_capacity_bytes),
+            cursors: CursorRegistry::start(&ledger),
+            ledger,
             options: Arc::new(options),
             counters,
             deletion_queue,
             merge_permits,
             flush_requests,
+            write_version_source: Arc::new(|| 0),
         }
+    }
+
+    /// Makes `source` supply [`Self::get_write_version`].
+    pub fn with_write_version(self, source: impl Fn() -> u8 + Send + Sync + 'static) -> Self {
+        Self { write_version_source: Arc::new(source), ..self }
+    }
+
+    /// Returns the protocol version whose formats every node reads, or 0 outside a cluster.
+    pub fn get_write_version(&self) -> u8 {
+        (self.write_version_source)()
     }
 
     pub fn get_cpu_scheduler(&self) -> &CpuScheduler {

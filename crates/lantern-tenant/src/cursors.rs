@@ -1,10 +1,15 @@
-//! Keeps the snapshots that cursors continue on.
+//! Keeps the snapshots that cursors continue on, and those of past positions that have been read.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use lantern_api::Position;
+use lantern_run::Row;
 use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
-use lantern_snapshot::MemoryUsage;
+use lantern_snapshot::{MemoryUsage, PartKind};
 use parking_lot::Mutex;
 
 use crate::{
@@ -30,20 +35,25 @@ struct CursorSnapshots {
 }
 
 impl CursorSnapshots {
+    /// Returns the position and the time of the least recent use.
+    fn find_oldest(&self) -> Option<(Position, Duration)> {
+        let uses = self.snapshots.iter().map(|(position, entry)| (*position, entry.last_use_time));
+        uses.min_by_key(|(_, last_use_time)| *last_use_time)
+    }
+
     /// Removes the snapshots that are past their retention, and the least recently used ones while
     /// a limit is exceeded. Returns them, to be dropped outside the lock.
     fn remove_expired(&mut self, now: Duration, options: &TenantOptions) -> Vec<View> {
         let mut removed_views = Vec::new();
         loop {
             self.update_charge();
-            let oldest = self.snapshots.iter().min_by_key(|(_, snapshot)| snapshot.last_use_time);
-            let Some((&position, snapshot)) = oldest else { return removed_views };
-            // A tenant with a small share does not pay for the others, and keeps its last cursor.
+            let Some((position, last_use_time)) = self.find_oldest() else { return removed_views };
+            // Only the ledger evicts a tenant's last cursor, or those of a tenant with a small share.
             let exceeds_memory = self.ledger.get_bytes(MemoryUse::Cursor)
                 > options.max_cursor_memory_bytes
                 && self.reservation.get_bytes() > options.max_cursor_memory_bytes / 64
                 && self.snapshots.len() > 1;
-            if now.saturating_sub(snapshot.last_use_time) <= options.cursor_retention
+            if now.saturating_sub(last_use_time) <= options.cursor_retention
                 && self.snapshots.len() <= options.max_cursor_snapshot_count
                 && !exceeds_memory
             {
@@ -64,6 +74,41 @@ impl CursorSnapshots {
     }
 }
 
+/// The cursors of all tenants of a node.
+#[derive(Default)]
+pub(crate) struct CursorRegistry(Mutex<Vec<Weak<Cursors>>>);
+
+impl CursorRegistry {
+    /// Lets `ledger` evict snapshots while they exceed `max_cursor_memory_bytes` in total.
+    pub fn start(ledger: &MemoryLedger) -> Arc<Self> {
+        let registry = Arc::<Self>::default();
+        let shared_registry = registry.clone();
+        ledger.set_evictor(move || shared_registry.evict_snapshot().is_some());
+        registry
+    }
+
+    /// Weighs idle time by size, so that small cursors and running scans are the last to go.
+    fn evict_snapshot(&self) -> Option<()> {
+        let any_tenant = self.0.lock().iter().find_map(Weak::upgrade)?;
+        let (context, now) = (any_tenant.scope.get_context(), any_tenant.scope.get_runtime().now());
+        if context.ledger.get_bytes(MemoryUse::Cursor) <= context.options.max_cursor_memory_bytes {
+            return None;
+        }
+        let tenants = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
+        let candidates = tenants.iter().filter_map(|cursors| {
+            let state = cursors.state.lock();
+            let (position, last_use_time) = state.find_oldest()?;
+            let idle_ms = now.saturating_sub(last_use_time).as_millis();
+            Some(((idle_ms + 1) * u128::from(state.reservation.get_bytes()), cursors, position))
+        });
+        let (_, cursors, position) = candidates.max_by_key(|(weight, ..)| *weight)?;
+        let mut state = cursors.state.lock();
+        cursors.scope.drop_in_background(state.snapshots.remove(&position));
+        state.update_charge();
+        Some(())
+    }
+}
+
 pub(crate) struct Cursors {
     scope: Arc<TenantScope>,
     expiry_job: Job,
@@ -75,7 +120,12 @@ impl Cursors {
         let ledger = scope.get_context().ledger.clone();
         let reservation = open_reservation(&ledger, MemoryUse::Cursor);
         let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), ledger, reservation });
-        Arc::new(Self { expiry_job: Job::new("CursorExpiry", &scope), scope, state })
+        let expiry_job = Job::new("CursorExpiry", &scope);
+        let cursors = Arc::new(Self { expiry_job, scope: scope.clone(), state });
+        let mut tenants = scope.get_context().cursors.0.lock();
+        tenants.retain(|other| other.strong_count() > 0);
+        tenants.push(Arc::downgrade(&cursors));
+        cursors
     }
 
     pub fn is_empty(&self) -> bool {
@@ -95,7 +145,12 @@ impl Cursors {
     /// Keeps `view` for the retention period from now on.
     pub fn retain_view(self: &Arc<Self>, view: View, checkpoint_position: Position) {
         let now = self.scope.get_runtime().now();
-        let usage = view.snapshot.get_memory_usage();
+        let mut usage = view.snapshot.get_memory_usage();
+        for part in view.snapshot.get_part_statistics() {
+            if part.kind == PartKind::Memory {
+                usage.memtable_bytes += u64::from(part.summary.row_count) * size_of::<Row>() as u64;
+            }
+        }
         (self.state.lock().snapshots.entry(view.get_position()))
             .or_insert(CursorSnapshot { view, last_use_time: now, usage, checkpoint_position })
             .last_use_time = now;

@@ -81,7 +81,10 @@ impl AccountState {
             free_bytes >= required_free_bytes
                 || (free_bytes >= tenant_bytes / 3 && self.acquire_priority())
         };
-        if !self.ledger.get_free_bytes(increase).is_some_and(is_enough) {
+        while !self.ledger.get_free_bytes(increase).is_some_and(is_enough) {
+            if self.ledger.0.evict_entry.get().is_some_and(|evict_entry| evict_entry()) {
+                continue;
+            }
             let message =
                 format!("{tenant_bytes} bytes exceed the tenant's share of the node's memory");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
