@@ -34,6 +34,15 @@ pub struct BuildOptions {
     pub destination: Destination,
     /// Drops the UUIDv7 request ids whose timestamp is below this Unix time in milliseconds.
     pub drop_requests_before_ms: u64,
+    /// Returns the replacement of a request's outcome, if it needs one.
+    pub replace_outcome: fn(&[u8]) -> Option<Vec<u8>>,
+}
+
+impl BuildOptions {
+    /// Returns options that keep the outcomes as they are.
+    pub fn new(destination: Destination, drop_requests_before_ms: u64) -> Self {
+        Self { destination, drop_requests_before_ms, replace_outcome: |_| None }
+    }
 }
 
 /// Where a row of the new run comes from.
@@ -190,9 +199,8 @@ async fn build_sections(
 
     let requests_offset = writer.get_byte_count();
     let mut table = TableWriter::new(SectionId::Requests, Some(writer));
-    let cutoff_ms = options.drop_requests_before_ms;
     let request_horizon_ms =
-        requests::merge_requests(request_inputs, cutoff_ms, &mut summary, &mut table, read_options)
+        requests::merge_requests(request_inputs, options, &mut summary, &mut table, read_options)
             .await?;
     table.finish_section().await?;
     summary.request_bytes = writer.get_byte_count() - requests_offset;

@@ -11,8 +11,8 @@ use crate::field_cache::FieldCache;
 use crate::row::remove_fields;
 use crate::table::TableWriter;
 use crate::{
-    BuildInput, Destination, Direction, Edge, OrdinalMaps, PartData, PartSummary, RequestRecord,
-    Row, RunError, SectionId, TenantSchema, edges, keys, requests,
+    BuildInput, BuildOptions, Destination, Direction, Edge, OrdinalMaps, PartData, PartSummary,
+    RequestRecord, Row, RunError, SectionId, TenantSchema, edges, keys, requests,
 };
 
 /// Recent rows, which queries scan. Keys, edges and request ids are in the same sorted tables as
@@ -87,7 +87,8 @@ impl MemoryPart {
         let incoming_edges = table.finish_block();
 
         let mut table = TableWriter::new(SectionId::Requests, None);
-        requests::merge_requests(inputs, 0, &mut summary, &mut table, options).await?;
+        let build_options = BuildOptions::new(Destination::Memory, 0);
+        requests::merge_requests(inputs, &build_options, &mut summary, &mut table, options).await?;
         let requests = table.finish_block();
         let (attribute_cache, field_caches) = Default::default();
         Ok(Self {

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use uuid::Uuid;
 
 use crate::table::{Probe, TableMerger, TableWriter};
-use crate::{BuildInput, FilterUse, PartData, PartSummary, RunError, SectionId};
+use crate::{BuildInput, BuildOptions, FilterUse, PartData, PartSummary, RunError, SectionId};
 
 const TIMESTAMPED_TAG: u8 = 0;
 const PERMANENT_TAG: u8 = 1;
@@ -136,22 +136,31 @@ pub(crate) fn encode_table(records: &[&RequestRecord], summary: &mut PartSummary
     Bytes::copy_from_slice(block.finish_block())
 }
 
-/// Writes the requests of `inputs`, except those with a timestamp below `cutoff_ms`, and adds them
-/// to `summary`. Returns the newest timestamp that was dropped.
+/// Writes the requests of `inputs` that `options` keep, and adds them to `summary`. Returns the
+/// newest timestamp that was dropped.
 pub(crate) async fn merge_requests(
     inputs: &[BuildInput],
-    cutoff_ms: u64,
+    options: &BuildOptions,
     summary: &mut PartSummary,
     table: &mut TableWriter<'_>,
-    options: ReadOptions,
+    read_options: ReadOptions,
 ) -> Result<Option<u64>, RunError> {
-    let mut merger = TableMerger::open(inputs, SectionId::Requests, options).await?;
+    let replace_value = |value: &[u8]| {
+        let mut reader = Reader::new(value.get(16..)?);
+        reader.read_varint().ok()?;
+        let outcome = reader.get_remaining();
+        Some([&value[..value.len() - outcome.len()], &(options.replace_outcome)(outcome)?].concat())
+    };
+    let mut merger = TableMerger::open(inputs, SectionId::Requests, read_options).await?;
     let mut horizon_ms = None;
     while let Some((_, entry)) = merger.get_entry() {
         match decode_timestamp_ms(entry.key) {
-            Some(time) if time < cutoff_ms => horizon_ms = horizon_ms.max(Some(time)),
+            Some(time) if time < options.drop_requests_before_ms => {
+                horizon_ms = horizon_ms.max(Some(time))
+            }
             _ => {
-                table.add_entry(entry.key, entry.value).await?;
+                let new_value = replace_value(entry.value);
+                table.add_entry(entry.key, new_value.as_deref().unwrap_or(entry.value)).await?;
                 summary.add_request(entry.key);
             }
         }

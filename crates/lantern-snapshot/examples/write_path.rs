@@ -182,7 +182,7 @@ impl Benchmark {
             "freeze" => Destination::Memory,
             _ => Destination::Bucket { key: self.create_key(), priority: Priority::Checkpoint },
         };
-        let options = BuildOptions { destination, drop_requests_before_ms: 0 };
+        let options = BuildOptions::new(destination, 0);
         let part_ids: Vec<_> = parts.iter().map(|part| part.id).collect();
         self.measure(step, async {
             let merge = tenant.snapshot.merge_parts(&part_ids, &options).await?;
@@ -278,9 +278,7 @@ impl Benchmark {
             .collect();
         let destination =
             Destination::Bucket { key: self.create_key(), priority: Priority::Checkpoint };
-        let merge = snapshot
-            .merge_parts(&part_ids, &BuildOptions { destination, drop_requests_before_ms: 0 })
-            .await?;
+        let merge = snapshot.merge_parts(&part_ids, &BuildOptions::new(destination, 0)).await?;
         report("checkpoint run");
         snapshot
             .replace_parts(&merge)?

@@ -5,7 +5,10 @@ use lantern_run::{BuildOptions, Destination};
 use lantern_scheduler::{Class, MemoryUse};
 use lantern_snapshot::{MergeOutput, PartId};
 
-use crate::{error::Result, memory::estimate_build_memory, scope::TenantScope, view::View};
+use crate::{
+    error::Result, memory::estimate_build_memory, record::redact_outcome, scope::TenantScope,
+    view::View,
+};
 
 pub(crate) async fn merge_parts(
     scope: &TenantScope,
@@ -24,7 +27,9 @@ pub(crate) async fn merge_parts(
     let memory_bytes = estimate_build_memory(&view.snapshot, &part_ids).await?;
     let memory_use = if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
     let _memory = scope.get_context().ledger.reserve_build(memory_use, memory_bytes).await;
-    let (options, view) = (BuildOptions { destination, drop_requests_before_ms }, view.clone());
+    let options =
+        BuildOptions { destination, drop_requests_before_ms, replace_outcome: redact_outcome };
+    let view = view.clone();
     let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
     scope.spawn_task(class, build).abort_on_drop().await
 }

@@ -140,7 +140,10 @@ fn check_text_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiEr
     values.try_for_each(|(name, value)| lantern_api::check_text_value(name, value))
 }
 
-fn check_declared_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiError> {
+pub(crate) fn check_declared_values(
+    schema: &TenantSchema,
+    fields: &Fields,
+) -> Result<(), ApiError> {
     check_text_values(schema, fields)?;
     for (name, field) in &schema.vectors {
         if let Some(value) = fields.get(name) {
@@ -242,6 +245,7 @@ impl Evaluation<'_, '_> {
         operation: &Operation,
         is_deferrable: bool,
     ) -> Result<(), ApiError> {
+        let start = self.writer.get_operation_count();
         match operation {
             Operation::Upsert(upsert) => self.put_row(&upsert.id, None, &upsert.fields, &[])?,
             Operation::Patch(patch) => self.patch_row(patch, is_deferrable)?,
@@ -260,6 +264,7 @@ impl Evaluation<'_, '_> {
                 [&edges.source, &edges.label, &edges.target].map(Option::as_deref),
             ),
         }
+        self.writer.write_resolution(operation, start);
         self.check_effect_size()
     }
 
@@ -267,6 +272,7 @@ impl Evaluation<'_, '_> {
     fn check_effect_size(&mut self) -> Result<(), ApiError> {
         let size = self.writer.get_effect_bytes() + self.expanded_bytes;
         check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)?;
+        let size = size + self.writer.get_resolution_bytes();
         self.memory.grow_to(2 * size.saturating_sub(MAX_UNRESERVED_EFFECT_BYTES))
     }
 

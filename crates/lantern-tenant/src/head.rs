@@ -38,7 +38,6 @@ struct FeedState {
     feed_count: usize,
     /// The records since the last checkpoint, or since the first feed was added if that is later.
     records: RecordQueue,
-    append_event: Arc<Notify>,
 }
 
 pub(crate) struct HeadState {
@@ -55,6 +54,8 @@ pub(crate) struct HeadState {
     memtable: MemtableSize,
     unarchived: UnarchivedRecords,
     feeds: Option<FeedState>,
+    /// Exists while a task waits for the next record.
+    append_event: Option<Arc<Notify>>,
     meter: RequestMeter,
     deferred: Option<deferred::DeferredState>,
 }
@@ -73,6 +74,7 @@ impl HeadState {
             record_bytes: 0,
             memtable: MemtableSize::new(ledger),
             feeds: None,
+            append_event: None,
             deferred: None,
             unarchived: UnarchivedRecords::default(),
             meter: RequestMeter::default(),
@@ -144,7 +146,7 @@ impl HeadState {
 
     pub fn add_feed(&mut self) {
         let records = RecordQueue::new(self.get_position());
-        let feeds = FeedState { feed_count: 0, records, append_event: Arc::default() };
+        let feeds = FeedState { feed_count: 0, records };
         self.feeds.get_or_insert(feeds).feed_count += 1;
     }
 
@@ -184,7 +186,9 @@ impl HeadState {
         self.memtable.add_record(&record);
         if let Some(feeds) = &mut self.feeds {
             feeds.records.push_record(record.clone());
-            feeds.append_event.notify_waiters();
+        }
+        if let Some(event) = self.append_event.take() {
+            event.notify_waiters();
         }
         self.unarchived.push_record(position, &record);
         self.recent.push_record(record, request_key);
@@ -260,12 +264,12 @@ impl Head {
         Arc::new(Self { log, state: state.into() })
     }
 
-    /// Completes when the head is beyond `position`. The caller has a feed.
+    /// Completes when the head is beyond `position`.
     pub async fn wait_for_append(&self, position: Position) {
         let append = {
-            let state = self.state.lock();
-            let feeds = state.feeds.as_ref().filter(|_| state.get_position() <= position);
-            feeds.map(|feeds| feeds.append_event.clone().notified_owned())
+            let mut state = self.state.lock();
+            (state.get_position() <= position)
+                .then(|| state.append_event.get_or_insert_default().clone().notified_owned())
         };
         futures::future::OptionFuture::from(append).await;
     }

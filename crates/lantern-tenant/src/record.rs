@@ -6,6 +6,7 @@
 //!         | 0x02 schema                                    postcard; written by 0.1
 //!         | 0x03 schema                                    postcard
 //!         | 0x04 unix_time_ms:u64 record                   while the tenant has a retention
+//!         | 0x05 unix_time_ms:u64 resolutions:bytes record the same for a commit; a JSON array
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -21,10 +22,12 @@
 //! The segment that holds a record has the magic number and the checksum. The first byte serves as
 //! the version: any change to this grammar takes the next number.
 
+mod redaction;
+
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Epoch, ErrorCode, Position, check_format_version};
+use lantern_api::{ApiError, Epoch, ErrorCode, Operation, Position, check_format_version};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use lantern_run::{
     BulkPatch, Edge, FieldId, RequestRecord, Row, RowPatch, RowVectors, TenantSchema,
@@ -33,13 +36,20 @@ use lantern_run::{
 use lantern_snapshot::{Change, Effect};
 use serde::Serialize;
 
+use self::redaction::redact_error;
+pub(crate) use self::redaction::{complete_error, redact_outcome};
 use crate::fingerprint::Fingerprint;
 
 const REQUEST_RECORD: u8 = 1;
 const SCHEMA_V1_RECORD: u8 = 2;
 const SCHEMA_RECORD: u8 = 3;
 const TIMESTAMPED_RECORD: u8 = 4;
-const MAX_RECORD_TYPE: u8 = TIMESTAMPED_RECORD;
+const RESOLVED_RECORD: u8 = 5;
+const MAX_RECORD_TYPE: u8 = RESOLVED_RECORD;
+/// The first write version in which every node reads a [`RESOLVED_RECORD`].
+pub(crate) const RESOLUTIONS_WRITE_VERSION: u8 = 3;
+/// The type and the time of a record that has a timestamp.
+const TIMESTAMP_END_OFFSET: usize = 9;
 const END_OF_LIST: u8 = 0;
 const PUT_ROW: u8 = 1;
 const DELETE_ROW: u8 = 2;
@@ -54,6 +64,7 @@ pub(crate) enum RequestOutcome {
         epoch: Epoch,
         affected: Vec<u64>,
     },
+    /// It is stored without the request's data; see [`redact_error`].
     Aborted(ApiError),
     /// `resolve` found no record of the id.
     Resolved,
@@ -69,7 +80,7 @@ impl RequestOutcome {
             }
             Self::Aborted(error) => {
                 output.push(1);
-                write_json(output, error);
+                write_json(output, &redact_error(error));
             }
             Self::Resolved => output.push(2),
         }
@@ -107,6 +118,10 @@ fn write_json(output: &mut Vec<u8>, value: &impl Serialize) {
 pub(crate) struct RecordWriter {
     output: Vec<u8>,
     effects_offset: usize,
+    /// The number of operations that the change feed shows for the effects so far.
+    operation_count: usize,
+    /// An unclosed JSON array of [`lantern_api::Resolution`].
+    resolutions: Option<Vec<u8>>,
 }
 
 impl RecordWriter {
@@ -115,7 +130,38 @@ impl RecordWriter {
         output.push(REQUEST_RECORD);
         write_bytes(&mut output, request_id.as_bytes());
         output.extend_from_slice(fingerprint);
-        Self { effects_offset: output.len(), output }
+        Self { effects_offset: output.len(), output, operation_count: 0, resolutions: None }
+    }
+
+    /// Makes the record of a commit keep its resolutions. It then needs [`add_timestamp`].
+    pub fn enable_resolutions(&mut self) {
+        self.resolutions = Some(b"[".to_vec());
+    }
+
+    pub fn get_operation_count(&self) -> usize {
+        self.operation_count
+    }
+
+    pub fn get_resolution_bytes(&self) -> usize {
+        self.resolutions.as_ref().map_or(0, Vec::len)
+    }
+
+    /// Records that `operation` has written the effects since [`Self::get_operation_count`] was
+    /// `start`, unless those are the operation itself.
+    pub fn write_resolution(&mut self, operation: &Operation, start: usize) {
+        #[derive(Serialize)]
+        struct Resolution<'a> {
+            operation: &'a Operation,
+            start: usize,
+            end: usize,
+        }
+        use Operation::{DeleteEdges, Upsert, UpsertEdge};
+        if let Some(output) = &mut self.resolutions
+            && !matches!(operation, Upsert(_) | UpsertEdge(_) | DeleteEdges(_))
+        {
+            output.extend((output.len() > 1).then_some(b','));
+            write_json(output, &Resolution { operation, start, end: self.operation_count });
+        }
     }
 
     /// Returns the size of the effects so far, which is the offset of the next one.
@@ -134,7 +180,7 @@ impl RecordWriter {
 
     /// Starts a row. Calls of [`Self::write_vector`] and one of [`Self::finish_row`] follow.
     pub fn start_row(&mut self, id: &str) {
-        self.output.push(PUT_ROW);
+        self.start_effect(PUT_ROW, 1);
         write_bytes(&mut self.output, id.as_bytes());
     }
 
@@ -158,7 +204,7 @@ impl RecordWriter {
 
     /// `expanded_bytes` bounds the memory and the stored data that applying the patch adds.
     pub fn write_bulk_patch(&mut self, ids: &[&str], patch: &RowPatch, expanded_bytes: usize) {
-        self.output.push(PATCH_ROWS);
+        self.start_effect(PATCH_ROWS, ids.len());
         write_varint(&mut self.output, expanded_bytes as u64);
         self.write_blob(|output| {
             patch.encode(output);
@@ -167,13 +213,13 @@ impl RecordWriter {
     }
 
     pub fn write_row_deletion(&mut self, id: &str) {
-        self.output.push(DELETE_ROW);
+        self.start_effect(DELETE_ROW, 1);
         write_bytes(&mut self.output, id.as_bytes());
     }
 
     /// Adds the edge with this source, label and target, and returns the size of its fields.
     pub fn write_edge(&mut self, components: [&str; 3], fields: &impl Serialize) -> usize {
-        self.output.push(PUT_EDGE);
+        self.start_effect(PUT_EDGE, 1);
         components.iter().for_each(|text| write_bytes(&mut self.output, text.as_bytes()));
         self.write_blob(|output| write_json(output, fields))
     }
@@ -181,7 +227,8 @@ impl RecordWriter {
     /// Adds the deletion of the edges with this source, label and target; `None` matches any.
     pub fn write_edge_deletion(&mut self, components: [Option<&str>; 3]) {
         let presence_bits = (0..3).map(|index| u8::from(components[index].is_some()) << index);
-        self.output.extend([DELETE_EDGES, presence_bits.sum()]);
+        self.start_effect(DELETE_EDGES, 1);
+        self.output.push(presence_bits.sum());
         components.iter().flatten().for_each(|text| write_bytes(&mut self.output, text.as_bytes()));
     }
 
@@ -189,11 +236,24 @@ impl RecordWriter {
     pub fn finish(mut self, outcome: &RequestOutcome) -> Bytes {
         if !matches!(outcome, RequestOutcome::Committed { .. }) {
             self.output.truncate(self.effects_offset);
+            self.resolutions = None;
         }
         self.output.push(END_OF_LIST);
         outcome.encode(&mut self.output);
+        let mut prefix = Vec::new();
+        if let Some(mut resolutions) = self.resolutions {
+            resolutions.push(b']');
+            prefix.push(RESOLVED_RECORD);
+            prefix.resize(TIMESTAMP_END_OFFSET, 0);
+            write_bytes(&mut prefix, &resolutions);
+        }
         // The record stays in memory until a checkpoint, so it must have no spare capacity.
-        Bytes::copy_from_slice(&self.output)
+        [prefix, self.output].concat().into()
+    }
+
+    fn start_effect(&mut self, effect_type: u8, operation_count: usize) {
+        self.output.push(effect_type);
+        self.operation_count += operation_count;
     }
 
     fn write_blob(&mut self, append: impl FnOnce(&mut Vec<u8>)) -> usize {
@@ -212,15 +272,27 @@ pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
 }
 
 pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
-    [&[TIMESTAMPED_RECORD][..], &time_ms.to_le_bytes(), record].concat().into()
+    let (record_type, rest) = match record {
+        [RESOLVED_RECORD, ..] => (RESOLVED_RECORD, &record[TIMESTAMP_END_OFFSET..]),
+        _ => (TIMESTAMPED_RECORD, record),
+    };
+    [&[record_type][..], &time_ms.to_le_bytes(), rest].concat().into()
 }
 
-/// Returns the timestamp of `record`, if it has one, and the rest.
+/// Returns the timestamp of `record`, if it has one, and the record inside it.
 pub(crate) fn split_timestamp(record: &[u8]) -> (Option<u64>, &[u8]) {
-    match record.split_first_chunk::<9>() {
-        Some(([TIMESTAMPED_RECORD, time @ ..], rest)) => (Some(u64::from_le_bytes(*time)), rest),
+    match (record.split_first_chunk::<TIMESTAMP_END_OFFSET>(), split_resolutions(record)) {
+        (Some(([TIMESTAMPED_RECORD, time @ ..], rest)), _)
+        | (Some(([_, time @ ..], _)), Some((_, rest))) => (Some(u64::from_le_bytes(*time)), rest),
         _ => (None, record),
     }
+}
+
+/// Returns the JSON of the resolutions of `record`, and the record inside it.
+pub(crate) fn split_resolutions(record: &[u8]) -> Option<(&[u8], &[u8])> {
+    let rest = record.get(TIMESTAMP_END_OFFSET..).filter(|_| record[0] == RESOLVED_RECORD)?;
+    let mut reader = Reader::new(rest);
+    Some((reader.read_bytes().ok()?, reader.get_remaining()))
 }
 
 /// What the sequencer needs to know about a record, read without decoding its effects.

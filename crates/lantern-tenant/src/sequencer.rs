@@ -36,7 +36,10 @@ use crate::{
     job::Job,
     maintenance::Maintenance,
     recent::RetentionGuard,
-    record::{RecordWriter, RequestOutcome, add_timestamp, decode_record, report_corrupt_record},
+    record::{
+        RESOLUTIONS_WRITE_VERSION, RecordWriter, RequestOutcome, add_timestamp, complete_error,
+        decode_record, report_corrupt_record,
+    },
     replica::Replica,
     scope::TenantScope,
     view::View,
@@ -186,6 +189,10 @@ impl Sequencer {
                 let message = format!("request_id {request_id:?} was used with other content");
                 Err(ApiError::new(ErrorCode::RequestIdReused, message)
                     .with_detail("first", serde_json::json!(status)))
+            }
+            RequestOutcome::Aborted(error) if is_replay => {
+                let schema = self.head.lock_state().get_schema().clone();
+                Err(complete_error(error, &request, &schema))
             }
             RequestOutcome::Aborted(error) => Err(error),
             RequestOutcome::Committed { epoch, affected } => {
@@ -360,6 +367,11 @@ impl Sequencer {
         let fingerprint =
             compute_fingerprint(request, |name| reads.schema.vectors.contains_key(name));
         let mut writer = RecordWriter::new(&request.request_id, &fingerprint);
+        if reads.schema.get_retention_ms() > 0
+            && self.scope.get_context().get_write_version() >= RESOLUTIONS_WRITE_VERSION
+        {
+            writer.enable_resolutions();
+        }
         let outcome =
             match evaluate_request(request, self.scope.get_options(), reads, &mut writer).await {
                 Ok(affected) => RequestOutcome::Committed { epoch: self.log.get_epoch(), affected },

@@ -43,7 +43,7 @@ impl Fixture {
     pub fn create_build_options(&self, drop_requests_before_ms: u64) -> BuildOptions {
         let destination =
             Destination::Bucket { key: self.create_key(), priority: Priority::Checkpoint };
-        BuildOptions { destination, drop_requests_before_ms }
+        BuildOptions::new(destination, drop_requests_before_ms)
     }
 
     /// Merges all parts into one run in the bucket.

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, Priority};
-use lantern_cache::{finish_block, verify_block};
+use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions, finish_block, verify_block};
 use lantern_run::{DecodeError, RunError, strip_object_prefix};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -64,36 +64,49 @@ pub(super) async fn write_value(
     Ok(ValueLocation::Object { name: get_object_name(&key).to_owned(), size })
 }
 
-/// Reads from the bucket directly, so that history neither fills nor outlives a cache.
 pub(crate) struct ValueReader {
     bucket: Bucket,
+    cache: Option<Cache>,
     prefix: String,
     priority: Priority,
 }
 
 impl ValueReader {
     pub fn new(bucket: &Bucket, tenant: &TenantName, priority: Priority) -> Self {
-        Self { bucket: bucket.clone(), prefix: format_object_prefix(tenant), priority }
+        Self { bucket: bucket.clone(), cache: None, prefix: format_object_prefix(tenant), priority }
     }
 
     pub fn from_scope(scope: &TenantScope, priority: Priority) -> Self {
         Self::new(scope.get_context().store.cache.get_bucket(), scope.get_tenant(), priority)
     }
 
+    /// Returns the reader for requests, of which many need the same archive. Maintenance reads each
+    /// value once, so it bypasses the cache.
+    pub fn with_cache(scope: &TenantScope) -> Self {
+        let cache = Some(scope.get_context().store.cache.clone());
+        Self { cache, ..Self::from_scope(scope, Priority::Query) }
+    }
+
+    async fn read_payload(&self, key: &str, size: u64) -> Result<Bytes, RunError> {
+        if let Some(cache) = &self.cache {
+            let range = BlockRange { offset: 0, length: size as u32 };
+            let options = ReadOptions { priority: self.priority, retain_in_memory: true };
+            return Ok(cache.read_block(&ObjectHandle::new(key, size), range, options).await?);
+        }
+        let object = self.bucket.get_range(key, 0..size, self.priority).await?;
+        let object = object.ok_or_else(|| RunError::NotFound { key: key.to_owned() })?;
+        verify_block(object.bytes).ok_or_else(|| report_corruption(key, "wrong checksum"))
+    }
+
     pub async fn read_value<T: DeserializeOwned>(
         &self,
         location: &ValueLocation,
     ) -> Result<T, RunError> {
-        let report_corruption =
-            |key: &str, cause| RunError::Corrupt { key: key.to_owned(), cause: DecodeError(cause) };
         let (key, bytes) = match location {
             ValueLocation::Inline(bytes) => ("(checkpoint state)".to_owned(), bytes.clone()),
             ValueLocation::Object { name, size } => {
                 let key = format!("{}{name}", self.prefix);
-                let object = self.bucket.get_range(&key, 0..*size, self.priority).await?;
-                let Some(object) = object else { return Err(RunError::NotFound { key }) };
-                let payload = verify_block(object.bytes)
-                    .ok_or_else(|| report_corruption(&key, "wrong checksum"))?;
+                let payload = self.read_payload(&key, *size).await?;
                 let bytes = payload.slice_ref(strip_object_prefix(
                     "history",
                     OBJECT_PREFIX,
@@ -105,4 +118,8 @@ impl ValueReader {
         };
         postcard::from_bytes(&bytes).map_err(|_| report_corruption(&key, "invalid encoding"))
     }
+}
+
+fn report_corruption(key: &str, cause: &'static str) -> RunError {
+    RunError::Corrupt { key: key.to_owned(), cause: DecodeError(cause) }
 }

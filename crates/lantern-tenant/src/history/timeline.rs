@@ -2,7 +2,6 @@
 
 use futures::future::try_join_all;
 use lantern_api::{ApiError, ErrorCode, Position, format_time_ms};
-use lantern_bucket::Priority;
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 
 use super::{
@@ -34,7 +33,7 @@ pub(crate) struct Timeline<'a> {
 impl<'a> Timeline<'a> {
     pub fn new(scope: &'a TenantScope, history: History) -> Self {
         let cutoff_ms = scope.get_unix_time_ms().saturating_sub(history.retention_ms);
-        Self { scope, history, reader: ValueReader::from_scope(scope, Priority::Query), cutoff_ms }
+        Self { scope, history, reader: ValueReader::with_cache(scope), cutoff_ms }
     }
 
     pub fn get_last_position(&self) -> Position {
@@ -53,7 +52,15 @@ impl<'a> Timeline<'a> {
                 format!("time {time} is before the history, which starts at {earliest_time}");
             return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         }
-        let History { tail, archives, .. } = &self.history;
+        let History { tail, archives, last_time_ms, .. } = &self.history;
+        // An earlier owner's clock may have been ahead of this one.
+        let record_time_ms = tail.records.last().map_or(0, |record| get_record_time_ms(record));
+        let now_ms = self.scope.get_unix_time_ms().max(*last_time_ms).max(record_time_ms);
+        if time_ms > now_ms {
+            let [time, now] = [time_ms, now_ms].map(format_time_ms);
+            let message = format!("time {time} is in the future; the node's clock shows {now}");
+            return Err(ApiError::invalid_request(message).into());
+        }
         if tail.find_position(time_ms) > tail.base_position {
             return Ok(tail.find_position(time_ms));
         }
