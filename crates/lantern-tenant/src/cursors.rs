@@ -146,11 +146,11 @@ impl Cursors {
     pub fn retain_view(self: &Arc<Self>, view: View, checkpoint_position: Position) {
         let now = self.scope.get_runtime().now();
         let mut usage = view.snapshot.get_memory_usage();
-        for part in view.snapshot.get_part_statistics() {
-            if part.kind == PartKind::Memory {
-                usage.memtable_bytes += u64::from(part.summary.row_count) * size_of::<Row>() as u64;
-            }
-        }
+        // Small rows take far more memory than their data.
+        let parts = view.snapshot.get_part_statistics();
+        let memory_parts = parts.iter().filter(|part| part.kind == PartKind::Memory);
+        let row_count: u64 = memory_parts.map(|part| u64::from(part.summary.row_count)).sum();
+        usage.memtable_bytes = usage.memtable_bytes.max(row_count * size_of::<Row>() as u64);
         (self.state.lock().snapshots.entry(view.get_position()))
             .or_insert(CursorSnapshot { view, last_use_time: now, usage, checkpoint_position })
             .last_use_time = now;
