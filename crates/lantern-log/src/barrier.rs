@@ -63,6 +63,20 @@ impl ProofDemand {
     }
 }
 
+impl StreamWriter {
+    /// Waits until a segment that starts after this call is in the confirmed prefix.
+    pub(crate) async fn wait_for_proof(&self) -> Result<(), LogError> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            state.queue.barriers.push(sender);
+            state.demand.request_segment(self);
+        }
+        let proof = self.stopped.run_until_cancelled(receiver).await;
+        proof.and_then(Result::ok).ok_or(LogError::StreamStopped { stream: self.id })
+    }
+}
+
 impl TenantLog {
     /// Returns a future that succeeds only if no successor had opened the tenant at the time of
     /// this call. Call it when a read arrives, run the query, and await it before replying.

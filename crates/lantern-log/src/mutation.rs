@@ -29,6 +29,7 @@ pub(crate) enum Mutation {
     EndAtPack,
     SkipUnreadableFragment,
     OmitClosingTenant,
+    ReplaceTrimWithoutProof,
     // Only the model has the mutations below.
     #[cfg(test)]
     #[allow(dead_code)]

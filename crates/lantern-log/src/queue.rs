@@ -135,10 +135,6 @@ pub(crate) struct StreamQueue {
 }
 
 impl StreamQueue {
-    pub(crate) fn has_tenants(&self) -> bool {
-        !self.tenants.is_empty()
-    }
-
     pub(crate) fn get_next_slot(&self) -> Slot {
         self.first_needed_slot + self.segments.len() as u64
     }

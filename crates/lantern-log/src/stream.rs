@@ -1,6 +1,6 @@
 //! The pipelined writer of one stream, for both layouts.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use lantern_runtime::Pool;
 use parking_lot::Mutex;
@@ -8,10 +8,11 @@ use tokio::{sync::Notify, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Log, Slot, StreamId, StreamTail,
+    Log, LogError, Slot, StreamId, StreamTail,
     barrier::ProofDemand,
     collect::SWEEP_DELAY,
     format::encode_segment,
+    mutation::Mutation,
     policy::FlushSchedule,
     queue::{QueueId, StreamQueue},
     store::{Backoff, TrimVersion},
@@ -41,7 +42,6 @@ impl Stream {
             schedule: FlushSchedule::new(policy.clone()),
             demand: ProofDemand::default(),
             is_upload_queued: false,
-            has_damaged_trim: false,
             idle_trimmer: Some(Trimmer::default()),
             next_sweep_time: Duration::ZERO,
         };
@@ -72,16 +72,6 @@ impl Stream {
         writer.state.lock().queue.get_tail(writer.log.0.runtime.now())
     }
 
-    /// Returns whether the trim is unreadable, so that no segment can be collected or recovered.
-    pub fn has_damaged_trim(&self) -> bool {
-        self.get_writer().state.lock().has_damaged_trim
-    }
-
-    /// Returns whether any tenant is bound to this stream, or is being bound.
-    pub fn has_tenants(&self) -> bool {
-        self.get_writer().state.lock().queue.has_tenants()
-    }
-
     /// Returns whether the writer has found a seal or was abandoned.
     pub fn is_stopped(&self) -> bool {
         self.get_writer().stopped.is_cancelled()
@@ -105,7 +95,6 @@ pub(crate) struct WriterState {
     /// The newest segment waits for the bucket scheduler, so later records stay in `queue`.
     is_upload_queued: bool,
     /// `None` while a task is trimming.
-    has_damaged_trim: bool,
     idle_trimmer: Option<Trimmer>,
     next_sweep_time: Duration,
 }
@@ -254,6 +243,24 @@ impl StreamWriter {
         }
     }
 
+    /// Overwrites a damaged trim with the end of `slots`, and deletes them. Other nodes raise the
+    /// trim only after the stream has ended, so a proof that follows the read of the damaged
+    /// version shows that this write lowers no trim.
+    async fn replace_damaged_trim(
+        &self,
+        version: &mut TrimVersion,
+        slots: Range<Slot>,
+    ) -> Result<(), LogError> {
+        let store = &self.log.0.store;
+        let damaged_version = store.read_trim_despite_damage(self.id).await?;
+        if !Mutation::ReplaceTrimWithoutProof.is_active() {
+            self.wait_for_proof().await?;
+        }
+        tracing::warn!(stream = %self.id, "replacing a damaged trim");
+        *version = damaged_version;
+        store.trim_stream(self.id, version, slots).await
+    }
+
     async fn run_trimmer(self: Arc<Self>, mut trimmer: Trimmer) {
         let (store, mut backoff) = (&self.log.0.store, Backoff::new(&self.log.0.runtime));
         loop {
@@ -266,12 +273,17 @@ impl StreamWriter {
                 state.queue.first_needed_slot
             };
             let slots = trimmer.first_undeleted_slot..target;
-            match store.trim_stream(self.id, &mut trimmer.version, slots).await {
+            let mut result = store.trim_stream(self.id, &mut trimmer.version, slots.clone()).await;
+            if let Err(LogError::Corruption { .. }) = result {
+                result = self.replace_damaged_trim(&mut trimmer.version, slots).await;
+            }
+            match result {
                 Ok(()) => trimmer.first_undeleted_slot = target,
+                Err(LogError::StreamStopped { .. }) => {
+                    return self.log.schedule_collection(self.id);
+                }
                 Err(error) => {
                     tracing::warn!(stream = %self.id, %error, "trimming failed");
-                    self.state.lock().has_damaged_trim |=
-                        matches!(error, crate::LogError::Corruption { .. });
                     if self.stopped.is_cancelled() && !self.id.is_dedicated() {
                         return;
                     }

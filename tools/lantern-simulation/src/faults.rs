@@ -124,6 +124,14 @@ impl SimulatedCluster {
         self.store.overwrite_object(key, (mode > 0 || !is_data_key(key)).then(|| content.into()));
     }
 
+    /// Damages `key` for a node to repair. The checks that read the bucket resume after `repair_time`.
+    pub async fn damage_repairable_object(&self, key: &str, repair_time: Duration) {
+        self.faults.is_bucket_damaged.store(true, Relaxed);
+        self.store.overwrite_object(key, Some("damaged".into()));
+        tokio::time::sleep(repair_time).await;
+        self.faults.is_bucket_damaged.store(false, Relaxed);
+    }
+
     pub(crate) fn is_healed(&self) -> bool {
         self.faults.healing.is_cancelled()
     }

@@ -12,6 +12,7 @@ mod properties;
 mod state;
 mod steps;
 mod takeover;
+mod trim_repair;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -31,6 +32,7 @@ struct Protocol {
     budget: Budget,
     has_collection: bool,
     has_reads: bool,
+    has_trim_damage: bool,
     goal: fn(&State) -> bool,
     mutation: Option<Mutation>,
 }
@@ -102,6 +104,7 @@ const BASE: Protocol = Protocol {
     budget: NO_BUDGET,
     has_collection: true,
     has_reads: false,
+    has_trim_damage: false,
     goal: |_| false,
     mutation: None,
 };
@@ -253,4 +256,21 @@ fn erasure_races_with_the_old_owner_and_a_neighbour() {
     let budget = Budget { takeovers: [[0, 0], [2, 0], [0, 0]], checkpoints: 1, ..protocol.budget };
     Protocol { open_tenant_count: 1, budget, has_reads: true, ..protocol }
         .assert_safe("erasure and reads");
+}
+
+/// A writer replaces its damaged trim while a successor seals and collects the stream.
+#[test]
+fn trim_replacement_races_with_a_takeover_and_collection() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        open_tenant_count: 2,
+        budget: Budget { segments: [2, 0, 0], takeovers, checkpoints: 1, ..NO_BUDGET },
+        has_trim_damage: true,
+        goal: |State { streams: [stream, ..], .. }| {
+            (stream.trim, stream.trim_proof_slot, stream.first_unconfirmed_slot) == (1, Some(1), 2)
+        },
+        ..BASE
+    };
+    protocol.assert_safe("damaged trim");
+    protocol.assert_detects(&[Mutation::ReplaceTrimWithoutProof]);
 }

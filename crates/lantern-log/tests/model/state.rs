@@ -130,6 +130,10 @@ pub struct Pack {
 pub struct Stream {
     pub slots: [SlotContent; SLOT_COUNT],
     pub trim: u8,
+    /// The highest trim that the writer has computed. Only scenarios with trim damage track it.
+    pub writer_trim: u8,
+    /// The next slot at the time when the writer read the present trim as damaged.
+    pub trim_proof_slot: Option<u8>,
     pub pack: Pack,
     /// Seals have been sent to every slot from this one on.
     pub first_sealed_slot: Option<u8>,

@@ -45,6 +45,7 @@ impl Successors<'_> {
             self.add_writer_steps(node);
             self.add_bucket_steps(node);
             self.add_pack_steps(node);
+            self.add_trim_repair_steps(node);
             for stream in 0..MODEL_NODE_COUNT {
                 self.add_sealer_steps(node, stream);
                 self.add_damaged_stream_collection(node, stream);
@@ -130,7 +131,7 @@ impl Successors<'_> {
             }
         }
         if self.protocol.has_collection && self.is_covered(stream, trim) {
-            self.add("raise_trim", (index, trim), |next| next.streams[index].trim += 1);
+            self.add_trim_increment(index);
         }
     }
 

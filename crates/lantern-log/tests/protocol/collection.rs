@@ -1,6 +1,6 @@
 //! Trimming, and its races with takeovers.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::Position;
@@ -8,7 +8,7 @@ use lantern_bucket::{
     RequestKind,
     simulated::{FaultProfile, MemoryBucket},
 };
-use lantern_log::{Collection, TenantLog};
+use lantern_log::{Collection, ManifestState, TenantLog};
 use tokio::time::sleep;
 
 use crate::{gate::Stage, harness::*};
@@ -147,4 +147,52 @@ async fn sweep_deletes_the_unlogged_blob_and_keeps_the_referenced_ones() {
     log.delete().await.unwrap();
     wait_until_settled().await;
     assert_eq!(bucket.inspect_keys("blobs/"), [""; 0]);
+}
+
+/// A tombstone lands although its write fails, so no manifest names the tenant's dedicated stream.
+#[tokio::test(start_paused = true)]
+async fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
+    let bucket = MemoryBucket::default();
+    let [mut node] = start_nodes(&bucket);
+    node.stream = node.log.create_dedicated_stream();
+    let log = node.create_tenant("t").await;
+    commit_text(&log, "a").await.unwrap();
+    sleep(Duration::from_secs(600)).await;
+    node.backend.fails_applied_writes.store(true, Relaxed);
+    assert!(log.delete().await.is_err());
+    node.backend.fails_applied_writes.store(false, Relaxed);
+    assert_eq!(node.read_manifest("t").await.state, ManifestState::Deleted);
+    sleep(Duration::from_secs(600)).await;
+    let trim_key = node.stream.get_id().get_trim_key();
+    assert_eq!(bucket.inspect_keys("streams/"), [node.get_slot_key(1), trim_key]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_writer_replaces_its_damaged_trim() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    bucket.overwrite_object(&old.stream.get_id().get_trim_key(), Some("damaged".into()));
+    let [log, _busy_log] = cover_four_slots(&old).await;
+    commit_text(&log, "needed").await.unwrap();
+    wait_until_settled().await;
+    assert_eq!(bucket.inspect_object(&old.get_slot_key(3)), None);
+    assert_eq!(new.take_over("idle").await.1, ["needed"]);
+}
+
+/// A collector has raised the trim further, so the writer's value would expose collected slots.
+#[tokio::test(start_paused = true)]
+async fn sealed_writer_does_not_replace_a_damaged_trim() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    let trim_write = old.backend.add_gate(RequestKind::Put, "/trim", Stage::BeforeEffect);
+    let [_idle_log, log] = cover_four_slots(&old).await;
+    trim_write.wait_reached().await;
+    commit_text(&log, "e").await.unwrap();
+    checkpoint_all(&new.take_over("busy").await.0).await;
+    assert_eq!(new.log.collect_stream(old.stream.get_id()).await.unwrap(), Collection::Finished);
+    let trim_key = old.stream.get_id().get_trim_key();
+    bucket.overwrite_object(&trim_key, Some("damaged".into()));
+    trim_write.open();
+    wait_until_settled().await;
+    assert_eq!(bucket.inspect_object(&trim_key).unwrap(), "damaged");
 }

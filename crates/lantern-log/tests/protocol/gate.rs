@@ -51,6 +51,8 @@ pub struct GatedBackend {
     gates: Arc<Mutex<Vec<Gate>>>,
     /// While set, every download of a whole slot fails at once and is not retried.
     pub rejects_slot_reads: Arc<AtomicBool>,
+    /// While set, every PUT takes effect, and then fails and is not retried.
+    pub fails_applied_writes: Arc<AtomicBool>,
 }
 
 impl GatedBackend {
@@ -60,6 +62,7 @@ impl GatedBackend {
             network: Runtime::new_simulated(0),
             gates: Arc::default(),
             rejects_slot_reads: Arc::default(),
+            fails_applied_writes: Arc::default(),
         }
     }
 
@@ -107,7 +110,12 @@ impl Backend for GatedBackend {
     ) -> Result<Etag, BackendError> {
         let (bucket, owned_key) = (self.bucket.clone(), key.to_owned());
         let request = async move { bucket.put(&owned_key, payload, condition).await };
-        self.send(RequestKind::Put, key, request).await
+        let result = self.send(RequestKind::Put, key, request).await;
+        if self.fails_applied_writes.load(Relaxed) {
+            Err(ErrorKind::Rejected.into())
+        } else {
+            result
+        }
     }
 
     async fn get(

@@ -5,9 +5,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
 use lantern_api::{ApiError, ErrorCode, UnavailableTenant};
-use lantern_log::Stream;
 
 use super::{Ownership, table::OpenTenant};
 
@@ -50,28 +48,7 @@ impl Ownership {
             if tick % TICKS_PER_SAMPLE == 0 {
                 tenants.iter().for_each(|open| self.sample_tenant(open));
                 self.release_idle_tenants(tenants);
-                if let Some(stream) =
-                    self.shared_stream.get_current().filter(Stream::has_damaged_trim)
-                {
-                    self.context.runtime.spawn(self.clone().leave_damaged_stream(stream));
-                }
             }
-        }
-    }
-
-    /// A stream with a damaged trim keeps deleted records, and a crash would make its tenants
-    /// corrupt. A release needs no trim, and a former stream is collected despite damage.
-    async fn leave_damaged_stream(self: Arc<Self>, stream: Stream) {
-        let ownership = &self;
-        let releases = (self.table.list_open().into_iter())
-            .filter(|open| open.tenant.get_log().get_stream().get_id() == stream.get_id())
-            .map(|open| async move {
-                if let Some(_transition) = ownership.table.begin_closing(&open) {
-                    ownership.release_tenant(&open).await;
-                }
-            });
-        if let Err(error) = self.shared_stream.replace_stream(&stream, join_all(releases)).await {
-            tracing::warn!(%error, "cannot replace a stream whose trim is damaged");
         }
     }
 

@@ -25,21 +25,6 @@ impl SharedStream {
         self.current.lock().clone()
     }
 
-    /// Runs `release_tenants` while no tenant can open, and replaces `stream` if none is left on it.
-    pub async fn replace_stream(
-        &self,
-        stream: &Stream,
-        release_tenants: impl Future,
-    ) -> Result<(), ApiError> {
-        let Ok(guard) = self.replacement_lock.try_lock() else { return Ok(()) };
-        release_tenants.await;
-        if !stream.has_tenants() {
-            stream.abandon();
-        }
-        drop(guard);
-        self.ensure_running().await.map(drop)
-    }
-
     /// Returns a running shared stream. It is in the member list before it holds any batch, so
     /// that the other nodes collect it if this one fails.
     pub async fn ensure_running(&self) -> Result<Stream, ApiError> {

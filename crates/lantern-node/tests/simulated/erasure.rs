@@ -9,7 +9,7 @@ use lantern_log::format::{HEADER_BYTES, decode_manifest, encode_manifest};
 use lantern_node::Layout;
 use serde_json::json;
 
-use crate::harness::*;
+use crate::{harness::*, traffic::Traffic};
 
 const MANIFEST_KEY: &str = "tenants/lab/manifest";
 
@@ -52,6 +52,15 @@ fn change_checkpoint_state(cluster: &TestCluster, change: impl FnOnce(&mut Vec<u
     change(&mut state);
     manifest.checkpoint_state = state.into();
     cluster.store.overwrite_object(MANIFEST_KEY, Some(encode_manifest(&manifest)));
+}
+
+/// Returns the damaged keys.
+fn damage_objects(cluster: &TestCluster, key_suffix: &str) -> Vec<String> {
+    let mut keys = cluster.store.inspect_keys("");
+    keys.retain(|key| key.ends_with(key_suffix));
+    assert!(!keys.is_empty(), "no key ends with {key_suffix}");
+    keys.iter().for_each(|key| cluster.store.overwrite_object(key, Some("damaged".into())));
+    keys
 }
 
 async fn restart_node(cluster: &TestCluster) {
@@ -223,11 +232,9 @@ async fn late_deletion_does_not_make_a_damaged_tenant_look_absent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn running_writer_replaces_a_stream_whose_trim_is_damaged() {
+async fn running_writer_collects_a_stream_whose_trim_is_damaged() {
     let cluster = start_cluster(Layout::Shared).await;
-    let keys = cluster.store.inspect_keys("streams/");
-    let trim_key = keys.iter().find(|key| key.ends_with("/trim")).unwrap();
-    cluster.store.overwrite_object(trim_key, Some(Bytes::from("damaged")));
+    damage_objects(&cluster, "/trim");
     assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
     for index in 0..90 {
         assert_eq!(cluster.commit_row(0, "neighbour", &index.to_string()).await.status, 200);
@@ -236,4 +243,30 @@ async fn running_writer_replaces_a_stream_whose_trim_is_damaged() {
     assert_eq!(list_keys_with_secret(&cluster, ""), Vec::<String>::new());
     restart_node(&cluster).await;
     assert_eq!(cluster.call_operation(0, "neighbour", Describe).await.body["row_count"], 94);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_trims_delay_and_move_none_of_many_tenants() {
+    let mut options = create_options(Layout::Shared);
+    options.max_tail_segment_count = 100;
+    let cluster = TestCluster::start(3, options).await;
+    let traffic = Traffic::start(&cluster, 150).await;
+    sleep_seconds(10).await;
+    let trim_keys = damage_objects(&cluster, "/trim");
+    for index in 0..30 {
+        let start_time = cluster.runtime.now();
+        cluster.create_tenant(index % 3, &format!("new{index}")).await;
+        assert!(cluster.runtime.now() - start_time < Duration::from_secs(1));
+    }
+    let summary = traffic.finish().await;
+    summary.assert_no_errors(0.5);
+    for record in &summary.0 {
+        assert_eq!(cluster.call_operation(0, &record.name, Describe).await.body["epoch"], 1);
+    }
+    assert!(trim_keys.iter().all(|key| cluster.store.inspect_object(key).unwrap() != "damaged"));
+    cluster.kill_node(0);
+    for record in &summary.0 {
+        let description = cluster.call_operation(1, &record.name, Describe).await;
+        assert_eq!(description.body["row_count"], record.commit_count, "{description:?}");
+    }
 }

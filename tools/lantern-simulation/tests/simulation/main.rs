@@ -54,18 +54,6 @@ fn overloading_seeds_are_refused_cpu_time_and_repeat_exactly() {
     assert_eq!(reports[0], run_seed(69));
 }
 
-/// A tombstone lands although its write fails, so no manifest names the tenant's dedicated stream.
-#[test]
-fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
-    assert_eq!(run_seed(287_773).failures, Vec::<String>::new());
-}
-
-/// A witness's requests from an earlier outage time out just as another node loses the bucket.
-#[test]
-fn old_timeouts_do_not_delay_a_takeover() {
-    assert_eq!(run_seed(215_207).failures, Vec::<String>::new());
-}
-
 /// The second run is on another thread, which has other hash seeds and other addresses.
 #[test]
 fn a_seed_repeats_exactly() {

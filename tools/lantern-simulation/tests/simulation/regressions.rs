@@ -103,3 +103,20 @@ fn lease_segment_that_lands_after_a_release_is_collected() {
         assert_collected(simulation, &prefix);
     });
 }
+
+#[test]
+fn tenant_survives_a_crash_after_its_writer_has_replaced_a_damaged_trim() {
+    let configure = |configuration: &mut Configuration| {
+        use_one_tenant(configuration);
+        configuration.node_options.max_tail_segment_count = 20;
+    };
+    check_scenario(configure, async |simulation| {
+        let (prefix, (owner, others)) = (get_stream_prefix(simulation), split_nodes(simulation));
+        let trim_key = format!("{prefix}trim");
+        simulation.cluster.damage_repairable_object(&trim_key, Duration::from_secs(20)).await;
+        assert_eq!(get_stream_prefix(simulation), prefix);
+        simulation.cluster.inject_fault(create_crash(owner), Duration::from_secs(20));
+        sleep_seconds(1).await;
+        simulation.check_liveness("the crash", &others).await;
+    });
+}
