@@ -1,15 +1,29 @@
 //! Nodes that support different protocol versions, and what Lantern 0.1 leaves behind.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use lantern_api::TenantOperation::{Checkpoint, Commit, Compact, DropField, PinSnapshot, Restore};
 use lantern_cluster::{MEMBER_LIST_KEY, VersionRange};
-use lantern_node::{Layout, Node};
+use lantern_log::{
+    format::{SlotObject, StoredRecord, decode_manifest},
+    parse_manifest_key, parse_slot_key,
+};
+use lantern_node::{Layout, Node, NodeOptions};
 use lantern_runtime::SimulatedProcess;
+use serde_json::json;
 
 use crate::{
-    failures::{finish_traffic, start_loaded_cluster},
+    failures::finish_traffic,
     harness::{TestCluster, create_options, get_address, sleep_seconds},
     traffic::Traffic,
 };
+
+fn create_options_of_version_2() -> NodeOptions {
+    let mut options = create_options(Layout::Shared);
+    options.cluster.versions = VersionRange { min: 2, max: 2 };
+    options
+}
 
 /// Returns the fields after the nonce of a list with one member.
 fn encode_list_of_version_1(member_id: u8, address: &str, evicted_ids: &[u8]) -> Vec<u8> {
@@ -46,7 +60,7 @@ async fn get_versions(cluster: &TestCluster) -> (u8, Vec<u8>) {
 
 #[tokio::test(start_paused = true)]
 async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
-    let mut cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    let mut cluster = TestCluster::start(3, create_options_of_version_2()).await;
     let traffic = Traffic::start(&cluster, 4).await;
     restart_node(&mut cluster, 0, [2, 3]).await;
     restart_node(&mut cluster, 1, [2, 3]).await;
@@ -71,7 +85,9 @@ async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
 
 #[tokio::test(start_paused = true)]
 async fn node_that_skips_a_release_joins_only_after_all_others_have_stopped() {
-    let (mut cluster, traffic) = start_loaded_cluster(2, 0, Layout::Shared).await;
+    let mut cluster = TestCluster::start(2, create_options_of_version_2()).await;
+    let traffic = Traffic::start(&cluster, 12).await;
+    sleep_seconds(1).await;
     let error = get_start_error(&cluster, [3, 4]).await;
     assert!(error.contains("protocol version 3; it supports 2 to 2: upgrade"), "{error}");
     assert_eq!(get_versions(&cluster).await, (2, vec![2, 2]));
@@ -85,7 +101,7 @@ async fn node_that_skips_a_release_joins_only_after_all_others_have_stopped() {
 
 #[tokio::test(start_paused = true)]
 async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_nothing() {
-    let mut cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    let mut cluster = TestCluster::start(3, create_options_of_version_2()).await;
     cluster.create_tenant(0, "lab").await;
     restart_node(&mut cluster, 0, [2, 3]).await;
     restart_node(&mut cluster, 1, [2, 3]).await;
@@ -102,7 +118,7 @@ async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_not
 
 #[tokio::test(start_paused = true)]
 async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
-    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    let cluster = TestCluster::start(1, create_options_of_version_2()).await;
     store_member_list(&cluster, 3, &[]);
     sleep_seconds(3).await;
     assert!(!cluster.get_node(0).node.is_ready());
@@ -112,7 +128,7 @@ async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
 
 #[tokio::test(start_paused = true)]
 async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
-    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    let cluster = TestCluster::start(1, create_options_of_version_2()).await;
     let transport = cluster.network.get_transport("other");
     // The first two are the start of a probe of 0.1, and its request for a status.
     for message in [&[0, 7, 1][..], &[1, 3], &[3, 1, 3], &[2, 9], &[2, 0, 99], &[2, 1, 99], &[]] {
@@ -123,7 +139,7 @@ async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
 
 #[tokio::test(start_paused = true)]
 async fn member_of_version_1_reads_of_its_eviction_and_then_cannot_read_the_list() {
-    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    let cluster = TestCluster::start(0, create_options_of_version_2()).await;
     store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
     // A node of 0.1 gives an empty reply to a message that it cannot decode.
     cluster.network.add_listener("old", cluster.runtime.clone(), async |_| Bytes::new());
@@ -152,7 +168,7 @@ async fn member_of_version_1_reads_of_its_eviction_and_then_cannot_read_the_list
 
 #[tokio::test(start_paused = true)]
 async fn member_of_version_1_that_resumes_reads_of_its_eviction_and_disturbs_no_tenant() {
-    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    let cluster = TestCluster::start(0, create_options_of_version_2()).await;
     store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
     let old_process = SimulatedProcess::new(7);
     cluster.network.add_listener("old", old_process.get_runtime(), async |_| Bytes::new());
@@ -180,4 +196,98 @@ async fn member_of_version_1_that_resumes_reads_of_its_eviction_and_disturbs_no_
     let summary = finish_traffic(&cluster, traffic).await;
     summary.assert_no_moves();
     summary.assert_no_errors(1.0);
+}
+
+/// The highest version of each stored format that every node of protocol version 2 reads. A later
+/// version may be written only once [`lantern_cluster::Cluster::get_write_version`] is above 2.
+const FORMATS_OF_WRITE_VERSION_2: [(&str, u8); 13] = [
+    ("LHST", 1),
+    ("LMRK", 2),
+    ("LNBL", 1),
+    ("LNMF", 2),
+    ("LNML", 2),
+    ("LNPK", 1),
+    ("LNSG", 1),
+    ("LNSL", 1),
+    ("LNTR", 1),
+    ("LRUN", 2),
+    ("checkpoint state", 2),
+    ("log record", 4),
+    ("snapshot state", 2),
+];
+
+/// Returns the magic and the version of an object, and the versions of the formats inside it.
+fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
+    let mut versions = vec![(String::from_utf8_lossy(&object[..4]).into(), object[4])];
+    if let Some(tenant) = parse_manifest_key(key) {
+        let state = decode_manifest(&tenant, object).unwrap().checkpoint_state;
+        let (version, snapshot): (u8, &[u8]) = postcard::from_bytes(&state).unwrap();
+        versions
+            .extend([("checkpoint state".into(), version), ("snapshot state".into(), snapshot[0])]);
+    }
+    if let Some(slot) = parse_slot_key(key) {
+        let stream = key.split('/').nth(1).unwrap().parse().unwrap();
+        if let SlotObject::Segment(segment) = SlotObject::decode(stream, slot, object).unwrap() {
+            for (_, record) in
+                segment.batches.iter().flat_map(|batch| batch.decode_records().unwrap())
+            {
+                if let StoredRecord::Inline(record) = record {
+                    // Type 4 is a timestamp of 8 bytes, and then another record.
+                    let inner_type = if record[0] == 4 { record[9] } else { 0 };
+                    versions.push(("log record".into(), record[0].max(inner_type)));
+                }
+            }
+        }
+    }
+    versions
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_newer_format_is_stored_while_the_write_version_is_2() {
+    let mut options = create_options_of_version_2();
+    options.log.pack_slot_count = 2;
+    options.tenant.min_bulk_patch_row_count = 1;
+    options.tenant.default_retention = std::time::Duration::from_secs(3600);
+    let cluster = TestCluster::start(1, options).await;
+    cluster.create_tenant(0, "lab").await;
+    let create_row = |index: u32| json!({"op": "upsert", "id": index.to_string(), "fields": {"body": "sealed log ".repeat(100)}});
+    let rows = Vec::from_iter((0..1000).map(create_row));
+    let mut requests =
+        vec![(Commit, json!({"request_id": "load", "operations": rows})), (Checkpoint, json!({}))];
+    requests.extend((0..24).map(|index| {
+        let set = json!({format!("field{index}"): "x".repeat(3500)});
+        let patch = json!({"op": "patch_where", "filter": {"$id": {"$lt": "11"}}, "set": set});
+        (Commit, json!({"request_id": index.to_string(), "operations": [patch]}))
+    }));
+    requests.extend([
+        (PinSnapshot, json!({})),
+        (Restore, json!({"request_id": "restore", "position": 2})),
+        (Compact, json!({})),
+        (DropField { name: "field0".into() }, json!({})),
+    ]);
+    let mut max_versions = BTreeMap::<String, u8>::new();
+    let mut record_versions = || {
+        let prefixes = ["blobs/", "runs/", "streams/", "tenants/", MEMBER_LIST_KEY];
+        for key in prefixes.iter().flat_map(|prefix| cluster.store.inspect_keys(prefix)) {
+            for (format, version) in
+                list_format_versions(&key, &cluster.store.inspect_object(&key).unwrap())
+            {
+                let max_version = max_versions.entry(format).or_default();
+                *max_version = version.max(*max_version);
+            }
+        }
+    };
+    for (operation, body) in requests {
+        let reply = cluster.send_request(0, "lab", operation, &body).await.unwrap();
+        assert_eq!(reply.status, 200, "{reply:?}");
+        record_versions();
+    }
+    cluster.kill_node(0);
+    cluster.start_nodes([0]).await;
+    cluster.commit_row(0, "lab", "last").await;
+    record_versions();
+    assert_eq!(
+        max_versions,
+        FORMATS_OF_WRITE_VERSION_2.map(|(format, version)| (format.into(), version)).into()
+    );
 }
