@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use futures::future::join_all;
 use lantern_api::{ClusterStatus, FailureCause, TenantOperation, VerdictLevel};
 use lantern_bucket::Connectivity;
 use lantern_node::Layout;
@@ -30,7 +31,16 @@ async fn failure_lists_every_tenant_with_the_outage_that_its_client_saw() {
         let (cluster, traffic) = start_loaded_cluster(5, 1, Layout::Shared).await;
         assert_eq!(get_status(&cluster).await.verdict.level, VerdictLevel::Healthy);
         inject_fault(&cluster);
-        sleep_seconds(30).await;
+        // The clients pause for up to a second between commits, so all may miss the outage's start.
+        let fault_time = cluster.runtime.now();
+        let measure_wait = async |index| {
+            let tenant = format!("tenant{index}");
+            let reply = cluster.call_operation(1, &tenant, TenantOperation::Describe).await;
+            assert_eq!(reply.status, 200, "{reply:?}");
+            cluster.runtime.now() - fault_time
+        };
+        let (first_waits, ()) =
+            tokio::join!(join_all((0..30).map(measure_wait)), sleep_seconds(30));
         let (status, summary) = (get_status(&cluster).await, traffic.finish().await);
         assert_eq!(status.verdict.level, VerdictLevel::Degraded);
         assert!(status.verdict.reason.contains(&get_address(0)), "{:?}", status.verdict);
@@ -41,7 +51,8 @@ async fn failure_lists_every_tenant_with_the_outage_that_its_client_saw() {
             BTreeSet::from_iter(failure.takeovers.iter().map(|takeover| takeover.tenant.as_str())),
             BTreeSet::from_iter(clients.clone().map(|record| record.name.as_str())),
         );
-        let longest_wait = clients.map(|record| record.max_latency).max().unwrap();
+        let longest_wait =
+            clients.map(|record| record.max_latency).chain(first_waits).max().unwrap();
         let longest_outage = Duration::from_millis(failure.takeovers[0].outage_ms);
         println!(
             "reported {longest_outage:?}, waited {longest_wait:?}, {:?}",
