@@ -1,6 +1,10 @@
 //! The handle through which a node takes part in the cluster.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use lantern_api::NewerFormat;
 use lantern_bucket::{Bucket, BucketError};
@@ -84,6 +88,8 @@ pub(crate) struct Shared {
     pub eviction_notice_request: Notify,
     /// The start time of the latest finished refresh of the member list.
     pub refresh_start: tokio::sync::Mutex<Duration>,
+    /// When the membership lease ends, on the monotonic clock and in Unix time.
+    pub lease_end_times_ms: [AtomicU64; 2],
     /// Always holds the latest view, but notifies only when routes change.
     pub view: watch::Sender<Arc<ClusterView>>,
 }
@@ -142,6 +148,7 @@ impl Cluster {
             poll_request: Notify::new(),
             eviction_notice_request: Notify::new(),
             refresh_start: tokio::sync::Mutex::default(),
+            lease_end_times_ms: Default::default(),
             view: watch::Sender::default(),
         }));
         cluster.add_local_member().await.inspect_err(|_| cluster.stop())?;
@@ -396,11 +403,14 @@ impl Cluster {
             .send_if_modified(|current| !std::mem::replace(current, view).has_same_routes(current));
     }
 
-    /// Brings bucket health into the view; other changes are published as they happen.
+    /// Ages the outages and brings bucket health into the view; other changes are published as they happen.
     async fn run_view_updates(self) {
         loop {
             {
                 let mut state = self.0.state.lock();
+                for outage in state.peers.values_mut().filter_map(|peer| peer.outage.as_mut()) {
+                    outage.counted_age += self.0.options.probe_interval;
+                }
                 self.sample_bucket_health(&mut state);
                 self.publish_view(&state);
             }

@@ -19,6 +19,7 @@
 
 mod bucket_health;
 mod cluster;
+mod lease;
 mod member_list;
 mod membership;
 mod memory_network;
@@ -33,6 +34,7 @@ mod view;
 
 pub use bucket_health::TransferTest;
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
+pub use lease::MEMBERSHIP_LEASE_WAIT;
 pub use member_list::{MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, Plan, PlanUpdate};

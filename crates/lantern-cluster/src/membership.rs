@@ -114,10 +114,15 @@ impl Cluster {
 
     /// The last known list stands in for a missing or corrupt object.
     pub(crate) async fn read_list(&self) -> Result<(MemberList, Option<Etag>), ClusterError> {
-        let Some(object) = self.0.bucket.get(MEMBER_LIST_KEY, Priority::Log).await? else {
-            return Ok((self.0.state.lock().list.clone(), None));
+        let start_times_ms = self.read_clocks_ms();
+        let (list, etag) = match self.0.bucket.get(MEMBER_LIST_KEY, Priority::Log).await? {
+            Some(object) => (self.load_list(&object.bytes)?, Some(object.etag)),
+            None => (self.0.state.lock().list.clone(), None),
         };
-        Ok((self.load_list(&object.bytes)?, Some(object.etag)))
+        if list.find_member(self.0.local.id).is_some() {
+            self.renew_lease(start_times_ms);
+        }
+        Ok((list, etag))
     }
 
     /// Decodes a stored list, and adopts it if this node supports its write version.
@@ -272,8 +277,8 @@ impl Cluster {
                     has_held(id, Reason::Challenged { nonce }, CHALLENGE_TIMEOUT_TICK_COUNT)
                 })
         });
-        if let Some(tick_count) = tick_counts.get(&(local.id, Reason::BlockingClients)) {
-            self.evict_other_sides(list, &view, *tick_count);
+        if tick_counts.contains_key(&(local.id, Reason::BlockingClients)) {
+            self.evict_other_sides(list, &view);
         }
 
         let state = self.0.state.lock();

@@ -6,26 +6,23 @@
 
 use std::time::Duration;
 
-use crate::{Cluster, ClusterView, Health, NodeId, member_list::MemberList};
-
-/// A side with less than half of the members waits 3.25 s longer, in which a larger side evicts it
-/// even if congestion has raised only that side's probe timeout to 3 s. At 4 s, a three-way split
-/// would exceed the 10 s bound.
-/// A side with less than a third could not carry all tenants, and evicts no live member.
-const MINORITY_TICK_COUNT: u32 = 13;
+use crate::{Cluster, ClusterOptions, ClusterView, Health, NodeId, member_list::MemberList};
 
 /// What this node has learned about a member since it became unreachable.
 pub(crate) struct Outage {
     /// A time at which the link was certainly broken already.
     pub start_time: Duration,
+    /// The time since the first failed probe was sent. It is counted in timer wake-ups, so it does
+    /// not include a pause of this process.
+    pub counted_age: Duration,
     /// Whether it has cleared a challenge, and so is alive.
     pub is_partition: bool,
     has_blocked_request: bool,
 }
 
 impl Outage {
-    pub fn new(start_time: Duration) -> Self {
-        Self { start_time, is_partition: false, has_blocked_request: false }
+    pub fn new(start_time: Duration, counted_age: Duration) -> Self {
+        Self { start_time, counted_age, is_partition: false, has_blocked_request: false }
     }
 
     pub fn is_blocking_clients(&self) -> bool {
@@ -46,19 +43,23 @@ impl Cluster {
         outage.has_blocked_request || !outage.is_partition
     }
 
-    /// Evicts the other sides if this one is large enough, after it has been blocking clients for
-    /// `tick_count` ticks.
-    pub(crate) fn evict_other_sides(
-        &self,
-        list: &mut MemberList,
-        view: &ClusterView,
-        tick_count: u32,
-    ) {
+    /// Returns whether a larger side, if there were one, would have evicted this node by now. Its
+    /// first probe after the partition may take the congested timeout, and so may its write.
+    fn has_majority_timed_out(&self) -> bool {
+        let ClusterOptions { probe_interval, congested_probe_timeout, .. } = self.0.options;
+        let state = self.0.state.lock();
+        let mut outages = state.peers.values().filter_map(|peer| peer.outage.as_ref());
+        outages.all(|outage| outage.counted_age >= probe_interval + 2 * congested_probe_timeout)
+    }
+
+    /// Evicts the other sides if this one, which is blocking clients, is large enough. A side with
+    /// less than a third of the members could not carry all tenants.
+    pub(crate) fn evict_other_sides(&self, list: &mut MemberList, view: &ClusterView) {
         let (id, member_count) = (self.0.local.id, list.members.len());
         let side_count =
             list.members.iter().filter(|member| !view.is_reached_by_none(member.peer.id)).count();
         let is_large_enough = 2 * side_count >= member_count
-            || (3 * side_count >= member_count && tick_count > MINORITY_TICK_COUNT);
+            || (3 * side_count >= member_count && self.has_majority_timed_out());
         let is_member = list.find_member(id).is_some() && view.get_health(id) == Health::Healthy;
         if is_large_enough && is_member {
             list.evict_members(|member| view.is_reached_by_none(member.peer.id));

@@ -83,7 +83,11 @@ impl Cluster {
                 self.record_report(probe.sender, probe.report);
                 let reply = self.create_probe_message(probe.list_version);
                 if probe.list_version > reply.list_version {
-                    self.0.poll_request.notify_one();
+                    // The reply to a probe has the list, which saves each member a bucket read.
+                    match self.get_view().find_member(probe.sender) {
+                        Some(sender) if sender.is_reachable => self.request_probe(probe.sender),
+                        _ => self.0.poll_request.notify_one(),
+                    }
                 }
                 envelope.encode_message(&reply, &[])
             }
@@ -134,7 +138,10 @@ impl Cluster {
                     probe_request.notify_one();
                 }
                 // A timeout, a refused connection, or another process at the same address.
-                _ => self.record_reachability(peer.id, Some(Outage::new(due_time))),
+                reply => {
+                    let age = reply.map_or(self.get_probe_timeout(), |_| Duration::ZERO);
+                    self.record_reachability(peer.id, Some(Outage::new(due_time, age)));
+                }
             }
             sleep(MIN_PROBE_INTERVAL).await;
             let _ = timeout(self.0.options.probe_interval, probe_request.notified()).await;

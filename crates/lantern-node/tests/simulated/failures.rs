@@ -1,5 +1,7 @@
 //! Crashes, pauses, partitions and bucket outages under load. Times are virtual.
 
+mod detection;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use lantern_bucket::{Connectivity, FaultProfile};

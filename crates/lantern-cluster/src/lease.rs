@@ -1,0 +1,44 @@
+//! The membership lease: a recent read of the member list that named this node.
+//!
+//! A seal fences a writer without any clock. The lease fences one whose stream is too damaged to
+//! seal: a node that has been absent from the list for [`MEMBERSHIP_LEASE_WAIT`] does not hold it.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use tokio::time::timeout;
+
+use crate::{Cluster, membership::POLL_INTERVAL};
+
+/// Outlasts a poll that times out, and the next one.
+const MEMBERSHIP_LEASE: Duration = POLL_INTERVAL.saturating_mul(5);
+
+/// What others wait for the end of a former member's lease. It allows for different clock rates.
+pub const MEMBERSHIP_LEASE_WAIT: Duration = MEMBERSHIP_LEASE.saturating_add(POLL_INTERVAL);
+
+impl Cluster {
+    /// Returns the monotonic and the Unix time in milliseconds. A hypervisor may stop the former.
+    pub(crate) fn read_clocks_ms(&self) -> [u64; 2] {
+        [self.0.runtime.now(), self.0.runtime.get_unix_time()].map(|time| time.as_millis() as u64)
+    }
+
+    /// Records that a read of the list, sent at `start_times_ms`, has named this node.
+    pub(crate) fn renew_lease(&self, start_times_ms: [u64; 2]) {
+        for (end_time_ms, start_time_ms) in self.0.lease_end_times_ms.iter().zip(start_times_ms) {
+            end_time_ms.store(start_time_ms + MEMBERSHIP_LEASE.as_millis() as u64, Relaxed);
+        }
+    }
+
+    /// Returns whether the membership lease holds on both clocks.
+    pub fn holds_lease(&self) -> bool {
+        let mut clocks = self.0.lease_end_times_ms.iter().zip(self.read_clocks_ms());
+        clocks.all(|(end_time_ms, time_ms)| time_ms < end_time_ms.load(Relaxed))
+    }
+
+    /// Like [`Self::holds_lease`], but first reads the member list if the lease has expired.
+    pub async fn confirm_membership(&self) -> bool {
+        if !self.holds_lease() {
+            let _ = timeout(MEMBERSHIP_LEASE, self.refresh_members()).await;
+        }
+        self.holds_lease()
+    }
+}
