@@ -8,6 +8,7 @@ use crate::{
     check_request_id, is_default,
     limits::{MAX_AFFECTED_ROW_COUNT, MAX_OPERATION_COUNT},
     query_validation::check_filter,
+    reject_null,
 };
 
 /// The default `max_rows` of `patch_where` and `delete_where`.
@@ -160,11 +161,14 @@ pub struct UpsertEdge {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeleteEdges {
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub source: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub label: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub target: Option<String>,
 }
 

@@ -1,6 +1,6 @@
 //! Parsing and state-independent validation of request bodies.
 
-use serde::de::DeserializeOwned;
+use serde::de::{Deserialize, DeserializeOwned, Deserializer, Error};
 
 use crate::{
     ApiError, abbreviate_text,
@@ -113,6 +113,17 @@ pub(crate) fn check_each<T>(
     items.iter().enumerate().try_for_each(|(index, item)| {
         check(index, item).map_err(|error| error.with_location(format_args!("{key}[{index}]")))
     })
+}
+
+/// Deserializes a key whose absence matches every row or edge. A `null` is usually a value that the
+/// caller failed to compute, such as a user's permission filter, so it must not count as absent.
+pub(crate) fn reject_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    let value = Option::deserialize(deserializer)?;
+    value
+        .map(Some)
+        .ok_or_else(|| Error::custom("the value is null; to match everything, omit the key"))
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -9,7 +9,7 @@ use utoipa::{
     openapi::{ArrayBuilder, ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
 };
 
-use crate::{Filter, Position, VectorEncoding, is_default};
+use crate::{Filter, Position, VectorEncoding, is_default, reject_null};
 
 /// The default `limit` of `search`.
 pub const DEFAULT_SEARCH_LIMIT: usize = 10;
@@ -34,7 +34,8 @@ pub struct QueryRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub at_time: Option<String>,
     /// Hides the rows that fail it, and their edges, from every query.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub filter: Option<Filter>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub vector_encoding: VectorEncoding,
@@ -111,7 +112,8 @@ pub struct SearchQuery {
     pub vector: Option<VectorQuery>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<TextQuery>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub filter: Option<Filter>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
@@ -196,7 +198,8 @@ pub struct LimitPer {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ScanQuery {
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub filter: Option<Filter>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub order_by: Option<OrderBy>,
@@ -231,7 +234,8 @@ pub enum SortDirection {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CountQuery {
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub filter: Option<Filter>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_by: Option<String>,
@@ -244,11 +248,14 @@ pub struct CountQuery {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EdgesQuery {
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub source: Option<NodeSet>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub target: Option<NodeSet>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub label: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
@@ -274,10 +281,12 @@ pub struct TraverseQuery {
 pub struct TraversalStep {
     #[serde(default)]
     pub direction: Direction,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub label: Option<String>,
     /// A condition on each row that the step enters.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub filter: Option<Filter>,
     /// Repeats the step 1 to this many times; the default is 1.
     #[serde(skip_serializing_if = "Option::is_none")]

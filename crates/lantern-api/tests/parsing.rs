@@ -67,6 +67,32 @@ fn operator_without_its_dollar_sign_is_rejected_in_every_filter() {
     }
 }
 
+#[test]
+fn null_is_rejected_where_an_absent_key_matches_everything() {
+    let code = ErrorCode::InvalidRequest;
+    let body = br#"{"filter": null, "queries": []}"#;
+    assert_error(parse_request::<QueryRequest>(body), code, "filter: the value is null");
+    let traversal = |key: &str| json!({"start": "a", "steps": [{key: null}]});
+    for (key, query) in [
+        ("filter", json!({"type": "scan", "filter": null})),
+        ("filter", json!({"type": "count", "filter": null})),
+        ("filter", json!({"type": "search", "text": {"field": "t", "query": "q"}, "filter": null})),
+        ("filter", json!({"type": "traverse", "start": "a", "steps": [{"filter": null}]})),
+        ("filter", json!({"type": "scan", "filter": {"$reachable": traversal("filter")}})),
+        ("label", json!({"type": "scan", "filter": {"$reachable": traversal("label")}})),
+        ("source", json!({"type": "edges", "source": null})),
+        ("target", json!({"type": "edges", "target": null})),
+        ("label", json!({"type": "edges", "label": null})),
+    ] {
+        assert_error(parse_query(query), code, &format!("{key}: the value is null"));
+    }
+    for key in ["source", "label", "target"] {
+        let mut deletion = json!({"op": "delete_edges", "source": "a", "target": "b"});
+        deletion[key] = Value::Null;
+        assert_error(parse_commit(deletion), code, &format!("{key}: the value is null"));
+    }
+}
+
 /// Stored request fingerprints hash this form, so a change would break the replay of request ids.
 #[test]
 fn filters_keep_their_normal_form() {

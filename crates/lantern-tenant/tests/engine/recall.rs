@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::support::{Owner, parse, upsert};
+use crate::support::{Owner, parse, remove_nulls, upsert};
 
 const ROW_COUNT: usize = 24_000;
 const TOPIC_COUNT: usize = 40;
@@ -97,7 +97,9 @@ impl Collection {
             };
             let mut distances: Vec<f64> = (0..ROW_COUNT).filter_map(get_distance).collect();
             let tenth_distance = *distances.select_nth_unstable_by(9, f64::total_cmp).1;
-            let search = json!({"type": "search", "vector": {"field": "v", "value": query}, "filter": filter});
+            let search = remove_nulls(
+                json!({"type": "search", "vector": {"field": "v", "value": query}, "filter": filter}),
+            );
             let results = self.owner.query_one(search).await.rows.unwrap();
             assert_eq!(results.len(), 10);
             for result in results {

@@ -193,3 +193,9 @@ impl Owner {
         self.client.inspect_keys("runs/")
     }
 }
+
+/// Removes the top-level keys whose value is `null`, as which `json!` writes a `None`.
+pub fn remove_nulls(mut object: Value) -> Value {
+    object.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+    object
+}

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{Comparison, Generator};
-use crate::support::upsert;
+use crate::support::{remove_nulls, upsert};
 
 const ROW_COUNT: usize = 900;
 const HUB_COUNT: usize = 3;
@@ -39,21 +39,21 @@ impl Generator {
     fn generate_hub_request(&mut self) -> Value {
         let step_count = 1 + self.draw_below(2);
         let generate_step = |_| {
-            json!({
+            remove_nulls(json!({
                 "direction": (["out", "in", "both"][self.draw_below(3)]),
                 "label": LABELS.get(self.draw_below(5)),
                 "filter": self.generate_rank_filter(),
                 "max_depth": 1 + self.draw_below(4) / 2,
-            })
+            }))
         };
         let steps: Vec<_> = (0..step_count).map(generate_step).collect();
         let start = [self.draw_node(80), self.draw_node(0)];
         let filter = json!({"$reachable": {"start": start, "steps": steps}});
         let limit = [1, 7, 100, 1000][self.draw_below(4)];
-        json!({"filter": self.generate_rank_filter(), "queries": [
+        remove_nulls(json!({"filter": self.generate_rank_filter(), "queries": [
             {"type": "traverse", "start": start, "steps": steps, "limit": limit},
             {"type": "scan", "filter": filter, "limit": ROW_COUNT, "select": []},
-        ]})
+        ]}))
     }
 }
 

@@ -11,7 +11,7 @@ use lantern_check::{ReferenceTenant, compare_responses};
 use lantern_tenant::{TenantError, TenantOptions};
 use serde_json::{Value, json};
 
-use crate::support::{Owner, parse};
+use crate::support::{Owner, parse, remove_nulls};
 use generator::{Generator, get_additional_schema};
 
 /// Those that return rows come first, so that the others can start from them.
@@ -219,7 +219,9 @@ impl Comparison {
         let queries = request["queries"].as_array_mut().unwrap();
         queries.retain(is_fused_search);
         for query in queries {
-            *query = json!({"type": "search", "text": query["text"], "filter": query["filter"], "limit": 10_000});
+            *query = remove_nulls(
+                json!({"type": "search", "text": query["text"], "filter": query["filter"], "limit": 10_000}),
+            );
         }
         let actual = self.owner.query(request.clone()).await.unwrap();
         let expected = self.model.query(&parse(request)).unwrap();
