@@ -14,13 +14,17 @@ use arrow_array::{
 };
 use arrow_schema::{DataType, Field, FieldRef, SchemaRef, extension::Json};
 use lantern_api::{Fields, Operation, Schema, decode_vector};
-use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
+use parquet::{
+    arrow::ArrowWriter,
+    basic::Compression,
+    file::{metadata::KeyValue, properties::WriterProperties},
+};
 use serde_json::Value;
 
 use crate::{
     batch::EDGE_KEYS,
     export::ExportHeader,
-    parquet_layout::{ExportLayout, METADATA_KEY},
+    parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
 };
 
 /// Fields beyond this count are written to the overflow column.
@@ -35,6 +39,10 @@ pub(crate) fn convert_to_parquet(input: &File, output: impl Write + Send) -> Res
     let (layout, schema) = plan_columns(header, operations)?;
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
     let mut writer = ArrowWriter::try_new(output, schema.clone(), Some(properties))?;
+    // Some readers take the metadata from the embedded Arrow schema, and others from the footer.
+    for (key, value) in schema.metadata().iter() {
+        writer.append_key_value_metadata(KeyValue::new(key.clone(), value.clone()));
+    }
     let columns: HashMap<&str, &Field> =
         schema.fields().iter().map(|field| (field.name().as_str(), field.as_ref())).collect();
     let (mut rows, mut batch_bytes) = (Vec::new(), 0);
@@ -107,10 +115,11 @@ fn plan_columns(
         }
         name
     };
-    let layout = ExportLayout {
+    let mut layout = ExportLayout {
         id_column: find_unused_name("id"),
         edge_columns: EDGE_KEYS.map(find_unused_name),
-        overflow_column: find_unused_name("_overflow"),
+        overflow_column: find_unused_name(OVERFLOW_COLUMN),
+        field_columns: BTreeMap::new(),
         header,
     };
     let fields = (std::iter::once(&layout.id_column)
@@ -122,8 +131,9 @@ fn plan_columns(
         Some(data_type) => Field::new(name, data_type, true),
         None => Field::new(name, DataType::Utf8, true).with_extension_type(Json::default()),
     });
-    let metadata = HashMap::from([(METADATA_KEY.to_owned(), serde_json::to_string(&layout)?)]);
-    let schema = arrow_schema::Schema::new_with_metadata(fields.collect::<Vec<_>>(), metadata);
+    let columns = fields.collect();
+    layout.record_field_columns(&columns);
+    let schema = arrow_schema::Schema::new_with_metadata(columns, layout.encode_metadata()?);
     Ok((layout, Arc::new(schema)))
 }
 
@@ -186,9 +196,7 @@ fn flatten_operation(
         key_columns.iter().cloned().zip(keys.into_iter().map(Value::from)).collect();
     let mut overflow = Fields::new();
     for (name, value) in fields {
-        let is_reserved = name == layout.id_column
-            || name == layout.overflow_column
-            || layout.edge_columns.contains(&name);
+        let is_reserved = layout.is_reserved_column(&name);
         // The schema does not apply to an edge's field that has the name of a vector.
         let column = (columns.get(name.as_str())).filter(|column| {
             !(is_reserved || value.is_null() || (is_edge && is_vector_column(column)))

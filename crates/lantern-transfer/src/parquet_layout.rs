@@ -1,16 +1,25 @@
 //! The mapping between the operations of an export and the rows of one Parquet table.
 //!
 //! Each field has a column. What a typed column cannot hold exactly, such as an explicit null or
-//! an integer among floats, is also in a JSON object in the overflow column, which takes precedence.
+//! an integer among floats, is also in a JSON object in the overflow column. Users edit the typed
+//! columns, so an entry of that object applies only while its cell is as it was written.
 
-use anyhow::{Context, Result, bail};
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow_schema::{DataType, Field};
 use lantern_api::{Fields, Operation, Upsert, UpsertEdge};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use crate::export::ExportHeader;
 
-/// The key of the layout in the metadata of the Arrow schema.
-pub(crate) const METADATA_KEY: &str = "lantern";
+/// The name of the overflow column, before underscores are prepended to make it unique.
+pub(crate) const OVERFLOW_COLUMN: &str = "_overflow";
+/// The key of the layout in the file's metadata.
+const METADATA_KEY: &str = "lantern";
+/// pandas keeps only this key of a file's metadata, as the JSON object `DataFrame.attrs`.
+const PANDAS_METADATA_KEY: &str = "PANDAS_ATTRS";
 
 /// The schema of the tenant, and the names of the columns that are not fields.
 #[derive(Serialize, Deserialize)]
@@ -20,24 +29,108 @@ pub(crate) struct ExportLayout {
     /// The source, the label and the target.
     pub(crate) edge_columns: [String; 3],
     pub(crate) overflow_column: String,
+    /// The fields that were written to a column. Earlier releases did not record them.
+    #[serde(default)]
+    pub(crate) field_columns: BTreeMap<String, ColumnContent>,
+}
+
+/// The part of a column's type that a data frame loses: pandas writes JSON as plain strings, and
+/// integers as floats if one is missing.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ColumnContent {
+    Json,
+    Integers,
+    Other,
+}
+
+impl From<&Field> for ColumnContent {
+    fn from(field: &Field) -> Self {
+        match field.data_type() {
+            _ if field.extension_type_name() == Some("arrow.json") => Self::Json,
+            DataType::Int64 => Self::Integers,
+            DataType::List(element) => element.as_ref().into(),
+            _ => Self::Other,
+        }
+    }
 }
 
 impl ExportLayout {
-    pub(crate) fn read_from_schema(schema: &arrow_schema::Schema) -> Result<Option<Self>> {
-        let layout = schema.metadata().get(METADATA_KEY).map(|text| serde_json::from_str(text));
-        layout
-            .transpose()
-            .with_context(|| format!("invalid metadata under the key {METADATA_KEY:?}"))
+    pub(crate) fn encode_metadata(&self) -> Result<HashMap<String, String>> {
+        let text = serde_json::to_string(self)?;
+        let attributes = json!({METADATA_KEY: text}).to_string();
+        Ok([(METADATA_KEY.into(), text), (PANDAS_METADATA_KEY.into(), attributes)].into())
     }
 
-    /// Converts the non-null cells of a table row to the operation that it was written from.
-    pub(crate) fn restore_operation(&self, mut fields: Fields) -> Result<Operation> {
+    pub(crate) fn read_from_schema(schema: &arrow_schema::Schema) -> Result<Option<Self>> {
+        let text = schema.metadata().get(METADATA_KEY).cloned().or_else(|| {
+            let attributes: Value = schema.metadata().get(PANDAS_METADATA_KEY)?.parse().ok()?;
+            attributes[METADATA_KEY].as_str().map(str::to_owned)
+        });
+        let Some(text) = text else { return Ok(None) };
+        let mut layout: Self = serde_json::from_str(&text)
+            .with_context(|| format!("invalid metadata under the key {METADATA_KEY:?}"))?;
+        if layout.field_columns.is_empty() {
+            layout.record_field_columns(schema.fields());
+        }
+        Ok(Some(layout))
+    }
+
+    pub(crate) fn record_field_columns(&mut self, columns: &arrow_schema::Fields) {
+        self.field_columns = (columns.iter())
+            .filter(|column| !self.is_reserved_column(column.name()))
+            .map(|column| (column.name().clone(), column.as_ref().into()))
+            .collect();
+    }
+
+    pub(crate) fn is_reserved_column(&self, name: &String) -> bool {
+        [&self.id_column, &self.overflow_column].contains(&name) || self.edge_columns.contains(name)
+    }
+
+    /// Returns whether pandas has added the column `name` for the row numbers of a filtered frame.
+    pub(crate) fn is_index_column(&self, name: &str) -> bool {
+        name.starts_with("__index_level_") && !self.field_columns.contains_key(name)
+    }
+
+    /// Gives `value`, a cell of `column`, the type that the export wrote.
+    pub(crate) fn restore_cell(&self, column: &Field, value: Value) -> Result<Value> {
+        match (self.field_columns.get(column.name()), column.into(), value) {
+            (Some(ColumnContent::Json), ColumnContent::Other, Value::String(text)) => text
+                .parse()
+                .context("the export wrote JSON to this column, but the cell is not JSON"),
+            (Some(ColumnContent::Integers), ColumnContent::Other, value) => {
+                restore_integers(column.name(), value)
+            }
+            (.., value) => Ok(value),
+        }
+    }
+
+    /// Converts the non-null cells of a row of `table` to the operation that it was written from.
+    pub(crate) fn restore_operation(
+        &self,
+        mut fields: Fields,
+        table: &arrow_schema::Schema,
+    ) -> Result<Operation> {
         let mut take_key = |name: &String| Some(fields.remove(name)?.as_str()?.to_owned());
         let keys = (take_key(&self.id_column), self.edge_columns.each_ref().map(take_key));
-        if let Some(overflow) = fields.remove(&self.overflow_column) {
-            let overflow: Fields = serde_json::from_value(overflow)
-                .with_context(|| format!("column {:?}", self.overflow_column))?;
-            fields.extend(overflow);
+        let overflow = match fields.remove(&self.overflow_column) {
+            None => Ok(Fields::new()),
+            Some(Value::String(text)) => serde_json::from_str(&text),
+            Some(object) => serde_json::from_value(object),
+        };
+        for (name, value) in
+            overflow.with_context(|| format!("column {:?}", self.overflow_column))?
+        {
+            // A vector's column does not hold an edge's field of that name.
+            let has_column = self.field_columns.contains_key(&name)
+                && (keys.0.is_some() || !self.header.schema.vectors.contains_key(&name));
+            let is_unchanged = match fields.get(&name) {
+                Some(cell) => is_equal_as_float(cell, &value),
+                None => !has_column || (value.is_null() && table.column_with_name(&name).is_some()),
+            };
+            if is_unchanged {
+                fields.insert(name, value);
+            }
         }
         match keys {
             (Some(id), _) => Ok(Upsert { id, fields }.into()),
@@ -51,4 +144,31 @@ impl ExportLayout {
             ),
         }
     }
+}
+
+fn is_equal_as_float(cell: &Value, value: &Value) -> bool {
+    match (cell, value) {
+        (Value::Number(cell), Value::Number(value)) => cell.as_f64() == value.as_f64(),
+        (Value::Array(cells), Value::Array(values)) => {
+            cells.len() == values.len()
+                && cells.iter().zip(values).all(|(cell, value)| is_equal_as_float(cell, value))
+        }
+        _ => cell == value,
+    }
+}
+
+fn restore_integers(name: &str, value: Value) -> Result<Value> {
+    if let Value::Array(elements) = value {
+        return elements.into_iter().map(|element| restore_integers(name, element)).collect();
+    }
+    let Some(float) = value.as_f64().filter(|float| value.is_f64() && float.fract() == 0.0) else {
+        return Ok(value);
+    };
+    ensure!(
+        float.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64,
+        "the export wrote integers to this column, but the cell is the float {float}, which may be \
+         rounded; read the export with dtype_backend=\"pyarrow\" in pandas, or pass --column-type \
+         \"{name}=number\""
+    );
+    Ok((float as i64).into())
 }

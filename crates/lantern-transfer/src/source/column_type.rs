@@ -42,7 +42,7 @@ pub(crate) enum ColumnType {
     DateDmy,
     /// 12/31/2026, likewise.
     DateMdy,
-    /// An array or an object.
+    /// An array or an object; with `--column-type`, any JSON value.
     Json,
     /// `['a', 'b']`, `['a' 'b']`, `('a',)` or `{'a': True}`.
     Python,
@@ -96,7 +96,7 @@ impl ColumnType {
             Self::DecimalComma => parse_number(text, ',', '.').map(Value::from),
             Self::DateDmy => parse_date_time(text, ["%d/%m/%Y", "%d.%m.%Y", "%d-%m-%Y"]),
             Self::DateMdy => parse_date_time(text, ["%m/%d/%Y", "%m-%d-%Y"]),
-            Self::Json => text.starts_with(['[', '{']).then(|| serde_json::from_str(text).ok())?,
+            Self::Json => serde_json::from_str(text).ok(),
             Self::Python => parse_python_literal(text),
             Self::NumberArray => parse_sql_array(text, |element, is_quoted| {
                 let number = element.parse().ok()?;
@@ -116,6 +116,7 @@ impl ColumnType {
         let is_word = |word: &str| word.eq_ignore_ascii_case(text) || word[..1] == *text;
         match self {
             Self::Boolean if !is_word("true") && !is_word("false") => return None,
+            Self::Json if !text.starts_with(['[', '{']) => return None,
             Self::StringArray
                 if text.starts_with('{') && text.split([',', '"']).next()?.contains('=') =>
             {

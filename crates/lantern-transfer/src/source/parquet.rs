@@ -21,7 +21,10 @@ use super::{
     MAX_CHUNK_RECORD_COUNT, Record,
     arrow_value::{ColumnConverter, get_list},
 };
-use crate::{ImportArguments, parquet_layout::ExportLayout};
+use crate::{
+    ImportArguments,
+    parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
+};
 
 const READ_ROW_COUNT: usize = 1024;
 
@@ -70,6 +73,7 @@ pub(super) fn check_columns(
 ) -> Result<BTreeSet<String>> {
     let (metadata, mut names) = (read_metadata(file)?, BTreeSet::new());
     let columns = metadata.parquet_schema().root_schema().get_fields();
+    let has_layout = ExportLayout::read_from_schema(metadata.schema())?.is_some();
     for (field, column) in metadata.schema().fields().iter().zip(columns) {
         let name = field.name();
         ensure!(names.insert(name.clone()), "the file has the column {name:?} twice");
@@ -78,6 +82,18 @@ pub(super) fn check_columns(
                 || arguments.column_type.contains(&(name.clone(), ColumnType::Skip)),
             "column {name:?}: intervals, periods and variants are not supported; cast the column to \
              text or JSON, or pass --column-type \"{name}=skip\""
+        );
+        let is_overflow = name
+            .strip_suffix(OVERFLOW_COLUMN)
+            .is_some_and(|prefix| prefix.trim_matches('_').is_empty());
+        ensure!(
+            has_layout
+                || !is_overflow
+                || arguments.column_type.iter().any(|(other, _)| other == name),
+            "column {name:?} shows that this is an export, but the program that rewrote it dropped \
+             the metadata with its schema and column types; rewrite it with pandas or pyarrow, or \
+             import it as a plain table with --schema, --column-type \"{name}=skip\", and \
+             --column-type NAME=json for each column that has become JSON text"
         );
     }
     Ok(names)
@@ -116,6 +132,9 @@ pub(super) fn read_chunks(
     });
     let column_indexes = (metadata.schema().fields().iter().enumerate())
         .filter(|(_, field)| converter.column_types.get(field.name()) != Some(&ColumnType::Skip))
+        .filter(|(_, field)| {
+            !converter.layout.iter().any(|layout| layout.is_index_column(field.name()))
+        })
         .map(|(index, _)| index);
     let projection = ProjectionMask::roots(metadata.parquet_schema(), column_indexes);
     let builder =
@@ -163,7 +182,9 @@ impl RowConverter {
             }
         }
         match &self.layout {
-            Some(layout) => layout.restore_operation(fields).map(Record::Operation),
+            Some(layout) => {
+                layout.restore_operation(fields, batch.schema_ref()).map(Record::Operation)
+            }
             None => Ok(Record::Flat(fields)),
         }
     }
@@ -181,6 +202,11 @@ impl RowConverter {
             let numbers = numbers.as_primitive::<Float32Type>().values();
             return Ok(encode_vector(numbers, VectorEncoding::Base64));
         }
-        ColumnConverter { name: field.name(), column_type }.convert_value(field, column, index)
+        let converter = ColumnConverter { name: field.name(), column_type };
+        let value = converter.convert_value(field, column, index)?;
+        match (&self.layout, column_type) {
+            (Some(layout), None) => layout.restore_cell(field, value),
+            _ => Ok(value),
+        }
     }
 }

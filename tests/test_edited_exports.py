@@ -1,0 +1,100 @@
+"""Imports Parquet exports that pandas or pyarrow has rewritten."""
+
+import json
+import subprocess
+
+import pandas as pd
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+
+from lantern_client import Transaction
+from local_cluster import EXECUTABLE, run_lantern
+
+ROWS = {
+    "a": {"score": 1.5, "scores": [0.5], "year": 2024, "page": {"box": [1, None]}, "mixed": "1", "v": [0.5, 1]},
+    "b": {"score": 2, "scores": [1, 2.5], "year": None, "counts": [1, None], "mixed": 1, "id": 7, "body": "[1]"},
+    "c": {"score": None, "flag": True},
+}
+
+
+class Export:
+    """A tenant and its export to Parquet."""
+
+    def __init__(self, url, tenant_name, path):
+        self.url, self.tenant_name, self.path = url, tenant_name, path
+
+    def write_file(self):
+        run_lantern("export", "--url", self.url, "--tenant", self.tenant_name, self.path)
+
+    def read_tenant(self, suffix=""):
+        """Returns the schema, and the operations as JSON text, in which 2 and 2.0 differ."""
+        lines = run_lantern("export", "--url", self.url, "--tenant", self.tenant_name + suffix).splitlines()
+        return json.loads(lines[0])["schema"], lines[1:-1]
+
+    def import_file(self, *flags):
+        command = [EXECUTABLE, "import", "--url", self.url, "--tenant", f"{self.tenant_name}-copy", *flags, self.path]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode:
+            raise ValueError(result.stderr)
+        return self.read_tenant("-copy")
+
+    def import_rows(self, *flags):
+        operations = map(json.loads, self.import_file(*flags)[1])
+        return {operation["id"]: operation["fields"] for operation in operations if "id" in operation}
+
+
+@pytest.fixture
+def export(cluster, tenant, tmp_path):
+    tenant.put_schema({"vectors": {"v": {"dimensions": 2}}, "text": {"body": {}}})
+    transaction = Transaction().upsert_edge("a", "cites", "b", {"v": "text", "score": 3})
+    for row_id, fields in ROWS.items():
+        transaction.upsert(row_id, fields)
+    tenant.commit(transaction)
+    export = Export(cluster.urls[0], tenant.name, tmp_path / "export.parquet")
+    export.write_file()
+    return export
+
+
+@pytest.mark.parametrize("options", [{}, {"dtype_backend": "pyarrow"}, {"dtype_backend": "numpy_nullable"}])
+def test_round_trip_through_pandas_gives_the_same_tenant(export, options):
+    # pandas writes the index of a reordered frame as a column.
+    pd.read_parquet(export.path, **options).iloc[[2, 0, 3, 1]].to_parquet(export.path)
+    assert export.import_file() == export.read_tenant()
+
+
+@pytest.mark.parametrize("read_table", [pq.read_table, lambda path: pq.ParquetFile(path).read()])
+def test_multiplied_column_changes_its_integers_too(export, read_table):
+    table = read_table(export.path)
+    index = table.schema.get_field_index("score")
+    pq.write_table(table.set_column(index, "score", pc.multiply(table["score"], 10)), export.path)
+    assert [fields["score"] for fields in export.import_rows().values()] == [15, 20, None]
+
+
+def test_filled_cleared_and_dropped_cells_stay_so(export):
+    frame = pd.read_parquet(export.path)
+    frame.assign(year=frame["year"].fillna(1999), scores=None).drop(columns="score").to_parquet(export.path)
+    rows = export.import_rows()
+    assert rows["b"] == {"year": 1999, "counts": [1, None], "mixed": 1, "id": 7, "body": "[1]"}
+    assert rows["c"] == {"year": 1999, "flag": True}
+
+
+def test_integer_that_pandas_has_rounded_is_an_error(export, tenant):
+    tenant.commit(Transaction().patch("a", {"hash": 2**53 + 1}))
+    export.write_file()
+    exact_frame = pd.read_parquet(export.path, dtype_backend="pyarrow")
+    pd.read_parquet(export.path).to_parquet(export.path)
+    with pytest.raises(ValueError, match=r'row 1: column "hash".*dtype_backend="pyarrow"'):
+        export.import_file()
+    exact_frame.to_parquet(export.path)
+    assert export.import_file() == export.read_tenant()
+
+
+def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):
+    frame = pd.read_parquet(export.path)
+    frame.attrs = {}
+    frame.to_parquet(export.path)
+    with pytest.raises(ValueError, match=r'dropped the metadata.*"_overflow=skip"'):
+        export.import_file()
+    flags = [f"--column-type={option}" for option in ("_overflow=skip", "page=json", "mixed=json")]
+    assert export.import_rows("--id-key=_id", *flags)["a"] == ROWS["a"]
