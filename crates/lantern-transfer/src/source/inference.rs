@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use lantern_api::{Schema, abbreviate_text};
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     ColumnTypes,
     column_type::is_missing_value,
     number::is_infinity,
+    numeric_codes::{NumberSpellings, is_numeric_code},
     tokenizer::Cell,
 };
 
@@ -124,8 +125,7 @@ struct ColumnInference {
     bracketed_count: u64,
     /// A cell on which two candidates disagree.
     ambiguous_cell: Option<String>,
-    /// A number that may be a code, such as the version 1.10.
-    code_cell: Option<String>,
+    number_spellings: NumberSpellings,
     /// The cell that left no candidate.
     untyped_cell: Option<String>,
 }
@@ -144,6 +144,8 @@ impl ColumnInference {
             u64::from(!text.contains(char::is_alphabetic) && text.contains(char::is_numeric));
         self.bracketed_count +=
             u64::from(matches!(text.as_bytes(), [b'[', .., b']'] | [b'{', .., b'}']));
+        let describe_cell = || format!("{file_name}: line {line}: {:?}", abbreviate_text(text));
+        self.number_spellings.observe_cell(text, describe_cell);
         // Python literals include JSON, so the later candidates need not parse a JSON cell.
         match self.candidates.first() {
             None => return,
@@ -151,22 +153,17 @@ impl ColumnInference {
             Some(_) => {}
         }
 
-        let (mut first_value, mut is_ambiguous, mut is_code) = (None, false, false);
+        let (mut first_value, mut is_ambiguous) = (None, false);
         self.candidates.retain(|candidate| {
             let Some(value) = candidate.infer_value(text) else {
                 // The second pass reports the cell, so that the other cells do not become strings.
                 return matches!(candidate, Number | DecimalComma) && is_infinity(text);
             };
             let loses_digits = value.is_f64() && !text.contains(',') && is_numeric_code(text);
-            is_code |= loses_digits;
             is_ambiguous |= first_value.as_ref().is_some_and(|first_value| *first_value != value);
             first_value.get_or_insert(value);
             !(loses_digits && has_optional_quotes)
         });
-        let describe_cell = || format!("{file_name}: line {line}: {:?}", abbreviate_text(text));
-        if is_code {
-            self.code_cell.get_or_insert_with(describe_cell);
-        }
         if self.candidates.is_empty() {
             self.untyped_cell = Some(describe_cell());
         } else if is_ambiguous {
@@ -212,21 +209,17 @@ impl ColumnInference {
             }
             ([], ..) => ColumnType::String,
         };
-        let warning = self.code_cell.as_ref().filter(|_| column_type == Number).map(|cell| {
-            format!(
-                "{cell} is stored as a number; if the column {name:?} holds codes, pass \
-                 --column-type \"{name}=string\" to keep their digits"
-            )
-        });
-        Ok((column_type, warning))
-    }
-}
-
-/// Returns whether `text` has a spelling that no program gives a float, as in "1.10" or "12E45".
-fn is_numeric_code(text: &str) -> bool {
-    match text.split_once(['e', 'E']) {
-        Some((mantissa, exponent)) => !mantissa.contains('.') && !exponent.starts_with(['+', '-']),
-        None => text.ends_with('0') && !text.ends_with(".0"),
+        let (cell, text_type) = match (self.number_spellings.get_lossy_cell(), column_type) {
+            (Some(cell), Number) => (cell, ColumnType::String),
+            (Some(cell), Json | Python | NumberArray) => (cell, StringArray),
+            _ => return Ok((column_type, None)),
+        };
+        let message = format!(
+            "{cell} loses digits as a number; pass --column-type \"{name}={text_type}\" if the column \
+             holds codes, or \"{name}={column_type}\" if it holds quantities"
+        );
+        ensure!(self.number_spellings.has_padded_fractions(), message);
+        Ok((column_type, Some(message)))
     }
 }
 
@@ -296,9 +289,10 @@ mod tests {
     }
 
     #[test]
-    fn a_number_that_loses_trailing_zeros_gives_a_warning() {
+    fn padded_fractions_are_numbers_with_a_warning() {
         assert_eq!(infer_type(&["1.5", "2.0", "10"], b',').unwrap(), (Number, None));
-        let (_, warning) = infer_type(&["2301.00001", "2301.10000"], b',').unwrap();
+        let (column_type, warning) = infer_type(&["5.25", "19.90", "7"], b',').unwrap();
+        assert_eq!(column_type, Number);
         assert!(warning.unwrap().starts_with("a.csv: line 3"));
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A reader runs on one thread and does little more than split the input. The expensive parsing is
 //! a closure in each [`Chunk`], so that it runs on all cores. The same file and flags always give
-//! the same chunks, which resumption relies on.
+//! the same records, which resumption relies on.
 
 mod arrow_value;
 mod column_type;
@@ -14,6 +14,7 @@ mod inference;
 mod jsonl;
 mod literal;
 mod number;
+mod numeric_codes;
 mod parquet;
 mod tokenizer;
 
@@ -28,9 +29,8 @@ use lantern_api::{Fields, Operation};
 pub(crate) use literal::parse_vector;
 pub(crate) use tokenizer::Quoting;
 
-/// About the size at which the log closes a segment, so that other tenants' commits do not wait.
 const MAX_CHUNK_BYTES: usize = 1 << 20;
-const MAX_CHUNK_RECORD_COUNT: usize = 4000;
+pub(crate) const MAX_CHUNK_RECORD_COUNT: usize = 4000;
 
 /// Where a record is in its file, counted from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ pub(crate) enum Record {
 
 pub(crate) type ParsedRecords = Vec<(Location, Result<Record>)>;
 
-/// The records of one commit.
+/// The records that one thread parses.
 pub(crate) struct Chunk {
     /// The fraction of the file that has been read with this chunk.
     pub(crate) progress: f64,

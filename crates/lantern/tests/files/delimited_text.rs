@@ -37,6 +37,16 @@ async fn ambiguous_or_invalid_text_is_refused_until_the_named_flag_is_passed() {
         ("id,a\n1,\"Open\n2,5\" disk\n", "--quoting none", json!(["\"Open", "5\" disk"])),
         ("id,a\n1,{k=1}\n", "--column-type a=string-array", json!([["k=1"]])),
         ("id,a\n1,inf\n2,1\n", "--column-type a=string", json!(["inf", "1"])),
+        (
+            "id,a\n1,2301.10000\n2,2301.00001\n",
+            "--column-type a=string",
+            json!(["2301.10000", "2301.00001"]),
+        ),
+        ("id,a\n1,2301.10000\n", "--column-type a=number", json!([2301.1])),
+        ("id,a\n1,1.10\n2,1.9\n", "--column-type a=string", json!(["1.10", "1.9"])),
+        ("id,a\n1,12E45\n2,12345\n", "--column-type a=string", json!(["12E45", "12345"])),
+        ("id,a\n1,{2301.10000}\n", "--column-type a=string-array", json!([["2301.10000"]])),
+        ("id,a\n1,\"[1.9, 1.10]\"\n", "--column-type a=string-array", json!([["1.9", "1.10"]])),
         ("id,a\n1,[1 ... 2]\n", "--column-type a=string", json!(["[1 ... 2]"])),
     ] {
         let expected_parts: Vec<&str> = flag.split(' ').chain(["line 2"]).collect();
