@@ -11,26 +11,29 @@ use std::{
 
 use bytes::Bytes;
 use lantern_api::{
-    CLOCK_HEADER, ClockSample, ErrorResponse, Outcome, RequestConditions, TenantList, TenantName,
+    ApiError, CLOCK_HEADER, ClockSample, ErrorResponse, Outcome, RequestConditions, TenantList,
+    TenantName,
 };
 use parking_lot::Mutex;
-use reqwest::{Certificate, Method, Url, header};
+use reqwest::{Certificate, Method, StatusCode, Url, header};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
 
 use crate::{
     Error, TenantClient,
     changes::CallKind,
+    probes::{PROBE_INTERVAL, PROBE_TIMEOUT, Probes},
     session::{ClockSamples, TenantSession},
 };
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A paused or partitioned node answers no HTTP/2 ping, which fails its requests over to another
-/// node without limiting how long a healthy node may take.
-const PING_INTERVAL: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// Further requests wait. Over HTTP/1.1 each has a connection, and the usual limit is 1,024 files.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
 
@@ -73,6 +76,8 @@ pub struct Client(Arc<ClientState>);
 
 struct ClientState {
     http_client: reqwest::Client,
+    request_permits: Semaphore,
+    probes: Probes,
     options: ClientOptions,
     urls: Vec<Url>,
     url_index: AtomicUsize,
@@ -101,6 +106,19 @@ pub(crate) struct Call<'a> {
 struct AttemptFailure {
     error: Error,
     retry_after: Option<Duration>,
+    /// Whether a proxy has rejected the request, and would reject every retry.
+    is_final: bool,
+}
+
+impl AttemptFailure {
+    fn from_transport(
+        url: &Url,
+        outcome: Outcome,
+        source: Box<dyn std::error::Error + Send + Sync>,
+    ) -> Self {
+        let error = Error::Transport { url: url.to_string(), outcome, source };
+        Self { error, retry_after: None, is_final: false }
+    }
 }
 
 impl Client {
@@ -125,15 +143,17 @@ impl Client {
             .tls_certs_merge(certificates)
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
-            .http2_prior_knowledge()
+            // HTTP/2 is used if TLS negotiates it. Its pings remove a dead connection from the pool.
             .http2_initial_stream_window_size(4 << 20)
             .http2_initial_connection_window_size(16 << 20)
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(PING_TIMEOUT)
+            .http2_keep_alive_interval(PROBE_INTERVAL)
+            .http2_keep_alive_timeout(PROBE_TIMEOUT)
             .build()
             .map_err(|error| Error::Configuration(error.to_string()))?;
         Ok(Self(Arc::new(ClientState {
             http_client,
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
+            probes: Probes::default(),
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
             exclusion_ends: Mutex::new(vec![Instant::now(); urls.len()]),
             clock_samples: Mutex::default(),
@@ -219,7 +239,7 @@ impl Client {
             if call.has_unknown_attempt {
                 failure.error.merge_unknown_attempt();
             }
-            if !failure.error.is_retryable() {
+            if failure.is_final || !failure.error.is_retryable() {
                 return Err(failure.error);
             }
             if let Some(session) = call.session {
@@ -256,18 +276,35 @@ impl Client {
         base_url: &Url,
         deadline: Instant,
     ) -> Result<T, AttemptFailure> {
-        let create_failure = |outcome, source| AttemptFailure {
-            error: Error::Transport { url: base_url.to_string(), outcome, source },
-            retry_after: None,
-        };
+        let create_failure =
+            |outcome, cause: &str| AttemptFailure::from_transport(base_url, outcome, cause.into());
+        let _permit =
+            (timeout_at(deadline, self.0.request_permits.acquire()).await).map_err(|_| {
+                create_failure(Outcome::Refused, "all connections were busy until the timeout")
+            })?;
+        let health_url = join_url(base_url, &["healthz"]);
+        tokio::select! {
+            biased;
+            result = self.exchange_messages(call, base_url, deadline) => result,
+            () = self.0.probes.wait_for_failure(&self.0.http_client, health_url) => {
+                Err(create_failure(Outcome::Unknown, "the node does not answer /healthz"))
+            }
+        }
+    }
+
+    async fn exchange_messages<T: DeserializeOwned>(
+        &self,
+        call: &Call<'_>,
+        base_url: &Url,
+        deadline: Instant,
+    ) -> Result<T, AttemptFailure> {
+        let create_failure =
+            |outcome, source| AttemptFailure::from_transport(base_url, outcome, source);
         let convert_error = |error: reqwest::Error| {
             let outcome = if error.is_connect() { Outcome::Refused } else { Outcome::Unknown };
             create_failure(outcome, error.without_url().into())
         };
-        let mut url = base_url.clone();
-        (url.path_segments_mut().expect("an HTTP URL has a path"))
-            .pop_if_empty()
-            .extend(&call.path_segments);
+        let mut url = join_url(base_url, &call.path_segments);
         for (name, value) in &call.parameters {
             url.query_pairs_mut().append_pair(name, value);
         }
@@ -298,17 +335,33 @@ impl Client {
         let body = response.bytes().await.map_err(convert_error)?;
         let reject_body = |error| {
             let message = format!("status {status} with a body that is not Lantern's: {error}");
-            create_failure(Outcome::Unknown, message.into())
+            // A redirect, a malformed request or missing credentials.
+            let is_final = (300..=403).contains(&status.as_u16());
+            AttemptFailure { is_final, ..create_failure(Outcome::Unknown, message.into()) }
         };
         if status.is_success() {
             return serde_json::from_slice(&body).map_err(reject_body);
         }
-        let reply: ErrorResponse = serde_json::from_slice(&body).map_err(reject_body)?;
+        let error = match serde_json::from_slice::<ErrorResponse>(&body) {
+            Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => ApiError::limit_exceeded(format!(
+                "the proxy at {base_url} refused a request body of {} bytes with status 413; raise \
+                 its limit, which is client_max_body_size in nginx",
+                call.body.len()
+            )),
+            reply => reply.map_err(reject_body)?.error,
+        };
         Err(AttemptFailure {
-            error: reply.error.into(),
+            error: error.into(),
+            is_final: false,
             retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())),
         })
     }
+}
+
+fn join_url(base_url: &Url, path_segments: &[&str]) -> Url {
+    let mut url = base_url.clone();
+    url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path_segments);
+    url
 }
 
 fn parse_url(text: &str) -> Result<Url, Error> {

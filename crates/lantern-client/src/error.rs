@@ -1,6 +1,7 @@
 //! Client errors, which keep refused, aborted and unknown apart.
 
 use lantern_api::{ApiError, ErrorCode, Outcome};
+use serde_json::Value;
 
 /// The failure of a call, after all of its retries.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +48,16 @@ impl Error {
         }
     }
 
+    /// Adds the row or the edge to a message about `operations[index]` of the commit `body`.
+    pub(crate) fn name_failed_operation(mut self, body: &[u8]) -> Self {
+        if let Self::Api(error) = &mut self
+            && let Some(description) = describe_operation(&error.message, body)
+        {
+            error.message += &format!(" ({description})");
+        }
+        self
+    }
+
     /// A read writes nothing. Its `request_expired` reports on the commit that was looked up.
     pub(crate) fn mark_as_read(&mut self) {
         if self.get_code() != Some(ErrorCode::RequestExpired)
@@ -63,5 +74,15 @@ impl Error {
         {
             *outcome = Outcome::Unknown;
         }
+    }
+}
+
+fn describe_operation(message: &str, body: &[u8]) -> Option<String> {
+    let index: usize = message.strip_prefix("operations[")?.split_once(']')?.0.parse().ok()?;
+    let request: Value = serde_json::from_slice(body).ok()?;
+    match ["id", "source", "target"].map(|key| request["operations"][index].get(key)) {
+        [Some(id), ..] => Some(format!("row {id}")),
+        [_, Some(source), Some(target)] => Some(format!("edge from {source} to {target}")),
+        _ => None,
     }
 }

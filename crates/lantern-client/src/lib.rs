@@ -24,6 +24,7 @@ mod changes;
 mod client;
 mod error;
 mod pages;
+mod probes;
 mod session;
 mod tenant;
 mod transaction;

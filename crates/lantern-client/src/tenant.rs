@@ -112,7 +112,9 @@ impl TenantClient {
     }
 
     async fn send_commit(&self, request_id: &str, body: Bytes) -> Result<CommitResponse, Error> {
-        let response: CommitResponse = self.send_request("commit", request_id, body).await?;
+        let response: CommitResponse =
+            (self.send_request("commit", request_id, body.clone()).await)
+                .map_err(|error| error.name_failed_operation(&body))?;
         self.observe_position(response.position);
         Ok(response)
     }

@@ -100,6 +100,44 @@ async fn reply_of_a_proxy_is_an_unknown_attempt() {
 }
 
 #[tokio::test]
+async fn rejection_by_a_proxy_is_not_retried() {
+    for (status, expected_outcome, expected_cause) in [
+        (413, Outcome::Refused, "client_max_body_size"),
+        (301, Outcome::Unknown, "status 301"),
+        (403, Outcome::Unknown, "status 403"),
+    ] {
+        let (url, _) =
+            start_server(vec![(status, b"<html>".to_vec()), create_commit_reply()]).await;
+        let tenant = create_tenant(ClientOptions::new([url]));
+        let error = tenant.commit(&Transaction::new().into()).await.unwrap_err();
+        assert_eq!(error.get_outcome(), expected_outcome);
+        assert!(format!("{error:?}").contains(expected_cause), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn node_that_answers_no_probe_is_left() {
+    // The kernel accepts connections for this listener, as it does for a paused process.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let paused_url = format!("http://{}", listener.local_addr().unwrap());
+    // A client that starts at this server is sent on to the paused one.
+    let replies = vec![create_error_reply(ErrorCode::Overloaded), create_commit_reply()];
+    let tenant = create_tenant(ClientOptions::new([paused_url, start_server(replies).await.0]));
+    assert_eq!(tenant.commit(&Transaction::new().into()).await.unwrap().position.0, 7);
+}
+
+#[tokio::test]
+async fn error_of_an_operation_names_its_row_or_edge() {
+    for (index, expected) in [(0, r#"(row "x")"#), (1, r#"(edge from "a" to "b")"#)] {
+        let error = ApiError::invalid_request(format!("operations[{index}]: scripted"));
+        let (url, _) = start_server(vec![(400, error.encode_response())]).await;
+        let commit = Transaction::new().delete("x").upsert_edge("a", "cites", "b").into();
+        let error = create_tenant(ClientOptions::new([url])).commit(&commit).await.unwrap_err();
+        assert!(error.to_string().ends_with(expected), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn unreachable_cluster_is_an_error_that_names_the_url() {
     let (url, _socket) = reserve_closed_port();
     let options =

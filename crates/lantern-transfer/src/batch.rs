@@ -1,76 +1,96 @@
-//! Conversion of a chunk of records to the body of one commit.
+//! Conversion of records to operations, and of operations to the bodies of commits.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use lantern_api::{
-    CommitRequest, Fields, Operation, Schema, Upsert, UpsertEdge, VectorEncoding, abbreviate_text,
-    check_limit, encode_vector_bytes,
-    limits::{MAX_ID_BYTES, MAX_ROW_BYTES},
+    Fields, Operation, Schema, Upsert, UpsertEdge, VectorEncoding, abbreviate_text, check_limit,
+    encode_vector_bytes,
+    limits::{MAX_ID_BYTES, MAX_REQUEST_ID_BYTES, MAX_ROW_BYTES},
 };
 use serde_json::Value;
 use twox_hash::XxHash3_128;
 
 use crate::{
     ImportArguments,
-    source::{Chunk, Dataset, InputFile, Location, Record, parse_vector},
+    source::{Chunk, Dataset, InputFile, Location, MAX_CHUNK_RECORD_COUNT, Record, parse_vector},
 };
 
 pub(crate) const EDGE_KEYS: [&str; 3] = ["source", "label", "target"];
 
-/// One commit of an import.
+/// The default limit of nginx for a request body. It is also about the size at which the log closes
+/// a segment, so that other tenants' commits do not wait.
+const MAX_BODY_BYTES: usize = 1 << 20;
+/// An upper bound of the JSON around the operations.
+const ENVELOPE_BYTES: usize = MAX_REQUEST_ID_BYTES + 64;
+
+/// A record as the JSON of an operation.
+pub(crate) struct EncodedRecord {
+    location: Location,
+    key_hash: u64,
+    is_edge: bool,
+    json: Vec<u8>,
+}
+
+pub(crate) struct EncodedChunk {
+    pub(crate) file_name: String,
+    pub(crate) progress: f64,
+    pub(crate) records: Vec<Result<EncodedRecord>>,
+}
+
+pub(crate) fn encode_chunk(chunk: Chunk, file: &InputFile, dataset: &Dataset) -> EncodedChunk {
+    let encode_record = |location, record: Result<Record>| -> Result<EncodedRecord> {
+        let (operation, key_hash) = convert_record(record?, file, location, dataset)?;
+        let is_edge = matches!(operation, Operation::UpsertEdge(_));
+        Ok(EncodedRecord { location, key_hash, is_edge, json: serde_json::to_vec(&operation)? })
+    };
+    let records = (chunk.parse_records)().into_iter().map(|(location, record)| {
+        encode_record(location, record).context(location).with_context(|| file.name.clone())
+    });
+    EncodedChunk {
+        file_name: file.name.clone(),
+        progress: chunk.progress,
+        records: records.collect(),
+    }
+}
+
+/// One commit of an import, with consecutive records of one file.
 #[derive(Default)]
 pub(crate) struct Batch {
-    pub(crate) request_id: String,
-    pub(crate) body: Bytes,
+    /// Separated by commas.
+    operations: Vec<u8>,
     pub(crate) file_name: String,
     /// The location of each operation.
     pub(crate) locations: Vec<Location>,
     /// The hash of each row id and edge, by which two batches that write one of them are ordered.
     pub(crate) key_hashes: Vec<u64>,
     pub(crate) edge_count: usize,
-    /// Without `--skip-invalid`, the batch ends before the first of these.
-    pub(crate) errors: Vec<anyhow::Error>,
     pub(crate) progress: f64,
-    /// Marks the end of the file; such a batch is empty.
-    pub(crate) is_last: bool,
 }
 
-pub(crate) fn build_batch(
-    chunk: Chunk,
-    request_id: String,
-    file: &InputFile,
-    dataset: &Dataset,
-) -> Batch {
-    let mut batch = Batch {
-        request_id,
-        file_name: file.name.clone(),
-        progress: chunk.progress,
-        ..Batch::default()
-    };
-    let mut operations = Vec::new();
-    for (location, record) in (chunk.parse_records)() {
-        match record.and_then(|record| convert_record(record, file, location, dataset)) {
-            Ok((operation, key_hash)) => {
-                batch.locations.push(location);
-                batch.key_hashes.push(key_hash);
-                batch.edge_count += usize::from(matches!(operation, Operation::UpsertEdge(_)));
-                operations.push(operation);
-            }
-            Err(error) => batch.errors.push(error.context(location).context(file.name.clone())),
-        }
-        if !batch.errors.is_empty() && !dataset.arguments.skip_invalid {
-            break;
-        }
+impl Batch {
+    pub(crate) fn accepts_record(&self, record: &EncodedRecord, file_name: &str) -> bool {
+        self.file_name == file_name
+            && self.locations.len() < MAX_CHUNK_RECORD_COUNT
+            && ENVELOPE_BYTES + self.operations.len() + record.json.len() < MAX_BODY_BYTES
     }
-    let request = CommitRequest {
-        request_id: batch.request_id.clone(),
-        operations,
-        preconditions: Vec::new(),
-    };
-    batch.body = serde_json::to_vec(&request).expect("a request has only string keys").into();
-    batch
+
+    pub(crate) fn add_record(&mut self, record: EncodedRecord) {
+        if !self.operations.is_empty() {
+            self.operations.push(b',');
+        }
+        self.operations.extend(record.json);
+        self.locations.push(record.location);
+        self.key_hashes.push(record.key_hash);
+        self.edge_count += usize::from(record.is_edge);
+    }
+
+    /// Moves the operations into the body of a commit.
+    pub(crate) fn take_body(&mut self, request_id: &str) -> Bytes {
+        let header = format!(r#"{{"request_id":{},"operations":["#, Value::from(request_id));
+        [header.as_bytes(), &std::mem::take(&mut self.operations), b"]}"].concat().into()
+    }
 }
 
 /// Makes the checks that a node would make, so that one record cannot abort a whole commit.

@@ -11,7 +11,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::{
     ImportArguments,
-    batch::{Batch, build_batch},
+    batch::{Batch, EncodedChunk, encode_chunk},
     declarations::check_declared_fields,
     resumption::ImportIdentity,
     source::{Dataset, list_files, read_export_schema},
@@ -29,10 +29,10 @@ pub async fn import_file(tenant: TenantClient, arguments: ImportArguments) -> Re
     }
 
     let start_time = Instant::now();
-    let mut committer = Committer::new(tenant, &dataset.arguments, identity.is_resumed);
-    let batches = read_batches(dataset, identity.import_id.clone());
-    let input_result = committer.submit_batches(batches).await;
-    let commit_result = committer.wait_for_all().await;
+    let mut committer = Committer::new(tenant, &dataset.arguments, &identity);
+    let input_result = committer.add_chunks(read_chunks(dataset)).await;
+    // The records before an invalid one are stored too.
+    let commit_result = committer.submit_batch().await.and(committer.wait_for_all().await);
     committer.progress_bar.finish_and_clear();
     let Committer { row_count, edge_count, invalid_count, .. } = committer;
     let seconds = start_time.elapsed().as_secs_f64();
@@ -85,23 +85,19 @@ fn merge_schemas(mut schema: Schema, additions: Schema) -> Schema {
     schema
 }
 
-/// Returns the batches in file order. An error of the reader is the last item.
-fn read_batches(dataset: Dataset, import_id: String) -> impl Stream<Item = Result<Batch>> {
+/// Returns the chunks in file order. The last item is an error of the reader, or `None`.
+fn read_chunks(dataset: Dataset) -> impl Stream<Item = Result<Option<EncodedChunk>>> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let (sender, mut receiver) = tokio::sync::mpsc::channel(core_count);
     let dataset = Arc::new(dataset);
     spawn_blocking(move || {
-        let mut batch_index = 0;
         let result = dataset.read_chunks(|file, chunk| {
-            let request_id = format!("import-{import_id}-{batch_index}");
             let (file, dataset) = (file.clone(), dataset.clone());
-            batch_index += 1;
-            let task = spawn_blocking(move || Ok(build_batch(chunk, request_id, &file, &dataset)));
+            let task = spawn_blocking(move || Ok(Some(encode_chunk(chunk, &file, &dataset))));
             sender.blocking_send(task).map_err(|_| anyhow!("the import has stopped"))
         });
-        // An empty batch marks the end, so that a reader that panics is not taken for one.
-        let last_batch = result.map(|()| Batch { is_last: true, ..Batch::default() });
-        let _ = sender.blocking_send(spawn_blocking(move || last_batch));
+        // The end is marked, so that a reader that panics is not taken for one that has finished.
+        let _ = sender.blocking_send(spawn_blocking(move || result.map(|()| None)));
     });
     futures::stream::poll_fn(move |context| receiver.poll_recv(context))
         .then(async |task| task.await?)
@@ -110,6 +106,10 @@ fn read_batches(dataset: Dataset, import_id: String) -> impl Stream<Item = Resul
 /// Keeps commits in flight, but never two that write the same row or edge.
 struct Committer {
     tenant: TenantClient,
+    import_id: String,
+    /// The records that are not submitted yet.
+    batch: Batch,
+    batch_index: usize,
     max_commit_count: usize,
     skips_invalid_records: bool,
     /// While resuming: how many more batches may be absent before all later ones surely are.
@@ -123,13 +123,20 @@ struct Committer {
 }
 
 impl Committer {
-    fn new(tenant: TenantClient, arguments: &ImportArguments, is_resumed: bool) -> Self {
+    fn new(tenant: TenantClient, arguments: &ImportArguments, identity: &ImportIdentity) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {eta} left");
         Self {
             tenant,
+            import_id: identity.import_id.clone(),
+            batch: Batch::default(),
+            batch_index: 0,
             max_commit_count: arguments.concurrency.get(),
             skips_invalid_records: arguments.skip_invalid,
-            remaining_lookup_count: if is_resumed { arguments.concurrency.get() } else { 0 },
+            remaining_lookup_count: if identity.is_resumed {
+                arguments.concurrency.get()
+            } else {
+                0
+            },
             commits: JoinSet::new(),
             key_hashes_in_flight: HashSet::new(),
             progress_bar: ProgressBar::new(PROGRESS_STEP_COUNT as u64)
@@ -140,36 +147,49 @@ impl Committer {
         }
     }
 
-    async fn submit_batches(&mut self, batches: impl Stream<Item = Result<Batch>>) -> Result<()> {
-        let mut batches = std::pin::pin!(batches);
-        loop {
-            let mut batch = batches.next().await.context("the reader failed")??;
-            if batch.is_last {
-                return Ok(());
-            }
-            let errors = std::mem::take(&mut batch.errors);
-            if !batch.locations.is_empty() {
-                self.submit_batch(batch).await?;
-            }
-            for error in errors {
-                if !self.skips_invalid_records {
-                    return Err(error);
+    async fn add_chunks(
+        &mut self,
+        chunks: impl Stream<Item = Result<Option<EncodedChunk>>>,
+    ) -> Result<()> {
+        let mut chunks = std::pin::pin!(chunks);
+        while let Some(chunk) = chunks.next().await.context("the reader failed")?? {
+            for record in chunk.records {
+                match record {
+                    Ok(record) => {
+                        if !self.batch.accepts_record(&record, &chunk.file_name) {
+                            self.submit_batch().await?;
+                            self.batch.file_name.clone_from(&chunk.file_name);
+                        }
+                        self.batch.add_record(record);
+                        self.batch.progress = chunk.progress;
+                    }
+                    Err(error) if self.skips_invalid_records => {
+                        self.invalid_count += 1;
+                        self.progress_bar.suspend(|| eprintln!("skipped {error:#}"));
+                    }
+                    Err(error) => return Err(error),
                 }
-                self.invalid_count += 1;
-                self.progress_bar.suspend(|| eprintln!("skipped {error:#}"));
             }
         }
+        Ok(())
     }
 
-    async fn submit_batch(&mut self, batch: Batch) -> Result<()> {
+    async fn submit_batch(&mut self) -> Result<()> {
+        let batch = std::mem::take(&mut self.batch);
+        if batch.locations.is_empty() {
+            return Ok(());
+        }
         while self.commits.len() >= self.max_commit_count
             || batch.key_hashes.iter().any(|hash| self.key_hashes_in_flight.contains(hash))
         {
             self.wait_for_commit().await?;
         }
         self.key_hashes_in_flight.extend(&batch.key_hashes);
+        let request_id = format!("import-{}-{}", self.import_id, self.batch_index);
+        self.batch_index += 1;
         self.commits.spawn(commit_batch(
             self.tenant.clone(),
+            request_id,
             batch,
             self.remaining_lookup_count > 0,
         ));
@@ -205,16 +225,16 @@ impl Committer {
 /// that is sent again is replayed.
 async fn commit_batch(
     tenant: TenantClient,
-    batch: Batch,
+    request_id: String,
+    mut batch: Batch,
     looks_up_first: bool,
 ) -> Result<(Batch, bool)> {
     if looks_up_first
-        && let Ok(RequestStatus::Committed { .. }) =
-            tenant.get_request_status(&batch.request_id).await
+        && let Ok(RequestStatus::Committed { .. }) = tenant.get_request_status(&request_id).await
     {
         return Ok((batch, false));
     }
-    match tenant.commit_json(batch.body.clone()).await {
+    match tenant.commit_json(batch.take_body(&request_id)).await {
         Ok(_) => Ok((batch, true)),
         Err(lantern_client::Error::Api(error)) => match locate_operation(&batch, &error.message) {
             Some(message) => Err(anyhow!(message)),

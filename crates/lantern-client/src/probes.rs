@@ -1,0 +1,43 @@
+//! Detects a paused or partitioned node, which does not answer `/healthz`. Probing it while a reply
+//! is outstanding fails the request over without limiting how long a healthy node may take.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use reqwest::Url;
+use tokio::time::Instant;
+
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+struct ProbeResult {
+    end_time: Instant,
+    has_replied: bool,
+}
+
+/// The last probe of each URL, which concurrent requests share.
+#[derive(Default)]
+pub(crate) struct Probes(Mutex<HashMap<Url, Arc<tokio::sync::Mutex<Option<ProbeResult>>>>>);
+
+impl Probes {
+    /// Probes `health_url` after each [`PROBE_INTERVAL`], and returns when a probe gets no reply.
+    pub(crate) async fn wait_for_failure(&self, http_client: &reqwest::Client, health_url: Url) {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let last_result = self.0.lock().entry(health_url.clone()).or_default().clone();
+            let mut last_result = last_result.lock().await;
+            let result = match *last_result {
+                Some(result) if result.end_time.elapsed() < PROBE_INTERVAL => result,
+                _ => {
+                    let probe = http_client.get(health_url.clone()).timeout(PROBE_TIMEOUT);
+                    let has_replied = probe.send().await.is_ok();
+                    *last_result.insert(ProbeResult { end_time: Instant::now(), has_replied })
+                }
+            };
+            if !result.has_replied {
+                return;
+            }
+        }
+    }
+}
