@@ -1,14 +1,17 @@
+import asyncio
 import pickle
 import subprocess
 import time
 import uuid
 from datetime import UTC, datetime
+from decimal import Decimal
 
 import numpy as np
 import pytest
 
 from lantern_client import (
     AbortedError,
+    AsyncClient,
     Client,
     LanternError,
     RefusedError,
@@ -16,7 +19,7 @@ from lantern_client import (
     decode_vector,
     generate_request_id,
 )
-from local_cluster import create_credentials, run_lantern, start_cluster
+from local_cluster import TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
 
 
 def read_rows(tenant, **options):
@@ -62,6 +65,56 @@ def test_values_and_vectors_round_trip_exactly(notes):
 def test_value_outside_json_is_rejected(value):
     with pytest.raises((ValueError, TypeError)):
         Transaction().upsert("a", {"value": value})
+
+
+def test_decimal_is_stored_as_a_number(notes):
+    notes.commit(Transaction().upsert("a", {"price": Decimal("19.90"), "counts": [Decimal(2**53 + 1)]}))
+    assert read_rows(notes, filter={"price": Decimal("19.9")}) == {"a": {"price": 19.9, "counts": [2**53 + 1]}}
+
+
+@pytest.mark.parametrize(
+    ("value", "expected_cause"),
+    [
+        ("ab\ud83d", "unpaired surrogate U.D83D at index 2"),
+        (Decimal("1234567890123456.78"), "would round the Decimal 1234567890123456.78"),
+        (Decimal(2**64 + 1), "would round"),
+        (Decimal("NaN"), "cannot represent"),
+        ({1}, "set"),
+    ],
+    ids=ascii,
+)
+def test_invalid_value_names_its_row_its_field_and_its_cause(value, expected_cause):
+    with pytest.raises((TypeError, ValueError), match=rf"^fields.page.items.1: .*{expected_cause}.*\(row 'a'\)"):
+        Transaction().upsert("a", {"title": "", "page": {"items": [0, value]}})
+
+
+def test_none_never_matches_everything(notes):
+    with pytest.raises(ValueError, match="filter is None"):
+        read_rows(notes, filter=None)
+    for query in [
+        {"type": "count", "filter": None},
+        {"type": "edges", "source": None},
+        {"type": "traverse", "start": "a", "steps": [{"filter": None}]},
+    ]:
+        with pytest.raises(ValueError, match="is None"):
+            notes.query(query)
+    with pytest.raises(RefusedError, match="label: the value is null"):
+        read_rows(notes, filter={"$reachable": {"start": "a", "steps": [{"label": None}]}})
+    with pytest.raises(ValueError, match="target is None"):
+        Transaction().delete_edges(source="a", target=None)
+
+
+def test_async_client_is_shared_by_event_loops(cluster):
+    tenant = AsyncClient(cluster.urls, timeout=TIMEOUT_SECONDS).get_tenant(uuid.uuid4().hex)
+
+    async def commit_rows(prefix):
+        # More commits than connections, so that some wait for the semaphore.
+        await asyncio.gather(*(tenant.commit(Transaction().upsert(f"{prefix}{index}", {})) for index in range(300)))
+
+    asyncio.run(tenant.put_schema())
+    asyncio.run(commit_rows("a"))
+    asyncio.run(commit_rows("b"))
+    assert asyncio.run(tenant.describe())["row_count"] == 600
 
 
 @pytest.mark.parametrize("urls", [[], "localhost:7700", "ftp://localhost", "http://localhost:port"])

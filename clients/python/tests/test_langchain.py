@@ -129,3 +129,41 @@ def test_delete_selects_documents_by_ids_and_filter(tenant):
     assert get_ids(store.get_by_ids(list(VECTORS))) == ["log", "sealed log"]
     store.delete()
     assert [row["id"] for row in tenant.query({"type": "scan"})["results"][0]["rows"]] == ["author"]
+
+
+def test_filter_of_none_is_an_error(tenant):
+    store = create_store(tenant)
+    for search_type in ("similarity", "mmr"):
+        with pytest.raises(ValueError, match="filter is None"):
+            store.as_retriever(search_type=search_type, search_kwargs={"filter": None}).invoke("log")
+    with pytest.raises(ValueError, match="filter is None"):
+        store.delete(filter=None)
+    assert len(store.similarity_search("log")) == 4
+
+
+@pytest.mark.parametrize("method_name", ["add_documents", "aadd_documents", "from_documents", "afrom_documents"])
+def test_documents_can_be_a_generator(tenant, method_name):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    documents = [Document(id=text, page_content=text, metadata={"length": len(text)}) for text in VECTORS]
+    arguments = {"embedding": TableEmbeddings(), "tenant": tenant} if "from" in method_name else {}
+    result = getattr(store, method_name)((document for document in documents), **arguments)
+    if asyncio.iscoroutine(result):
+        asyncio.run(result)
+    assert store.get_by_ids(list(VECTORS)) == documents
+
+
+def test_lists_can_be_iterators_but_not_strings(tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    store.add_texts(iter(["log", "lease"]), iter([{}, {"year": 2020}]), ids=iter(["a", "b"]))
+    store.delete(iter(["a"]))
+    assert store.get_by_ids(iter(["a", "b"])) == [Document(id="b", page_content="lease", metadata={"year": 2020})]
+    for method in (store.add_texts, store.get_by_ids, store.delete):
+        with pytest.raises(TypeError, match="is a string"):
+            method("log")
+
+
+def test_invalid_document_is_named_before_any_is_stored(tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    with pytest.raises(ValueError, match=r"index 1 .*text: .*unpaired surrogate.*row 'b'"):
+        store.add_texts(["log", "\ud83d"], ids=["a", "b"], batch_size=1)
+    assert tenant.describe()["row_count"] == 0

@@ -59,7 +59,8 @@ def test_last_record_of_an_id_wins_although_an_earlier_batch_is_slow(tenant):
 
 
 @pytest.mark.parametrize(
-    ("bad_row", "expected_message"), [({"id": 1.5}, "row at index 25000"), ({"id": "x", "embedding": [1]}, "embedding")]
+    ("bad_row", "expected_message"),
+    [({"id": 1.5}, "row at index 25000"), ({"id": "x", "embedding": [1]}, "embedding.*row 'x'")],
 )
 def test_error_names_its_cause_and_the_saved_prefix(tenant, bad_row, expected_message):
     tenant.put_schema(SCHEMA)

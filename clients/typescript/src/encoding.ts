@@ -7,6 +7,10 @@ const IS_BIG_ENDIAN = endianness() === "BE";
 /** Every unsafe integer has at least 16 digits. A match inside a string only selects the slower parser. */
 const LONG_INTEGER_PATTERN = /[:,[]\s*-?\d{16,}\s*[,\]}]/;
 const STRING_OR_NUMBER_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|(-?\d+)([.eE][\d.eE+-]*)?/g;
+/** With the `u` flag, a surrogate pair is one character outside this range. */
+const UNPAIRED_SURROGATE_PATTERN = /[\ud800-\udfff]/u;
+/** Without one of these keys, a request matches every row or edge. */
+const RESTRICTING_KEYS = ["filter", "source", "label", "target"];
 
 /** Returns `vector` as base64 of little-endian float32 values. */
 export function encodeVector(vector: ArrayLike<number>): string {
@@ -22,31 +26,69 @@ export function decodeVector(value: string | readonly number[]): Float32Array {
   return new Float32Array(new Uint8Array(IS_BIG_ENDIAN ? bytes.swap32() : bytes).buffer);
 }
 
+/** Throws if a restricting key is `undefined` or `null`, which is usually a value that the caller failed to compute. */
+export function rejectMissingRestrictions(request: object): void {
+  for (const [key, value] of Object.entries(request)) {
+    if (RESTRICTING_KEYS.includes(key) && (value === undefined || value === null)) {
+      throw new TypeError(`${key} is ${String(value)}; to match everything, omit the key`);
+    }
+    if (["queries", "steps"].includes(key) && Array.isArray(value)) value.forEach(rejectMissingRestrictions);
+  }
+}
+
+/** Returns the suffix of an error message that names the row or the edge of `operation`, if it has one. */
+export function describeOperation({ id, source, target }: Record<string, unknown> = {}): string {
+  if (typeof id === "string") return ` (row ${JSON.stringify(id)})`;
+  if (typeof source !== "string" || typeof target !== "string") return "";
+  return ` (edge from ${JSON.stringify(source)} to ${JSON.stringify(target)})`;
+}
+
+/** Describes the operation of the commit `body` that a node's `message` refers to as `operations[index]`. */
+export function describeFailedOperation(message: string, body: Buffer): string {
+  const index = /^operations\[(\d+)\]/.exec(message)?.[1];
+  if (index === undefined || body.length === 0) return "";
+  const { operations } = JSON.parse(body.toString()) as { operations?: Record<string, unknown>[] };
+  return describeOperation(operations?.[Number(index)]);
+}
+
 /**
- * Encodes `value`, and throws where `JSON.stringify` would change its meaning: for NaN, infinity, a `Map` or `Set`,
- * and `undefined` inside a filter, where a dropped condition would match more rows.
+ * Encodes `value`, and throws where `JSON.stringify` would change its meaning: for NaN, infinity, an object such as a
+ * `Map` or a `Promise`, which would become `{}`, and `undefined` inside a filter, where a dropped condition would match
+ * more rows. An error names `path`, the keys that lead to the value.
  */
-export function encodeJson(value: unknown, isInFilter = false): string {
+export function encodeJson(value: unknown, isInFilter = false, path = ""): string {
+  if (typeof value === "string" && !value.isWellFormed()) {
+    const index = value.search(UNPAIRED_SURROGATE_PATTERN);
+    const digits = value.charCodeAt(index).toString(16).toUpperCase();
+    throw createError(path, `the text has the unpaired surrogate U+${digits} at index ${index}`);
+  }
   if (typeof value === "string" || typeof value === "boolean" || value === null) return JSON.stringify(value);
   if (typeof value === "bigint" || Number.isFinite(value)) return String(value);
-  if (typeof value !== "object" || value instanceof Map || value instanceof Set) {
-    throw new TypeError(`JSON cannot represent ${String(value)}${isInFilter ? " in a filter" : ""}`);
+  if (typeof value !== "object") {
+    throw createError(path, `JSON cannot represent ${String(value)}${isInFilter ? " in a filter" : ""}`);
   }
   if (value instanceof Float32Array || value instanceof Float64Array) return `"${encodeVector(value)}"`;
   if (Array.isArray(value) || ArrayBuffer.isView(value)) {
-    return `[${Array.from(value as ArrayLike<unknown>, (element) => encodeJson(element, isInFilter)).join(",")}]`;
+    return `[${Array.from(value as ArrayLike<unknown>, (element) => encodeJson(element, isInFilter, path)).join(",")}]`;
   }
   // `toJSON` returns null for an invalid date, and a year outside RFC 3339 would not compare as an instant.
   if (value instanceof Date && !(value.getUTCFullYear() >= 0 && value.getUTCFullYear() <= 9999)) {
-    throw new TypeError(`RFC 3339 cannot represent the date ${String(value)}`);
+    throw createError(path, `RFC 3339 cannot represent the date ${String(value)}`);
   }
-  if ("toJSON" in value && typeof value.toJSON === "function") return encodeJson(value.toJSON(), isInFilter);
+  if ("toJSON" in value && typeof value.toJSON === "function") return encodeJson(value.toJSON(), isInFilter, path);
+  const tag = Object.prototype.toString.call(value);
+  if (tag !== "[object Object]") throw createError(path, `JSON cannot represent ${tag}`);
   let members = "";
   for (const [key, member] of Object.entries(value)) {
     if (member === undefined && !isInFilter) continue;
-    members += `${members && ","}${JSON.stringify(key)}:${encodeJson(member, isInFilter || key === "filter")}`;
+    const encoded = encodeJson(member, isInFilter || key === "filter", path ? `${path}.${key}` : key);
+    members += `${members && ","}${encodeJson(key, false, path)}:${encoded}`;
   }
   return `{${members}}`;
+}
+
+function createError(path: string, message: string): TypeError {
+  return new TypeError(path ? `${path}: ${message}` : message);
 }
 
 /** Parses `text`. An integer beyond `Number.MAX_SAFE_INTEGER` becomes a `bigint`. */

@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type ConnectionPool, type Reply, TimeoutError, TransportError } from "./connections.js";
-import { decodeJson } from "./encoding.js";
+import { decodeJson, describeFailedOperation } from "./encoding.js";
 import { AbortedError, type ErrorContext, type ErrorDetails, RefusedError, UnknownOutcomeError } from "./errors.js";
 import { ClockSamples, type TenantSession } from "./sessions.js";
 
@@ -46,8 +46,8 @@ function normalizeUrl(text: string): string | undefined {
   return url.href.replace(/\/+$/, "");
 }
 
-/** Returns the body of `reply`. Throws a `TransportError` unless it is a result or an error of Lantern. */
-function decodeReply(reply: Reply): { error?: ErrorDetails; position?: number } {
+/** Returns the body of `reply`. Returns `undefined` unless it is a result or an error of Lantern. */
+function decodeReply(reply: Reply): { error?: ErrorDetails; position?: number } | undefined {
   let body: unknown;
   try {
     body = decodeJson(reply.body);
@@ -58,7 +58,25 @@ function decodeReply(reply: Reply): { error?: ErrorDetails; position?: number } 
     const { error } = body as { error?: ErrorDetails };
     if (error ? Object.hasOwn(ERROR_CLASSES, error.outcome) : reply.status >= 200 && reply.status < 300) return body;
   }
-  throw new TransportError(new Error(`status ${reply.status} with a body that is not Lantern's`), true);
+  return undefined;
+}
+
+function createTransportFailure(url: string, error: TransportError, retryable = true): AttemptFailure {
+  const message = `no valid reply from ${url}: ${error.message}`;
+  const outcome = error.wasSent ? "unknown" : "refused";
+  return { details: { code: "transport", message, outcome, retryable }, cause: error.cause };
+}
+
+function createProxyFailure(url: string, status: number, body: Buffer): AttemptFailure {
+  if (status === 413) {
+    const message =
+      `the proxy at ${url} refused a request body of ${body.length} bytes with status 413; ` +
+      "raise its limit, which is client_max_body_size in nginx";
+    return { details: { code: "limit_exceeded", message, outcome: "refused", retryable: false } };
+  }
+  const error = new TransportError(new Error(`status ${status} with a body that is not Lantern's`), true);
+  // A proxy would repeat a redirect, and its rejection of a malformed request or of missing credentials.
+  return createTransportFailure(url, error, status < 300 || status > 403);
 }
 
 export class Router {
@@ -143,7 +161,9 @@ export class Router {
       const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
       const reply = await this.pool.sendRequest(url, { method, path, body, headers }, timeoutMs);
       const result = decodeReply(reply);
+      if (!result) return createProxyFailure(url, reply.status, body);
       if (result.error) {
+        result.error.message += describeFailedOperation(result.error.message, body);
         const retryAfterMs = 1000 * (Number(reply.headers["retry-after"]) || 0);
         return { details: result.error, traceId: reply.headers["lantern-trace-id"]?.toString(), retryAfterMs };
       }
@@ -159,9 +179,7 @@ export class Router {
       return { result };
     } catch (error) {
       if (!(error instanceof TransportError)) throw error;
-      const message = `no valid reply from ${url}: ${error.message}`;
-      const outcome = error.wasSent ? "unknown" : "refused";
-      return { details: { code: "transport", message, outcome, retryable: true }, cause: error.cause };
+      return createTransportFailure(url, error);
     }
   }
 }

@@ -2,7 +2,7 @@
 
 import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
-import { encodeJson } from "./encoding.js";
+import { encodeJson, rejectMissingRestrictions } from "./encoding.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import type { Call, Router } from "./routing.js";
 import type { PendingRequests, TenantSession } from "./sessions.js";
@@ -151,6 +151,7 @@ export class Tenant {
     queries: Queries,
     { linearizable, ...options }: api.QueryOptions = {},
   ): Promise<api.QueryResponse<Queries>> {
+    rejectMissingRestrictions({ ...options, queries });
     if ((options.at_position ?? options.at_time) === undefined && !linearizable) {
       options.min_position = Math.max(options.min_position ?? 0, this.position);
     }

@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 
-import { encodeJson } from "./encoding.js";
+import { describeOperation, encodeJson, rejectMissingRestrictions } from "./encoding.js";
 import type { EdgeDeletion, Fields, Filter } from "./types.js";
 
 /** Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours. */
@@ -10,6 +10,15 @@ export function generateRequestId(): string {
   const timestamp = Date.now().toString(16).padStart(12, "0");
   // After the version digit, a UUIDv4 has the same layout.
   return `${timestamp.slice(0, 8)}-${timestamp.slice(8)}-7${randomUUID().slice(15)}`;
+}
+
+function encodeOperation(operation: Record<string, unknown>): string {
+  try {
+    return encodeJson(operation);
+  } catch (cause) {
+    if (!(cause instanceof TypeError)) throw cause;
+    throw new TypeError(cause.message + describeOperation(operation), { cause });
+  }
 }
 
 /**
@@ -74,6 +83,7 @@ export class Transaction {
 
   /** Deletes the matching edges. At least one of `source` and `target` is required. */
   deleteEdges(pattern: { source?: string; label?: string; target?: string }): this {
+    rejectMissingRestrictions(pattern);
     return this.#addOperation({ op: "delete_edges", ...pattern });
   }
 
@@ -83,8 +93,8 @@ export class Transaction {
     return Buffer.concat([Buffer.from(`${header},"operations":[`), ...this.#operations, Buffer.from("]}")]);
   }
 
-  #addOperation(operation: object): this {
-    const encoded = Buffer.from((this.#operations.length > 0 ? "," : "") + encodeJson(operation));
+  #addOperation(operation: Record<string, unknown>): this {
+    const encoded = Buffer.from((this.#operations.length > 0 ? "," : "") + encodeOperation(operation));
     this.#operations.push(encoded);
     this.#byteCount += encoded.length;
     return this;

@@ -75,6 +75,31 @@ test("invalid arguments are rejected before a request", async () => {
   await assert.rejects(client.getTenant("notes").dropField(".."), /fieldName/);
 });
 
+test("a missing restriction never matches everything", async () => {
+  const tenant = await createTenant();
+  for (const value of [undefined, null]) {
+    await assert.rejects(readRows(tenant, { filter: value }), /filter is (undefined|null)/);
+    await assert.rejects(tenant.queryPages({ type: "scan" }, { filter: value }).next(), /omit the key/);
+    for (const query of [
+      { type: "count", filter: value },
+      { type: "edges", source: value },
+      { type: "traverse", start: "a", steps: [{ filter: value }] },
+      { type: "traverse", start: "a", steps: [{ label: value }] },
+    ]) {
+      await assert.rejects(tenant.query([query]), /omit the key/);
+    }
+    assert.throws(() => new Transaction().deleteEdges({ source: "a", target: value }), /target is/);
+  }
+  await assert.rejects(readRows(tenant, { filter: Promise.resolve({ groups: "staff" }) }), /filter: .*Promise/);
+});
+
+test("an invalid value names its row and its cause", async () => {
+  const message = 'fields.body: the text has the unpaired surrogate U+D83D at index 2 (row "b")';
+  assert.throws(() => new Transaction().upsert("b", { body: "😀\ud83d" }), { message });
+  const transaction = new Transaction().upsert("a", {}).upsert("b", { embedding: [0, 0, 0] });
+  await assert.rejects((await createTenant()).commit(transaction), /zero vector.*\(row "b"\)/);
+});
+
 test("errors distinguish aborted from refused", async () => {
   const tenant = await createTenant();
   const { position } = await tenant.commit(new Transaction().upsert("a", {}));

@@ -45,6 +45,17 @@ for (const [name, replies, expectedClass] of [
   });
 }
 
+test("a rejection by a proxy is not retried", async (context) => {
+  for (const [status, expected] of [
+    [413, { outcome: "refused", code: "limit_exceeded", message: /client_max_body_size/ }],
+    [301, { outcome: "unknown", message: /status 301/ }],
+    [403, { outcome: "unknown", message: /status 403/ }],
+  ]) {
+    const { url } = await serveReplies(context, [[status, "<html>"], COMMITTED]);
+    await assert.rejects(new Client(url, { timeoutMs }).getTenant("notes").commit(new Transaction()), expected);
+  }
+});
+
 test("a timeout is unknown", async (context) => {
   const { url } = await serveReplies(context, [new Promise(() => {})]);
   const tenant = new Client(url, { timeoutMs: 3000 }).getTenant("notes");

@@ -5,7 +5,7 @@ import io
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import AsyncGenerator, Mapping
 from contextvars import ContextVar
 from typing import Any
 
@@ -38,6 +38,32 @@ class TrackingConnector(aiohttp.TCPConnector):
 
 
 class AsyncConnectionPool:
+    """A pool for each event loop, because sockets, semaphores and tasks belong to one loop."""
+
+    def __init__(self, tls_context: ssl.SSLContext | None) -> None:
+        self._tls_context = tls_context
+        self._pools: dict[asyncio.AbstractEventLoop, tuple[EventLoopPool, AsyncGenerator[None, None]]] = {}
+
+    async def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
+        """Makes one attempt. Raises `TransportError` if it gets no reply."""
+        loop = asyncio.get_running_loop()
+        if loop not in self._pools:
+            for other_loop in list(self._pools):
+                if other_loop.is_closed():
+                    self._pools.pop(other_loop, None)
+            pool = EventLoopPool(self._tls_context)
+            finalizer = pool.create_finalizer()
+            self._pools[loop] = pool, finalizer
+            await anext(finalizer)
+        return await self._pools[loop][0].send_request(url, call, headers, deadline)
+
+    async def close(self) -> None:
+        """Closes the connections of the running loop. Every other loop closes its own when it shuts down."""
+        if entry := self._pools.pop(asyncio.get_running_loop(), None):
+            await entry[1].aclose()
+
+
+class EventLoopPool:
     """Sends requests, and probes each node that has some outstanding."""
 
     def __init__(self, tls_context: ssl.SSLContext | None) -> None:
@@ -48,7 +74,6 @@ class AsyncConnectionPool:
         self._monitors: dict[str, asyncio.Task[None]] = {}
 
     async def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
-        """Makes one attempt. Raises `TransportError` if it gets no reply."""
         if url not in self._monitors:
             self._monitors[url] = asyncio.create_task(self._monitor_node(url))
         body = call.body if len(call.body) <= MAX_UNCHUNKED_BYTES else io.BytesIO(call.body)
@@ -69,7 +94,14 @@ class AsyncConnectionPool:
         finally:
             self._attempts[url].discard(timeout)
 
-    async def close(self) -> None:
+    async def create_finalizer(self) -> AsyncGenerator[None, None]:
+        """Closes the pool when the generator is closed. `asyncio.run` does that before it closes its loop."""
+        try:
+            yield
+        finally:
+            await self._close_connections()
+
+    async def _close_connections(self) -> None:
         monitors, self._monitors = list(self._monitors.values()), {}
         for monitor in monitors:
             monitor.cancel()

@@ -36,7 +36,7 @@ class AsyncTenant(BaseTenant, AsyncInterface):
 
 
 class AsyncClient(BaseClient, AsyncInterface):
-    """An asyncio client for one cluster, for use on one event loop. A cancelled commit has an unknown outcome."""
+    """An asyncio client for one cluster. Event loops can share it. A cancelled commit has an unknown outcome."""
 
     def get_tenant(self, name: str) -> AsyncTenant:
         """Returns the handle of a tenant, without a request."""

@@ -9,7 +9,7 @@ from datetime import datetime
 from typing import Any, Concatenate, Literal, ParamSpec, Protocol, TypeVar, Unpack, cast, overload
 from urllib.parse import quote, urlencode
 
-from ._encoding import encode_json
+from ._encoding import encode_json, reject_missing_restrictions
 from ._routing import Call, CallKind, Router
 from ._sessions import TenantSession
 from ._transaction import Transaction, generate_request_id
@@ -269,6 +269,7 @@ class BaseTenant:
         """Runs `queries` at one position: the tracked one or a later one, unless `options` say otherwise."""
         request: dict[str, Any] = {**self._add_min_position(options), "queries": queries}
         request.pop("linearizable", None)
+        reject_missing_restrictions(request)
         call = self._create_call("POST", "/query", encode_json(request))
         call.kind = "query"
         if timeout_ms := options.get("timeout_ms"):

@@ -1,14 +1,20 @@
 """JSON and vector encoding."""
 
 import math
+import re
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
 import orjson
 import pybase64
 from numpy.typing import ArrayLike, NDArray
+
+MAX_JSON_DEPTH = 64
+# Without one of these keys, a request matches every row or edge.
+RESTRICTING_KEYS = ("filter", "source", "label", "target")
 
 
 def encode_vector(vector: ArrayLike) -> str:
@@ -28,10 +34,64 @@ def decode_vector(value: str | Sequence[float]) -> NDArray[np.float32]:
 
 def encode_json(value: object) -> bytes:
     """Encodes `value`. A one-dimensional array of floats becomes a base64 vector, and a datetime RFC 3339 text."""
+    try:
+        return _encode_value(value)
+    except (TypeError, ValueError) as error:
+        raise _locate_error(value, error) from None
+
+
+def reject_missing_restrictions(*requests: Mapping[str, Any]) -> None:
+    """Raises an error if a restricting key is `None`, which is usually a value that the caller failed to compute."""
+    for request in requests:
+        for key in RESTRICTING_KEYS:
+            if key in request and request[key] is None:
+                raise ValueError(f"{key} is None; to match everything, omit it")
+        for key in ("queries", "steps"):
+            if key in request:
+                reject_missing_restrictions(*request[key])
+
+
+def describe_operation(operation: Mapping[str, Any]) -> str:
+    """Returns the suffix of an error message that names the row or the edge of `operation`, if it has one."""
+    match operation:
+        case {"id": row_id}:
+            return f" (row {row_id!r})"
+        case {"source": source, "target": target}:
+            return f" (edge from {source!r} to {target!r})"
+    return ""
+
+
+def describe_failed_operation(message: str, body: bytes) -> str:
+    """Describes the operation of the commit `body` that a node's `message` refers to as `operations[index]`."""
+    match = re.match(r"operations\[(\d+)\]", message)
+    operations = orjson.loads(body).get("operations", []) if match and body else []
+    return describe_operation(operations[int(match[1])]) if match and int(match[1]) < len(operations) else ""
+
+
+def _encode_value(value: object) -> bytes:
     options = orjson.OPT_PASSTHROUGH_DATACLASS | orjson.OPT_NAIVE_UTC
     encoded = orjson.dumps(value, default=_convert_value, option=options)
     _reject_non_finite(value)
     return encoded
+
+
+def _locate_error(value: object, error: Exception, path: tuple[str, ...] = ()) -> Exception:
+    """Returns the error of the innermost member of `value` that cannot be encoded, with that member's path."""
+    members = (
+        value.items() if isinstance(value, Mapping) else enumerate(value if isinstance(value, list | tuple) else ())
+    )
+    for key, member in members if len(path) < MAX_JSON_DEPTH else ():
+        try:
+            _encode_value(member)
+        except (TypeError, ValueError) as member_error:
+            return _locate_error(member, member_error, (*path, str(key)))
+    if isinstance(value, str) and (match := re.search("[\ud800-\udfff]", value)):
+        error = ValueError(f"the text has the unpaired surrogate U+{ord(match[0]):X} at index {match.start()}")
+    elif isinstance(error.__cause__, ValueError):
+        # orjson wraps the errors of `_convert_value`.
+        error = error.__cause__
+    message = f"{'.'.join(path)}: {error}" if path else str(error)
+    return TypeError(message) if isinstance(error, TypeError) else ValueError(message)
 
 
 def _is_vector(array: NDArray[Any]) -> bool:
@@ -47,6 +107,17 @@ def _format_instant(value: datetime | np.datetime64) -> str:
     return f"{value + np.timedelta64(0, 's')}+00:00"
 
 
+def _convert_decimal(value: Decimal) -> int | float:
+    if not value.is_finite():
+        raise ValueError(f"JSON cannot represent the number {value}")
+    if -(2**63) <= value < 2**64 and value == int(value):
+        return int(value)
+    number = float(value)
+    if value not in (Decimal(repr(number)), Decimal.from_float(number)):
+        raise ValueError(f"a 64-bit number would round the Decimal {value}; convert it with str() or float()")
+    return number
+
+
 def _convert_value(value: object) -> Any:
     if isinstance(value, np.ndarray) and _is_vector(value):
         # Base64 needs no escaping, and a fragment skips the search for characters that do.
@@ -60,6 +131,8 @@ def _convert_value(value: object) -> Any:
         return value.tolist()
     if isinstance(value, Mapping):
         return dict(value)
+    if isinstance(value, Decimal):
+        return _convert_decimal(value)
     raise TypeError
 
 

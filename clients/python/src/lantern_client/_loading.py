@@ -7,6 +7,7 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Collection, Generator, Hashable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 
 import numpy as np
@@ -64,6 +65,8 @@ class Batch:
 
 def _pop_id(fields: dict[str, Any], name: str) -> str:
     value = fields.pop(name, None)
+    if isinstance(value, Decimal) and value.as_tuple().exponent == 0:
+        value = int(value)
     if isinstance(value, bool) or not isinstance(value, str | int | np.integer | uuid.UUID):
         raise ValueError(f"{name!r} must be a string, an integer or a UUID, but is {value!r}")
     return str(value)

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 import orjson
 
+from ._encoding import describe_failed_operation
 from ._sessions import ClockSamples, PendingRequests, TenantSession
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
@@ -63,10 +64,11 @@ class Reply:
 class TransportError(Exception):
     """An attempt got no reply. `was_sent` is false only if no byte of the request can have left."""
 
-    def __init__(self, cause: BaseException, *, was_sent: bool) -> None:
+    def __init__(self, cause: BaseException, *, was_sent: bool, is_retryable: bool = True) -> None:
         super().__init__(f"{type(cause).__name__}: {cause}")
         self.__cause__ = cause
         self.was_sent = was_sent
+        self.is_retryable = is_retryable
 
 
 def is_valid_url(url: str) -> bool:
@@ -170,13 +172,23 @@ class RetryState(Generic[T]):
             body = None
         match body:
             case {"error": {"code": str(), "message": str(), "outcome": "refused" | "aborted" | "unknown"} as details}:
+                details["message"] += describe_failed_operation(details["message"], self._call.body)
                 raise AttemptError(self._revise_error(details), reply.headers)
             case dict() if 200 <= reply.status < 300:
                 if self._call.session:
                     self._update_session(self._call.session, body, reply.headers)
                 self._set_pending(False)
                 return cast(T, body)
-        raise TransportError(ValueError(f"status {reply.status} with a body that is not Lantern's"), was_sent=True)
+        if reply.status == 413:
+            message = (
+                f"the proxy at {self._url} refused a request body of {len(self._call.body)} bytes with status 413; "
+                "raise its limit, which is client_max_body_size in nginx"
+            )
+            details = {"code": "limit_exceeded", "message": message, "outcome": "refused", "retryable": False}
+            raise AttemptError(details, reply.headers)
+        cause = ValueError(f"status {reply.status} with a body that is not Lantern's")
+        # A proxy would repeat a redirect, and its rejection of a malformed request or of missing credentials.
+        raise TransportError(cause, was_sent=True, is_retryable=not 300 <= reply.status <= 403)
 
     def get_retry_delay(self, failure: "AttemptError | TransportError") -> float:
         """Returns the seconds until the next attempt. Raises the call's error if there is to be none."""
@@ -234,7 +246,8 @@ class RetryState(Generic[T]):
         if isinstance(failure, AttemptError):
             details, trace_id, outcome = failure.details, failure.trace_id, failure.details["outcome"]
         else:
-            details = {"code": "transport", "message": f"no valid reply from {self._url}: {failure}", "retryable": True}
+            message = f"no valid reply from {self._url}: {failure}"
+            details = {"code": "transport", "message": message, "retryable": failure.is_retryable}
             trace_id, outcome = None, "unknown" if failure.was_sent else "refused"
             # A retry that the deadline interrupted says less about the cause than the attempt before it.
             if (previous := self._previous_error) and time.monotonic() >= self.deadline:

@@ -4,11 +4,11 @@ import os
 import time
 import uuid
 from collections.abc import Sequence
-from typing import Self
+from typing import Self, Unpack
 
-from ._encoding import encode_json
+from ._encoding import describe_operation, encode_json, reject_missing_restrictions
 from ._sessions import PendingRequests
-from .types import EdgeDeletion, Fields, Filter
+from .types import EdgeDeletion, EdgePattern, Fields, Filter
 
 
 def generate_request_id() -> str:
@@ -74,9 +74,12 @@ class Transaction:
         """Creates or replaces the edge of this triple."""
         return self._add_operation(op="upsert_edge", source=source, label=label, target=target, fields=fields)
 
-    def delete_edges(self, *, source: str | None = None, label: str | None = None, target: str | None = None) -> Self:
+    def delete_edges(self, **pattern: Unpack[EdgePattern]) -> Self:
         """Deletes the matching edges. At least one of `source` and `target` is required."""
-        return self._add_operation(op="delete_edges", source=source, label=label, target=target)
+        if unknown_names := pattern.keys() - EdgePattern.__optional_keys__:
+            raise TypeError(f"delete_edges() got unexpected keyword arguments: {sorted(unknown_names)}")
+        reject_missing_restrictions(pattern)
+        return self._add_operation(op="delete_edges", **pattern)
 
     def encode(self) -> bytes:
         """Returns the body of the commit request."""
@@ -84,7 +87,10 @@ class Transaction:
         return b"".join((b'{"request_id":%b,"preconditions":[%b],"operations":[' % header, self._operations, b"]}"))
 
     def _add_operation(self, **operation: object) -> Self:
-        encoded = encode_json({key: value for key, value in operation.items() if value is not None})
+        try:
+            encoded = encode_json({key: value for key, value in operation.items() if value is not None})
+        except (TypeError, ValueError) as error:
+            raise type(error)(f"{error}{describe_operation(operation)}") from None
         if self._operations:
             self._operations += b","
         self._operations += encoded

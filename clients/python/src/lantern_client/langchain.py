@@ -1,8 +1,7 @@
 """A LangChain vector store. It needs the extra `lantern-client[langchain]`."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import islice
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 import numpy as np
 from langchain_core.documents import Document
@@ -12,9 +11,12 @@ from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from ._blocking import Tenant
-from ._encoding import decode_vector, encode_vector
+from ._encoding import decode_vector, describe_operation, encode_json, encode_vector, reject_missing_restrictions
 from ._transaction import Transaction, generate_request_id
+from .errors import LanternError
 from .types import Filter, Metric, Row, ScanQuery, Schema, SearchQuery
+
+T = TypeVar("T")
 
 MAX_ID_COUNT = 10_000
 DEFAULT_BATCH_SIZE = 500
@@ -27,7 +29,7 @@ class LanternVectorStore(VectorStore):
 
     Every search takes these keyword arguments, and raises `TypeError` for an unknown one:
 
-    - `filter`: a Lantern filter on the row, such as `{"metadata.year": {"$gte": 2020}}`.
+    - `filter`: a Lantern filter on the row, such as `{"metadata.year": {"$gte": 2020}}`. `None` is an error.
     - `hybrid`: fuses the vector ranking with BM25. It needs a query text.
     - `score_threshold`: the minimum relevance score.
 
@@ -89,18 +91,32 @@ class LanternVectorStore(VectorStore):
         store.add_texts(texts, metadatas, ids=ids, batch_size=batch_size)
         return store
 
+    # LangChain's implementations of the next three methods read `documents` several times, which exhausts an iterator.
+    @classmethod
+    def from_documents(cls, documents: Iterable[Document], embedding: Embeddings, **kwargs: Any) -> Self:
+        return super().from_documents(list(documents), embedding, **kwargs)
+
+    @classmethod
+    async def afrom_documents(cls, documents: Iterable[Document], embedding: Embeddings, **kwargs: Any) -> Self:
+        return await run_in_executor(None, cls.from_documents, documents, embedding, **kwargs)
+
+    def add_documents(self, documents: Iterable[Document], **kwargs: Any) -> list[str]:
+        return super().add_documents(list(documents), **kwargs)
+
     def add_texts(
         self,
         texts: Iterable[str],
-        metadatas: list[dict[str, Any]] | None = None,
+        metadatas: Iterable[dict[str, Any]] | None = None,
         *,
-        ids: Sequence[str | None] | None = None,
+        ids: Iterable[str | None] | None = None,
         batch_size: int = DEFAULT_BATCH_SIZE,
         **kwargs: Any,
     ) -> list[str]:
         """Adds or replaces documents, in one transaction for each `batch_size` of them."""
         _reject_arguments(kwargs)
-        texts = list(texts)
+        texts = _collect_list("texts", texts)
+        metadatas = None if metadatas is None else _collect_list("metadatas", metadatas)
+        ids = None if ids is None else _collect_list("ids", ids)
         for name, values in (("metadatas", metadatas), ("ids", ids)):
             if values and len(values) != len(texts):
                 raise ValueError(f"{name} has {len(values)} elements, but texts has {len(texts)}")
@@ -108,20 +124,32 @@ class LanternVectorStore(VectorStore):
             raise ValueError(f"batch_size is {batch_size}, expected at least 1")
         row_ids = [row_id or generate_request_id() for row_id in ids or [None] * len(texts)]
         metadata_fields = [self._encode_metadata(metadata) for metadata in metadatas or [{}] * len(texts)]
-        documents = zip(row_ids, texts, metadata_fields, strict=True)
-        while batch := list(islice(documents, batch_size)):
-            vectors = self._embedding.embed_documents([text for _, text, _ in batch])
+        rows = [{self._text_field: text, **fields} for text, fields in zip(texts, metadata_fields, strict=True)]
+        # An invalid document fails the call before any is embedded or stored.
+        for index, (row_id, fields) in enumerate(zip(row_ids, rows, strict=True)):
+            try:
+                encode_json(fields)
+            except (TypeError, ValueError) as error:
+                suffix = describe_operation({"id": row_id})
+                raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
+        for start in range(0, len(texts), batch_size):
+            batch = slice(start, start + batch_size)
+            vectors = self._embedding.embed_documents(texts[batch])
             transaction = Transaction()
-            for (row_id, text, fields), vector in zip(batch, vectors, strict=True):
-                transaction.upsert(
-                    row_id, {self._text_field: text, self._vector_field: encode_vector(vector), **fields}
-                )
-            self._tenant.commit(transaction)
+            for row_id, fields, vector in zip(row_ids[batch], rows[batch], vectors, strict=True):
+                transaction.upsert(row_id, {**fields, self._vector_field: encode_vector(vector)})
+            try:
+                self._tenant.commit(transaction)
+            except LanternError as error:
+                error.add_note(f"operations[0] is the document at index {start}; those before it are saved")
+                raise
         return row_ids
 
-    def delete(self, ids: list[str] | None = None, *, filter: Filter | None = None, **kwargs: Any) -> bool:
-        """Deletes the documents that are among `ids` and match `filter`: all documents if both are `None`."""
-        _reject_arguments(kwargs)
+    def delete(self, ids: Iterable[str] | None = None, **kwargs: Any) -> bool:
+        """Deletes the documents that are among `ids` and match the argument `filter`: all documents without either."""
+        _reject_arguments(kwargs.keys() - {"filter"})
+        reject_missing_restrictions(kwargs)
+        filter: Filter | None = kwargs.get("filter")
         for batch in self._iterate_id_batches(ids, filter):
             transaction = Transaction()
             if filter is None:
@@ -134,7 +162,7 @@ class LanternVectorStore(VectorStore):
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
         documents: list[Document] = []
-        remaining_ids = list(dict.fromkeys(ids))
+        remaining_ids = list(dict.fromkeys(_collect_list("ids", ids)))
         while batch := remaining_ids[:MAX_ID_COUNT]:
             result = self._tenant.query({"type": "get", "ids": batch})["results"][0]
             documents += map(self._create_document, result["rows"])
@@ -194,8 +222,9 @@ class LanternVectorStore(VectorStore):
             "type": "search",
             "vector": {"field": self._vector_field, "value": encode_vector(vector)},
             "limit": limit,
-            "filter": options.get("filter"),
         }
+        if "filter" in options:
+            search["filter"] = options["filter"]
         if options.get("hybrid"):
             if query is None:
                 raise ValueError("hybrid=True needs a query text, which a search by vector does not have")
@@ -234,12 +263,11 @@ class LanternVectorStore(VectorStore):
             self._schema = schema
         return self._schema
 
-    def _iterate_id_batches(self, ids: list[str] | None, filter: Filter | None) -> Iterable[list[str]]:
+    def _iterate_id_batches(self, ids: Iterable[str] | None, filter: Filter | None) -> Iterable[list[str]]:
         """Returns `ids` in batches or, if it is `None`, the ids of the documents that match `filter`."""
-        if isinstance(ids, str):
-            raise TypeError(f"ids is the string {ids!r}, expected a list")
         if ids is not None:
-            return (ids[start : start + MAX_ID_COUNT] for start in range(0, len(ids), MAX_ID_COUNT))
+            row_ids = _collect_list("ids", ids)
+            return (row_ids[start : start + MAX_ID_COUNT] for start in range(0, len(row_ids), MAX_ID_COUNT))
         filters = [{self._text_field: {"$exists": True}}, {self._vector_field: {"$exists": True}}, filter or {}]
         scan: ScanQuery = {"type": "scan", "filter": {"$and": filters}, "select": [], "limit": MAX_ID_COUNT}
         # All pages are read first, so that the deletions cannot outlast the cursor.
@@ -262,6 +290,12 @@ class LanternVectorStore(VectorStore):
         else:
             metadata = fields.get(self._metadata_field) or {}
         return Document(id=row["id"], page_content=fields[self._text_field] or "", metadata=metadata)
+
+
+def _collect_list(name: str, values: Iterable[T]) -> list[T]:
+    if isinstance(values, str):
+        raise TypeError(f"{name} is a string, expected a list")
+    return list(values)
 
 
 def _reject_arguments(names: Iterable[str]) -> None:

@@ -25,6 +25,12 @@ class QueryReference(TypedDict):
 Nodes: TypeAlias = str | Sequence[str] | NodeIds | QueryReference
 
 
+class EdgePattern(TypedDict, total=False):
+    source: str
+    label: str
+    target: str
+
+
 class VectorField(TypedDict):
     dimensions: int
     metric: NotRequired[Metric]
@@ -87,21 +93,21 @@ class SearchQuery(RowSelection, total=False):
     type: Required[Literal["search"]]
     vector: VectorQuery
     text: TextQuery
-    filter: Filter | None
+    filter: Filter
     limit_per: LimitPer
     highlight: Sequence[str]
 
 
 class ScanQuery(RowSelection, total=False):
     type: Required[Literal["scan"]]
-    filter: Filter | None
+    filter: Filter
     order_by: OrderBy
     cursor: str
 
 
 class CountQuery(TypedDict, total=False):
     type: Required[Literal["count"]]
-    filter: Filter | None
+    filter: Filter
     group_by: str
     limit: int
 
@@ -127,7 +133,7 @@ Query: TypeAlias = GetQuery | SearchQuery | ScanQuery | CountQuery | EdgesQuery 
 class QueryOptions(TypedDict, total=False):
     """The top-level keys of a query request. `linearizable` omits the tracked `min_position`."""
 
-    filter: Filter | None
+    filter: Filter
     min_position: int
     at_position: int
     at_time: datetime | str
