@@ -2,7 +2,7 @@
 
 ## Leaving a paused node
 
-A paused node accepts connections and never answers. The Rust client detects that with HTTP/2 pings. The options for Python and
+A paused node accepts connections and never answers. The Rust client first detected that with HTTP/2 pings. The options for Python and
 TypeScript, of which only the last was built:
 
 | Option | Verdict |
@@ -13,6 +13,14 @@ TypeScript, of which only the last was built:
 
 The price is a connection for each concurrent request, capped at 256 in the asynchronous clients. Behind a load balancer the probe can
 reach another node, so the balancer's own health check has to remove a paused one.
+
+The Rust client now uses the probe too, because a default nginx does not accept HTTP/2 without negotiation. Falling back to HTTP/1.1 after
+a failed HTTP/2 attempt was rejected, since that attempt's outcome would be unknown.
+
+## Row ids in errors
+
+The SDKs add the row's id to a node's `operations[230]`, from the body that they sent. The node does not add it, because it stores the message
+of an aborted commit, and the id would then outlive a purge.
 
 ## Refused or unknown
 

@@ -104,3 +104,21 @@ a batch became one memory part, which one thread has to build.
 | The same, 96 in flight | 39,400, with 309 refusals |
 
 The default is 64.
+
+## Commits within a proxy's limit
+
+A commit held 1 MiB of input, so its body was often above nginx's default limit of 1 MiB. Halving a commit after a 413 was rejected: the
+request ids would depend on the proxy, so a resumed import could apply records twice. Splitting each chunk would leave commits half
+full. Instead the parsers encode single operations, and one task packs them into bodies of at most 1 MiB.
+
+## Edited Parquet exports
+
+`_overflow` took precedence, so a column of 1.5 and 2, multiplied by ten, was imported as 15 and 2. Writing such columns as JSON would make
+them useless for analysis, and writing 2 as 2.0 would make the round trip inexact. Now an entry applies only if the cell still equals it.
+pandas drops all metadata but `PANDAS_ATTRS`, so the layout is stored there too.
+
+## Codes that look like numbers
+
+An error for every trailing zero would reject most files with prices, and strings would break their range filters. So the error needs
+evidence against a number format: fractions of different lengths, or the layout of arXiv ids. A column with only `3.10` and `3.11` cannot
+be told from prices, and keeps its warning.

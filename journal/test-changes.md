@@ -253,3 +253,10 @@ A second reader accepts this, by reading: a late copy of an answered delete stil
 An SDK client of the audit reached [another cluster](independent-check.md#history-backups-and-readers) on a dead node's port. The audit now
 keeps those ports bound. A pin of a client whose nodes have all gone would then retry for an hour, so its timeout is 45 s. No check changed.
 No second reader has checked this yet.
+
+## Null filters and numeric codes
+
+- The hub model, the fusion check and the recall test of `lantern-tenant` wrote "no filter" and "no label" as `null`, which is now an
+  error. They omit the key instead. The parsed requests and the random draws are the same.
+- `a_number_that_loses_trailing_zeros_gives_a_warning` expected `2301.10000` to become a number. That value is now an error, which the
+  `files` tests assert. As `padded_fractions_are_numbers_with_a_warning`, the test asserts the warning for `19.90`.
