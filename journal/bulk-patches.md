@@ -32,3 +32,14 @@ Three alternating runs on an 8-core machine:
 | Uploaded by the next checkpoint | 49.7 MB | 1 kB |
 | Latency of the patch, ms | 948, 999, 1,192 | 56, 59, 53 |
 | The other client's slowest commit, ms | 626, 673, 807 | 54, 70, 90 |
+
+## An outcome that depended on checkpoints
+
+The copies of patched rows in memory counted as effects. One boolean on 100,000 rows of 500 bytes came to 98.9 MB and was aborted, but
+committed after a checkpoint. Likewise, with 32 unmerged entries, 128 rows of 540 kB were rewritten and exceeded the limit.
+
+Not counting the copies would let one transaction parse the memtable once for each of its operations. Overlays on memory parts would touch
+every scan of the memtable. So such a transaction now waits for one checkpoint and is evaluated again; only the rows that it wrote itself count.
+
+A merge indexed patched rows 4,096 at a time whatever their size, and kept each compressed row in a buffer of its uncompressed size. Batches
+are now 8 MiB by the run's size section: a merge of 100 rows of 900 kB needed 90 MB for one read, and now fits an account of 20 MB.

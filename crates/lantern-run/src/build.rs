@@ -182,7 +182,9 @@ async fn build_sections(
     let vector_fields = vector::train_quantizers(&context).await?;
     let create_builder = |field| vector::IndexBuilder::new(&context, field, vector_fields.len());
     let mut vector_builders: Vec<_> = vector_fields.iter().map(create_builder).collect();
-    summary.logical_size = rows::build_section(&context, &mut vector_builders, writer).await?;
+    let mut entry_sizes = Vec::new();
+    summary.logical_size =
+        rows::build_section(&context, &mut vector_builders, &mut entry_sizes, writer).await?;
     let header = vector::finish_section(vector_builders, writer).await?;
     writer.set_section_header(SectionId::Vector, header).await?;
     let header = text::build_section(&context, writer).await?;
@@ -192,10 +194,18 @@ async fn build_sections(
 
     for direction in [Direction::Outgoing, Direction::Incoming] {
         let mut table = TableWriter::new(direction.get_section_id(), Some(writer));
-        edges::merge_edges(inputs, direction, &mut maps, &mut summary, &mut table, read_options)
-            .await?;
+        let edge_sizes = edges::merge_edges(
+            inputs,
+            direction,
+            &mut maps,
+            &mut summary,
+            &mut table,
+            read_options,
+        );
+        entry_sizes.extend(edge_sizes.await?);
         table.finish_section().await?;
     }
+    writer.set_section_header(SectionId::Sizes, entry_sizes).await?;
 
     let requests_offset = writer.get_byte_count();
     let mut table = TableWriter::new(SectionId::Requests, Some(writer));

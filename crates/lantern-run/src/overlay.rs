@@ -86,6 +86,31 @@ impl PatchOverlay {
         self.entries.iter().map(get_bytes).sum::<usize>() + self.patched_paths.get_memory_bytes()
     }
 
+    /// Returns an upper bound on the bytes that the patches add to the row `ordinal`.
+    pub(crate) fn count_patch_bytes(&self, ordinal: u32) -> usize {
+        let entries = self.entries.iter().filter(|entry| entry.ordinals.contains(ordinal));
+        entries.map(|entry| entry.patch.get_byte_count()).sum()
+    }
+
+    /// Returns at least the rows whose sequence of patches differs from that in `old_entries`.
+    pub(crate) fn find_changed_rows(&self, mut old_entries: &[OverlayEntry]) -> RoaringBitmap {
+        let mut rows = RoaringBitmap::new();
+        for entry in &self.entries {
+            let is_counterpart = |old: &OverlayEntry| {
+                old.patch == entry.patch && !old.ordinals.is_disjoint(&entry.ordinals)
+            };
+            let Some(index) = old_entries.iter().position(is_counterpart) else {
+                rows |= &*entry.ordinals;
+                continue;
+            };
+            old_entries[..index].iter().for_each(|old| rows |= &*old.ordinals);
+            rows |= &*old_entries[index].ordinals ^ &*entry.ordinals;
+            old_entries = &old_entries[index + 1..];
+        }
+        old_entries.iter().for_each(|old| rows |= &*old.ordinals);
+        rows
+    }
+
     pub(crate) fn contains_row(&self, ordinal: u32) -> bool {
         self.entries.iter().any(|entry| entry.ordinals.contains(ordinal))
     }

@@ -63,6 +63,15 @@ impl RowPatch {
     }
 }
 
+impl PartialEq for RowPatch {
+    fn eq(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|patch| {
+            patch.0.iter().map(|(name, value)| (name, value.as_deref().map(RawValue::get)))
+        });
+        left.eq(right)
+    }
+}
+
 impl Row {
     /// Returns this row after `patches`, at `version`. The other values keep their exact bytes.
     pub fn apply_patches<'a>(

@@ -8,6 +8,7 @@ use lantern_run::{
     BuildInput, CompactString, DeadEdges, EdgePattern, FilterUse, IdBatch, OverlaySize, PartData,
     PartSummary, QUERY_READ_OPTIONS, ReadOptions, RunError,
 };
+use lantern_scheduler::CriticalSection;
 
 use crate::edge_marks::{EdgeMarks, MarkChain};
 
@@ -38,6 +39,8 @@ pub struct PartStatistics {
     pub dead_edge_count: u32,
     /// Whether the part still holds values of a dropped field.
     pub has_masked_fields: bool,
+    /// Whether the part is a run of version 1, whose logical size is only an estimate.
+    pub has_old_format: bool,
     pub overlay_size: OverlaySize,
     pub is_reserved: bool,
 }
@@ -170,7 +173,9 @@ impl Part {
         options: ReadOptions,
     ) -> Result<Arc<DeadEdges>, RunError> {
         let _guard = match self.get_kind() {
-            PartKind::Stored => Some(self.shared.resolution_lock.lock().await),
+            PartKind::Stored => {
+                Some((CriticalSection::enter(), self.shared.resolution_lock.lock().await))
+            }
             _ => None,
         };
         let chain = self.edge_marks.get_chain();

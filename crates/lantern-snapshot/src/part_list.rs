@@ -14,6 +14,7 @@ use lantern_run::{
     Direction, OverlaySize, PartSummary, QUERY_READ_OPTIONS, RequestKey, RequestRecord, Run,
     RunError, RunStore, TenantSchema,
 };
+use lantern_scheduler::CriticalSection;
 use tokio::sync::OnceCell;
 
 use crate::part::SharedPartState;
@@ -52,6 +53,7 @@ impl PartList {
                 .map_err(|cause| RunError::Corrupt { key: key.to_owned(), cause })?;
             Ok(parts)
         };
+        let _section = CriticalSection::enter();
         Box::pin(marks.marked_parts.get_or_try_init(load)).await.map(Vec::as_slice)
     }
 
@@ -205,6 +207,10 @@ impl<'a> PartMetadata<'a> {
             dead_row_count: part.dead_row_count,
             dead_edge_count: part.shared.dead_edge_count.load(Ordering::Relaxed) as u32,
             has_masked_fields: !part.data.get_masked_fields(schema).is_empty(),
+            has_old_format: part
+                .data
+                .get_run()
+                .is_some_and(|run| run.get_reference().get_version() == 1),
             overlay_size: part.overlay_size,
             is_reserved: part.is_reserved(),
         }

@@ -20,9 +20,9 @@ use lantern_snapshot::{Change, Effect, Snapshot};
 use serde::Serialize;
 use serde_json::{Value, value::RawValue};
 
-use self::bulk_patch::{PlannedPatch, check_row_size, plan_bulk_patch};
+pub(crate) use self::bulk_patch::{PatchPlanner, report_checkpoint_needed};
+use self::bulk_patch::{PlannedPatch, check_row_size};
 use crate::{
-    TenantOptions,
     patches::{CombinedPatch, find_deferrable_patches},
     record::RecordWriter,
     view::View,
@@ -80,12 +80,12 @@ pub(crate) fn collect_vector_fields(schema: &TenantSchema) -> Vec<VectorField> {
 /// Any other is a failure to read, after which the request may be tried again.
 pub(crate) async fn evaluate_request(
     request: &CommitRequest,
-    options: &TenantOptions,
+    planner: PatchPlanner,
     reads: &mut ReadSet<'_>,
     writer: &mut RecordWriter,
 ) -> Result<Vec<u64>, ApiError> {
     let mut evaluation = Evaluation {
-        options,
+        planner,
         reads,
         writer,
         expanded_bytes: 0,
@@ -155,6 +155,9 @@ pub(crate) fn check_declared_values(
 
 fn classify_error(error: ApiError, key: &str, index: usize) -> ApiError {
     use ErrorCode::{InvalidRequest, LimitExceeded, PreconditionFailed};
+    if error == report_checkpoint_needed() {
+        return error;
+    }
     let is_final = matches!(error.code, InvalidRequest | LimitExceeded | PreconditionFailed);
     let outcome = if is_final { Outcome::Aborted } else { Outcome::Refused };
     error.with_outcome(outcome).with_location(format_args!("{key}[{index}]"))
@@ -200,7 +203,7 @@ impl Serialize for ScalarFields<'_> {
 }
 
 struct Evaluation<'a, 'b> {
-    options: &'a TenantOptions,
+    planner: PatchPlanner,
     /// Kept up to date with the transaction's own writes; the view only when a filter runs.
     reads: &'a mut ReadSet<'b>,
     writer: &'a mut RecordWriter,
@@ -271,9 +274,11 @@ impl Evaluation<'_, '_> {
     /// Checks the size of the effects against their limit, and reserves their memory.
     fn check_effect_size(&mut self) -> Result<(), ApiError> {
         let size = self.writer.get_effect_bytes() + self.expanded_bytes;
-        check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)?;
-        let size = size + self.writer.get_resolution_bytes();
-        self.memory.grow_to(2 * size.saturating_sub(MAX_UNRESERVED_EFFECT_BYTES))
+        let classify = |error| self.planner.classify_size_error(error);
+        check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)
+            .map_err(classify)?;
+        let size = size + self.writer.get_resolution_bytes() + self.planner.get_copied_bytes();
+        self.memory.grow_to(2 * size.saturating_sub(MAX_UNRESERVED_EFFECT_BYTES)).map_err(classify)
     }
 
     fn patch_row(&mut self, patch: &Patch, is_deferrable: bool) -> Result<(), ApiError> {
@@ -362,8 +367,7 @@ impl Evaluation<'_, '_> {
         check_declared_values(&self.reads.schema, &patch.set)?;
         let (snapshot, ids) = self.select_rows(&patch.filter, patch.max_rows).await?;
         let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
-        let min_row_count = self.options.min_bulk_patch_row_count;
-        if let Some(plan) = plan_bulk_patch(patch, &snapshot, &ids, min_row_count).await? {
+        if let Some(plan) = self.planner.plan_patch(patch, &snapshot, &ids).await? {
             return self.write_bulk_patch(&ids, &plan).await;
         }
         let vector_fields = collect_vector_fields(&self.reads.schema);
@@ -383,7 +387,7 @@ impl Evaluation<'_, '_> {
         plan: &PlannedPatch,
     ) -> Result<(), ApiError> {
         self.writer.write_bulk_patch(ids, &plan.patch, plan.expanded_bytes);
-        self.expanded_bytes += plan.expanded_bytes;
+        self.expanded_bytes += plan.effect_bytes;
         for id in ids {
             if let Some(Some(row)) = self.reads.rows.get_mut(*id) {
                 let new_row = row.apply_patches([&plan.patch], self.reads.position);

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use lantern_run::{PartData, Row, RunError, attribute::get_max_cached_key_bytes};
+use lantern_run::{
+    PartData, Row, RunError, attribute::get_max_cached_key_bytes,
+    vector::estimate_code_buffer_bytes,
+};
 use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, Reservation, TenantKey};
 use lantern_snapshot::{PartId, Snapshot};
 
@@ -113,11 +116,14 @@ pub(crate) async fn estimate_build_memory(
     part_ids: &[PartId],
 ) -> Result<u64, RunError> {
     let (mut working_bytes, mut output_bytes) = (0, 0u64);
+    let (mut row_count, mut row_bytes) = (0, 0u64);
     let term_bytes = if snapshot.get_schema().text.is_empty() { 0 } else { BUILD_TERM_BYTES };
     for part in snapshot.load_parts().await?.iter().filter(|part| part_ids.contains(&part.get_id()))
     {
         let summary = part.get_data().get_summary();
         output_bytes = output_bytes.saturating_add(summary.byte_count);
+        row_count += u64::from(part.get_live_row_count());
+        row_bytes = row_bytes.saturating_add(summary.logical_size.row_bytes);
         working_bytes += BUILD_ROW_BYTES * u64::from(summary.row_count)
             + BUILD_EDGE_BYTES * u64::from(summary.edge_count);
         working_bytes += match part.get_data() {
@@ -130,5 +136,6 @@ pub(crate) async fn estimate_build_memory(
             }
         };
     }
+    working_bytes += estimate_code_buffer_bytes(snapshot.get_schema(), row_count, row_bytes);
     Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))
 }

@@ -5,31 +5,35 @@
 //! since, and appends. A request that keeps losing this race closes the append gate for one
 //! evaluation. Concurrent duplicates need no reservation: only the first passes the check.
 
+mod append_gate;
 mod revalidation;
 mod schema_change;
 mod settings;
+mod storage_quota;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicI64};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, ErrorCode, Outcome, Position, RequestStatus,
+    SettingKey,
 };
 use lantern_log::{LogError, TenantLog};
 use lantern_run::{RequestKey, RequestRecord, TenantSchema};
-use lantern_scheduler::{Class, CriticalSection, TaskSize};
+use lantern_scheduler::{Class, TaskSize};
 use lantern_snapshot::Snapshot;
 
+use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
-use self::settings::StorageVerdict;
+use self::storage_quota::StorageVerdict;
 use crate::{
     error::{Result, report_unknown_outcome, verify_corruption},
     evaluation::{
-        ReadSet, collect_read_ids, collect_vector_fields, evaluate_request, has_filter,
-        prefetch_filtered_rows,
+        PatchPlanner, ReadSet, collect_read_ids, collect_vector_fields, evaluate_request,
+        has_filter, prefetch_filtered_rows, report_checkpoint_needed,
     },
     fingerprint::{Fingerprint, compute_fingerprint},
     head::{Head, HeadState},
@@ -121,9 +125,10 @@ pub(crate) struct Sequencer {
     replica: Arc<Replica>,
     maintenance: Arc<Maintenance>,
     apply_job: Job,
-    /// Shared by each append; exclusive for a transaction that must not be overtaken. It is taken
-    /// before the replica's view lock and, by a task that can be queued, within a `CriticalSection`.
-    append_gate: tokio::sync::RwLock<()>,
+    /// Shared by each append; exclusive for a transaction that must not be overtaken.
+    append_gate: AppendGate,
+    /// The tenant's logical size is at most `HeadState::record_bytes` plus this.
+    max_size_offset: AtomicI64,
 }
 
 impl Sequencer {
@@ -134,8 +139,18 @@ impl Sequencer {
         replica: Arc<Replica>,
         maintenance: Arc<Maintenance>,
     ) -> Arc<Self> {
-        let (apply_job, append_gate) = (Job::new("Apply", &scope), Default::default());
-        Arc::new(Self { scope, log, head, replica, maintenance, apply_job, append_gate })
+        let (apply_job, max_size_offset) = (Job::new("Apply", &scope), i64::MAX.into());
+        let append_gate = AppendGate::default();
+        Arc::new(Self {
+            scope,
+            log,
+            head,
+            replica,
+            maintenance,
+            apply_job,
+            append_gate,
+            max_size_offset,
+        })
     }
 
     pub async fn sequence_commit(
@@ -269,7 +284,7 @@ impl Sequencer {
             return Ok(decision);
         }
         let mut exclusive_guard = None;
-        let (mut conflict_count, mut is_near_quota) = (0, false);
+        let (mut conflict_count, mut is_after_checkpoint) = (0, false);
         loop {
             let (record, outcome, reads) = match request {
                 Some(request) => {
@@ -277,7 +292,14 @@ impl Sequencer {
                     let start_time =
                         (conflict_count == 0 && has_filter(request)).then(|| runtime.now());
                     let mut reads = self.collect_reads(request, &base, conflict_count).await?;
-                    let (record, outcome) = self.encode_commit(request, &mut reads).await?;
+                    let Some((record, outcome)) =
+                        self.encode_commit(request, &mut reads, is_after_checkpoint).await?
+                    else {
+                        drop((reads, exclusive_guard.take()));
+                        self.checkpoint_head().boxed().await?;
+                        is_after_checkpoint = true;
+                        continue;
+                    };
                     if start_time
                         .is_some_and(|time| runtime.now() >= time + MIN_REVALIDATED_EVALUATION_TIME)
                         && matches!(outcome, RequestOutcome::Committed { .. })
@@ -293,12 +315,16 @@ impl Sequencer {
                 }
             };
             let mut growth = None;
-            if is_near_quota {
+            if let Some((request, reads)) = &reads
+                && reads.schema.get_setting(SettingKey::LogicalBytes).is_some()
+                && let Some(quota) =
+                    { self.find_quota_to_check(&self.head.lock_state(), request, &record) }
+            {
                 let class = if exclusive_guard.is_some() { Class::Log } else { Class::Commit };
-                growth = Some(self.measure_growth(record.clone(), class).boxed().await?);
+                growth = self.measure_growth(record.clone(), quota, class).boxed().await?;
             }
             let shared_guard = match exclusive_guard {
-                None => Some((CriticalSection::enter(), self.append_gate.read().await)),
+                None => Some(self.append_gate.lock_shared().await),
                 Some(_) => None,
             };
             let verdict = {
@@ -325,13 +351,12 @@ impl Sequencer {
                 self.confirm_head(self.log.get_last_position()).boxed().await?;
                 return Err(error.into());
             }
-            is_near_quota |= verdict.is_some();
             conflict_count += 1;
             // Any write overtakes a filter, so a second optimistic attempt would not help it.
             if conflict_count >= if request.is_some_and(has_filter) { 1 } else { 3 } {
                 // Catching up may read the bucket, which is better done while the gate is open.
                 self.fork_head().boxed().await?;
-                exclusive_guard = Some((CriticalSection::enter(), self.append_gate.write().await));
+                exclusive_guard = Some(self.append_gate.lock_exclusive().await);
             }
         }
     }
@@ -342,7 +367,7 @@ impl Sequencer {
         request: &CommitRequest,
         record: &Bytes,
         reads: &mut ReadSet<'_>,
-    ) -> Result<Option<(CriticalSection, tokio::sync::RwLockWriteGuard<'_, ()>)>> {
+    ) -> Result<Option<ExclusiveGuard<'_>>> {
         let get_later_records = |position| {
             let state = self.head.lock_state();
             state.get_recent_records().get_records(position, state.get_position())
@@ -351,7 +376,7 @@ impl Sequencer {
         if !advance_reads(request, record, reads, &records).await? {
             return Ok(None);
         }
-        let guard = (CriticalSection::enter(), self.append_gate.write().await);
+        let guard = self.append_gate.lock_exclusive().await;
         let records = get_later_records(reads.position);
         let record_bytes: usize = records.iter().map(|(_, record)| record.len()).sum();
         let is_valid = record_bytes <= MAX_EXCLUSIVE_RECORD_BYTES
@@ -359,11 +384,21 @@ impl Sequencer {
         Ok(is_valid.then_some(guard))
     }
 
+    /// Moves every row that the head has into runs.
+    async fn checkpoint_head(&self) -> Result<()> {
+        self.log.wait_confirmed(self.log.get_last_position()).await?;
+        let maintenance = self.maintenance.clone();
+        let checkpoint = async move { maintenance.write_checkpoint().await.map(drop) };
+        self.scope.spawn_task(Class::Log, checkpoint).await
+    }
+
+    /// Returns `None` if `request` has to be evaluated again after a checkpoint.
     async fn encode_commit(
         &self,
         request: &CommitRequest,
         reads: &mut ReadSet<'_>,
-    ) -> Result<(Bytes, RequestOutcome)> {
+        is_after_checkpoint: bool,
+    ) -> Result<Option<(Bytes, RequestOutcome)>> {
         let fingerprint =
             compute_fingerprint(request, |name| reads.schema.vectors.contains_key(name));
         let mut writer = RecordWriter::new(&request.request_id, &fingerprint);
@@ -372,13 +407,16 @@ impl Sequencer {
         {
             writer.enable_resolutions();
         }
-        let outcome =
-            match evaluate_request(request, self.scope.get_options(), reads, &mut writer).await {
-                Ok(affected) => RequestOutcome::Committed { epoch: self.log.get_epoch(), affected },
-                Err(error) if error.outcome == Outcome::Aborted => RequestOutcome::Aborted(error),
-                Err(error) => return Err(error.into()),
-            };
-        Ok((writer.finish(&outcome), outcome))
+        let planner = PatchPlanner::new(self.scope.get_options(), is_after_checkpoint);
+        let outcome = match evaluate_request(request, planner, reads, &mut writer).await {
+            Ok(affected) => RequestOutcome::Committed { epoch: self.log.get_epoch(), affected },
+            Err(error) if error.outcome == Outcome::Aborted => RequestOutcome::Aborted(error),
+            Err(error) if !is_after_checkpoint && error == report_checkpoint_needed() => {
+                return Ok(None);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        Ok(Some((writer.finish(&outcome), outcome)))
     }
 
     /// Reads what `request` depends on, as of the head. The caller holds `base` until it appends.

@@ -216,6 +216,19 @@ async fn released_runs_compare_instants_and_row_versions() {
     }
 }
 
+/// These runs do not store the size of each row.
+#[tokio::test(start_paused = true)]
+async fn deleted_rows_of_version_0_2_count_with_their_own_size() {
+    let node = open_fixture("0.2-times").await;
+    let send = async |operation, body| send_request(&node, "times", operation, body).await;
+    let operations = json!([{"op": "delete", "id": "chunk:4"}]);
+    send(TenantOperation::Commit, json!({"request_id": "new", "operations": operations})).await;
+    let usage = send(TenantOperation::GetUsage, json!({})).await;
+    send(TenantOperation::Compact, json!({})).await;
+    let expected = send(TenantOperation::GetUsage, json!({})).await;
+    assert_eq!(usage["logical_bytes"].as_u64().unwrap(), expected["logical_bytes"]);
+}
+
 /// Only version 1 of the analyzer reads `C++` as `C`.
 #[tokio::test(start_paused = true)]
 async fn text_fields_of_version_0_1_keep_their_analyzer() {

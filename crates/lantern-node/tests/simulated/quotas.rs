@@ -169,9 +169,8 @@ async fn usage_counts_live_data_and_commits_through_a_compaction_and_a_crash() {
     let patch = json!([{"op": "patch", "id": "absent", "set": {"n": 1}}]);
     assert_eq!(commit_operations(&cluster, patch).await.status, 412);
 
-    // Until a merge, the dead edge is taken to have the mean size.
     let mut expected = json!({
-        "logical_bytes": 500 + (6 + 13 + 6) * 2 / 3, "stored_bytes": 0, "row_count": 2, "edge_count": 2,
+        "logical_bytes": 500 + 13 + 6, "stored_bytes": 0, "row_count": 2, "edge_count": 2,
         "commit_count": 2, "query_count": 1,
     });
     assert_eq!(read_route(&cluster, GetUsage).await, expected);
@@ -186,7 +185,6 @@ async fn usage_counts_live_data_and_commits_through_a_compaction_and_a_crash() {
     send_query().await;
     commit_operations(&cluster, json!([{"op": "delete", "id": "absent"}])).await;
     crash_and_restart(&cluster).await;
-    expected["logical_bytes"] = (500 + 13 + 6).into();
     (expected["stored_bytes"], expected["commit_count"]) = (stored_bytes.into(), 4.into());
     assert_eq!(read_route(&cluster, GetUsage).await, expected);
 }

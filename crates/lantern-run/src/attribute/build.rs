@@ -19,9 +19,6 @@ use crate::{
     VectorField,
 };
 
-/// Bounds the rows in memory when a run has to be indexed again from its rows.
-const REINDEX_BATCH_ROWS: usize = 4096;
-
 /// Keys are inverted in batches of this size, which take about four times as much while they are
 /// sorted. The keys of 12,000 typical rows are one batch.
 const MAX_BATCH_KEY_BYTES: usize = 8 << 20;
@@ -108,7 +105,7 @@ async fn open_run<'a>(
     let vector_fields: Vec<VectorField> = context.schema.vectors.values().copied().collect();
     let is_live = |ordinal: &u32| row_map[*ordinal as usize] != DEAD_ORDINAL;
     let ordinals: Vec<_> = reindexed_rows.iter().filter(is_live).collect();
-    for batch in ordinals.chunks(REINDEX_BATCH_ROWS) {
+    for batch in run.split_into_batches(&ordinals, options).await? {
         let rows = data.get_rows(context.schema, batch, &vector_fields, options).await?;
         let rows = batch.iter().map(|&ordinal| row_map[ordinal as usize]).zip(&rows).collect();
         let batches = invert_rows(context, rows, output_directory).await?;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use lantern_api::VERSION_FIELD;
 use lantern_index::attribute::{BlockWriter, KeyRange, encode_path};
+use lantern_scheduler::CriticalSection;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -56,6 +57,8 @@ impl PatchOverlay {
             }
             paths.entry(path.to_owned()).or_default().clone()
         };
+        // A commit that holds the append gate may wait for this task's merge.
+        let _section = CriticalSection::enter();
         cell.get_or_try_init(|| self.merge_dictionary(path, index)).await.cloned()
     }
 

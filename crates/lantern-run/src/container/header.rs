@@ -19,9 +19,11 @@ pub enum SectionId {
     Attribute,
     Text,
     Vector,
+    /// Older runs end their header before this section, and older readers ignore it.
+    Sizes,
 }
 
-pub(super) const SECTION_COUNT: usize = SectionId::Vector as usize + 1;
+pub(super) const SECTION_COUNT: usize = SectionId::Sizes as usize + 1;
 
 /// The decoded header of a section, which a run keeps until it is closed.
 pub trait Section: Any + Send + Sync {
@@ -79,7 +81,10 @@ impl RunHeader {
         let block = Bytes::copy_from_slice(block);
         let mut reader = Reader::new(&block);
         let mut locations = SectionLocations::default();
-        for location in &mut locations {
+        for (index, location) in locations.iter_mut().enumerate() {
+            if index >= SectionId::Sizes as usize && reader.is_empty() {
+                break;
+            }
             *location = match reader.read_u8()? {
                 0 => SectionLocation::Inline(block.slice_ref(reader.read_bytes()?)),
                 1 => SectionLocation::Block(BlockAddress::decode(&mut reader)?),

@@ -161,8 +161,8 @@ impl RunWriter {
         section_id: SectionId,
         header: Vec<u8>,
     ) -> Result<(), RunError> {
-        use SectionId::{IncomingEdges, OutgoingEdges, Requests};
-        let is_rarely_read = matches!(section_id, OutgoingEdges | IncomingEdges | Requests);
+        use SectionId::{IncomingEdges, OutgoingEdges, Requests, Sizes};
+        let is_rarely_read = matches!(section_id, OutgoingEdges | IncomingEdges | Requests | Sizes);
         self.locations[section_id as usize] =
             if is_rarely_read && header.len() > MAX_INLINE_HEADER_BYTES {
                 SectionLocation::Block(self.write_block(&header).await?)

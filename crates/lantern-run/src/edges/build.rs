@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use lantern_cache::ReadOptions;
+use lantern_index::codec::write_varint;
 use lantern_index::edge::append_components;
 use lantern_index::table::{BlockBuilder, compare_keys};
 
 use super::{Direction, EMPTY_FIELDS, Edge, decode_value, encode_incoming_value};
-use crate::table::{TableMerger, TableWriter};
+use crate::table::{Entry, TableMerger, TableWriter};
 use crate::{BuildInput, DEAD_ORDINAL, OrdinalMaps, PartSummary, RunError};
 
 impl PartSummary {
@@ -18,6 +19,11 @@ impl PartSummary {
 
 /// The bytes that terminate the three components of an encoded key.
 const KEY_TERMINATOR_BYTES: usize = 3;
+
+/// Returns the logical size of an `entry` of the outgoing table.
+pub(crate) fn count_logical_bytes(entry: &Entry) -> u64 {
+    (entry.key.len().saturating_sub(KEY_TERMINATOR_BYTES) + entry.value.len()) as u64
+}
 
 impl Edge {
     pub(crate) fn get_logical_bytes(&self) -> u64 {
@@ -58,7 +64,8 @@ pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
 }
 
 /// Writes the live edges of `inputs` in one direction and records them in `maps` and `summary`.
-/// The outgoing direction comes first, because it assigns the new edge numbers.
+/// The outgoing direction comes first, because it assigns the new edge numbers. It returns their part
+/// of the size section.
 pub(crate) async fn merge_edges(
     inputs: &[BuildInput],
     direction: Direction,
@@ -66,10 +73,10 @@ pub(crate) async fn merge_edges(
     summary: &mut PartSummary,
     table: &mut TableWriter<'_>,
     options: ReadOptions,
-) -> Result<(), RunError> {
+) -> Result<Vec<u8>, RunError> {
     let mut merger = TableMerger::open(inputs, direction.get_section_id(), options).await?;
     let mut new_ordinals = vec![Vec::new(); inputs.len()];
-    let mut value = Vec::new();
+    let (mut value, mut entry_sizes) = (Vec::new(), Vec::new());
     while let Some((input_index, entry)) = merger.get_entry() {
         let new_ordinal = if direction == Direction::Incoming {
             let new_numbers = &maps.outgoing_edges[input_index];
@@ -86,8 +93,8 @@ pub(crate) async fn merge_edges(
             DEAD_ORDINAL
         } else {
             summary.add_edge(entry.value);
-            let key_bytes = entry.key.len().saturating_sub(KEY_TERMINATOR_BYTES);
-            summary.logical_size.edge_bytes += (key_bytes + entry.value.len()) as u64;
+            summary.logical_size.edge_bytes += count_logical_bytes(&entry);
+            write_varint(&mut entry_sizes, count_logical_bytes(&entry));
             table.add_entry(entry.key, entry.value).await?
         };
         new_ordinals[input_index].push(new_ordinal);
@@ -97,5 +104,5 @@ pub(crate) async fn merge_edges(
         Direction::Outgoing => maps.outgoing_edges = new_ordinals,
         Direction::Incoming => maps.incoming_edges = new_ordinals,
     }
-    Ok(())
+    Ok(entry_sizes)
 }

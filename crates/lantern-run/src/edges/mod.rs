@@ -20,7 +20,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
 
-pub(crate) use build::{encode_tables, merge_edges};
+pub(crate) use build::{count_logical_bytes, encode_tables, merge_edges};
 pub use delete::DeadEdges;
 pub use lists::EdgeListBatch;
 pub use pattern::{EdgePattern, EdgePatternSet};

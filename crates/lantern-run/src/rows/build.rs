@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use futures::future::try_join_all;
+use lantern_index::codec::write_varint;
 use lantern_scheduler::yield_if_due;
 
 use super::directory::RowGroup;
@@ -133,10 +134,11 @@ impl GroupWriter {
     }
 }
 
-/// Writes the section, and returns the size of its rows.
+/// Writes the section, appends the size of each row to `entry_sizes`, and returns their total.
 pub(crate) async fn build_section(
     context: &BuildContext<'_>,
     vector_builders: &mut [IndexBuilder<'_>],
+    entry_sizes: &mut Vec<u8>,
     writer: &mut RunWriter,
 ) -> Result<LogicalSize, RunError> {
     let vector_fields: Vec<_> = context.schema.vectors.values().copied().collect();
@@ -161,7 +163,10 @@ pub(crate) async fn build_section(
             // The sizes of version 1 exclude the vectors.
             let vector_bytes = vector_builders.iter().map(|builder| builder.get_vector_bytes(end));
             let row_bytes = input.row_sizes.pop_front().unwrap_or(0).max(vector_bytes.sum());
-            batch_bytes += ROW_OVERHEAD_BYTES + row_bytes;
+            let run = context.inputs[input.index].data.get_run();
+            let patch_bytes =
+                run.map_or(0, |run| run.get_overlay().count_patch_bytes(source.ordinal));
+            batch_bytes += ROW_OVERHEAD_BYTES + row_bytes + patch_bytes;
             input.ordinals.push(source.ordinal);
             end += 1;
         }
@@ -181,6 +186,7 @@ pub(crate) async fn build_section(
         for mut row in rows {
             let vector_bytes: usize = row.vectors.iter().map(|(_, vector)| vector.length).sum();
             let row_bytes = (row.id.len() + row.fields.length + vector_bytes) as u64;
+            write_varint(entry_sizes, row_bytes);
             size.row_bytes += row_bytes;
             size.max_row_bytes = size.max_row_bytes.max(row_bytes);
             if !context.is_in_memory {

@@ -48,7 +48,8 @@ impl StoredValue {
 
     fn replace_if_shorter(&mut self, compressed: Vec<u8>) {
         if compressed.len() < self.length {
-            self.data = compressed.into();
+            // The spare capacity is as large as the uncompressed value.
+            self.data = compressed.into_boxed_slice().into();
         }
     }
 

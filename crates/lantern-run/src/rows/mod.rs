@@ -11,4 +11,4 @@ mod version_1;
 
 pub(crate) use build::build_section;
 pub(crate) use encoding::StoredRow;
-pub(crate) use read::read_vectors;
+pub(crate) use read::{read_stored_rows, read_vectors};

@@ -67,7 +67,7 @@ impl PartData {
 
 /// Returns each row in `ordinals` with at least its vectors of `vector_fields`, and the reservation
 /// for the blocks.
-pub(super) async fn read_stored_rows(
+pub(crate) async fn read_stored_rows(
     run: &Run,
     ordinals: &[u32],
     vector_fields: &[VectorField],

@@ -15,7 +15,7 @@ use lantern_scheduler::yield_if_due;
 use super::{ChunkAddress, ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
-use crate::{BuildContext, PartData, RunError, RunWriter, VectorField};
+use crate::{BuildContext, PartData, RunError, RunWriter, TenantSchema, VectorField};
 
 /// The vectors that one step reads.
 const BATCH_BYTES: usize = 4 << 20;
@@ -24,6 +24,17 @@ const ENCODED_ROW_COUNT: usize = 256;
 /// The codes that are buffered before they are written: a million vectors of 768 dimensions. Each
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
 const MAX_BUFFERED_CODE_BYTES: usize = 512 << 20;
+
+/// Returns an upper bound on the codes that a build buffers for `row_count` rows of `row_bytes`
+/// in total.
+pub fn estimate_code_buffer_bytes(schema: &TenantSchema, row_count: u64, row_bytes: u64) -> u64 {
+    let estimate_field = |field: &VectorField| {
+        let vector_count = row_count.min(row_bytes / (4 * field.dimensions as u64));
+        // Five bits for each padded dimension, and an ordinal, an offset and two scales.
+        vector_count * (field.dimensions.next_multiple_of(64) as u64 * 5 / 8 + 16)
+    };
+    schema.vectors.values().map(estimate_field).sum::<u64>().min(MAX_BUFFERED_CODE_BYTES as u64)
+}
 
 /// A vector field that rows of the new run have.
 pub(crate) struct TrainedField {

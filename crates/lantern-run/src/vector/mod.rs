@@ -19,6 +19,7 @@ use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
 use lantern_index::vector::Quantizer;
 
+pub use build::estimate_code_buffer_bytes;
 pub(crate) use build::{IndexBuilder, finish_section, train_quantizers};
 pub use row_codes::RowCache;
 use values::ValueDirectory;

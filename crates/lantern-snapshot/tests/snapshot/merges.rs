@@ -1,10 +1,30 @@
-//! Writes that arrive while a merge runs.
+//! Writes that arrive while a merge runs, and the memory of a merge.
 
-use lantern_run::Direction;
+use std::sync::Arc;
+
+use lantern_run::{BulkPatch, CompactString, Direction, RowPatch};
+use lantern_scheduler::{MemoryLedger, MemoryUse, TenantKey};
+use lantern_snapshot::Effect;
+use serde_json::{json, value::to_raw_value};
 
 use crate::fixture::{
     Fixture, commit, create_scan, delete_edges, list_part_ids, put_edge, put_row,
 };
+
+#[tokio::test(start_paused = true)]
+async fn merge_decompresses_few_large_patched_rows_at_a_time() {
+    let fixture = Fixture::new();
+    let ids: Vec<CompactString> = (100..200).map(|index| index.to_string().into()).collect();
+    let fields = json!({"text": "x".repeat(900_000)}).to_string();
+    let rows = ids.iter().map(|id| put_row(id, &fields)).collect();
+    let snapshot = fixture.compact(&commit(&fixture.create_snapshot(), rows).await, 0).await;
+    let patch = Arc::new(RowPatch([("is_public".into(), to_raw_value(&true).ok())].into()));
+    let patch = BulkPatch { ids, version: snapshot.get_position().next(), patch };
+    let snapshot = commit(&snapshot, vec![Effect::PatchRows(patch.into())]).await;
+    // A read reserves its decompressed rows in the current account, and fails if they do not fit.
+    let account = MemoryLedger::new(32 << 20).open_account(TenantKey::NODE, MemoryUse::Request);
+    assert_eq!(account.attach_to(fixture.compact(&snapshot, 0)).await.get_row_count(), 100);
+}
 
 /// A run without edges once inherited pending deletions but got no newer ones, and a later merge
 /// took its stale chain for the complete one.

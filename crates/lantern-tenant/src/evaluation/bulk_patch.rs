@@ -2,15 +2,20 @@
 //!
 //! Such a patch neither reads nor rewrites the rows of runs. But it stays in their overlays until a
 //! merge, and the next query of each changed path rebuilds that path's dictionary.
+//!
+//! Its cost depends on the *layout*: which rows are in memory, and how many overlay entries await a
+//! merge. Whether a transaction is aborted must not. So one that is too large only for the present
+//! layout is evaluated again after a checkpoint, and then ignores the entries of other transactions.
 
-use lantern_api::limits::MAX_ROW_BYTES;
-use lantern_api::{ApiError, PatchWhere, SettingKey, check_limit};
+use lantern_api::limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES};
+use lantern_api::{ApiError, ErrorCode, PatchWhere, check_limit};
 use lantern_run::{Row, RowPatch, RunError};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, PartKind, Snapshot};
 use serde_json::value::to_raw_value;
 
 use super::{PATCH_CHUNK_ROW_COUNT, collect_vector_fields};
+use crate::TenantOptions;
 
 /// Every checkpoint stores the overlays again, so a larger patch rewrites its rows.
 const MAX_PATCH_BYTES: usize = 4 << 10;
@@ -21,60 +26,120 @@ pub(crate) struct PlannedPatch {
     pub patch: RowPatch,
     /// An upper bound on what the patch adds to its rows, plus the copies of rows in memory.
     pub expanded_bytes: usize,
+    /// The share of `expanded_bytes` that does not depend on the layout.
+    pub effect_bytes: usize,
 }
 
-/// Returns the patch for the rows `ids` of `snapshot`, or `None` if they have to be rewritten.
-pub(crate) async fn plan_bulk_patch(
-    operation: &PatchWhere,
-    snapshot: &Snapshot,
-    ids: &[&str],
+/// Plans the bulk patches of one evaluation.
+pub(crate) struct PatchPlanner {
     min_row_count: usize,
-) -> Result<Option<PlannedPatch>, ApiError> {
-    let (schema, parts) = (snapshot.get_schema(), snapshot.load_parts().await?);
-    let entry_count: usize = parts.iter().map(|part| part.get_overlay_entries().len()).sum();
-    let needs_rewrite = |name: &String| {
-        let mut declared_paths = schema.vectors.keys().chain(schema.text.keys());
-        name.contains('.') || declared_paths.any(|path| path.split('.').next() == Some(name))
-    };
-    if ids.len() < min_row_count * (1 + entry_count / ENTRIES_PER_MIN_ROW_COUNT)
-        || operation.set.keys().chain(&operation.unset).any(needs_rewrite)
-    {
-        return Ok(None);
-    }
-    let patch = convert_patch(operation);
-    let patch_bytes = patch.get_byte_count();
-    let mut expanded_bytes = ids.len() * patch_bytes;
-    // Near its quota, a tenant needs the exact sizes of the new rows.
-    let quota = schema.get_setting(SettingKey::LogicalBytes).unwrap_or(u64::MAX);
-    if patch_bytes > MAX_PATCH_BYTES
-        || snapshot.get_max_logical_bytes() + expanded_bytes as u64 > quota
-    {
-        return Ok(None);
-    }
+    is_after_checkpoint: bool,
+    patch_count: usize,
+    /// The copies of rows that earlier transactions left in memory.
+    copied_bytes: usize,
+    /// Whether rows were rewritten only because of the overlay entries of earlier transactions.
+    has_avoidable_rewrite: bool,
+}
 
-    let needs_rows = |part: &Part| {
-        let patch_sizes =
-            part.get_overlay_entries().iter().map(|entry| entry.patch.get_byte_count());
-        let max_row_bytes = part.get_data().get_summary().logical_size.max_row_bytes as usize;
-        part.get_kind() != PartKind::Stored
-            || max_row_bytes + patch_sizes.sum::<usize>() + patch_bytes > MAX_ROW_BYTES
-    };
-    let needs_rows: Vec<bool> = parts.iter().map(needs_rows).collect();
-    let locations = snapshot.locate_rows(ids).await?.into_iter().flatten();
-    let locations: Vec<_> = locations.filter(|location| needs_rows[location.part_index]).collect();
-    let vector_fields = collect_vector_fields(schema);
-    for chunk in locations.chunks(PATCH_CHUNK_ROW_COUNT) {
-        for (location, row) in chunk.iter().zip(snapshot.read_rows(chunk, &vector_fields).await?) {
-            if row.get_byte_count() + patch_bytes > MAX_ROW_BYTES {
-                check_patched_size(&row, &patch)?;
-            }
-            if parts[location.part_index].get_kind() != PartKind::Stored {
-                expanded_bytes += row.fields.len() + size_of::<Row>();
-            }
-            yield_if_due().await;
+/// Clients get this only if the rows were written again during the checkpoint.
+pub(crate) fn report_checkpoint_needed() -> ApiError {
+    let message = format!("over {MAX_EFFECT_BYTES} bytes of the patched rows await a checkpoint");
+    ApiError::new(ErrorCode::Overloaded, message)
+}
+
+impl PatchPlanner {
+    pub fn new(options: &TenantOptions, is_after_checkpoint: bool) -> Self {
+        Self {
+            min_row_count: options.min_bulk_patch_row_count,
+            is_after_checkpoint,
+            patch_count: 0,
+            copied_bytes: 0,
+            has_avoidable_rewrite: false,
         }
     }
-    Ok(Some(PlannedPatch { patch, expanded_bytes }))
+
+    pub fn get_copied_bytes(&self) -> usize {
+        self.copied_bytes
+    }
+
+    /// Replaces an `error` about the size of the effects, if another layout might avoid it.
+    pub fn classify_size_error(&self, error: ApiError) -> ApiError {
+        let depends_on_layout = self.copied_bytes > 0 || self.has_avoidable_rewrite;
+        match error.code == ErrorCode::LimitExceeded
+            && depends_on_layout
+            && !self.is_after_checkpoint
+        {
+            true => report_checkpoint_needed(),
+            false => error,
+        }
+    }
+
+    /// Returns the patch for the rows `ids` of `snapshot`, or `None` if they have to be rewritten.
+    pub async fn plan_patch(
+        &mut self,
+        operation: &PatchWhere,
+        snapshot: &Snapshot,
+        ids: &[&str],
+    ) -> Result<Option<PlannedPatch>, ApiError> {
+        let (schema, parts) = (snapshot.get_schema(), snapshot.load_parts().await?);
+        let has_enough_rows = |entry_count: usize| {
+            ids.len() >= self.min_row_count * (1 + entry_count / ENTRIES_PER_MIN_ROW_COUNT)
+        };
+        let needs_rewrite = |name: &String| {
+            let mut declared_paths = schema.vectors.keys().chain(schema.text.keys());
+            name.contains('.') || declared_paths.any(|path| path.split('.').next() == Some(name))
+        };
+        if !has_enough_rows(self.patch_count)
+            || operation.set.keys().chain(&operation.unset).any(needs_rewrite)
+        {
+            return Ok(None);
+        }
+        let patch = convert_patch(operation);
+        let patch_bytes = patch.get_byte_count();
+        if patch_bytes > MAX_PATCH_BYTES {
+            return Ok(None);
+        }
+        let entry_count = parts.iter().map(|part| part.get_overlay_entries().len()).sum();
+        if !self.is_after_checkpoint && !has_enough_rows(entry_count) {
+            self.has_avoidable_rewrite = true;
+            return Ok(None);
+        }
+
+        let (mut effect_bytes, mut copied_bytes) = (ids.len() * patch_bytes, 0);
+        let needs_rows = |part: &Part| {
+            let patch_sizes =
+                part.get_overlay_entries().iter().map(|entry| entry.patch.get_byte_count());
+            let max_row_bytes = part.get_data().get_summary().logical_size.max_row_bytes as usize;
+            part.get_kind() != PartKind::Stored
+                || max_row_bytes + patch_sizes.sum::<usize>() + patch_bytes > MAX_ROW_BYTES
+        };
+        let needs_rows: Vec<bool> = parts.iter().map(needs_rows).collect();
+        let locations = snapshot.locate_rows(ids).await?.into_iter().flatten();
+        let locations: Vec<_> =
+            locations.filter(|location| needs_rows[location.part_index]).collect();
+        let vector_fields = collect_vector_fields(schema);
+        for chunk in locations.chunks(PATCH_CHUNK_ROW_COUNT) {
+            for (location, row) in
+                chunk.iter().zip(snapshot.read_rows(chunk, &vector_fields).await?)
+            {
+                if row.get_byte_count() + patch_bytes > MAX_ROW_BYTES {
+                    check_patched_size(&row, &patch)?;
+                }
+                if parts[location.part_index].get_kind() != PartKind::Stored {
+                    let is_own_row = row.version > snapshot.get_position();
+                    *(if is_own_row { &mut effect_bytes } else { &mut copied_bytes }) +=
+                        row.fields.len() + size_of::<Row>();
+                }
+                yield_if_due().await;
+            }
+        }
+        self.patch_count += 1;
+        self.copied_bytes += copied_bytes;
+        if self.copied_bytes > MAX_EFFECT_BYTES {
+            return Err(report_checkpoint_needed());
+        }
+        Ok(Some(PlannedPatch { patch, expanded_bytes: effect_bytes + copied_bytes, effect_bytes }))
+    }
 }
 
 fn convert_patch(operation: &PatchWhere) -> RowPatch {

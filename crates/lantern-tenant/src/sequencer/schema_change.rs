@@ -5,7 +5,6 @@ use std::sync::Arc;
 use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position, Schema, TenantGeneration};
 use lantern_query::count_matching_rows;
 use lantern_run::TenantSchema;
-use lantern_scheduler::CriticalSection;
 
 use super::Sequencer;
 use crate::{
@@ -23,7 +22,7 @@ impl Sequencer {
         // nothing. The second finds what it needs in the cache.
         let (mut position, mut result) = self.derive_schema(additions, drop_generation).await?;
         if matches!(result, Ok(Some(_))) {
-            let exclusive_guard = self.append_gate.write().await;
+            let exclusive_guard = self.append_gate.lock_exclusive().await;
             (position, result) = self.derive_schema(additions, drop_generation).await?;
             if let Ok(Some(schema)) = &result {
                 let record = encode_schema_record(schema);
@@ -92,8 +91,7 @@ impl Sequencer {
         drop_generation: u64,
     ) -> Result<Position> {
         let (position, is_repeated) = {
-            let _section = CriticalSection::enter();
-            let _shared_guard = self.append_gate.read().await;
+            let _shared_guard = self.append_gate.lock_shared().await;
             let mut state = self.head.lock_state();
             if state.get_schema().is_restored_after(drop_generation)
                 || state.get_schema().get_fields_dropped_after(drop_generation).contains(&name)

@@ -1,7 +1,7 @@
 //! A `patch_where` of many rows costs what it changes, and behaves like a rewrite of its rows.
 
 use futures::future::join_all;
-use lantern_api::ErrorCode;
+use lantern_api::{ErrorCode, Outcome};
 use lantern_tenant::TenantOptions;
 use serde_json::{Value, json};
 
@@ -156,4 +156,42 @@ async fn reopened_tenant_applies_overlays_that_are_stored_outside_the_manifest()
     let owner = owner.take_over().await;
     owner.commit(json!([{"op": "patch", "id": "0007", "set": {"other": 1}}])).await;
     assert!(has_expected_fields(&owner).await, "a patch reverted the overlay");
+}
+
+#[tokio::test(start_paused = true)]
+async fn patch_of_100_000_rows_commits_before_their_checkpoint() {
+    let options = TenantOptions { checkpoint_bytes: u64::MAX, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let fields = json!({"revision": 1, "text": "x".repeat(500)});
+    for batch in 0..10 {
+        let create_row = |index| upsert(&format!("{batch}:{index}"), fields.clone());
+        owner.commit((0..10_000).map(create_row).collect()).await;
+    }
+    assert_eq!(owner.commit(patch_all(json!({"is_public": false}))).await.affected, [100_000]);
+    assert_eq!(owner.count_rows(json!({"is_public": false})).await, 100_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn patch_of_large_rows_commits_however_many_patches_await_a_merge() {
+    let owner = Owner::create().await;
+    let fields = json!({"revision": 1, "text": "x".repeat(540_000)});
+    for index in 0..128 {
+        owner.commit(json!([upsert(&index.to_string(), fields.clone())])).await;
+    }
+    owner.tenant.compact().await.unwrap();
+    for index in 0..40 {
+        let operations = patch_all(json!({format!("field{index}"): true}));
+        assert_eq!(owner.commit(operations).await.affected, [128]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_patches_of_the_rows_of_the_same_commit_count_as_effects() {
+    let owner = Owner::create().await;
+    let fields = json!({"revision": 1, "text": "x".repeat(50_000)});
+    let upserts = (0..200).map(|index| upsert(&index.to_string(), fields.clone()));
+    let patches = (0..10).map(|index| patch_all(json!({"n": index}))[0].take());
+    let result = owner.send(json!({"operations": Value::from_iter(upserts.chain(patches))})).await;
+    let error = get_api_error(result);
+    assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Aborted));
 }

@@ -1,5 +1,6 @@
 //! Tests of one tenant on a real log and a simulated bucket, with a paused clock.
 
+mod append_gate;
 mod bulk_patches;
 mod cases;
 mod corruption;
@@ -16,6 +17,7 @@ mod relevance;
 mod request_ids;
 mod resources;
 mod schema;
+mod storage_quota;
 mod support;
 mod transactions;
 mod values;

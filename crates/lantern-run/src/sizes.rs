@@ -1,0 +1,260 @@
+//! The size section, and the logical size of what is live in a part.
+//!
+//! ```text
+//! section_header = row_bytes:varint* edge_bytes:varint*      by ordinal; edges in outgoing order
+//! ```
+//!
+//! Rows are read only where the section cannot give their size: those with overlay entries, and the
+//! dead rows of a run that lacks the section.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use lantern_cache::ReadOptions;
+use lantern_index::codec::{DecodeError, Reader};
+use lantern_scheduler::{CriticalSection, yield_if_due};
+use roaring::RoaringBitmap;
+
+use crate::edges::count_logical_bytes;
+use crate::rows::read_stored_rows;
+use crate::{
+    OverlayEntry, PartData, QUERY_READ_OPTIONS, Run, RunError, Section, SectionId, VectorField,
+};
+
+/// The decompressed rows of one batch of [`Run::split_into_batches`].
+const BATCH_BYTES: usize = 8 << 20;
+/// The memory of a row in a batch, besides its content.
+const ROW_OVERHEAD_BYTES: usize = 1024;
+/// An estimate reads the unmeasured rows of a run if they are at most this many batches, and
+/// otherwise a sample of them.
+const MAX_ESTIMATE_BATCH_COUNT: usize = 4;
+const SAMPLE_ROW_COUNT: usize = 128;
+
+/// How many of the rows of unknown size a measurement reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SizePrecision {
+    /// None.
+    UpperBound,
+    /// All if they are few, and otherwise a sample.
+    Estimate,
+    Exact,
+}
+
+struct EntrySizes {
+    /// Of the rows and then the edges; empty if the run lacks the section.
+    sizes: Vec<u32>,
+    measurements: tokio::sync::Mutex<RowMeasurements>,
+    measurement_bytes: AtomicUsize,
+}
+
+/// The sizes of the rows that have been read, shared by all snapshots that have the run.
+#[derive(Default)]
+struct RowMeasurements {
+    /// The overlay under which `sizes` are valid.
+    overlay_entries: Vec<OverlayEntry>,
+    /// By ordinal, the size as stored and after the patches; zeros if the row is not measured.
+    sizes: Vec<[u32; 2]>,
+}
+
+impl Section for EntrySizes {
+    fn decode(header: Bytes) -> Result<Self, DecodeError> {
+        let (mut reader, mut sizes) = (Reader::new(&header), Vec::new());
+        while !reader.is_empty() {
+            sizes.push(reader.read_varint_u32()?);
+        }
+        sizes.shrink_to_fit();
+        Ok(Self { sizes, measurements: Default::default(), measurement_bytes: 0.into() })
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        size_of_val(&*self.sizes) + self.measurement_bytes.load(Relaxed)
+    }
+}
+
+impl PartData {
+    /// Returns the logical size of the rows outside `dead_rows`, after their patches.
+    pub async fn measure_live_rows(
+        &self,
+        dead_rows: &FixedBitSet,
+        vector_fields: &[VectorField],
+        precision: SizePrecision,
+    ) -> Result<u64, RunError> {
+        let change = match self {
+            Self::Memory(part) => {
+                let sizes =
+                    dead_rows.ones().map(|ordinal| part.get_rows()[ordinal].get_byte_count());
+                -(sizes.sum::<usize>() as i64)
+            }
+            Self::Run(_) if dead_rows.is_full() => return Ok(0),
+            Self::Run(run)
+                if dead_rows.is_clear() && run.get_overlay().get_entries().is_empty() =>
+            {
+                0
+            }
+            Self::Run(run) => {
+                Box::pin(run.measure_row_changes(dead_rows, vector_fields, precision)).await?
+            }
+        };
+        Ok(self.get_summary().logical_size.row_bytes.saturating_add_signed(change))
+    }
+
+    /// Returns the logical size of the edges whose outgoing ordinal is not in `dead_edges`. In a run
+    /// without the size section, each counts with the mean size.
+    pub async fn measure_live_edges(&self, dead_edges: &RoaringBitmap) -> Result<u64, RunError> {
+        let summary = self.get_summary();
+        let (total_bytes, mut dead_bytes) = (summary.logical_size.edge_bytes, 0);
+        match self {
+            _ if dead_edges.is_empty() => {}
+            Self::Memory(_) => {
+                (self.open_table(SectionId::OutgoingEdges, QUERY_READ_OPTIONS).await?)
+                    .visit_ordinals(&Vec::from_iter(dead_edges), |_, entry| {
+                        dead_bytes += count_logical_bytes(&entry);
+                        Ok(())
+                    })
+                    .await?;
+            }
+            Self::Run(run) => {
+                let section = run.load_sizes(QUERY_READ_OPTIONS).await?;
+                let get_size =
+                    |ordinal| section.sizes[summary.row_count as usize + ordinal as usize];
+                dead_bytes = match section.sizes.is_empty() {
+                    true => {
+                        total_bytes.saturating_mul(dead_edges.len()) / u64::from(summary.edge_count)
+                    }
+                    false => dead_edges.iter().map(get_size).map(u64::from).sum(),
+                };
+            }
+        }
+        Ok(total_bytes.saturating_sub(dead_bytes))
+    }
+}
+
+impl Run {
+    async fn load_sizes(&self, options: ReadOptions) -> Result<Arc<EntrySizes>, RunError> {
+        let section = self.get_section::<EntrySizes>(SectionId::Sizes, options).await?;
+        let summary = &self.get_reference().summary;
+        let entry_count = summary.row_count as usize + summary.edge_count as usize;
+        match [0, entry_count].contains(&section.sizes.len()) {
+            true => Ok(section),
+            false => Err(self.report_corruption(DecodeError("size section has the wrong length"))),
+        }
+    }
+
+    /// Divides `ordinals` so that the decompressed and patched rows of each batch take bounded memory.
+    pub async fn split_into_batches<'a>(
+        &self,
+        ordinals: &'a [u32],
+        options: ReadOptions,
+    ) -> Result<Vec<&'a [u32]>, RunError> {
+        if ordinals.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (section, reference) = (self.load_sizes(options).await?, self.get_reference());
+        let size = reference.summary.logical_size;
+        // Without the section, a batch of the largest rows may be 8 times too large. Version 1 does
+        // not know their size.
+        let min_bytes = if reference.get_version() == 1 { 0 } else { size.max_row_bytes / 8 };
+        let default_bytes = min_bytes.max(size.row_bytes / u64::from(self.get_row_count().max(1)));
+        let mut batch_bytes = 0;
+        let ends_batch = |&ordinal: &u32| {
+            let stored_bytes = section.sizes.get(ordinal as usize);
+            batch_bytes += ROW_OVERHEAD_BYTES
+                + *stored_bytes.unwrap_or(&(default_bytes as u32)) as usize
+                + self.get_overlay().count_patch_bytes(ordinal);
+            (batch_bytes >= BATCH_BYTES).then(|| batch_bytes = 0).is_some()
+        };
+        Ok(ordinals.split_inclusive(ends_batch).collect())
+    }
+
+    /// Returns what `dead_rows` and the overlay add to the size of the stored rows.
+    async fn measure_row_changes(
+        &self,
+        dead_rows: &FixedBitSet,
+        vector_fields: &[VectorField],
+        precision: SizePrecision,
+    ) -> Result<i64, RunError> {
+        let (section, overlay) = (self.load_sizes(QUERY_READ_OPTIONS).await?, self.get_overlay());
+        let dead_sizes = dead_rows.ones().filter_map(|ordinal| section.sizes.get(ordinal));
+        let known_change = -dead_sizes.map(|&size| i64::from(size)).sum::<i64>();
+        if precision == SizePrecision::UpperBound {
+            return Ok(known_change + overlay.compute_size().max_growth_bytes as i64);
+        }
+        let mut unknown_rows = FixedBitSet::with_capacity(dead_rows.len());
+        for entry in overlay.get_entries() {
+            unknown_rows.extend(entry.ordinals.iter().map(|ordinal| ordinal as usize));
+        }
+        match section.sizes.is_empty() {
+            true => unknown_rows.union_with(dead_rows),
+            false => unknown_rows.difference_with(dead_rows),
+        }
+        if unknown_rows.is_clear() {
+            return Ok(known_change);
+        }
+
+        let _section = CriticalSection::enter();
+        let RowMeasurements { overlay_entries, sizes } = &mut *section.measurements.lock().await;
+        sizes.resize(dead_rows.len(), [0; 2]);
+        section.measurement_bytes.store(size_of_val(&**sizes), Relaxed);
+        for ordinal in overlay.find_changed_rows(overlay_entries) {
+            sizes[ordinal as usize] = [0; 2];
+        }
+        *overlay_entries = overlay.get_entries().to_vec();
+        let (unmeasured, measured): (Vec<u32>, Vec<u32>) =
+            (unknown_rows.ones().map(|ordinal| ordinal as u32))
+                .partition(|&ordinal| sizes[ordinal as usize] == [0; 2]);
+        let batch_count = self.split_into_batches(&unmeasured, QUERY_READ_OPTIONS).await?.len();
+        let sample = match precision {
+            SizePrecision::Estimate if batch_count > MAX_ESTIMATE_BATCH_COUNT => {
+                select_sample(&unmeasured)
+            }
+            _ => unmeasured.clone(),
+        };
+        self.read_row_sizes(&sample, vector_fields, sizes).await?;
+        let sum_changes = |ordinals: &[u32]| -> i64 {
+            let get_change = |&ordinal: &u32| {
+                let [stored_bytes, patched_bytes] = sizes[ordinal as usize].map(i64::from);
+                i64::from(!dead_rows.contains(ordinal as usize)) * patched_bytes - stored_bytes
+            };
+            ordinals.iter().map(get_change).sum()
+        };
+        Ok(known_change
+            + sum_changes(&measured)
+            + sum_changes(&sample) * unmeasured.len() as i64 / sample.len().max(1) as i64)
+    }
+
+    /// Sets the entries of `ordinals` in [`RowMeasurements::sizes`].
+    async fn read_row_sizes(
+        &self,
+        ordinals: &[u32],
+        vector_fields: &[VectorField],
+        sizes: &mut [[u32; 2]],
+    ) -> Result<(), RunError> {
+        let options = ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
+        for batch in self.split_into_batches(ordinals, options).await? {
+            let (rows, _reservation) =
+                read_stored_rows(self, batch, vector_fields, options).await?;
+            for (row, &ordinal) in rows.into_iter().zip(batch) {
+                let measure_row = || {
+                    let row = row.decompress_row(&[], vector_fields)?;
+                    let stored_bytes = row.get_byte_count() as u32;
+                    let row = self.get_overlay().patch_row(ordinal, row)?;
+                    Ok([stored_bytes, row.get_byte_count() as u32])
+                };
+                sizes[ordinal as usize] =
+                    measure_row().map_err(|cause| self.report_corruption(cause))?;
+                yield_if_due().await;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Takes one ordinal from each stratum, at a hashed offset so that periodic data does not bias it.
+fn select_sample(ordinals: &[u32]) -> Vec<u32> {
+    let select_ordinal = |stratum: &[u32]| {
+        stratum[twox_hash::XxHash3_64::oneshot(&stratum[0].to_le_bytes()) as usize % stratum.len()]
+    };
+    ordinals.chunks(ordinals.len().div_ceil(SAMPLE_ROW_COUNT)).map(select_ordinal).collect()
+}

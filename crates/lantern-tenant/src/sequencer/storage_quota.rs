@@ -1,0 +1,118 @@
+//! Holds a tenant's commits to its quota `logical_bytes`.
+//!
+//! A record adds at most its expanded size, so an upper bound decides all commits that are not near
+//! the quota. The others are applied to a private copy of the head and measured exactly.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use lantern_api::{ApiError, CommitRequest, Operation, SettingKey};
+use lantern_run::SizePrecision;
+use lantern_scheduler::{Class, TaskSize};
+
+use super::Sequencer;
+use crate::{error::Result, head::HeadState, record::measure_expanded_record, view::View};
+
+/// The tenant's logical size with and without one more record.
+pub(super) struct Growth {
+    /// `HeadState::record_bytes` at the head that was measured.
+    record_bytes: u64,
+    old_bytes: u64,
+    new_bytes: u64,
+}
+
+pub(super) enum StorageVerdict {
+    Fits,
+    /// The record needs a [`Growth`] at the present head.
+    Unmeasured,
+    Exceeds(ApiError),
+}
+
+impl Sequencer {
+    /// Returns the quota, unless `record`, which holds the effects of `request`, certainly fits.
+    pub(super) fn find_quota_to_check(
+        &self,
+        state: &HeadState,
+        request: &CommitRequest,
+        record: &[u8],
+    ) -> Option<u64> {
+        use Operation::*;
+        let quota = state.get_schema().get_setting(SettingKey::LogicalBytes)?;
+        let may_add_data = |operation: &Operation| match operation {
+            Delete(_) | DeleteWhere(_) | DeleteEdges(_) => false,
+            Upsert(_) | Patch(_) | PatchWhere(_) | UpsertEdge(_) => true,
+        };
+        (self.compute_max_size(state, record) > quota
+            && request.operations.iter().any(may_add_data))
+        .then_some(quota)
+    }
+
+    /// Returns an upper bound on the logical size after the head and `record`.
+    fn compute_max_size(&self, state: &HeadState, record: &[u8]) -> u64 {
+        let view = self.replica.get_view();
+        self.record_size_bound(&view, view.snapshot.get_max_logical_bytes());
+        (state.get_record_bytes() + measure_expanded_record(record))
+            .saturating_add_signed(self.max_size_offset.load(Relaxed))
+    }
+
+    fn record_size_bound(&self, view: &View, max_logical_bytes: u64) {
+        self.max_size_offset
+            .fetch_min(max_logical_bytes as i64 - view.record_bytes as i64, Relaxed);
+    }
+
+    pub(super) fn check_storage_quota(
+        &self,
+        state: &HeadState,
+        request: &CommitRequest,
+        record: &[u8],
+        growth: Option<Growth>,
+    ) -> StorageVerdict {
+        let Some(quota) = self.find_quota_to_check(state, request, record) else {
+            return StorageVerdict::Fits;
+        };
+        let Some(Growth { record_bytes, old_bytes, new_bytes }) = growth else {
+            return StorageVerdict::Unmeasured;
+        };
+        if new_bytes > old_bytes.max(quota) {
+            let message = format!(
+                "the commit would raise the tenant's size from {old_bytes} to {new_bytes} bytes, \
+                 above its quota logical_bytes of {quota}"
+            );
+            StorageVerdict::Exceeds(
+                ApiError::limit_exceeded(message).with_detail("quota", "logical_bytes"),
+            )
+        } else if record_bytes == state.get_record_bytes() {
+            StorageVerdict::Fits
+        } else {
+            // A later record may have removed what this one replaces.
+            StorageVerdict::Unmeasured
+        }
+    }
+
+    /// Measures the head in a task of `class`. Returns `None` if the new upper bound admits `record`.
+    pub(super) async fn measure_growth(
+        self: &Arc<Self>,
+        record: Bytes,
+        quota: u64,
+        class: Class,
+    ) -> Result<Option<Growth>> {
+        self.scope.admit_task(class, TaskSize::Unbounded)?;
+        let sequencer = self.clone();
+        let measure = async move {
+            let (view, _) = sequencer.fork_head().await?;
+            let mut old_bytes = 0;
+            for precision in [SizePrecision::UpperBound, SizePrecision::Exact] {
+                old_bytes = view.snapshot.measure_usage_with(precision).await?.logical_bytes;
+                sequencer.record_size_bound(&view, old_bytes);
+                if sequencer.compute_max_size(&sequencer.head.lock_state(), &record) <= quota {
+                    return Ok(None);
+                }
+            }
+            let (record_bytes, position) = (view.record_bytes, view.get_position().next());
+            let view = view.apply_records(&[(position, record)]).await?;
+            let usage = view.snapshot.measure_usage_with(SizePrecision::Exact).await?;
+            Ok(Some(Growth { record_bytes, old_bytes, new_bytes: usage.logical_bytes }))
+        };
+        self.scope.spawn_request_task(class, TaskSize::Unbounded, measure).await
+    }
+}
