@@ -59,6 +59,12 @@ async fn get_versions(cluster: &TestCluster) -> (u8, Vec<u8>) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_database_starts_at_the_highest_version() {
+    let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
+    assert_eq!(get_versions(&cluster).await.0, VersionRange::CURRENT.max);
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
     let mut cluster = TestCluster::start(3, create_options_of_version_2()).await;
     let traffic = Traffic::start(&cluster, 4).await;

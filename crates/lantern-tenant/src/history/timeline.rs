@@ -52,15 +52,7 @@ impl<'a> Timeline<'a> {
                 format!("time {time} is before the history, which starts at {earliest_time}");
             return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         }
-        let History { tail, archives, last_time_ms, .. } = &self.history;
-        // An earlier owner's clock may have been ahead of this one.
-        let record_time_ms = tail.records.last().map_or(0, |record| get_record_time_ms(record));
-        let now_ms = self.scope.get_unix_time_ms().max(*last_time_ms).max(record_time_ms);
-        if time_ms > now_ms {
-            let [time, now] = [time_ms, now_ms].map(format_time_ms);
-            let message = format!("time {time} is in the future; the node's clock shows {now}");
-            return Err(ApiError::invalid_request(message).into());
-        }
+        let History { tail, archives, .. } = &self.history;
         if tail.find_position(time_ms) > tail.base_position {
             return Ok(tail.find_position(time_ms));
         }
