@@ -43,7 +43,7 @@ just before a crash would then omit acknowledged commits. So a record has a time
 Request ids live in the same runs as rows. Rewriting them would take time in proportion to a day's commits. Instead the present runs
 stay with every row dead, and the old runs get a request count of 0.
 
-The model checker does not have this release, nor the tombstone that keeps a state. The simulation covers both.
+The model checker has this release and the tombstone that keeps a state: 945,233 states, and three mutations.
 
 A name that is created again inherits the history. Dropping it is simpler, but an application that declares its schema at start-up would make
 every deletion final within seconds.

@@ -40,6 +40,15 @@ pub(crate) enum Mutation {
     #[cfg(test)]
     #[allow(dead_code)]
     DeleteBlobsOfLowerEpochs,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    RestoreBeforeConfirmation,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    CollectRetainingTombstone,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    ExpireWithoutCas,
 }
 
 #[cfg_attr(test, allow(dead_code))]

@@ -9,6 +9,7 @@ mod erasure;
 mod mutation;
 mod packs;
 mod properties;
+mod restore;
 mod state;
 mod steps;
 mod takeover;
@@ -97,6 +98,7 @@ const NO_BUDGET: Budget = Budget {
     deletes: 0,
     erasures: 0,
     packs: 0,
+    restores: 0,
 };
 
 const BASE: Protocol = Protocol {
@@ -273,4 +275,27 @@ fn trim_replacement_races_with_a_takeover_and_collection() {
     };
     protocol.assert_safe("damaged trim");
     protocol.assert_detects(&[Mutation::ReplaceTrimWithoutProof]);
+}
+
+/// A tenant with a retention is restored, deleted and undeleted, or its tombstone expires.
+#[test]
+fn restore_and_undelete_race_with_a_takeover_and_an_expiry() {
+    let takeovers = [[1, 0], [1, 0], [0, 0]];
+    let budget = Budget { checkpoints: 1, restores: 1, deletes: 1, ..NO_BUDGET };
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 0, 0], takeovers, ..budget },
+        goal: |State { tenants: [Tenant { observed, .. }, _], .. }| {
+            let records = (1..=observed.length).map(|position| observed.get_record(position));
+            records
+                .map(|record| record.epoch >= restore::RESTORE_FLAG)
+                .eq([false, true, true, false])
+        },
+        ..BASE
+    };
+    protocol.assert_safe("restore and undelete");
+    protocol.assert_detects(&[
+        Mutation::RestoreBeforeConfirmation,
+        Mutation::CollectRetainingTombstone,
+        Mutation::ExpireWithoutCas,
+    ]);
 }

@@ -2,7 +2,10 @@
 
 use stateright::Property;
 
-use crate::{Mutation, Protocol, erasure::SKIPPED_EPOCH, state::*, takeover::replay_batch};
+use crate::{
+    Mutation, Protocol, erasure::SKIPPED_EPOCH, restore::RESTORE_FLAG, state::*,
+    takeover::replay_batch,
+};
 
 pub fn list_safety_properties() -> Vec<Property<Protocol>> {
     vec![
@@ -23,7 +26,9 @@ pub fn list_safety_properties() -> Vec<Property<Protocol>> {
                 let mut records =
                     (1..=tenant.observed.length).map(|at| tenant.observed.get_record(at));
                 records.all(|record| {
-                    record.epoch == SKIPPED_EPOCH || is_in_landed_prefix(state, index, record)
+                    record.epoch == SKIPPED_EPOCH
+                        || record.epoch >= RESTORE_FLAG
+                        || is_in_landed_prefix(state, index, record)
                 })
             })
         }),
@@ -91,8 +96,8 @@ pub fn recover_history(state: &State, index: usize) -> Option<History> {
         }
         Some(history)
     };
-    let mut history =
-        manifest.run.is_none_or(|run| tenant.runs.contains(run)).then_some(manifest.checkpoint)?;
+    let mut runs = manifest.run.into_iter().chain(manifest.root);
+    let mut history = runs.all(|run| tenant.runs.contains(run)).then_some(manifest.checkpoint)?;
     for extent in manifest.closed_extents.iter().flatten() {
         history = replay_binding(history, extent.binding, extent.end_slot)
             .filter(|history| history.length == extent.last_position)?;

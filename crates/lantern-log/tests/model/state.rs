@@ -99,6 +99,8 @@ pub struct Manifest {
     pub closed_extents: [Option<Extent>; 2],
     pub checkpoint: History,
     pub run: Option<Record>,
+    /// The run of an earlier checkpoint, which the history keeps.
+    pub root: Option<Record>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -220,6 +222,7 @@ pub struct Budget {
     pub deletes: u8,
     pub erasures: u8,
     pub packs: u8,
+    pub restores: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

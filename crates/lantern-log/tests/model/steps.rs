@@ -53,6 +53,7 @@ impl Successors<'_> {
             for tenant in 0..TENANT_COUNT {
                 self.add_takeover_steps(node, tenant);
                 self.add_erasure(node, tenant);
+                self.add_tombstone_steps(node, tenant);
                 self.add_owner_steps(node, tenant);
                 self.add_manifest_write_steps(node, tenant);
             }
@@ -187,6 +188,7 @@ impl Successors<'_> {
             checkpoint: session.history.truncate(position),
             closed_extents: [None; 2],
             run: Some(Record { epoch: session.manifest.epoch, position }),
+            root: session.manifest.root.or(session.manifest.run).filter(|_| self.has_retention()),
             ..session.manifest
         };
         if budget.checkpoints > 0 && position > session.manifest.checkpoint.length {
@@ -197,10 +199,11 @@ impl Successors<'_> {
                 send_manifest(&mut next.tenants[index], node, Manifest { binding, ..manifest });
             });
         }
+        manifest.binding = None;
+        self.add_restore(node, index, manifest);
         if session.confirmed_position < session.history.length {
             return;
         }
-        manifest.binding = None;
         if budget.releases > 0 {
             let resumes = self.is_mutated(Mutation::ResumeAfterUnknownRelease);
             self.add("release", (node, index), |next| {
@@ -215,8 +218,8 @@ impl Successors<'_> {
             });
         }
         if budget.deletes > 0 {
-            (manifest.lifecycle, manifest.was_deleted, manifest.run) =
-                (Lifecycle::Deleted, true, None);
+            (manifest.lifecycle, manifest.was_deleted) = (Lifecycle::Deleted, true);
+            manifest.run = manifest.run.filter(|_| self.has_retention());
             self.add("delete_tenant", (node, index), |next| {
                 next.budget.deletes -= 1;
                 send_manifest(&mut next.tenants[index], node, manifest);
@@ -238,6 +241,9 @@ impl Successors<'_> {
                 (session.manifest, session.write) = (manifest, None);
                 if manifest.binding.is_none() {
                     *session = Session::default();
+                    if manifest.lifecycle == Lifecycle::Released {
+                        observe_history(next, index, manifest.checkpoint);
+                    }
                 } else if session.phase == Phase::Opening {
                     (session.phase, session.confirmed_position) =
                         (Phase::Serving, session.history.length);
@@ -262,7 +268,8 @@ impl Successors<'_> {
 /// Uploads the run that `manifest` adds, if any, and sends the write.
 pub fn send_manifest(tenant: &mut Tenant, node: usize, mut manifest: Manifest) {
     let session = &mut tenant.sessions[node];
-    if let Some(run) = manifest.run.filter(|run| Some(*run) != session.manifest.run) {
+    let old_runs = [session.manifest.run, session.manifest.root];
+    if let Some(run) = manifest.run.filter(|run| !old_runs.contains(&Some(*run))) {
         tenant.runs.insert(run);
     }
     manifest.counter = session.manifest.counter + 1;
@@ -323,7 +330,9 @@ fn delete_garbage(protocol: &Protocol, tenant: &mut Tenant) {
     tenant
         .blobs
         .delete_where(|blob| blob.position <= manifest.checkpoint.length || !is_needed_epoch(blob));
-    if manifest.lifecycle == Lifecycle::Deleted {
+    let is_retaining =
+        manifest.run.is_some() && protocol.mutation != Some(Mutation::CollectRetainingTombstone);
+    if manifest.lifecycle == Lifecycle::Deleted && !is_retaining {
         tenant.runs.delete_where(|run| run.epoch <= manifest.epoch);
     }
     for session in tenant.sessions.iter().filter(|session| session.phase == Phase::Serving) {
@@ -332,7 +341,7 @@ fn delete_garbage(protocol: &Protocol, tenant: &mut Tenant) {
             session.write.filter(|_| keeps_pending_run).and_then(|write| write.manifest.run);
         tenant.runs.delete_where(|run| {
             run.epoch <= session.manifest.epoch
-                && ![session.manifest.run, pending_run].contains(&Some(run))
+                && ![session.manifest.run, session.manifest.root, pending_run].contains(&Some(run))
         });
     }
 }

@@ -214,7 +214,13 @@ impl Successors<'_> {
     }
 }
 
-fn send_open(tenant: &mut Tenant, node: usize, epoch: u8, first_slot: u8, extent: Option<Extent>) {
+pub fn send_open(
+    tenant: &mut Tenant,
+    node: usize,
+    epoch: u8,
+    first_slot: u8,
+    extent: Option<Extent>,
+) {
     let binding = Some(Binding { epoch, stream: node as u8, first_slot });
     let mut manifest =
         Manifest { epoch, lifecycle: Lifecycle::Open, binding, ..tenant.sessions[node].manifest };

@@ -1,0 +1,69 @@
+//! Restores, deletions under a retention, undeletes, and the expiry of a tombstone.
+//!
+//! A restore and an undelete take the next position with a manifest write, and no log record.
+
+use crate::{
+    Mutation,
+    state::*,
+    steps::{Successors, send_manifest},
+    takeover::send_open,
+};
+
+/// Added to the epoch of a position that has no log record.
+pub const RESTORE_FLAG: u8 = 8;
+
+impl Successors<'_> {
+    pub fn has_retention(&self) -> bool {
+        self.protocol.budget.restores > 0
+    }
+
+    /// `closed` is the owner's checkpoint of its confirmed records, without a binding.
+    pub fn add_restore(&mut self, node: usize, index: usize, closed: Manifest) {
+        let session = self.state.tenants[index].sessions[node];
+        if self.state.budget.restores == 0
+            || closed.root.is_none()
+            || (closed.checkpoint != session.history
+                && !self.is_mutated(Mutation::RestoreBeforeConfirmation))
+        {
+            return;
+        }
+        let manifest = Manifest {
+            lifecycle: Lifecycle::Released,
+            checkpoint: closed.checkpoint.append(RESTORE_FLAG | closed.epoch),
+            run: closed.root,
+            root: session.manifest.run,
+            ..closed
+        };
+        self.add("restore", (node, index), |next| {
+            next.budget.restores -= 1;
+            send_manifest(&mut next.tenants[index], node, manifest);
+            next.tenants[index].sessions[node].phase = Phase::Closing;
+        });
+    }
+
+    pub fn add_tombstone_steps(&mut self, node: usize, index: usize) {
+        let Tenant { mut manifest, sessions, .. } = self.state.tenants[index];
+        if manifest.lifecycle != Lifecycle::Deleted
+            || manifest.run.is_none()
+            || sessions[node].phase != Phase::Idle
+        {
+            return;
+        }
+        let counter = manifest.counter + u8::from(!self.is_mutated(Mutation::ExpireWithoutCas));
+        self.add("expire_tombstone", (node, index), |next| {
+            next.tenants[index].manifest = Manifest { counter, run: None, root: None, ..manifest };
+        });
+        if self.state.budget.takeovers[node][index] > 0 {
+            let (epoch, first_slot) =
+                (manifest.epoch + 1, self.get_first_replay_slot(node, index, u8::MAX));
+            manifest.checkpoint = manifest.checkpoint.append(RESTORE_FLAG | epoch);
+            self.add("undelete", (node, index), |next| {
+                next.budget.takeovers[node][index] -= 1;
+                let tenant = &mut next.tenants[index];
+                tenant.sessions[node] =
+                    Session { manifest, history: manifest.checkpoint, ..Session::default() };
+                send_open(tenant, node, epoch, first_slot, None);
+            });
+        }
+    }
+}
