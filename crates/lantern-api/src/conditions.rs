@@ -24,6 +24,10 @@ pub struct RequestConditions {
     pub drop_generation: Option<u64>,
     /// The read lease must also hold by the client's estimate of the owner's clock.
     pub clock_echoes: Option<Vec<ClockEcho>>,
+    /// Whether the sender has `admin` on all tenants, so that a copy or a purge also reaches the
+    /// deleted tenants that had this name. The server sets it from the token, never from a header.
+    #[serde(skip)]
+    pub is_operator: bool,
 }
 
 impl RequestConditions {
@@ -54,6 +58,7 @@ impl RequestConditions {
             incarnation: parse_integer(INCARNATION_HEADER)?.map(Epoch),
             drop_generation: parse_integer(DROP_GENERATION_HEADER)?,
             clock_echoes: find_header(CLOCK_HEADER).map(parse_echoes).transpose()?,
+            is_operator: false,
         };
         if conditions.drop_generation.is_some() && conditions.incarnation.is_none() {
             let message = format!("header {DROP_GENERATION_HEADER} needs {INCARNATION_HEADER}");
@@ -98,7 +103,7 @@ impl From<TenantGeneration> for RequestConditions {
         Self {
             incarnation: Some(generation.incarnation),
             drop_generation: Some(generation.drop_generation),
-            clock_echoes: None,
+            ..Self::default()
         }
     }
 }

@@ -85,7 +85,25 @@ impl Validate for CopyRequest {
     }
 }
 
-/// The options of a compaction or of a tenant's deletion.
+/// The options of a compaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct CompactRequest {
+    /// Whether the history and the pins are erased too.
+    pub purge: bool,
+    /// A retry with the same value joins the running compaction, although newer commits exist.
+    #[schema(min_length = 1, max_length = 128)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
+}
+
+impl Validate for CompactRequest {
+    fn validate(&self) -> Result<(), ApiError> {
+        self.request_id.as_deref().map_or(Ok(()), check_request_id)
+    }
+}
+
+/// The options of a tenant's deletion.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PurgeOptions {

@@ -26,7 +26,7 @@ pub enum TenantOperation {
     Query,
     /// `POST /checkpoint`: returns [`PositionResponse`].
     Checkpoint,
-    /// `POST /compact`: returns [`CompactResponse`].
+    /// `POST /compact`: may take [`crate::CompactRequest`]; returns [`CompactResponse`].
     Compact,
     /// `POST /warm`: returns [`PositionResponse`].
     Warm,
@@ -116,6 +116,11 @@ impl Validate for PinRequest {
         crate::check_limit("ttl_seconds", self.ttl_seconds as usize, 10 * 366 * 86_400)
     }
 }
+
+/// Starts the id of a pin that an SDK's `pin_snapshot` has created.
+pub const SNAPSHOT_PIN_PREFIX: &str = "_snapshot_";
+/// Starts the id of the pin that a copy holds on its source.
+pub const COPY_PIN_PREFIX: &str = "copy-";
 
 /// Checks the id that a holder has chosen for its pin.
 pub fn check_pin_id(id: &str) -> Result<(), ApiError> {

@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use lantern_api::{Epoch, TenantName};
 use lantern_cluster::MEMBER_LIST_KEY;
 use lantern_log::{Log, Manifest, ManifestState};
-use lantern_tenant::format_copied_key;
+use lantern_tenant::{format_copied_key, has_history};
 
 use crate::{CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary, database::PRIORITY};
 
@@ -59,9 +59,7 @@ async fn restore_tenant(
         Some(current) if current.state != ManifestState::Deleted && is_whole_database => {
             return Ok(false);
         }
-        Some(current)
-            if current.state != ManifestState::Deleted || current.is_retaining_tombstone() =>
-        {
+        Some(current) if current.state != ManifestState::Deleted || has_history(current) => {
             bail!("the target has this tenant or its history; delete it with purge=true first")
         }
         _ => {}

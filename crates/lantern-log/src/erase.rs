@@ -3,9 +3,10 @@
 //! A tombstone must cover every batch of its tenant, and lie above every position and epoch that a
 //! client has seen. Damage hides the last ones, so the tombstone starts a new *era*: a range of
 //! positions and epochs above all that the name can have used. Each era is reserved by an object of
-//! its own, so the sequence of eras outlasts the manifest.
+//! its own, so the sequence of eras outlasts the manifest. A restore from a backup enters the era of
+//! the present time without such an object, so a name without a manifest counts all those as used.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -28,6 +29,9 @@ pub(crate) const POSITIONS_PER_ERA: u64 = 10_000_000_000_000;
 
 /// That is one takeover a second for 31 years.
 pub(crate) const EPOCHS_PER_ERA: u64 = 1_000_000_000;
+
+/// S3 rejects the requests of a host whose clock is more than 15 minutes off.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(3600);
 
 /// The right to replace a damaged manifest with a tombstone. No earlier owner can write it any more.
 pub struct PlaceholderClaim {
@@ -93,6 +97,29 @@ impl Log {
         Ok(())
     }
 
+    /// Returns the last era that a restore from a backup can have entered so far.
+    fn get_clock_era(&self) -> u64 {
+        (self.get_recovery_origin().0.0 + MAX_CLOCK_ERROR.as_micros() as u64) / POSITIONS_PER_ERA
+    }
+
+    /// Returns whether `tenant` had not used `era` before.
+    async fn create_era_object(&self, tenant: &TenantName, era: u64) -> Result<bool, LogError> {
+        let (bucket, key) = (&self.0.store.bucket, format!("eras/{tenant}/{era}"));
+        Ok(bucket.create(&key, Bytes::new(), Priority::Log).await? != CreateOutcome::Exists)
+    }
+
+    /// Call before `tenant` takes `position` from another name or another bucket.
+    pub(crate) async fn reserve_eras_until(
+        &self,
+        tenant: &TenantName,
+        position: Position,
+    ) -> Result<(), LogError> {
+        for era in self.get_clock_era() + 1..=position.0 / POSITIONS_PER_ERA {
+            self.create_era_object(tenant, era).await?;
+        }
+        Ok(())
+    }
+
     /// Reserves the first unused era after `last_era`, and returns the tombstone that starts it.
     async fn reserve_era(
         &self,
@@ -100,10 +127,8 @@ impl Log {
         incarnation: Epoch,
         last_era: u64,
     ) -> Result<Manifest, LogError> {
-        let (bucket, mut era) = (&self.0.store.bucket, last_era + 1);
-        while bucket.create(&format!("eras/{tenant}/{era}"), Bytes::new(), Priority::Log).await?
-            == CreateOutcome::Exists
-        {
+        let mut era = last_era + 1;
+        while !self.create_era_object(tenant, era).await? {
             era += 1;
         }
         Ok(Manifest {
@@ -134,7 +159,7 @@ impl PlaceholderClaim {
         let Self { log, tenant, etag } = self;
         streams.extend(log.list_unreferenced_streams().await?);
         try_join_all(streams.into_iter().map(|stream| log.fence_writer(stream, Slot(0)))).await?;
-        let manifest = log.reserve_era(&tenant, incarnation, 0).await?;
+        let manifest = log.reserve_era(&tenant, incarnation, log.get_clock_era()).await?;
         let placeholder = StoredManifest { manifest: manifest.clone(), etag };
         let tombstone = log.replace_manifest(Some(&placeholder), manifest).await?;
         log.schedule_blob_sweep(&tenant);

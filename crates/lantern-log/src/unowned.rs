@@ -11,13 +11,6 @@ use crate::{
     erase::{EPOCHS_PER_ERA, POSITIONS_PER_ERA},
 };
 
-impl Manifest {
-    /// Returns whether this is a tombstone whose tenant can be restored, and so keeps its objects.
-    pub fn is_retaining_tombstone(&self) -> bool {
-        self.state == ManifestState::Deleted && !self.checkpoint_state.is_empty()
-    }
-}
-
 impl Log {
     /// Holds, in decimal, the position at which a database was restored from a backup. Its clients
     /// may have seen earlier positions of tenants that the backup lacks.
@@ -39,6 +32,9 @@ impl Log {
             let reason = "the manifest to replace is not a tombstone".to_owned();
             return Err(LogError::InvalidArgument { tenant: tenant.clone(), reason });
         }
+        if min_position > position {
+            self.reserve_eras_until(tenant, min_position).await?;
+        }
         let manifest = Manifest {
             tenant: tenant.clone(),
             counter: 0,
@@ -50,19 +46,21 @@ impl Log {
             binding: None,
             closed_extents: Vec::new(),
             checkpoint_position: position.max(min_position),
-            checkpoint_state: Bytes::new(),
+            checkpoint_state: tombstone.map(|old| old.checkpoint_state.clone()).unwrap_or_default(),
         };
         self.replace_manifest(tombstone, manifest).await
     }
 
-    /// Makes the deletion of a tenant final. The new tombstone takes the next epoch, so it also
-    /// covers the objects of an unfinished copy or undelete, which it fences.
+    /// Replaces the state of `tombstone` by one that needs fewer objects. The new tombstone takes the
+    /// next epoch, so it also covers the objects of an unfinished copy or undelete, which it fences.
     pub async fn expire_tombstone(
         &self,
         tombstone: &StoredManifest,
+        checkpoint_state: Bytes,
     ) -> Result<StoredManifest, LogError> {
-        self.reserve_name(&tombstone.tenant, Some(tombstone), Position(0), tombstone.epoch.next())
-            .await
+        let epoch = tombstone.epoch.next();
+        let next = Manifest { epoch, checkpoint_state, ..tombstone.manifest.clone() };
+        self.write_unowned_manifest(Some(tombstone), next).await
     }
 
     /// Returns a position and an epoch above those of any lost bucket: the Unix time in

@@ -30,6 +30,7 @@ mod memory;
 mod message;
 mod metrics;
 mod node;
+mod operation;
 mod options;
 mod ownership;
 mod placement;

@@ -15,13 +15,7 @@ use crate::{NodeReply, homes::BlockRequest};
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Serve the request whose body follows. The reply is an [`AttemptResult`] and its body.
-    Serve {
-        tenant: TenantName,
-        operation: TenantOperation,
-        conditions: RequestConditions,
-        trace_id: u128,
-        routing: RoutingContext,
-    },
+    Serve(ForwardedRequest),
     /// Warm the cache for a move, with the checkpoint state in the body.
     /// The reply is a [`MoveReadiness`].
     PrepareMove { tenant: TenantName, has_queries: bool, max_wait: Duration },
@@ -46,6 +40,18 @@ pub(crate) enum Message {
     GetCheckpoints { checksums: Vec<(TenantName, Option<u64>)> },
     /// The reply says for each request whether it is a hit. Its body has the blocks of the hits.
     ReadBlocks { tenant: TenantName, requests: Vec<BlockRequest> },
+    /// Like `Serve`, with [`RequestConditions::is_operator`]. The receiver must support version 3.
+    ServeOperator(ForwardedRequest),
+}
+
+/// A [`NodeRequest`](crate::NodeRequest) without its body.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ForwardedRequest {
+    pub tenant: TenantName,
+    pub operation: TenantOperation,
+    pub conditions: RequestConditions,
+    pub trace_id: u128,
+    pub routing: RoutingContext,
 }
 
 /// The named tenants that are open and queried, each with its state if that has changed.
@@ -112,7 +118,7 @@ impl Fence {
 
 /// The result of one attempt to have a request served. Only [`AttemptResult::Reply`] and
 /// [`AttemptResult::Interrupted`] can have had an effect.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum AttemptResult {
     Reply(#[serde(with = "ReplyHeader")] NodeReply),
     /// This node owns the tenant.
@@ -173,13 +179,13 @@ mod tests {
             index: prop::sample::Index,
             byte: u8,
         ) {
-            let header = Message::Serve {
+            let header = Message::Serve(ForwardedRequest {
                 tenant: TenantName::new("tenant").unwrap(),
                 operation: TenantOperation::GetRequest { request_id },
                 conditions: RequestConditions { incarnation: Some(Epoch(3)), ..Default::default() },
                 trace_id,
                 routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3) },
-            };
+            });
             let envelope = Envelope { version: 2, channel: Channel::Node };
             let message = envelope.encode_message(&header, &body);
             prop_assert_eq!(envelope.decode_message(&message), Some((header, Bytes::from(body.clone()))));

@@ -195,9 +195,11 @@ impl Node {
             Err(reply) => return reply,
         };
         match header {
-            Message::Serve { tenant, operation, conditions, trace_id, routing } => {
-                let request = NodeRequest { tenant, operation, body, conditions, trace_id };
-                self.0.router.serve_forwarded_request(request, routing).await.encode(envelope)
+            Message::Serve(header) => {
+                self.0.router.serve_forwarded_request(header, body, false).await.encode(envelope)
+            }
+            Message::ServeOperator(header) => {
+                self.0.router.serve_forwarded_request(header, body, true).await.encode(envelope)
             }
             Message::PrepareMove { tenant, has_queries, max_wait } => {
                 let preparation =

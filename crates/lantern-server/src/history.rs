@@ -3,7 +3,7 @@
 use axum::{extract::Query, http::Uri};
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, ChangesRequest, CopyRequest, PurgeOptions, TenantOperation, Validate,
+    ApiError, ChangesRequest, CompactRequest, CopyRequest, PurgeOptions, TenantOperation, Validate,
     abbreviate_text, check_limit, parse_request,
 };
 use lantern_node::NodeRequest;
@@ -25,7 +25,7 @@ pub(crate) fn adapt_request(
         TenantOperation::Delete => request.body = convert_parameters::<PurgeOptions>(uri)?,
         TenantOperation::GetChanges => request.body = convert_parameters::<ChangesRequest>(uri)?,
         TenantOperation::Compact
-            if !request.body.is_empty() && parse_body::<PurgeOptions>(&request.body)?.purge =>
+            if !request.body.is_empty() && parse_body::<CompactRequest>(&request.body)?.purge =>
         {
             request.operation = TenantOperation::Purge;
         }
@@ -33,8 +33,9 @@ pub(crate) fn adapt_request(
             request.tenant = parse_body::<CopyRequest>(&request.body)?.target;
             claims.authorize(Scope::Admin, Some(&request.tenant))?;
         }
-        _ => {}
+        _ => return Ok(()),
     }
+    request.conditions.is_operator = claims.authorize(Scope::Admin, None).is_ok();
     Ok(())
 }
 

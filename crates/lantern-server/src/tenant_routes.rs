@@ -86,7 +86,7 @@ define_routes! {
     "checkpoint": POST "/checkpoint", Admin, "Write the memtable to the bucket",
         () -> PositionResponse, |_| Ok(TenantOperation::Checkpoint);
     "compact": POST "/compact", Admin, "Merge all runs and remove dead data",
-        (PurgeOptions) -> CompactResponse, |_| Ok(TenantOperation::Compact);
+        (CompactRequest) -> CompactResponse, |_| Ok(TenantOperation::Compact);
     "warm": POST "/warm", Admin, "Load the tenant into its owner's cache",
         () -> PositionResponse, |_| Ok(TenantOperation::Warm);
     "create_pin": PUT "/pins/{id}", Admin, "Pin the present state, unless this pin exists",
@@ -102,7 +102,7 @@ define_routes! {
         (PinRequest) -> PinnedSnapshot, |_| Ok(TenantOperation::PinSnapshot);
     "list_snapshots": GET "/snapshots", Read, "List the pins",
         () -> SnapshotList, |_| Ok(TenantOperation::ListSnapshots);
-    "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Remove the pin without an id",
+    "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Remove the pins of `pin_snapshot`",
         () -> PositionResponse,
         |text| Ok(TenantOperation::UnpinSnapshot { position: parse_position(text)? });
 }

@@ -1,16 +1,20 @@
 //! What a manifest stores about the tenant at its checkpoint position: a version byte, then a
-//! postcard encoding. The manifest has the magic number and the checksum.
+//! postcard encoding, then that of a [`StateTrailer`]. The manifest has the magic number and the
+//! checksum.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lantern_api::{ApiError, Position, Schema, TenantName, check_format_version};
-use lantern_bucket::Bucket;
+use lantern_bucket::{Bucket, Priority};
 use lantern_run::{DecodeError, RunError, TenantSchema};
 use lantern_snapshot::{encode_empty_state, verify_state};
 use serde::{Deserialize, Serialize};
 
-use crate::{fingerprint::VectorFieldHistory, history::History};
+use crate::{
+    fingerprint::VectorFieldHistory,
+    history::{History, Predecessor, ValueReader},
+};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -34,6 +38,17 @@ pub(crate) struct CheckpointState<
     pub pins: Vec<(Position, Holders, Bytes)>,
     pub counts: Counts,
     pub history: Past,
+    /// `None` if the writer did not know the trailer. The history may then be partly inherited.
+    #[serde(skip)]
+    pub trailer: Option<StateTrailer>,
+}
+
+/// What follows the state. The first readers of version 2 ignore it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StateTrailer {
+    pub predecessors: Vec<Predecessor>,
+    /// How long this incarnation has been open, by the monotonic clocks of its owners.
+    pub age_ms: u64,
 }
 
 /// The requests since the tenant's creation.
@@ -58,20 +73,25 @@ impl From<CheckpointState<u64, (), ()>> for CheckpointState {
             pins: pins.collect(),
             counts: RequestCounts::default(),
             history: None,
+            trailer: None,
         }
     }
 }
 
 impl CheckpointState {
     /// Returns the first state of a tenant, whose `snapshot` declares the fields of `schema`.
-    pub fn new(snapshot: Bytes, schema: &Schema) -> Self {
-        let mut state = Self { snapshot, ..Default::default() };
+    pub fn new(snapshot: Bytes, schema: &Schema, trailer: StateTrailer) -> Self {
+        let mut state = Self { snapshot, trailer: Some(trailer), ..Default::default() };
         state.vector_history.record_schema(Position::default(), schema);
         state
     }
 
+    pub fn get_predecessors(&self) -> &[Predecessor] {
+        self.trailer.as_ref().map_or(&[], |trailer| &trailer.predecessors)
+    }
+
     pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
+        let bytes = postcard::to_extend(&(self, &self.trailer), vec![FORMAT_VERSION]);
         bytes.expect("postcard can encode a checkpoint state").into()
     }
 
@@ -82,7 +102,11 @@ impl CheckpointState {
             .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
         let state = match version {
             1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
-            FORMAT_VERSION => postcard::from_bytes(encoded).ok(),
+            FORMAT_VERSION => postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
+                let trailer =
+                    if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
+                Some(Self { trailer, ..state })
+            }),
             _ => None,
         };
         state.ok_or_else(|| RunError::Corrupt {
@@ -95,7 +119,7 @@ impl CheckpointState {
 /// Returns the checkpoint state of a new tenant with `schema`.
 pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
     let snapshot = encode_empty_state(TenantSchema::default().add_fields(schema)?);
-    Ok(CheckpointState::new(snapshot, schema).encode())
+    Ok(CheckpointState::new(snapshot, schema, StateTrailer::default()).encode())
 }
 
 /// Returns whether `checkpoint_state` has pins, which expire only while the tenant is open.
@@ -114,14 +138,23 @@ pub async fn verify_checkpoint(
         Ok(state) => state,
         Err(error) => return vec![error],
     };
-    let mut snapshots: Vec<Bytes> = state.pins.into_iter().map(|(.., snapshot)| snapshot).collect();
-    snapshots.push(state.snapshot);
+    let mut snapshots: Vec<Bytes> =
+        state.pins.iter().map(|(.., snapshot)| snapshot.clone()).collect();
+    snapshots.push(state.snapshot.clone());
     snapshots.dedup();
     let mut errors = Vec::new();
     for snapshot in snapshots {
         errors.extend(verify_state(bucket, &snapshot).await);
     }
-    if let Some(history) = state.history {
+    let reader = ValueReader::new(bucket, tenant, Priority::Background);
+    let mut histories = Vec::from_iter(state.history.clone());
+    for predecessor in state.get_predecessors() {
+        match predecessor.read_history(&reader).await {
+            Ok(history) => histories.push(history),
+            Err(error) => errors.push(error),
+        }
+    }
+    for history in histories {
         let result = history.verify_objects(bucket, tenant, &mut errors).await;
         errors.extend(result.err());
     }
@@ -145,7 +178,7 @@ mod tests {
         ) {
             let (snapshot, position) = (Bytes::from(snapshot), Position(position));
             let pins = vec![(position, PinHolders::from([(None, 5), (Some("id".into()), 6)]), snapshot.clone())];
-            let state = CheckpointState { snapshot, last_write_position: position, pins, ..Default::default() };
+            let state = CheckpointState { snapshot, last_write_position: position, pins, trailer: Some(StateTrailer::default()), ..Default::default() };
             let mut bytes = state.encode().to_vec();
             prop_assert_eq!(CheckpointState::decode(&bytes).unwrap(), state);
             let length = bytes.len();

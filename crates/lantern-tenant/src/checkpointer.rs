@@ -22,11 +22,11 @@ use tokio::sync::MutexGuard;
 use crate::{
     build::merge_parts,
     checkpoint::{Checkpoint, Pin},
-    checkpoint_state::{CheckpointState, RequestCounts},
+    checkpoint_state::{CheckpointState, RequestCounts, StateTrailer},
     collection::create_object_key,
     error::Result,
     head::Head,
-    history::History,
+    history::{History, Predecessor},
     job::Job,
     objects::ObjectSet,
     replica::Replica,
@@ -57,6 +57,7 @@ struct Progress {
     pins: BTreeMap<Position, Pin>,
     run_count: usize,
     history: Option<Arc<History>>,
+    predecessors: Vec<Predecessor>,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
     has_had_history: bool,
     /// The corruption that keeps checkpoints from finishing.
@@ -72,6 +73,9 @@ pub(crate) struct Checkpointer {
     head: Arc<Head>,
     replica: Arc<Replica>,
     orphan_job: Job,
+    /// When this epoch started, and the age of the incarnation at that time.
+    start_time: Duration,
+    start_age: Duration,
     /// Held while a checkpoint is built or the manifest is written. It precedes the replica's locks.
     checkpoint: tokio::sync::Mutex<Checkpoint>,
     progress: Mutex<Progress>,
@@ -85,7 +89,7 @@ impl Checkpointer {
         replica: Arc<Replica>,
         mut checkpoint: Checkpoint,
         pins: BTreeMap<Position, Pin>,
-        history: Option<History>,
+        (history, trailer): (Option<History>, StateTrailer),
     ) -> Arc<Self> {
         if let Some(history) = &history {
             checkpoint.retain_linked_objects();
@@ -103,11 +107,29 @@ impl Checkpointer {
             run_count: checkpoint.get_view().snapshot.get_part_statistics().len(),
             has_had_history: history.is_some(),
             history: history.map(Arc::new),
+            predecessors: trailer.predecessors,
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
         let (orphan_job, checkpoint) = (Job::new("OrphanCollection", &scope), checkpoint.into());
-        Arc::new(Self { scope, log, head, replica, orphan_job, checkpoint, progress })
+        let (start_time, start_age) =
+            (scope.get_runtime().now(), Duration::from_millis(trailer.age_ms));
+        Arc::new(Self {
+            scope,
+            log,
+            head,
+            replica,
+            orphan_job,
+            start_time,
+            start_age,
+            checkpoint,
+            progress,
+        })
+    }
+
+    /// Returns a lower bound of the time since this incarnation was created.
+    pub fn get_age(&self) -> Duration {
+        self.start_age + self.scope.get_runtime().now().saturating_sub(self.start_time)
     }
 
     pub async fn lock_checkpoint(&self) -> MutexGuard<'_, Checkpoint> {
@@ -270,7 +292,7 @@ impl Checkpointer {
             self.log.abandon();
             self.scope.cancel_tasks();
         })?;
-        self.record_publication(checkpoint, pins, state.history);
+        self.record_publication(checkpoint, pins, state);
         Ok(())
     }
 
@@ -281,7 +303,7 @@ impl Checkpointer {
         self.log.release(checkpoint.get_position(), state.encode()).await?;
         let mut pins = self.get_published_pins();
         pins.retain(|position, _| state.pins.iter().any(|pin| pin.0 == *position));
-        self.record_publication(&mut checkpoint, pins, state.history);
+        self.record_publication(&mut checkpoint, pins, state);
         Ok(())
     }
 
@@ -316,6 +338,10 @@ impl Checkpointer {
         Ok(CheckpointState {
             snapshot,
             history,
+            trailer: Some(StateTrailer {
+                predecessors: self.list_unexpired_predecessors(),
+                age_ms: self.get_age().as_millis() as u64,
+            }),
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),
             pins: pins.collect(),
@@ -331,9 +357,9 @@ impl Checkpointer {
         self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
         pins: BTreeMap<Position, Pin>,
-        history: Option<History>,
+        state: CheckpointState,
     ) {
-        self.record_history(checkpoint, history);
+        self.record_history(checkpoint, state);
         checkpoint.mark_published(self.scope.get_objects(), &pins);
         self.scope.get_context().counters.checkpoint_count.fetch_add(1, Relaxed);
         let (position, (encoded_snapshot, objects)) =

@@ -3,17 +3,27 @@
 //! A crash or a failed build leaves such orphans. Listings only propose candidates: whether one
 //! is deleted depends on its epoch and on a manifest that this process has read or written.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
+use lantern_run::RunError;
+use lantern_snapshot::list_state_objects;
 
-use crate::{TenantContext, scope::TenantScope};
+use crate::{
+    TenantContext,
+    checkpoint_state::CheckpointState,
+    history::{History, Predecessor, ValueReader},
+    scope::TenantScope,
+};
 
 /// The time between the last two listings of a deleted tenant. No other pass follows, so it is not
 /// an option: it must exceed the lag of listings plus the lifetime of an abandoned PUT.
 const FINAL_LISTING_DELAY: Duration = Duration::from_secs(480);
 const LISTING_RETRY_DELAY: Duration = Duration::from_secs(30);
+const PREDECESSOR_READ_CONCURRENCY: usize = 16;
 
 /// Returns the prefix of every run and dead-marks object of `tenant`.
 pub fn format_object_prefix(tenant: &TenantName) -> String {
@@ -29,6 +39,21 @@ pub(crate) fn strip_key_suffix(key: &str) -> &str {
 /// Returns the name that all objects of the run of `key` share, without the tenant's prefix.
 pub(crate) fn get_object_name(key: &str) -> &str {
     strip_key_suffix(key).rsplit('/').next().unwrap_or(key)
+}
+
+/// Returns the name of every object that `history` or one of `predecessors` needs.
+pub(crate) async fn list_retained_names(
+    reader: &ValueReader,
+    history: Option<&History>,
+    predecessors: &[Predecessor],
+) -> Result<BTreeSet<String>, RunError> {
+    let reads = Vec::from_iter(predecessors.iter().map(|other| other.list_object_names(reader)));
+    let names = stream::iter(reads).buffered(PREDECESSOR_READ_CONCURRENCY).try_concat().await?;
+    let mut names = BTreeSet::from_iter(names);
+    if let Some(history) = history {
+        names.extend(history.list_object_names(reader).await?);
+    }
+    Ok(names)
 }
 
 impl TenantContext {
@@ -47,9 +72,28 @@ impl TenantContext {
         Ok(objects.filter(|(epoch, _)| *epoch <= max_epoch).map(|(_, key)| key).collect())
     }
 
-    /// Deletes the objects of `tenant` up to `epoch` from the bucket and from this node's cache, in
-    /// the background. The caller must have read or written a tombstone of that epoch.
-    pub fn collect_deleted_tenant(&self, tenant: &TenantName, epoch: Epoch) {
+    /// Lists the objects of `tenant` up to `epoch` that the tombstone with `state` does not need.
+    async fn list_erased_objects(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+        state: &[u8],
+    ) -> Result<Vec<String>, RunError> {
+        let state = CheckpointState::decode(state)?;
+        let reader = ValueReader::new(self.store.cache.get_bucket(), tenant, Priority::Background);
+        let mut names =
+            list_retained_names(&reader, state.history.as_ref(), state.get_predecessors()).await?;
+        for object in list_state_objects(&state.snapshot)? {
+            names.insert(get_object_name(object.handle.get_key()).to_owned());
+        }
+        let mut keys = self.list_objects(tenant, epoch).await?;
+        keys.retain(|key| !names.contains(get_object_name(key)));
+        Ok(keys)
+    }
+
+    /// Removes `tenant` from this node's cache, and deletes the objects up to `epoch` that `state`
+    /// does not need, in the background. The caller must have read or written that tombstone.
+    pub fn collect_deleted_tenant(&self, tenant: &TenantName, epoch: Epoch, state: Bytes) {
         let (context, tenant) = (self.clone(), tenant.clone());
         self.store.runtime.spawn(async move {
             context.store.cache.remove_prefix(&format_object_prefix(&tenant)).await;
@@ -58,9 +102,13 @@ impl TenantContext {
             for delay in [Duration::ZERO, delay, FINAL_LISTING_DELAY] {
                 tokio::time::sleep(delay).await;
                 let keys = loop {
-                    match context.list_objects(&tenant, epoch).await {
+                    match context.list_erased_objects(&tenant, epoch, &state).await {
                         Ok(keys) => break keys,
-                        Err(error) => tracing::warn!(%tenant, %error, "listing objects failed"),
+                        Err(RunError::Bucket(error)) => {
+                            tracing::warn!(%tenant, %error, "listing objects failed")
+                        }
+                        // The history is damaged or gone. The manifest that drops it collects again.
+                        Err(_) => return,
                     }
                     tokio::time::sleep(LISTING_RETRY_DELAY).await;
                 };

@@ -13,6 +13,7 @@ use tokio_util::sync::DropGuard;
 use crate::{
     TenantContext,
     checkpoint::{Checkpoint, Pin},
+    checkpoint_state::StateTrailer,
     checkpointer::Checkpointer,
     cursors::Cursors,
     error::{Result, verify_corruption},
@@ -36,6 +37,7 @@ pub(crate) struct RestoredState {
     pub pins: BTreeMap<Position, Pin>,
     pub head: HeadState,
     pub history: Option<History>,
+    pub trailer: StateTrailer,
 }
 
 pub(crate) struct Engine {
@@ -55,7 +57,7 @@ pub(crate) struct Engine {
 impl Engine {
     /// Returns the engine, and a guard that cancels its tasks when it is dropped.
     pub fn new(log: TenantLog, restored: RestoredState) -> Result<(Self, DropGuard), ApiError> {
-        let RestoredState { context, objects, checkpoint, pins, head, history } = restored;
+        let RestoredState { context, objects, checkpoint, pins, head, history, trailer } = restored;
         let (head_position, last_position) = (head.get_position(), log.get_last_position());
         if head_position != last_position {
             let message = format!("records end at position {head_position}, not {last_position}");
@@ -72,7 +74,7 @@ impl Engine {
             replica.clone(),
             checkpoint,
             pins,
-            history,
+            (history, trailer),
         );
         let maintenance = Maintenance::new(
             scope.clone(),

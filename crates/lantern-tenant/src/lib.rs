@@ -63,7 +63,8 @@ pub use error::TenantError;
 pub use feed::Feed;
 pub use head::hash_record_key;
 pub use history::{
-    PreparedRestore, REMINDER_PREFIX, RestorePlan, format_copied_key, parse_reminder_key,
+    CopySource, ErasureScope, PreparedRestore, REMINDER_PREFIX, RestorePlan, format_copied_key,
+    has_history, is_retaining_tombstone, parse_reminder_key,
 };
 pub use options::TenantOptions;
 pub use policy::CompactionPolicy;

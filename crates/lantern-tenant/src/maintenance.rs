@@ -45,6 +45,8 @@ pub(crate) struct Maintenance {
     merge_gate: Arc<tokio::sync::RwLock<()>>,
     /// The number of running background merges. It changes under the checkpoint's lock.
     merge_count: AtomicUsize,
+    /// Held during a compaction. It has the position and the end time of the last one.
+    last_compaction: tokio::sync::Mutex<(Position, Duration)>,
 }
 
 impl Maintenance {
@@ -64,6 +66,7 @@ impl Maintenance {
             checkpointer,
             merge_gate: Arc::default(),
             merge_count: AtomicUsize::new(0),
+            last_compaction: Default::default(),
         })
     }
 
@@ -201,7 +204,20 @@ impl Maintenance {
     }
 
     /// Rewrites all runs and confirmed records without their dead data, and returns the position.
+    /// Concurrent calls share a compaction that covers the records which preceded them.
     pub async fn compact(self: &Arc<Self>) -> Result<Position> {
+        let runtime = self.scope.get_runtime();
+        let (min_position, start_time) = (self.log.get_confirmed_position(), runtime.now());
+        let (position, end_time) = &mut *self.last_compaction.lock().await;
+        if *position >= min_position && *end_time > start_time {
+            self.log.take_barrier().await?;
+        } else {
+            (*position, *end_time) = (self.rewrite_runs().await?, runtime.now());
+        }
+        Ok(*position)
+    }
+
+    async fn rewrite_runs(self: &Arc<Self>) -> Result<Position> {
         let gate_guard = self.merge_gate.write().await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         self.checkpointer.flush_memtable(&mut checkpoint).await?;

@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, ErrorCode, PinnedSnapshot, Position, SnapshotList, check_limit};
+use lantern_api::{
+    ApiError, COPY_PIN_PREFIX, ErrorCode, PinnedSnapshot, Position, SnapshotList, check_limit,
+};
 use lantern_log::TenantLog;
 
 use crate::{
@@ -69,8 +71,6 @@ impl Pins {
             &encoded_snapshot,
         )?;
         pins.entry(position).or_insert(Pin { holders: PinHolders::new(), encoded_snapshot, view });
-        let max_pin_count = self.scope.get_options().max_pin_count;
-        check_limit("the count of pinned snapshots", pins.len(), max_pin_count)?;
         self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await
     }
 
@@ -103,10 +103,30 @@ impl Pins {
         let old_expires_at = holders.get(&id).copied().unwrap_or(0);
         let expires_at = old_expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
         holders.insert(id.clone(), expires_at);
-        check_limit("the count of pins", count_holders(&pins), MAX_HOLDER_COUNT)?;
+        self.check_pin_count(&pins, &id)?;
         self.checkpointer.publish_checkpoint(checkpoint, pins).await?;
         self.start_expiry();
         Ok(PinnedSnapshot { id, position, expires_at })
+    }
+
+    /// The pins of copies end by themselves, so a limit that they have a part in is `overloaded`.
+    fn check_pin_count(
+        &self,
+        pins: &BTreeMap<Position, Pin>,
+        new_id: &Option<String>,
+    ) -> Result<(), ApiError> {
+        let mut other_ids =
+            pins.values().flat_map(|pin| pin.holders.keys()).filter(|id| *id != new_id).flatten();
+        check_limit(
+            "the count of pinned snapshots",
+            pins.len(),
+            self.scope.get_options().max_pin_count,
+        )
+        .and(check_limit("the count of pins", count_holders(pins), MAX_HOLDER_COUNT))
+        .map_err(|error| match other_ids.any(|id| id.starts_with(COPY_PIN_PREFIX)) {
+            true => ApiError::new(ErrorCode::Overloaded, error.message + ", with running copies"),
+            false => error,
+        })
     }
 
     /// Removes the pins for whose position and id `is_removed` holds.

@@ -200,6 +200,7 @@ impl RestoredState {
             pins,
             head,
             history: stored.history,
+            trailer: stored.trailer.unwrap_or_default(),
         })
     }
 }

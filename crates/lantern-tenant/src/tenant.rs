@@ -6,9 +6,9 @@ use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest,
-    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema, SettingsUpdate,
-    SnapshotList, TenantDescription, TenantGeneration, TenantSettings, TenantUsage, check_limit,
-    limits::MAX_ID_BYTES,
+    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, SNAPSHOT_PIN_PREFIX,
+    Schema, SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantSettings,
+    TenantUsage, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
@@ -330,12 +330,15 @@ impl Tenant {
         self.engine.pins.list_snapshots().await
     }
 
-    /// Removes the pin without an id at `position`, if there is one.
+    /// Removes the pins at `position` that have no id, or one with [`SNAPSHOT_PIN_PREFIX`].
     pub async fn unpin_snapshot(&self, position: Position) -> Result<Position> {
         self.run_task(|engine| async move {
             engine
                 .pins
-                .remove_pins(|pin_position, id| pin_position == position && id.is_none())
+                .remove_pins(|pin_position, id| {
+                    pin_position == position
+                        && id.is_none_or(|id| id.starts_with(SNAPSHOT_PIN_PREFIX))
+                })
                 .await?;
             Ok(position)
         })

@@ -219,7 +219,7 @@ impl Verifier<'_> {
             match result.unwrap_or_else(|| Err(Finding::new_missing(get_manifest_key(&tenant)))) {
                 Ok(manifest)
                     if manifest.state == ManifestState::Deleted
-                        && !manifest.is_retaining_tombstone() =>
+                        && !lantern_tenant::has_history(&manifest) =>
                 {
                     self.progress.inc(1)
                 }

@@ -6,7 +6,9 @@ use futures::{StreamExt, stream};
 use lantern_api::{ApiError, TenantName};
 use lantern_bucket::{BucketError, ListRequest, Priority};
 use lantern_log::ManifestState;
-use lantern_tenant::{REMINDER_PREFIX, TenantContext, parse_reminder_key};
+use lantern_tenant::{
+    ErasureScope, REMINDER_PREFIX, TenantContext, is_retaining_tombstone, parse_reminder_key,
+};
 
 use super::{CHECKPOINT_CONCURRENCY, Collector};
 use crate::errors::convert_log_error;
@@ -88,13 +90,18 @@ impl Collector {
             Some(manifest) if manifest.state != ManifestState::Deleted => {
                 return Ok(self.checkpoint_tenants(vec![tenant.clone()]).await);
             }
-            // A copy to this name may be running.
-            Some(tombstone) if has_later_reminder && !tombstone.is_retaining_tombstone() => {}
-            // A restorable tombstone has a later reminder of its own.
-            Some(tombstone) if !self.context.tenant_context.is_restorable(&tombstone)? => {
-                self.ownership.expire_tombstone(&tombstone).await.map_err(convert_log_error)?;
+            Some(tombstone) => {
+                let context = &self.context.tenant_context;
+                let state = context.encode_erased_state(&tombstone, ErasureScope::Expired)?;
+                // A copy to this name that is still running has a later reminder.
+                let may_have_abandoned_copy =
+                    !has_later_reminder && !is_retaining_tombstone(&tombstone);
+                if may_have_abandoned_copy || state != tombstone.checkpoint_state {
+                    let expiry = self.ownership.expire_tombstone(&tombstone, state);
+                    expiry.await.map_err(convert_log_error)?;
+                }
             }
-            _ => {}
+            None => {}
         }
         Ok(true)
     }

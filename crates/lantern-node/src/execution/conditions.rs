@@ -30,10 +30,9 @@ impl Executor {
             }
             // A deposed owner may be the one with the old incarnation.
             Box::pin(log.take_barrier()).await?;
-            let age = self.context.runtime.now().saturating_sub(open.open_time);
             let error = create_incarnation_error(&request.tenant, expected)
                 .with_detail("incarnation", log.get_incarnation().0)
-                .with_detail("age_ms", age.as_millis() as u64);
+                .with_detail("age_ms", open.tenant.get_age().as_millis() as u64);
             return Err(error.into());
         }
         if request.operation == TenantOperation::GetGeneration {

@@ -7,7 +7,7 @@ use lantern_tenant::TenantError;
 use tokio::time::{sleep, timeout};
 
 use super::Executor;
-use crate::ownership::OpenTenant;
+use crate::{operation::classify_operation, ownership::OpenTenant};
 
 /// Most requests end within this time, and so never subscribe to any event. A request also gets it
 /// after its tenant has left, to finish or to report a more exact outcome than `unknown`.
@@ -46,8 +46,7 @@ impl Executor {
         tokio::select! {
             biased;
             () = self.context.wait_until_failed() => {}
-            // These stop the tenant themselves, before they write the manifest.
-            () = open.tenant.wait_stopped(), if !matches!(operation, TenantOperation::Delete | TenantOperation::Restore) => {}
+            () = open.tenant.wait_stopped(), if !classify_operation(operation).ends_epoch() => {}
         }
         sleep(GRACE_PERIOD).await;
     }

@@ -71,15 +71,15 @@ impl Executor {
     ) -> Result<Position, TenantError> {
         let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
         let (ownership, open, is_purge) = (self.ownership.clone(), open.clone(), is_purge(request));
+        if is_purge && request.conditions.is_operator {
+            open.tenant.expire_predecessors();
+        }
         // A detached task finishes the deletion even if the client disconnects.
         let deletion = self.context.runtime.spawn(async move {
             let result = open.tenant.delete_with_options(PurgeOptions { purge: is_purge }).await;
             let log = open.tenant.get_log();
             match &result {
-                Ok(_) if log.get_checkpoint_state().is_empty() => {
-                    ownership.record_tombstone(&open.name, log.get_epoch())
-                }
-                Ok(_) => {}
+                Ok(_) => ownership.record_tombstone(&open.name, log.get_epoch()),
                 Err(error) => {
                     ownership.abandon_tenant(&open, &format!("its deletion failed: {error}"))
                 }

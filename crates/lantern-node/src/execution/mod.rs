@@ -26,17 +26,10 @@ use crate::{
     context::NodeContext,
     encoding::encode_response,
     message::AttemptResult,
+    operation::classify_operation,
     ownership::{OpenTenant, Ownership},
     readers::QueryDispatcher,
 };
-
-/// Returns whether the operation ends with `timeout` after `commit_timeout`. A query has its own
-/// timeout, and maintenance takes as long as the tenant's size requires.
-pub(crate) fn has_commit_timeout(operation: &TenantOperation) -> bool {
-    use TenantOperation::*;
-    !matches!(operation, Query | Checkpoint | Compact | Warm | PinSnapshot | CreatePin { .. })
-        && !matches!(operation, Purge | Restore | CopyFrom { .. } | GetChanges)
-}
 
 pub(crate) struct Executor {
     /// Held while a change that exceeds the memory of one request is read.
@@ -78,7 +71,9 @@ impl Executor {
                 Class::Commit
             },
             tenant: TenantKey::from_name(open.name.as_str()),
-            deadline: has_commit_timeout(&request.operation).then(|| arrival_time + max_wait),
+            deadline: classify_operation(&request.operation)
+                .has_commit_timeout()
+                .then(|| arrival_time + max_wait),
         };
         let mut clock = None;
         let execution = self.run_conditionally(open, request, &mut clock, || {
@@ -275,7 +270,12 @@ impl Executor {
             TenantOperation::DescribeAt { position } => {
                 encode_response(&tenant.describe_at(*position, address).await?)
             }
-            TenantOperation::Purge => encode_response(&tenant.purge(drop_generation).await?),
+            TenantOperation::Purge => {
+                if request.conditions.is_operator {
+                    tenant.expire_predecessors();
+                }
+                encode_response(&tenant.purge(drop_generation).await?)
+            }
             TenantOperation::DropField { name } => {
                 encode_position(tenant.drop_field_once(name, drop_generation).await?)
             }

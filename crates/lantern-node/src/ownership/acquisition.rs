@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, TakeoverStatus, TenantName};
 use lantern_cluster::{Health, NodeId, Peer};
-use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
+use lantern_log::{LogError, Manifest, ManifestState, StoredManifest, Stream};
+use lantern_runtime::Task;
 use lantern_scheduler::{Class, TenantKey, WorkContext};
 use lantern_tenant::{Recovery, Tenant};
 use parking_lot::Mutex;
@@ -36,9 +37,13 @@ pub(crate) struct Intent {
     pub is_move: bool,
     /// A query that waits for the tenant. If the tenant is released, its reads overlap the open.
     pub query: Option<NodeRequest>,
-    pub creation: Option<Creation>,
-    /// Delete this incarnation of the tenant, which cannot be opened.
-    pub erasure: Option<Epoch>,
+}
+
+/// A manifest write for a tenant that is not open.
+pub(crate) enum NameChange {
+    Creation(Creation),
+    /// Deletes this incarnation of the tenant, which cannot be opened.
+    Erasure(Epoch),
 }
 
 impl Ownership {
@@ -78,6 +83,31 @@ impl Ownership {
         (result, is_initiator)
     }
 
+    /// Runs `change` after the running transition, and before any later lookup. The result is `None`
+    /// if the tenant is open by then. No caller can cancel the task.
+    pub fn start_change(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        change: NameChange,
+    ) -> Task<Option<Acquisition>> {
+        let (node, tenant) = (self.clone(), tenant.clone());
+        let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
+        self.context.runtime.spawn(context.attach_to(async move {
+            let transition = node.table.wait_for_transition(&tenant).await?;
+            let result = match change {
+                _ if node.context.has_failed() => Ok(Acquisition::Declined),
+                NameChange::Creation(_) if node.context.is_draining() => Ok(Acquisition::Declined),
+                NameChange::Creation(Creation { state, tombstone }) => {
+                    node.create_tenant(&tenant, state, tombstone.as_deref()).await
+                }
+                NameChange::Erasure(incarnation) => node.erase_tenant(&tenant, incarnation).await,
+            };
+            // An error is about this change, so the waiting requests look again instead of sharing it.
+            transition.finish(result.clone().unwrap_or(Acquisition::Changed));
+            Some(result.unwrap_or_else(Acquisition::Failed))
+        }))
+    }
+
     async fn acquire_tenant(
         &self,
         tenant: &TenantName,
@@ -85,15 +115,6 @@ impl Ownership {
     ) -> Result<Acquisition, ApiError> {
         if self.context.has_failed() {
             return Ok(Acquisition::Declined);
-        }
-        if let Some(incarnation) = intent.erasure {
-            return self.erase_tenant(tenant, incarnation).await;
-        }
-        if let Some(Creation { state, tombstone }) = intent.creation {
-            return match self.context.is_draining() {
-                true => Ok(Acquisition::Declined),
-                false => self.create_tenant(tenant, state, tombstone.as_deref()).await,
-            };
         }
         let start_time = self.context.runtime.now();
         let manifest =
@@ -166,26 +187,23 @@ impl Ownership {
         // In a takeover the queries of many tenants would delay the first commits.
         let query = query.filter(|_| manifest.state == ManifestState::Released);
         let recover = async {
-            let claim = self.context.log.claim(manifest).await?;
+            let claim = self.context.log.claim(manifest.clone()).await?;
             let claim_time = runtime.now();
             let mut recovered = claim.recover_or_defer().await?;
-            let (position, state) =
-                (recovered.checkpoint_position, recovered.checkpoint_state.clone());
+            let (context, position) = (&self.context.tenant_context, recovered.checkpoint_position);
+            let mut manifest = Manifest::clone(&manifest);
+            manifest.checkpoint_state = recovered.checkpoint_state.clone();
+            let state = Box::pin(context.encode_opened_state(&manifest)).await;
             let records = std::mem::take(&mut recovered.records);
             let deferred = recovered.deferred_records.take();
             let record_count =
                 deferred.as_ref().map_or(records.len(), |records| records.key_hashes.len()) as u64;
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
-            let recovery = Recovery::start(
-                &self.context.tenant_context,
-                incarnation,
-                position,
-                state,
-                records,
-            )
-            .map(|recovery| recovery.defer_records(deferred))
-            .inspect(Recovery::prefetch_headers);
+            let recovery = state
+                .and_then(|state| Recovery::start(context, incarnation, position, state, records))
+                .map(|recovery| recovery.defer_records(deferred))
+                .inspect(Recovery::prefetch_headers);
             let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {
                 let (query, reservation) =
                     self.admission.parse_body::<QueryRequest>(&query).ok()?;

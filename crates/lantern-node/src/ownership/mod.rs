@@ -37,7 +37,7 @@ use self::{
 use crate::{admission::Admission, bounded_map::BoundedMap, context::NodeContext};
 
 pub(crate) use self::{
-    acquisition::{Creation, Intent},
+    acquisition::{Creation, Intent, NameChange},
     activity::QUERY_RETENTION,
     table::{Acquisition, OpenTenant},
 };
@@ -57,8 +57,8 @@ pub(crate) struct Ownership {
     routes: BoundedMap<Route>,
     unavailable: UnavailableTenants,
     shared_stream: SharedStream,
-    /// The epochs of the tombstones for which this process has started a collection.
-    collected_tombstones: BoundedMap<Epoch>,
+    /// The epochs of the tombstones for which this process has started a collection, and when.
+    collected_tombstones: BoundedMap<(Epoch, Duration)>,
     /// When the latest of those collections started.
     last_tombstone_time: Mutex<Option<Duration>>,
     /// Set by a query with `min_position`, and cleared by the task that renews the read lease.

@@ -1,6 +1,10 @@
 //! The tenants that this node serves or is changing, and what it remembers about the others.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, future::Shared};
 use lantern_api::{ApiError, TenantName};
@@ -62,7 +66,8 @@ pub(crate) enum Acquisition {
 enum Entry {
     Open(Arc<OpenTenant>),
     /// One task is opening, moving, releasing or deleting the tenant, and requests wait for it.
-    Changing(Waiter),
+    /// The tasks in the queue get the next transitions.
+    Changing(Waiter, VecDeque<oneshot::Sender<Transition>>),
 }
 
 /// Receives the result of a [`Transition`]. Waiters wake in the order of their arrival, which a
@@ -91,7 +96,7 @@ impl TenantTable {
     pub fn find_open(&self, name: &TenantName) -> Option<Arc<OpenTenant>> {
         match self.0.read().get(name)? {
             Entry::Open(open) => Some(open.clone()),
-            Entry::Changing(_) => None,
+            Entry::Changing(..) => None,
         }
     }
 
@@ -102,7 +107,7 @@ impl TenantTable {
     pub fn list_open(&self) -> Vec<Arc<OpenTenant>> {
         let get_open = |entry: &Entry| match entry {
             Entry::Open(open) => Some(open.clone()),
-            Entry::Changing(_) => None,
+            Entry::Changing(..) => None,
         };
         self.0.read().values().filter_map(get_open).collect()
     }
@@ -116,9 +121,23 @@ impl TenantTable {
         let mut entries = self.0.write();
         match entries.get(name) {
             Some(Entry::Open(open)) => Opening::Open(open.clone()),
-            Some(Entry::Changing(waiter)) => Opening::InProgress(waiter.clone()),
+            Some(Entry::Changing(waiter, _)) => Opening::InProgress(waiter.clone()),
             None => Opening::Started(self.insert_transition(&mut entries, name)),
         }
+    }
+
+    /// Starts a transition as soon as the earlier ones have ended, unless one opens the tenant.
+    pub async fn wait_for_transition(&self, name: &TenantName) -> Option<Transition> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut entries = self.0.write();
+            match entries.get_mut(name) {
+                Some(Entry::Open(_)) => return None,
+                Some(Entry::Changing(_, queue)) => queue.push_back(sender),
+                None => return Some(self.insert_transition(&mut entries, name)),
+            }
+        }
+        receiver.await.ok()
     }
 
     /// Takes `open` out of service, unless another task has already done so.
@@ -135,7 +154,10 @@ impl TenantTable {
     ) -> Transition {
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter(receiver.shared());
-        entries.insert(name.clone(), Entry::Changing(waiter.clone()));
+        match entries.get_mut(name) {
+            Some(Entry::Changing(last_waiter, _)) => *last_waiter = waiter.clone(),
+            _ => _ = entries.insert(name.clone(), Entry::Changing(waiter.clone(), VecDeque::new())),
+        }
         Transition {
             table: self.clone(),
             name: name.clone(),
@@ -175,10 +197,17 @@ impl Transition {
 impl Drop for Transition {
     fn drop(&mut self) {
         let mut entries = self.table.0.write();
-        match self.open.take() {
-            Some(open) => entries.insert(self.name.clone(), Entry::Open(open)),
-            None => entries.remove(&self.name),
-        };
+        if let Some(open) = self.open.take() {
+            entries.insert(self.name.clone(), Entry::Open(open));
+        } else if let Some(Entry::Changing(_, queue)) = entries.get_mut(&self.name)
+            && let Some(successor) = queue.pop_front()
+        {
+            let transition = self.table.insert_transition(&mut entries, &self.name);
+            drop(entries);
+            let _ = successor.send(transition);
+        } else {
+            entries.remove(&self.name);
+        }
     }
 }
 

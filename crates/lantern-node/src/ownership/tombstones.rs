@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use lantern_api::{Epoch, TenantName};
 use lantern_log::{LogError, StoredManifest};
 
@@ -14,31 +15,35 @@ impl Ownership {
     /// Deletes what the owner of a deleted tenant may have left, once for each tombstone.
     pub fn collect_tombstone(&self, tombstone: &StoredManifest) {
         let (tenant, epoch) = (&tombstone.tenant, tombstone.epoch);
-        if !tombstone.is_retaining_tombstone()
-            && self.collected_tombstones.find_value(tenant) != Some(epoch)
-        {
+        if self.find_tombstone_age(tombstone).is_none() {
             self.record_tombstone(tenant, epoch);
-            self.context.tenant_context.collect_deleted_tenant(tenant, epoch);
+            let state = tombstone.checkpoint_state.clone();
+            self.context.tenant_context.collect_deleted_tenant(tenant, epoch, state);
             self.context.log.schedule_blob_sweep(tenant);
         }
     }
 
-    /// Makes a deletion final, and only then deletes the objects, so no undelete can lose them.
+    /// Gives `tombstone` the reduced `state`, and only then deletes objects, so no undelete loses any.
     pub async fn expire_tombstone(
         &self,
         tombstone: &StoredManifest,
-    ) -> Result<StoredManifest, LogError> {
-        self.context
-            .log
-            .expire_tombstone(tombstone)
-            .await
-            .inspect(|expired| self.collect_tombstone(expired))
+        state: Bytes,
+    ) -> Result<(), LogError> {
+        self.collect_tombstone(&self.context.log.expire_tombstone(tombstone, state).await?);
+        Ok(())
     }
 
     /// Records that this process has started to delete the objects of a tombstone.
     pub fn record_tombstone(&self, tenant: &TenantName, epoch: Epoch) {
-        self.collected_tombstones.insert_value(tenant, epoch);
-        *self.last_tombstone_time.lock() = Some(self.context.runtime.now());
+        let now = self.context.runtime.now();
+        self.collected_tombstones.insert_value(tenant, (epoch, now));
+        *self.last_tombstone_time.lock() = Some(now);
+    }
+
+    /// Returns for how long this process has known of `tombstone`.
+    pub fn find_tombstone_age(&self, tombstone: &StoredManifest) -> Option<Duration> {
+        let (epoch, time) = self.collected_tombstones.find_value(&tombstone.tenant)?;
+        (epoch == tombstone.epoch).then(|| self.context.runtime.now().saturating_sub(time))
     }
 
     /// Returns whether an exit now could leave objects of a deleted tenant in the bucket.

@@ -1,15 +1,19 @@
 //! Answers requests for a tenant that does not exist or cannot be opened.
 
+use std::time::Duration;
+
 use lantern_api::{
     ApiError, Epoch, ErrorCode, PositionResponse, TenantGeneration, TenantName, TenantOperation,
 };
 use lantern_log::{LogError, StoredManifest};
+use lantern_tenant::{has_history, is_retaining_tombstone};
 use serde::Serialize;
 
 use super::Router;
 use crate::{
     NodeReply, NodeRequest,
     errors::{convert_log_error, create_incarnation_error},
+    operation::classify_operation,
 };
 
 /// The largest integer that every JSON parser keeps exact.
@@ -29,22 +33,17 @@ impl Router {
     }
 }
 
-pub(super) fn may_create_tenant(operation: &TenantOperation) -> bool {
-    matches!(
-        operation,
-        TenantOperation::PutSchema | TenantOperation::Restore | TenantOperation::CopyFrom { .. }
-    )
-}
-
 /// Returns the reply for a tenant that does not exist, or `None` if `request` may create it.
+/// `tombstone_age` is a lower bound of the time since the deletion.
 pub(crate) fn answer_absent_tenant(
     request: &NodeRequest,
     tombstone: Option<&StoredManifest>,
+    tombstone_age: Option<Duration>,
 ) -> Option<NodeReply> {
     let next_incarnation = tombstone.map(|manifest| manifest.epoch).unwrap_or_default().next();
-    let retained = tombstone.filter(|tombstone| tombstone.is_retaining_tombstone());
-    let creates_tenant = may_create_tenant(&request.operation)
-        && (request.operation != TenantOperation::Restore || retained.is_some());
+    let creates_tenant = classify_operation(&request.operation).may_create_tenant()
+        && (request.operation != TenantOperation::Restore
+            || tombstone.is_some_and(|tombstone| is_retaining_tombstone(tombstone)));
     let error = match (&request.operation, request.conditions.incarnation, tombstone) {
         (_, Some(expected), _) if creates_tenant && expected != next_incarnation => {
             create_incarnation_error(&request.tenant, expected)
@@ -59,8 +58,11 @@ pub(crate) fn answer_absent_tenant(
         (operation, ..) => {
             let message = format!("tenant {} does not exist", request.tenant);
             let mut error = ApiError::new(ErrorCode::TenantNotFound, message);
-            if let Some(tombstone) = retained {
+            if let Some(tombstone) = tombstone.filter(|tombstone| has_history(tombstone)) {
                 error = error.with_detail("retained_incarnation", tombstone.incarnation.0);
+            }
+            if let Some(age) = tombstone_age.filter(|_| request.conditions.incarnation.is_some()) {
+                error = error.with_detail("age_ms", age.as_millis() as u64);
             }
             match operation {
                 TenantOperation::GetGeneration => {

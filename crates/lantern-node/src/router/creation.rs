@@ -5,15 +5,15 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use lantern_api::{
-    ApiError, CopyRequest, Epoch, ErrorCode, Outcome, PinRequest, Position, PositionResponse,
-    RestoreRequest, Schema, TenantName, TenantOperation,
+    ApiError, COPY_PIN_PREFIX, CopyRequest, Epoch, ErrorCode, Outcome, PinRequest, Position,
+    PositionResponse, RestoreRequest, Schema, TenantName, TenantOperation,
 };
 use lantern_log::{Manifest, StoredManifest};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
-use lantern_tenant::{RestorePlan, TenantError};
+use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history, is_retaining_tombstone};
 
 use super::{Router, absent_tenants::create_json_reply, fencing::parse_error};
-use crate::{NodeReply, NodeRequest, ownership::Creation};
+use crate::{NodeRequest, ownership::Creation};
 
 /// A copy pins its source. After a crash, that keeps replaced data in the bucket for this long.
 const PIN_TTL_SECONDS: u64 = 300;
@@ -21,7 +21,8 @@ const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) enum CreationPlan {
     Create(Creation),
-    Reply(NodeReply),
+    /// The request has taken effect at this position, before the tenant was deleted.
+    Replayed(Position),
 }
 
 impl Router {
@@ -35,10 +36,7 @@ impl Router {
         let context = self.context.tenant_context.clone();
         let state = match (&request.operation, tombstone.clone()) {
             (TenantOperation::CopyFrom { source }, tombstone) => {
-                return self
-                    .copy_tenant(source, request, tombstone)
-                    .await
-                    .map(CreationPlan::Create);
+                return self.copy_tenant(source, request, tombstone).await;
             }
             (TenantOperation::Restore, Some(tombstone)) => {
                 let (restore, _reservation) = self.admission.parse_body(request)?;
@@ -46,11 +44,7 @@ impl Router {
                     async move { context.encode_undeleted_state(&tombstone, restore).await };
                 match self.run_build(&request.tenant, build).await? {
                     RestorePlan::Pending(state) => state,
-                    RestorePlan::Replayed(position) => {
-                        return Ok(CreationPlan::Reply(create_json_reply(&PositionResponse {
-                            position,
-                        })));
-                    }
+                    RestorePlan::Replayed(position) => return Ok(CreationPlan::Replayed(position)),
                 }
             }
             (_, tombstone) => {
@@ -84,15 +78,38 @@ impl Router {
         source: &TenantName,
         request: &NodeRequest,
         tombstone: Option<Arc<StoredManifest>>,
-    ) -> Result<Creation, TenantError> {
+    ) -> Result<CreationPlan, TenantError> {
         let (copy, _reservation) = self.admission.parse_body::<CopyRequest>(request)?;
-        if tombstone.as_ref().is_some_and(|tombstone| tombstone.is_retaining_tombstone()) {
-            let message =
-                format!("the deleted tenant {} can still be restored; purge it first", copy.target);
-            return Err(ApiError::new(ErrorCode::TenantExists, message).into());
+        if let Some(tombstone) = tombstone.as_ref().filter(|old| is_retaining_tombstone(old)) {
+            let (context, request) = (&self.context.tenant_context, copy.into());
+            let position = context.replay_deleted_copy(tombstone, source, &request).await?;
+            return Ok(CreationPlan::Replayed(position));
         }
-        let id = format!("copy-{:032x}", self.context.runtime.random_u128());
-        let pin = self.call_pin(source, TenantOperation::CreatePin { id: id.clone() }).await?;
+        let includes_predecessors =
+            request.conditions.is_operator && (copy.position.is_some() || copy.time.is_some());
+        let read_source = |pinned_position| async move {
+            let manifest = self.context.log.read_manifest(source).await?;
+            let manifest = manifest.as_deref().cloned();
+            Ok::<_, TenantError>(manifest.map(|manifest| CopySource {
+                manifest,
+                pinned_position,
+                includes_predecessors,
+            }))
+        };
+        let id = format!("{COPY_PIN_PREFIX}{:032x}", self.context.runtime.random_u128());
+        let pin = match self.call_pin(source, TenantOperation::CreatePin { id: id.clone() }).await {
+            // The histories in a tombstone need no pin.
+            Err(error) if error.code == ErrorCode::TenantNotFound && includes_predecessors => {
+                let source = read_source(Position(0)).await?;
+                let source = source.filter(|source| has_history(&source.manifest)).ok_or(error)?;
+                return self.copy_source(source, copy, tombstone).await.map(CreationPlan::Create);
+            }
+            result => result?,
+        };
+        let copy_source = async {
+            let source = read_source(pin.position).await?.ok_or(TenantError::NotOwner)?;
+            self.copy_source(source, copy, tombstone).await.map(CreationPlan::Create)
+        };
         let renew_pin = async {
             loop {
                 tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
@@ -101,7 +118,7 @@ impl Router {
         };
         let result = tokio::select! {
             biased;
-            result = self.copy_pinned_tenant(source, pin, copy, tombstone) => result,
+            result = copy_source => result,
             failure = renew_pin => failure,
         };
         // A pin that cannot be deleted expires.
@@ -109,15 +126,14 @@ impl Router {
         result
     }
 
-    async fn copy_pinned_tenant(
+    async fn copy_source(
         &self,
-        source: &TenantName,
-        pin: PositionResponse,
+        source: CopySource,
         copy: CopyRequest,
         tombstone: Option<Arc<StoredManifest>>,
     ) -> Result<Creation, TenantError> {
         let (log, context) = (&self.context.log, self.context.tenant_context.clone());
-        let manifest = log.read_manifest(source).await?.ok_or(TenantError::NotOwner)?;
+        let manifest = source.manifest.clone();
         let target = &copy.target.clone();
         let tombstone = match tombstone {
             Some(tombstone) => tombstone,
@@ -129,7 +145,7 @@ impl Router {
         let reserved = Manifest { checkpoint_position, ..Manifest::clone(&tombstone) };
         let (counter, request) = (manifest.counter, RestoreRequest::from(copy));
         let build = async move {
-            let copy = context.encode_copied_state(&manifest, pin.position, &reserved, &request);
+            let copy = context.encode_copied_state(&source, &reserved, &request);
             context.run_with_reminders(&reserved, copy).await?
         };
         match self.run_build(target, build).await {
@@ -143,7 +159,7 @@ impl Router {
             Err(TenantError::Api(error))
                 if error.code == ErrorCode::Corruption
                     && log
-                        .read_manifest(source)
+                        .read_manifest(&manifest.tenant)
                         .await?
                         .is_some_and(|current| current.counter != counter) =>
             {

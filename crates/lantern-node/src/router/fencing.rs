@@ -6,12 +6,18 @@
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, DEFAULT_TIMEOUT_MS, ErrorCode, ErrorResponse, Outcome, TenantOperation,
+    ApiError, DEFAULT_TIMEOUT_MS, ErrorCode, ErrorResponse, Outcome, RequestConditions,
+    TenantGeneration, TenantOperation,
 };
 use serde::Deserialize;
 
-use super::{Router, absent_tenants::may_create_tenant};
-use crate::{NodeReply, NodeRequest, errors::create_unavailable_error, execution::is_purge};
+use super::Router;
+use crate::{
+    NodeReply, NodeRequest,
+    errors::create_unavailable_error,
+    execution::is_purge,
+    operation::{Effect, classify_operation},
+};
 
 /// How often a change starts again because the tenant was deleted just after the lookup.
 const MAX_LOOKUP_COUNT: u32 = 3;
@@ -19,22 +25,13 @@ const MAX_LOOKUP_COUNT: u32 = 3;
 impl Router {
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
-        use TenantOperation::*;
         if request.conditions.incarnation.is_none()
-            && matches!(
-                request.operation,
-                PutSchema
-                    | Purge
-                    | Restore
-                    | CopyFrom { .. }
-                    | Delete
-                    | DropField { .. }
-                    | PutSettings
-            )
+            && matches!(classify_operation(&request.operation).effect, Effect::Change { .. })
         {
             return Box::pin(self.deliver_with_generation(request)).await;
         }
-        let query_body = (request.operation == Query).then(|| request.body.clone());
+        let query_body =
+            (request.operation == TenantOperation::Query).then(|| request.body.clone());
         let reply = self.deliver_request(request, self.context.runtime.now()).await;
         match query_body.filter(|_| reply.status == ErrorCode::Timeout.get_http_status()) {
             Some(body) => NodeReply { owner: reply.owner, ..create_query_timeout(&body).into() },
@@ -48,7 +45,7 @@ impl Router {
         let lookup = NodeRequest { operation, body: Bytes::new(), ..request.clone() };
         for _ in 0..MAX_LOOKUP_COUNT {
             let reply = self.deliver_request(lookup.clone(), arrival_time).await;
-            let generation = match parse_error(&reply) {
+            let generation: Option<TenantGeneration> = match parse_error(&reply) {
                 None => serde_json::from_slice(&reply.body).ok(),
                 Some(error) => match request.operation {
                     TenantOperation::Delete if is_purge(&request) => {
@@ -56,11 +53,13 @@ impl Router {
                     }
                     _ => error
                         .find_next_generation()
-                        .filter(|_| may_create_tenant(&request.operation)),
+                        .filter(|_| classify_operation(&request.operation).may_create_tenant()),
                 },
             };
             let Some(generation) = generation else { return reply };
-            let change = NodeRequest { conditions: generation.into(), ..request.clone() };
+            let is_operator = request.conditions.is_operator;
+            let conditions = RequestConditions { is_operator, ..generation.into() };
+            let change = NodeRequest { conditions, ..request.clone() };
             let reply = self.deliver_request(change, arrival_time).await;
             // These report a missing source or history in the same way.
             if matches!(

@@ -7,11 +7,11 @@ use lantern_cluster::{Peer, TransportError};
 use lantern_scheduler::MemoryAccount;
 use tokio::time::timeout;
 
-use super::{Router, has_effect};
+use super::Router;
 use crate::{
     NodeRequest,
-    execution::has_commit_timeout,
-    message::{AttemptResult, Message, RoutingContext},
+    message::{AttemptResult, ForwardedRequest, Message, RoutingContext},
+    operation::classify_operation,
 };
 
 /// A forwarder waits this much longer than the owner, which may first have to open the tenant.
@@ -30,14 +30,23 @@ impl Router {
             Err(error) => return AttemptResult::Reply(error.into()),
         };
         self.context.counters.forwards.increment();
-        let message = Message::Serve {
+        let header = ForwardedRequest {
             tenant: request.tenant.clone(),
             operation: request.operation.clone(),
             conditions: request.conditions.clone(),
             trace_id: request.trace_id,
             routing,
         };
-        let max_wait = match has_commit_timeout(&request.operation) {
+        // An older node keeps no predecessors apart, so it does for everyone what an operator may do.
+        let knows_operators = || {
+            let view = self.context.cluster.get_view();
+            view.find_member(target.id).is_none_or(|member| member.versions.max >= 3)
+        };
+        let message = match request.conditions.is_operator && knows_operators() {
+            true => Message::ServeOperator(header),
+            false => Message::Serve(header),
+        };
+        let max_wait = match classify_operation(&request.operation).has_commit_timeout() {
             true => self.context.options.commit_timeout + FORWARD_TIMEOUT_MARGIN,
             false => Duration::MAX,
         };
@@ -53,7 +62,7 @@ impl Router {
                 AttemptResult::Interrupted { reason }
             }
             Ok(Err(TransportError::MemoryRefused { reason, is_processed })) => {
-                match is_processed && has_effect(&request.operation) {
+                match is_processed && classify_operation(&request.operation).has_effect() {
                     true => AttemptResult::Interrupted { reason },
                     false => {
                         AttemptResult::Reply(ApiError::new(ErrorCode::Overloaded, reason).into())

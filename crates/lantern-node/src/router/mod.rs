@@ -3,25 +3,35 @@
 //! `fencing` ties a change to one incarnation of its tenant, so that a second copy, or one that
 //! waited through one of the node's `pauses`, does nothing. `routing` picks a node, and repeats that
 //! until one serves the request. It is the only loop between nodes, and it remembers whether any
-//! attempt has an unknown outcome. `serving` runs on the picked node.
+//! attempt has an unknown outcome. `serving` runs on the picked node, and `detached` lets a retry
+//! join a long attempt there.
 
 mod absent_tenants;
 mod creation;
+mod detached;
 mod fencing;
 mod forwarding;
 mod pauses;
 mod routing;
 mod serving;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
-use lantern_api::{ApiError, Epoch, ErrorCode, TenantOperation};
+use lantern_api::{ApiError, Epoch, ErrorCode};
 use lantern_runtime::Pool;
 
-use self::pauses::PauseDetector;
+use self::{detached::DetachedAttempts, pauses::PauseDetector};
 use crate::{
-    NodeRequest, admission::Admission, bounded_map::BoundedMap, context::NodeContext,
-    execution::Executor, ownership::Ownership,
+    NodeRequest,
+    admission::Admission,
+    bounded_map::BoundedMap,
+    context::NodeContext,
+    execution::Executor,
+    operation::{Effect, classify_operation},
+    ownership::Ownership,
 };
 
 pub(crate) struct Router {
@@ -33,6 +43,9 @@ pub(crate) struct Router {
     /// costs one round trip, or an unknown outcome if the owner fails during it.
     incarnations: BoundedMap<(Epoch, Duration)>,
     pauses: Arc<PauseDetector>,
+    detached_attempts: DetachedAttempts,
+    /// This router, for the tasks that it starts.
+    handle: Weak<Self>,
 }
 
 impl Router {
@@ -44,13 +57,15 @@ impl Router {
         let pauses = PauseDetector::new(context.runtime.clone(), context.options.min_pause);
         context.runtime.spawn_critical(Pool::Io, pauses.clone().run_sampling());
         let executor = Executor::new(context.clone(), admission.clone(), ownership.clone());
-        Arc::new(Self {
+        Arc::new_cyclic(|handle| Self {
             context,
             admission,
             ownership,
             executor,
             incarnations: BoundedMap::default(),
             pauses,
+            detached_attempts: DetachedAttempts::default(),
+            handle: handle.clone(),
         })
     }
 
@@ -63,12 +78,13 @@ impl Router {
         incarnation: Option<Epoch>,
         arrival_time: Duration,
     ) -> Result<(), ApiError> {
-        let is_harmful = match request.operation {
+        let is_harmful = match classify_operation(&request.operation).effect {
+            Effect::None => false,
             // The request id covers every copy, unless an earlier incarnation has its record.
-            TenantOperation::Commit | TenantOperation::Resolve => {
+            Effect::Request => {
                 request.conditions.incarnation.is_none() && incarnation > Some(Epoch(1))
             }
-            _ => has_effect(&request.operation),
+            Effect::Change { .. } | Effect::Pin { .. } => true,
         };
         if is_harmful && self.pauses.may_be_late(arrival_time) {
             let message = "the node was paused, and the request may be older than the pause";
@@ -76,19 +92,4 @@ impl Router {
         }
         Ok(())
     }
-}
-
-/// Returns whether the operation changes what a client can read.
-fn has_effect(operation: &TenantOperation) -> bool {
-    use TenantOperation::*;
-    matches!(operation, Commit | Resolve | PutSchema | Delete | DropField { .. } | PutSettings)
-        || matches!(operation, CreatePin { .. } | RenewPin { .. } | DeletePin { .. })
-        || matches!(operation, Purge | Restore | CopyFrom { .. })
-        || !is_repeatable(operation)
-}
-
-/// Returns whether a second execution is harmless when the first may have taken effect.
-fn is_repeatable(operation: &TenantOperation) -> bool {
-    use TenantOperation::*;
-    !matches!(operation, PinSnapshot | UnpinSnapshot { .. })
 }

@@ -7,12 +7,13 @@ use lantern_api::{ApiError, Epoch, ErrorResponse, Outcome, TenantName, TenantOpe
 use lantern_cluster::{ClusterView, Health, Peer};
 use tokio::time::timeout;
 
-use super::{Router, has_effect, is_repeatable};
+use super::Router;
 use crate::{
     NodeReply, NodeRequest,
     errors::create_unavailable_error,
     execution::read_query_timeout,
     message::{AttemptResult, Fence, Message, RoutingContext},
+    operation::{Effect, TimeLimit, classify_operation},
 };
 
 /// This many attempts follow each other at once: home, owner, fence, relay and successor.
@@ -29,7 +30,9 @@ impl Router {
         arrival_time: Duration,
     ) -> NodeReply {
         let (mut first_attempt, mut incarnation) = (None, None);
-        if let Some(open) = self.ownership.find_open(&request.tenant) {
+        if let Some(open) = self.ownership.find_open(&request.tenant)
+            && classify_operation(&request.operation).time_limit != TimeLimit::Detached
+        {
             incarnation = Some(open.tenant.get_log().get_incarnation());
             if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
                 return error.into();
@@ -94,8 +97,8 @@ impl Router {
                 }
                 Some(AttemptResult::Retry { reason }) => Some(reason),
                 Some(AttemptResult::Interrupted { reason }) => {
-                    is_outcome_unknown |= has_effect(&request.operation);
-                    if !is_repeatable(&request.operation) {
+                    is_outcome_unknown |= classify_operation(&request.operation).has_effect();
+                    if !classify_operation(&request.operation).is_repeatable() {
                         break create_unavailable_error(&request.tenant, &reason).into();
                     }
                     Some(reason)
@@ -208,13 +211,11 @@ fn mark_outcome_unknown(reply: NodeReply) -> NodeReply {
 }
 
 fn create_fence(request: &NodeRequest, incarnation: Option<Epoch>) -> Fence {
-    use TenantOperation::*;
-    match &request.operation {
-        operation if is_repeatable(operation) && request.conditions.incarnation.is_some() => {
-            Fence::Absent
-        }
-        Commit | Resolve => Fence::Incarnation(incarnation),
-        operation if has_effect(operation) => Fence::Epoch(None),
-        _ => Fence::Absent,
+    let class = classify_operation(&request.operation);
+    match class.effect {
+        _ if class.is_repeatable() && request.conditions.incarnation.is_some() => Fence::Absent,
+        Effect::None => Fence::Absent,
+        Effect::Request => Fence::Incarnation(incarnation),
+        Effect::Change { .. } | Effect::Pin { .. } => Fence::Epoch(None),
     }
 }

@@ -2,19 +2,25 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
-use lantern_api::{ErrorCode, TenantOperation};
+use lantern_api::{ErrorCode, PositionResponse, RequestConditions, TenantOperation};
 use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
-use lantern_tenant::TenantError;
+use lantern_tenant::{ErasureScope, TenantError};
 use tokio::time::timeout;
 
-use super::{Router, absent_tenants::answer_absent_tenant, creation::CreationPlan};
+use super::{
+    Router,
+    absent_tenants::{answer_absent_tenant, create_json_reply},
+    creation::CreationPlan,
+};
 use crate::{
     NodeReply, NodeRequest,
     admission::MAX_INLINE_BODY_BYTES,
-    message::{AttemptResult, RoutingContext},
-    ownership::{Acquisition, Intent},
+    message::{AttemptResult, ForwardedRequest, RoutingContext},
+    operation::{TimeLimit, classify_operation},
+    ownership::{Acquisition, Intent, NameChange},
 };
 
 /// A request waits this long for one transition before routing checks its hold timeout.
@@ -30,9 +36,13 @@ impl Router {
     /// Makes the attempt that another node has sent.
     pub async fn serve_forwarded_request(
         &self,
-        request: NodeRequest,
-        routing: RoutingContext,
+        header: ForwardedRequest,
+        body: Bytes,
+        is_operator: bool,
     ) -> AttemptResult {
+        let ForwardedRequest { tenant, operation, conditions, trace_id, routing } = header;
+        let conditions = RequestConditions { is_operator, ..conditions };
+        let request = NodeRequest { tenant, operation, body, conditions, trace_id };
         match self.admission.reserve_request(&request.tenant, request.body.len()) {
             Ok(account) => {
                 // The sender has fenced a commit already.
@@ -49,6 +59,17 @@ impl Router {
 
     /// Makes one attempt: executes the request if the tenant is open here or can be opened here.
     pub(super) async fn serve_request(
+        &self,
+        request: &NodeRequest,
+        routing: RoutingContext,
+    ) -> AttemptResult {
+        match classify_operation(&request.operation).time_limit {
+            TimeLimit::Detached => self.serve_detached(request, routing).await,
+            _ => self.make_attempt(request, routing).await,
+        }
+    }
+
+    pub(super) async fn make_attempt(
         &self,
         request: &NodeRequest,
         routing: RoutingContext,
@@ -127,12 +148,6 @@ impl Router {
                     }),
                 }
             }
-            // This answers another request's deletion of an earlier incarnation.
-            Acquisition::Failed(error)
-                if !is_initiator && error.code == ErrorCode::TenantNotFound =>
-            {
-                None
-            }
             Acquisition::Absent(tombstone) => self.serve_absent_tenant(request, tombstone).await,
             Acquisition::OwnedBy(owner) if Some(owner.id) == routing.unusable_owner => {
                 self.relay_request(&owner, request, routing).await
@@ -189,14 +204,14 @@ impl Router {
         tombstone: Option<Arc<StoredManifest>>,
     ) -> Option<AttemptResult> {
         let tenant = &request.tenant;
-        if let Some(reply) = answer_absent_tenant(request, tombstone.as_deref()) {
-            if let Some(tombstone) =
-                tombstone.filter(|tombstone| tombstone.is_retaining_tombstone())
+        let age = tombstone.as_ref().and_then(|old| self.ownership.find_tombstone_age(old));
+        if let Some(reply) = answer_absent_tenant(request, tombstone.as_deref(), age) {
+            if let Some(tombstone) = tombstone
                 && reply.status == 200
                 && crate::execution::is_purge(request)
-                && let Err(error) = self.ownership.expire_tombstone(&tombstone).await
+                && let Err(attempt) = self.purge_tombstone(request, &tombstone).await
             {
-                return Some(AttemptResult::Interrupted { reason: error.to_string() });
+                return Some(attempt);
             }
             return Some(AttemptResult::Reply(reply));
         }
@@ -207,23 +222,22 @@ impl Router {
             () = self.context.wait_until_failed() => return Some(AttemptResult::Declined),
         };
         let creation = match plan {
-            Ok(CreationPlan::Create(creation)) => Some(creation),
-            Ok(CreationPlan::Reply(reply)) => return Some(AttemptResult::Reply(reply)),
+            Ok(CreationPlan::Create(creation)) => creation,
+            Ok(CreationPlan::Replayed(position)) => {
+                return Some(AttemptResult::Reply(create_json_reply(&PositionResponse {
+                    position,
+                })));
+            }
             Err(TenantError::Api(error)) => return Some(AttemptResult::Reply(error.into())),
             Err(TenantError::NotOwner) => return None,
         };
-        let intent = Intent { creation, ..Intent::default() };
-        let (waiter, is_initiator) = self.ownership.start_acquisition(tenant, intent);
-        if !is_initiator {
-            let _ = timeout(TRANSITION_TIMEOUT, waiter).await;
-            return None;
-        }
+        let waiter = self.ownership.start_change(tenant, NameChange::Creation(creation));
         let result = tokio::select! {
             biased;
             result = timeout(self.context.options.commit_timeout, waiter) => result,
-            () = self.context.wait_until_failed() => Ok(Acquisition::Changed),
+            () = self.context.wait_until_failed() => Ok(Some(Acquisition::Changed)),
         };
-        match result {
+        match result.transpose()? {
             Ok(Acquisition::Opened(open)) => {
                 if is_recreation {
                     self.announce_incarnation(tenant, open.tenant.get_log().get_incarnation());
@@ -236,7 +250,7 @@ impl Router {
                         .await;
                     let attempt = attempt.filter(|attempt| matches!(attempt, AttemptResult::Reply(reply) if reply.status == 200));
                     return attempt.or(Some(AttemptResult::Interrupted {
-                        reason: "its owner changed at once".to_owned(),
+                        reason: "it lost its owner after its creation".to_owned(),
                     }));
                 }
                 let request =
@@ -251,7 +265,7 @@ impl Router {
                             AttemptResult::Reply(NodeReply { status: 201, ..reply })
                         }
                         _ => AttemptResult::Interrupted {
-                            reason: "its owner changed at once".to_owned(),
+                            reason: "it lost its owner after its creation".to_owned(),
                         },
                     },
                 )
@@ -267,14 +281,33 @@ impl Router {
         }
     }
 
+    async fn purge_tombstone(
+        &self,
+        request: &NodeRequest,
+        tombstone: &StoredManifest,
+    ) -> Result<(), AttemptResult> {
+        let scope =
+            if request.conditions.is_operator { ErasureScope::Name } else { ErasureScope::Tenant };
+        let state = (self.context.tenant_context.encode_erased_state(tombstone, scope))
+            .map_err(|error| AttemptResult::Reply(error.into()))?;
+        if state == tombstone.checkpoint_state {
+            return Ok(());
+        }
+        let result = self.ownership.expire_tombstone(tombstone, state).await;
+        result.map_err(|error| AttemptResult::Interrupted { reason: error.to_string() })
+    }
+
     /// Serves the deletion of a tenant that has just failed to open with `corruption`.
     async fn delete_damaged_tenant(&self, request: &NodeRequest) -> AttemptResult {
-        let intent = Intent { erasure: request.conditions.incarnation, ..Intent::default() };
-        let (waiter, is_initiator) = self.ownership.start_acquisition(&request.tenant, intent);
-        match timeout(self.context.options.commit_timeout, waiter).await {
-            _ if !is_initiator => AttemptResult::Retry { reason: "it is being opened".to_owned() },
+        let incarnation = request.conditions.incarnation.unwrap_or_default();
+        let waiter = self.ownership.start_change(&request.tenant, NameChange::Erasure(incarnation));
+        let Some(result) = timeout(self.context.options.commit_timeout, waiter).await.transpose()
+        else {
+            return AttemptResult::Retry { reason: "it is being opened".to_owned() };
+        };
+        match result {
             Ok(Acquisition::Absent(tombstone)) => AttemptResult::Reply(
-                answer_absent_tenant(request, tombstone.as_deref())
+                answer_absent_tenant(request, tombstone.as_deref(), None)
                     .expect("a deletion creates no tenant"),
             ),
             Ok(Acquisition::Declined) => AttemptResult::Declined,

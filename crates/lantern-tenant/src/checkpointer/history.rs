@@ -1,6 +1,6 @@
 //! Carries the history from one manifest to the next, and deletes the objects that none names.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_bucket::Priority;
@@ -11,9 +11,9 @@ use super::Checkpointer;
 use crate::{
     checkpoint::Checkpoint,
     checkpoint_state::CheckpointState,
-    collection::{get_object_name, list_orphan_candidates},
+    collection::{get_object_name, list_orphan_candidates, list_retained_names},
     error::Result,
-    history::{History, RootCandidate, ValueReader, store_reminder},
+    history::{History, Predecessor, RootCandidate, ValueReader, store_reminder},
     objects::ObjectSet,
 };
 
@@ -21,6 +21,30 @@ impl Checkpointer {
     /// Returns the history of the last manifest.
     pub fn get_history(&self) -> Option<Arc<History>> {
         self.progress.lock().history.clone()
+    }
+
+    pub fn list_unexpired_predecessors(&self) -> Vec<Predecessor> {
+        let mut predecessors = self.progress.lock().predecessors.clone();
+        predecessors.retain(|other| other.erasure_time_ms > self.scope.get_unix_time_ms());
+        predecessors
+    }
+
+    /// Returns when the first predecessor of the last manifest expires.
+    pub fn find_predecessor_due_time_ms(&self) -> Option<u64> {
+        self.progress.lock().predecessors.iter().map(|other| other.erasure_time_ms).min()
+    }
+
+    /// Leaves every predecessor out of the next manifest.
+    pub fn expire_predecessors(&self) {
+        self.progress.lock().predecessors.iter_mut().for_each(|other| other.erasure_time_ms = 0);
+    }
+
+    /// Returns whether `state` lacks a part of the histories of the last manifest.
+    fn is_history_shortened(&self, state: &CheckpointState) -> bool {
+        let (progress, start) =
+            (self.progress.lock(), state.history.as_ref().map(History::get_start));
+        progress.history.as_ref().is_some_and(|old| Some(old.get_start()) != start)
+            || state.get_predecessors().len() < progress.predecessors.len()
     }
 
     /// Returns the history that ends at `checkpoint`, whose new objects are stored.
@@ -59,38 +83,37 @@ impl Checkpointer {
         result.map(Some).inspect_err(|_| self.start_orphan_collection())
     }
 
-    /// Call when a manifest with `checkpoint` and `history` is known to have won.
+    /// Call when a manifest with `checkpoint` and `state` is known to have won.
     pub(super) fn record_history(
         self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
-        history: Option<History>,
+        state: CheckpointState,
     ) {
-        if history.as_ref().is_some_and(History::ends_with_root) {
+        if state.history.as_ref().is_some_and(History::ends_with_root) {
             checkpoint.retain_snapshot_objects();
         }
-        let start = history.as_ref().map(History::get_start);
-        let mut progress = self.progress.lock();
-        progress.has_had_history |= history.is_some();
-        let old_history = std::mem::replace(&mut progress.history, history.map(Arc::new));
-        drop(progress);
-        if old_history.is_some_and(|old| Some(old.get_start()) != start) {
+        if self.is_history_shortened(&state) {
             self.start_orphan_collection();
         }
+        let mut progress = self.progress.lock();
+        progress.has_had_history |= state.history.is_some();
+        progress.predecessors = state.get_predecessors().to_vec();
+        progress.history = state.history.map(Arc::new);
     }
 
-    /// Makes sure that the tenant, which is about to be released with `state`, is opened when its
-    /// history expires. That is at once if expired objects may remain.
+    /// Makes sure that the tenant, which is about to be released with `state`, is opened when a
+    /// history expires. That is at once if erased or expired objects may remain.
     pub(super) async fn schedule_reminder(
         &self,
         state: &mut CheckpointState,
     ) -> Result<(), RunError> {
-        let start = self.get_history().map(|history| history.get_start());
-        let may_have_orphans = (self.is_collecting_orphans()
-            || start != state.history.as_ref().map(History::get_start))
-            && self.progress.lock().has_had_history;
-        if may_have_orphans {
-            store_reminder(&self.scope, self.scope.get_unix_time_ms()).await?;
-        } else if let Some(history) = &mut state.history
+        if self.is_collecting_orphans() || self.is_history_shortened(state) {
+            return store_reminder(&self.scope, self.scope.get_unix_time_ms()).await;
+        }
+        if let Some(time_ms) = self.find_predecessor_due_time_ms() {
+            store_reminder(&self.scope, time_ms).await?;
+        }
+        if let Some(history) = &mut state.history
             && let Some(time_ms) = history.get_due_time_ms()
         {
             history.schedule_reminder(&self.scope, time_ms).await?;
@@ -109,12 +132,10 @@ impl Checkpointer {
             let (held_keys, mut keys) =
                 checkpoint.partition_unlinked_keys(self.scope.get_objects(), candidates.clone());
             let history = self.get_history();
+            let predecessors = self.progress.lock().predecessors.clone();
             drop(checkpoint);
             let reader = ValueReader::from_scope(&self.scope, Priority::Background);
-            let result = match history {
-                None => Ok(BTreeSet::new()),
-                Some(history) => history.list_object_names(&reader).await,
-            };
+            let result = list_retained_names(&reader, history.as_deref(), &predecessors).await;
             if !matches!(result, Err(RunError::Bucket(_))) {
                 let retained_names = result?;
                 let is_orphan = |key: &String| !retained_names.contains(get_object_name(key));

@@ -23,7 +23,7 @@ impl TenantContext {
         records: &[(Position, Bytes)],
     ) -> Result<Bytes> {
         let mut state = CheckpointState::decode(&manifest.checkpoint_state)?;
-        (state.pins, state.history) = (Vec::new(), None);
+        (state.pins, state.history, state.trailer) = (Vec::new(), None, None);
         if !records.is_empty() {
             let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
             let view = View::open(

@@ -11,7 +11,7 @@ use lantern_run::RunError;
 use lantern_snapshot::Snapshot;
 
 use super::{
-    History, RootCandidate,
+    History, RootCandidate, ValueReader,
     restore::{PreparedRestore, create_request_change, find_earlier_restore, store_snapshot},
     timeline::{Timeline, report_missing_history},
 };
@@ -40,22 +40,44 @@ impl Engine {
     }
 }
 
+/// The tenant that a copy reads.
+pub struct CopySource {
+    pub manifest: Manifest,
+    /// The position to copy if the request selects none.
+    pub pinned_position: Position,
+    /// Whether the request may select a state of a predecessor.
+    pub includes_predecessors: bool,
+}
+
 impl TenantContext {
-    /// Copies the state that `request` selects, or else the one at `pinned_position`, from
-    /// `source`. Returns the checkpoint state that replaces `tombstone`. Rows keep their versions,
-    /// so the position of `tombstone` must be at least that of `source`. Run it within
-    /// [`Self::run_with_reminders`].
+    /// Like [`Engine::replay_copy`], for a target that is deleted but can be restored.
+    pub async fn replay_deleted_copy(
+        &self,
+        tombstone: &Manifest,
+        source: &TenantName,
+        request: &RestoreRequest,
+    ) -> Result<Position> {
+        let state = CheckpointState::decode(&tombstone.checkpoint_state)?;
+        let snapshot = Snapshot::open(self.store.clone(), Position(0), &state.snapshot)?;
+        let position = find_earlier_restore(&snapshot, request, Some(source)).await?;
+        let target = &tombstone.tenant;
+        let message = format!("the deleted tenant {target} can still be restored; purge it first");
+        Ok(position.ok_or(ApiError::new(ErrorCode::TenantExists, message))?)
+    }
+
+    /// Copies the state that `request` selects from `source`. Returns the checkpoint state that
+    /// replaces `tombstone`. Rows keep their versions, so the position of `tombstone` must be at
+    /// least that of `source`. Run it within [`Self::run_with_reminders`].
     pub async fn encode_copied_state(
         &self,
-        source: &Manifest,
-        pinned_position: Position,
+        source: &CopySource,
         tombstone: &Manifest,
         request: &RestoreRequest,
     ) -> Result<Bytes> {
-        let source_snapshot = self.load_source(source, pinned_position, request).await?;
-        let schema = Arc::new(
-            self.create_default_schema().restore_fields(source_snapshot.get_schema(), true),
-        );
+        let source_snapshot = self.load_source(source, request).await?;
+        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+        let (settings, trailer) = self.inherit_name(&scope, Some(tombstone)).await?;
+        let schema = Arc::new(settings.restore_fields(source_snapshot.get_schema(), true));
         let empty_snapshot = Snapshot::new(self.store.clone(), source_snapshot.get_position());
         let snapshot = empty_snapshot.restore_data(&source_snapshot, schema.clone()).await?;
 
@@ -73,12 +95,13 @@ impl TenantContext {
             return Err(RunError::NotFound { key }.into());
         }
 
-        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
         let position = tombstone.checkpoint_position.next();
-        let change = create_request_change(&scope, request, Some(&source.tenant), position)?;
+        let change =
+            create_request_change(&scope, request, Some(&source.manifest.tenant), position)?;
         let snapshot = snapshot.rename_objects(|key| format_copied_key(tombstone, key));
         let encoded_snapshot = store_snapshot(&scope, snapshot.apply(&[change]).await?).await?;
-        let mut state = CheckpointState::new(encoded_snapshot.clone(), &schema.get_declarations());
+        let mut state =
+            CheckpointState::new(encoded_snapshot.clone(), &schema.get_declarations(), trailer);
         state.last_write_position = position;
         if schema.get_retention_ms() > 0 {
             let root = RootCandidate {
@@ -92,20 +115,30 @@ impl TenantContext {
         Ok(state.encode())
     }
 
-    async fn load_source(
-        &self,
-        source: &Manifest,
-        pinned_position: Position,
-        request: &RestoreRequest,
-    ) -> Result<Snapshot> {
-        let state = CheckpointState::decode(&source.checkpoint_state)?;
-        let position = request.time.is_none().then(|| request.position.unwrap_or(pinned_position));
+    async fn load_source(&self, source: &CopySource, request: &RestoreRequest) -> Result<Snapshot> {
+        let state = CheckpointState::decode(&source.manifest.checkpoint_state)?;
+        let position =
+            request.time.is_none().then(|| request.position.unwrap_or(source.pinned_position));
         if let Some((position, _, snapshot)) = state.pins.iter().find(|pin| Some(pin.0) == position)
         {
             return Ok(Snapshot::open(self.store.clone(), *position, snapshot)?);
         }
-        let (scope, _guard) = self.create_scope(&source.tenant, Some(source));
-        let timeline = Timeline::new(&scope, state.history.ok_or_else(report_missing_history)?);
+        let (scope, _guard) = self.create_scope(&source.manifest.tenant, Some(&source.manifest));
+        let reader = ValueReader::from_scope(&scope, Priority::Query);
+        let time_ms = request.parse_time()?;
+        let predecessor = state.get_predecessors().iter().find(|predecessor| {
+            source.includes_predecessors
+                && self.is_in_future(predecessor.erasure_time_ms)
+                && predecessor.contains_point(position, time_ms)
+        });
+        let mut history = match predecessor {
+            Some(predecessor) => predecessor.read_history(&reader).await?,
+            None => state.history.ok_or_else(report_missing_history)?,
+        };
+        if state.trailer.is_none() && !source.includes_predecessors {
+            history.split_inherited(&reader).await?;
+        }
+        let timeline = Timeline::new(&scope, history);
         Ok(PreparedRestore::load(&timeline, RestoreRequest { position, ..request.clone() })
             .await?
             .source

@@ -86,6 +86,19 @@ impl PagedIndex {
         }
     }
 
+    /// Keeps only the leaves for which `is_in_prefix` holds.
+    pub async fn retain_prefix(
+        &mut self,
+        reader: &ValueReader,
+        is_in_prefix: impl Fn(&Entry) -> bool,
+    ) -> Result<(), RunError> {
+        loop {
+            self.entries.retain(&is_in_prefix);
+            let Some(page) = self.entries.pop_if(|entry| entry.level > 0) else { return Ok(()) };
+            self.entries.extend(reader.read_value::<Vec<Entry>>(&page.value).await?);
+        }
+    }
+
     /// Returns the leaves from the last one at or before `start` up to `end`, and their pages.
     pub async fn list_range(
         &self,

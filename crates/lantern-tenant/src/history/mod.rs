@@ -11,11 +11,13 @@ mod backup;
 mod changes;
 mod copy;
 mod index;
+mod predecessors;
 mod reminders;
 mod restore;
 mod retention;
 mod store;
 mod timeline;
+mod tombstone;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -28,7 +30,8 @@ use lantern_snapshot::{list_state_objects, verify_new_objects};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    archive::UnarchivedRecords, reminders::store_reminder, retention::Retention, store::ValueReader,
+    archive::UnarchivedRecords, predecessors::Predecessor, reminders::store_reminder,
+    retention::Retention, store::ValueReader, tombstone::encode_final_state,
 };
 use self::{
     archive::{Archive, Restoration, get_record_time_ms},
@@ -36,9 +39,10 @@ use self::{
     store::{ValueLocation, write_value},
 };
 pub use self::{
-    copy::format_copied_key,
+    copy::{CopySource, format_copied_key},
     reminders::{REMINDER_PREFIX, parse_reminder_key},
     restore::{PreparedRestore, RestorePlan},
+    tombstone::{ErasureScope, has_history, is_retaining_tombstone},
 };
 use crate::{collection::get_object_name, scope::TenantScope};
 

@@ -8,12 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lantern_api::{
-    ApiError, Epoch, ErrorCode, Position, RestoreRequest, Schema, SettingKey, TenantName,
-};
+use lantern_api::{ApiError, Epoch, ErrorCode, Position, RestoreRequest, Schema, TenantName};
 use lantern_bucket::Priority;
 use lantern_log::Manifest;
-use lantern_run::{Destination, RequestKey, RequestRecord, TenantSchema};
+use lantern_run::{Destination, RequestKey, RequestRecord};
 use lantern_snapshot::{Change, PartKind, Snapshot, encode_empty_state};
 use tokio_util::sync::DropGuard;
 use twox_hash::XxHash3_128;
@@ -236,43 +234,21 @@ impl TenantContext {
         )
     }
 
-    pub(super) fn create_default_schema(&self) -> TenantSchema {
-        let mut schema = TenantSchema::default();
-        if let seconds @ 1.. = self.options.default_retention.as_secs() {
-            schema.initialize_setting(SettingKey::RetentionSeconds, seconds);
-        }
-        schema
-    }
-
-    /// Returns the last state of a deleted tenant, unless its retention has ended.
-    fn find_retained_state(
-        &self,
-        tombstone: &Manifest,
-    ) -> Result<Option<CheckpointState>, ApiError> {
-        let state = CheckpointState::decode(&tombstone.checkpoint_state)?;
-        let erasure_time_ms = state.history.as_ref().map_or(0, History::get_erasure_time_ms);
-        Ok((self.store.runtime.get_unix_time().as_millis() < erasure_time_ms.into())
-            .then_some(state))
-    }
-
-    /// Returns whether the tenant of `tombstone` can still be restored.
-    pub fn is_restorable(&self, tombstone: &Manifest) -> Result<bool, ApiError> {
-        Ok(self.find_retained_state(tombstone)?.is_some())
-    }
-
     /// Returns the checkpoint state with which `request` creates the tenant of `tombstone` again.
     pub async fn encode_undeleted_state(
         &self,
         tombstone: &Manifest,
         request: RestoreRequest,
     ) -> Result<RestorePlan<Bytes>> {
-        let state = self.find_retained_state(tombstone)?.ok_or_else(report_missing_history)?;
+        let mut state = self.decode_unexpired_state(tombstone)?;
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
         let snapshot =
             Snapshot::open(self.store.clone(), tombstone.checkpoint_position, &state.snapshot)?;
         if let Some(position) = find_earlier_restore(&snapshot, &request, None).await? {
             return Ok(RestorePlan::Replayed(position));
         }
+        state.separate_inherited_history(&scope).await?;
+        state.trailer.get_or_insert_default().age_ms = 0;
         let timeline =
             Timeline::new(&scope, state.history.clone().ok_or_else(report_missing_history)?);
         let restore = PreparedRestore::load(&timeline, request).await?;
@@ -282,8 +258,7 @@ impl TenantContext {
         })
     }
 
-    /// Returns the checkpoint state of an empty tenant. It inherits the history and the settings
-    /// that `tombstone` retains, so that creating a tenant by mistake makes no deletion final.
+    /// Returns the checkpoint state of an empty tenant.
     pub async fn encode_created_state(
         &self,
         tenant: &TenantName,
@@ -292,29 +267,18 @@ impl TenantContext {
     ) -> Result<Bytes, ApiError> {
         let position =
             tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
-        let old_state =
-            tombstone.map_or(Ok(None), |tombstone| self.find_retained_state(tombstone))?;
-        let mut schema = self.create_default_schema();
-        if let Some(old_state) = &old_state {
-            let old_snapshot = Snapshot::open(self.store.clone(), position, &old_state.snapshot)?;
-            schema = old_snapshot.get_schema().restore_fields(&schema, true);
-        }
+        let (scope, _guard) = self.create_scope(tenant, tombstone);
+        let (schema, trailer) = self.inherit_name(&scope, tombstone).await?;
         let schema = schema.add_fields(declarations)?;
-        let mut state = CheckpointState::new(encode_empty_state(schema.clone()), declarations);
+        let mut state =
+            CheckpointState::new(encode_empty_state(schema.clone()), declarations, trailer);
         if schema.get_retention_ms() > 0 {
-            let (scope, _guard) = self.create_scope(tenant, tombstone);
             let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
             let root =
                 RootCandidate { position, schema: Arc::new(schema), encoded_snapshot, time_ms };
-            state.history = old_state.and_then(|state| state.history);
-            match &mut state.history {
-                Some(history) => history.add_restoration(&scope, None, root).await?,
-                None => {
-                    // An object under a name without a manifest would look like a lost manifest.
-                    let value = ValueLocation::new_inline(&root.encoded_snapshot);
-                    state.history = Some(History::from_root(&root, value)?);
-                }
-            }
+            // An object under a name without a manifest would look like a lost manifest.
+            let value = ValueLocation::new_inline(&root.encoded_snapshot);
+            state.history = Some(History::from_root(&root, value)?);
         }
         Ok(state.encode())
     }

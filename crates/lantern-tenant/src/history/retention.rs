@@ -135,6 +135,7 @@ impl Retention {
 
     fn is_enabled(&self) -> bool {
         self.checkpointer.get_history().is_some()
+            || self.checkpointer.find_predecessor_due_time_ms().is_some()
             || self.head.lock_state().get_schema().get_retention_ms() > 0
     }
 
@@ -150,6 +151,10 @@ impl Retention {
                 self.head.lock_state().get_schema().get_retention_ms() / super::EXPIRY_STEP_DIVISOR;
             let due_time_ms =
                 self.checkpointer.get_history().and_then(|history| history.get_due_time_ms());
+            let due_time_ms = due_time_ms
+                .into_iter()
+                .chain(self.checkpointer.find_predecessor_due_time_ms())
+                .min();
             if (due_time_ms.is_some_and(|time_ms| time_ms <= now_ms)
                 || oldest_record.is_some_and(|(_, time_ms)| time_ms + max_record_age_ms <= now_ms))
                 && let Err(error) = self.publish_history().await

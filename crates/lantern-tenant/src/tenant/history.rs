@@ -14,7 +14,7 @@ use crate::{
     PreparedRestore, RestorePlan, TenantError,
     engine::Engine,
     error::{Result, verify_corruption},
-    format_object_prefix,
+    history::encode_final_state,
 };
 
 /// How often a waiting consumer of the feed compares positions. Commits then notify nobody.
@@ -47,6 +47,16 @@ impl Tenant {
     pub async fn delete_with_options(&self, options: PurgeOptions) -> Result<Position> {
         let engine = self.engine.clone();
         self.end_epoch(async move { write_tombstone(&engine, options).await }).await
+    }
+
+    /// Makes the next purge or deletion erase the histories of the name's earlier tenants too.
+    pub fn expire_predecessors(&self) {
+        self.engine.checkpointer.expire_predecessors();
+    }
+
+    /// Returns a lower bound of the time since this incarnation was created.
+    pub fn get_age(&self) -> std::time::Duration {
+        self.engine.checkpointer.get_age()
     }
 
     /// Compacts the tenant, and erases its history and pins. A copy of an earlier request, as
@@ -128,18 +138,19 @@ impl Tenant {
 async fn write_tombstone(engine: &Engine, options: PurgeOptions) -> Result<Position> {
     let (position, context) = (engine.log.close_admission(), engine.scope.get_context());
     let (tenant, epoch) = (engine.log.get_tenant(), engine.log.get_epoch());
-    let result = if options.purge || engine.head.lock_state().get_schema().get_retention_ms() == 0 {
-        engine.log.delete().await.inspect(|()| context.collect_deleted_tenant(tenant, epoch))
+    let schema = engine.head.lock_state().get_schema().clone();
+    let (_checkpoint, state) = if options.purge || schema.get_retention_ms() == 0 {
+        (None, encode_final_state(&schema, engine.checkpointer.list_unexpired_predecessors()))
     } else {
-        let (_checkpoint, mut state) = engine.checkpointer.close_log().await?;
+        let (checkpoint, mut state) = engine.checkpointer.close_log().await?;
         state.pins.clear();
         if let Some(history) = &mut state.history {
             history.schedule_erasure(&engine.scope).await?;
         }
-        let result = engine.log.delete_with_state(state.encode()).await;
-        context.store.cache.remove_prefix(&format_object_prefix(tenant)).await;
-        result
+        (Some(checkpoint), state.encode())
     };
+    let result = engine.log.delete_with_state(state.clone()).await;
+    let result = result.inspect(|()| context.collect_deleted_tenant(tenant, epoch, state));
     match result {
         // The manifest is damaged, so the next attempt deletes the tenant unopened.
         Err(LogError::Corruption { .. }) => Err(TenantError::NotOwner),

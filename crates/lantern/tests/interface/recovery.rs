@@ -48,6 +48,32 @@ async fn export_needs_only_read_and_copy_needs_admin_on_its_target() {
 }
 
 #[tokio::test]
+async fn only_admin_on_all_tenants_copies_the_data_of_a_reused_name() {
+    let cluster = start_secured_cluster(vec!["--retention=1h".into()]).await;
+    let root_token = create_token(&cluster, "--all-tenants --scopes read,admin").await;
+    let own_token = create_token(&cluster, "--tenant-prefix a --scopes read,write,admin").await;
+    let commit = json!({"request_id": "old", "operations": [{"op": "upsert", "id": "old"}]});
+    for (route, body) in [
+        ("PUT /v1/tenants/a", json!({})),
+        ("POST /v1/tenants/a/commit", commit),
+        ("DELETE /v1/tenants/a", Value::Null),
+        ("PUT /v1/tenants/a", json!({})),
+    ] {
+        assert!(call_with_token(&cluster, &own_token, route, body).await.0 < 300, "{route}");
+    }
+    for (token, expected_code) in
+        [(&own_token, json!("snapshot_expired")), (&root_token, Value::Null)]
+    {
+        let copy = json!({"request_id": "copy", "target": "a-old", "position": 1});
+        let (_, reply) = call_with_token(&cluster, token, "POST /v1/tenants/a/copy", copy).await;
+        assert_eq!(reply["error"]["code"], expected_code);
+    }
+    let (_, copy) =
+        call_with_token(&cluster, &root_token, "GET /v1/tenants/a-old", Value::Null).await;
+    assert_eq!(copy["row_count"], 1);
+}
+
+#[tokio::test]
 async fn backup_is_verified_and_brings_a_deleted_tenant_back() {
     let cluster = TestCluster::start().await;
     cluster.write_file("rows.jsonl", create_rows(3));

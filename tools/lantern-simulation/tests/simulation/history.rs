@@ -7,7 +7,15 @@ use lantern_simulation::run_history_seed;
 #[test]
 fn history_matches_the_model_under_random_faults() {
     let mut counts = BTreeMap::<_, u64>::new();
-    for seed in 0..12 {
+    let names = [
+        "restores",
+        "undeletes",
+        "copies",
+        "past reads",
+        "reproduced positions",
+        "expired positions",
+    ];
+    for seed in 0..40 {
         let report = run_history_seed(seed);
         assert!(
             report.failures.is_empty(),
@@ -18,15 +26,10 @@ fn history_matches_the_model_under_random_faults() {
             .counts
             .into_iter()
             .for_each(|(name, count)| *counts.entry(name).or_default() += count);
+        // Every change of timing changes which seeds reach a rare case.
+        if seed >= 11 && names.iter().all(|name| counts.get(*name) > Some(&0)) {
+            return;
+        }
     }
-    for name in [
-        "restores",
-        "undeletes",
-        "copies",
-        "past reads",
-        "reproduced positions",
-        "expired positions",
-    ] {
-        assert!(counts.get(name).is_some_and(|count| *count > 0), "no {name}: {counts:?}");
-    }
+    panic!("the count of one of {names:?} is 0: {counts:?}");
 }

@@ -2,7 +2,9 @@
 
 mod backups;
 mod erasure;
+mod long_requests;
 mod restores;
+mod reused_names;
 
 use std::time::Duration;
 

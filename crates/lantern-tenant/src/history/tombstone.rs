@@ -1,0 +1,123 @@
+//! What a tombstone keeps, and passes on to the next tenant of its name.
+//!
+//! While the tenant can be restored, the tombstone has its last checkpoint state. After that, it has
+//! an empty snapshot with the quotas, and the predecessors; without either, it has no state.
+
+use bytes::Bytes;
+use lantern_api::{ApiError, Position, SettingKey};
+use lantern_log::Manifest;
+use lantern_run::{RunError, TenantSchema};
+use lantern_snapshot::{Snapshot, encode_empty_state};
+
+use super::{History, Predecessor};
+use crate::{
+    TenantContext,
+    checkpoint_state::{CheckpointState, StateTrailer},
+    scope::TenantScope,
+};
+
+/// The histories that a tombstone gives up. Each variant includes those before it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ErasureScope {
+    Expired,
+    /// That of the deleted tenant.
+    Tenant,
+    /// Those of its predecessors.
+    Name,
+}
+
+/// Returns whether `tombstone` has the history of the tenant that it deleted, or is unreadable.
+pub fn is_retaining_tombstone(tombstone: &Manifest) -> bool {
+    !CheckpointState::decode(&tombstone.checkpoint_state).is_ok_and(|state| state.history.is_none())
+}
+
+/// Like [`is_retaining_tombstone`], but the history of a predecessor counts too.
+pub fn has_history(tombstone: &Manifest) -> bool {
+    !CheckpointState::decode(&tombstone.checkpoint_state)
+        .is_ok_and(|state| state.history.is_none() && state.get_predecessors().is_empty())
+}
+
+fn copy_quotas(source: &TenantSchema, mut target: TenantSchema) -> TenantSchema {
+    use SettingKey::*;
+    for key in [CommitsPerSecond, QueriesPerSecond, LogicalBytes] {
+        if let Some(value) = source.get_setting(key) {
+            target.initialize_setting(key, value);
+        }
+    }
+    target
+}
+
+/// Returns the state of a tombstone whose tenant, with `schema`, cannot be restored.
+pub(crate) fn encode_final_state(schema: &TenantSchema, predecessors: Vec<Predecessor>) -> Bytes {
+    let quotas = copy_quotas(schema, TenantSchema::default());
+    if quotas == TenantSchema::default() && predecessors.is_empty() {
+        return Bytes::new();
+    }
+    let trailer = Some(StateTrailer { predecessors, age_ms: 0 });
+    CheckpointState { snapshot: encode_empty_state(quotas), trailer, ..Default::default() }.encode()
+}
+
+impl TenantContext {
+    pub(super) fn is_in_future(&self, time_ms: u64) -> bool {
+        self.store.runtime.get_unix_time().as_millis() < time_ms.into()
+    }
+
+    /// Returns the state of `tombstone` without the histories whose retention has ended.
+    pub(super) fn decode_unexpired_state(
+        &self,
+        tombstone: &Manifest,
+    ) -> Result<CheckpointState, RunError> {
+        let mut state = CheckpointState::decode(&tombstone.checkpoint_state)?;
+        state.history.take_if(|history| !self.is_in_future(History::get_erasure_time_ms(history)));
+        if let Some(trailer) = &mut state.trailer {
+            trailer.predecessors.retain(|other| self.is_in_future(other.erasure_time_ms));
+        }
+        Ok(state)
+    }
+
+    fn decode_schema(&self, state: &CheckpointState) -> Result<TenantSchema, RunError> {
+        let snapshot = Snapshot::open(self.store.clone(), Position(0), &state.snapshot)?;
+        Ok(TenantSchema::clone(snapshot.get_schema()))
+    }
+
+    /// Returns the state of `tombstone` without the histories in `scope`.
+    pub fn encode_erased_state(
+        &self,
+        tombstone: &Manifest,
+        scope: ErasureScope,
+    ) -> Result<Bytes, ApiError> {
+        let result = self.decode_unexpired_state(tombstone).and_then(|state| {
+            let predecessors = match scope {
+                ErasureScope::Expired if state.history.is_some() => return Ok(state.encode()),
+                ErasureScope::Name => Vec::new(),
+                _ => state.get_predecessors().to_vec(),
+            };
+            Ok(encode_final_state(&self.decode_schema(&state)?, predecessors))
+        });
+        match result {
+            Err(RunError::Corrupt { .. }) if scope != ErasureScope::Expired => Ok(Bytes::new()),
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`.
+    pub(super) async fn inherit_name(
+        &self,
+        scope: &TenantScope,
+        tombstone: Option<&Manifest>,
+    ) -> Result<(TenantSchema, StateTrailer), RunError> {
+        let (mut schema, mut trailer) = (TenantSchema::default(), StateTrailer::default());
+        if let seconds @ 1.. = self.options.default_retention.as_secs() {
+            schema.initialize_setting(SettingKey::RetentionSeconds, seconds);
+        }
+        let Some(tombstone) = tombstone else { return Ok((schema, trailer)) };
+        let state = self.decode_unexpired_state(tombstone)?;
+        trailer.predecessors = state.get_predecessors().to_vec();
+        if let Some(history) = &state.history {
+            let (position, time_ms) =
+                (tombstone.checkpoint_position.next(), scope.get_unix_time_ms());
+            trailer.predecessors.push(Predecessor::store(scope, history, position, time_ms).await?);
+        }
+        Ok((copy_quotas(&self.decode_schema(&state)?, schema), trailer))
+    }
+}
