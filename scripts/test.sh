@@ -8,7 +8,7 @@ cargo clippy --locked --workspace --all-targets -- -D warnings
 cargo_test=(cargo test --locked --workspace --features "lantern-s3sim/external-s3,lantern/external-s3")
 scripts/with-external-s3 "${cargo_test[@]}"
 if command -v minio >/dev/null || [ -n "${LANTERN_REQUIRE_PROGRAMS:-}" ]; then
-  LANTERN_TEST_S3_SERVER=minio scripts/with-external-s3 "${cargo_test[@]}" --test processes external_s3
+  LANTERN_TEST_S3_SERVER=minio scripts/with-external-s3 "${cargo_test[@]}" --test processes --test contract external_s
 else
   echo "Skipped the tests on MinIO: minio is not on PATH."
 fi

@@ -30,7 +30,7 @@ pub trait Backend: Send + Sync + 'static {
     ) -> Result<Option<Object>, BackendError>;
 
     /// Copies `source_key` to `key` inside the store, and returns whether `source_key` exists.
-    /// `None` means that the store has no such request.
+    /// `None` means that the store has no such request. It may succeed without having copied.
     async fn copy(&self, _source_key: &str, _key: &str) -> Result<Option<bool>, BackendError> {
         Ok(None)
     }

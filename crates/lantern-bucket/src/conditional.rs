@@ -101,26 +101,43 @@ impl Bucket {
         let ambiguous_count = AtomicU32::new(0);
         let start_attempt = || async {
             ambiguous_count.fetch_add(1, Relaxed);
-            let error = match self.send_put(key, &payload, condition.clone()).await {
-                Ok(etag) => return Ok(CasOutcome::Won(etag)),
-                Err(error) => error,
-            };
-            if matches!(error.kind, ErrorKind::PreconditionFailed | ErrorKind::Conflict) {
+            let result = self.send_put(key, &payload, condition.clone()).await;
+            let error_kind = result.as_ref().err().map(|error| error.kind);
+            if matches!(error_kind, Some(ErrorKind::PreconditionFailed | ErrorKind::Conflict)) {
                 ambiguous_count.fetch_sub(1, Relaxed);
             }
-            if error.kind != ErrorKind::PreconditionFailed {
-                return Err(error);
-            }
-            match self.send_get(key, None).await? {
-                Some(current) if current.bytes == bytes => Ok(CasOutcome::Won(current.etag)),
-                current if current.as_ref().map(|object| &object.etag) == expected => {
-                    Err(BackendError::new(ErrorKind::Conflict, "412 although the condition holds"))
-                }
-                current if ambiguous_count.load(Relaxed) == 0 => Ok(CasOutcome::Lost { current }),
-                current => Ok(CasOutcome::Unknown { current }),
+            match error_kind {
+                Some(ErrorKind::PreconditionFailed) => Ok(None),
+                _ => result.map(Some),
             }
         };
-        self.run_with_retries(key, describe_put(&payload, priority), start_attempt).await
+        let demand = describe_put(&payload, priority);
+        let deadline = self.0.runtime.now() + self.0.options.retry_timeout;
+        let mut failure_count = 0;
+        loop {
+            if let Some(etag) = self.run_with_retries(key, demand, &start_attempt).await? {
+                return Ok(CasOutcome::Won(etag));
+            }
+            // The GET has its own retries. MinIO closes the connection after a 412, so the first
+            // request after each rejected PUT may fail.
+            match self.get(key, priority).await? {
+                Some(current) if current.bytes == bytes => {
+                    return Ok(CasOutcome::Won(current.etag));
+                }
+                current if current.as_ref().map(|object| &object.etag) == expected => {}
+                current if ambiguous_count.load(Relaxed) == 0 => {
+                    return Ok(CasOutcome::Lost { current });
+                }
+                current => return Ok(CasOutcome::Unknown { current }),
+            }
+            if self.0.runtime.now() >= deadline {
+                let cause =
+                    BackendError::new(ErrorKind::Conflict, "412 although the condition holds");
+                return Err(BucketError::new(RequestKind::Put, key, cause));
+            }
+            self.back_off(priority, failure_count).await;
+            failure_count += 1;
+        }
     }
 
     /// Checks that the store enforces `If-None-Match` and `If-Match`, which fencing depends on.

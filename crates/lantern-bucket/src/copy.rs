@@ -5,13 +5,15 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use crate::{Bucket, BucketError, Priority, RequestKind, scheduler::Demand};
+use crate::{
+    BackendError, Bucket, BucketError, ErrorKind, Priority, RequestKind, scheduler::Demand,
+};
 
 /// The time that S3 may need to copy an object of 16 MiB.
 const COPY_TIME: Duration = Duration::from_secs(1);
 /// The store moves the bytes, so only its request limit bounds this.
 const COPY_CONCURRENCY: usize = 64;
-/// How many objects are in memory at once on a store without `CopyObject`.
+/// How many objects are in memory at once where `CopyObject` is missing or has no effect.
 const DOWNLOAD_CONCURRENCY: usize = 8;
 
 impl Bucket {
@@ -24,13 +26,8 @@ impl Bucket {
     ) -> Result<Vec<String>, BucketError> {
         let download_permits = &Semaphore::new(DOWNLOAD_CONCURRENCY);
         let copy_object = |(source_key, key): (String, String)| async move {
-            let demand = Demand {
-                service_time: COPY_TIME,
-                ..Demand::new(RequestKind::Put, priority, Some(0))
-            };
-            let start_attempt = || self.send(demand.kind, self.0.backend.copy(&source_key, &key));
-            if let Some(exists) = self.run_with_retries(&key, demand, start_attempt).await? {
-                return Ok(Vec::from_iter((!exists).then_some(source_key)));
+            if self.copy_within_store(&source_key, &key, priority).await? {
+                return Ok(Vec::new());
             }
             let _permit = download_permits.acquire().await;
             let Some(object) = self.get(&source_key, priority).await? else {
@@ -43,5 +40,36 @@ impl Bucket {
             .buffer_unordered(COPY_CONCURRENCY)
             .try_concat()
             .await
+    }
+
+    /// Sends `CopyObject`, and returns whether `key` then exists. S3 sends its status before it
+    /// copies, so a 200 proves nothing.
+    async fn copy_within_store(
+        &self,
+        source_key: &str,
+        key: &str,
+        priority: Priority,
+    ) -> Result<bool, BucketError> {
+        let demand =
+            Demand { service_time: COPY_TIME, ..Demand::new(RequestKind::Put, priority, Some(0)) };
+        let start_attempt = || self.send(demand.kind, self.0.backend.copy(source_key, key));
+        if self.run_with_retries(key, demand, start_attempt).await? != Some(true) {
+            return Ok(false);
+        }
+        match futures::try_join!(self.get_size(source_key, priority), self.get_size(key, priority))?
+        {
+            (Some(expected), Some(size)) if size != expected => {
+                let message = format!("the copy has {size} bytes, and its source {expected}");
+                let cause = BackendError::new(ErrorKind::Rejected, message);
+                Err(BucketError::new(demand.kind, key, cause))
+            }
+            (expected, size) => Ok(expected.and(size).is_some()),
+        }
+    }
+
+    async fn get_size(&self, key: &str, priority: Priority) -> Result<Option<u64>, BucketError> {
+        let demand = Demand::new(RequestKind::Head, priority, Some(0));
+        let start_attempt = || self.send(demand.kind, self.0.backend.head(key));
+        Ok(self.run_with_retries(key, demand, start_attempt).await?.map(|object| object.size))
     }
 }

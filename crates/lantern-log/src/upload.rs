@@ -327,7 +327,12 @@ impl Upload<'_> {
         let (bucket, key) = (&self.writer.log.0.store.bucket, self.key);
         self.cost.probe_count += 1;
         let probe = async move {
-            let result = bucket.try_get_range(key, 0..HEADER_BYTES as u64, Priority::Log).await;
+            let range = 0..HEADER_BYTES as u64;
+            // After a 412, another PUT would only be rejected too.
+            let result = match follows_rejection {
+                true => Box::pin(bucket.get_range(key, range, Priority::Log)).await,
+                false => bucket.try_get_range(key, range, Priority::Log).await,
+            };
             let header = result.ok().flatten().map(|object| object.bytes);
             Event::ProbeReturned { header, follows_rejection }
         };

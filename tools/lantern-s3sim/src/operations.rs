@@ -115,9 +115,13 @@ impl S3 for Operations {
             return Err(s3_error!(NotImplemented, "the source must be in a bucket"));
         };
         let admitted = self.admit(&request, RequestKind::Head, 0).await?;
+        let is_empty = self.store.draw_empty_copy(&admitted);
         let result = self.store.read(admitted, &format_key(bucket, key), |_| 0).await;
         let source = result.map_err(|error| report_error(&request, error))?;
         let source = source.ok_or_else(|| s3_error!(NoSuchKey))?;
+        if is_empty {
+            return Ok(S3Response::new(CopyObjectOutput::default()));
+        }
         let content = source.body.read_range(0..source.size).await.map_err(report_disk_error)?;
         let body =
             self.store.get_persistence().write_body(content).await.map_err(report_disk_error)?;

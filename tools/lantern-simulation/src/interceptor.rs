@@ -217,6 +217,13 @@ impl Backend for Interceptor {
         Ok(member_list.clone())
     }
 
+    async fn copy(&self, source_key: &str, key: &str) -> Result<Option<bool>, BackendError> {
+        let source_key = source_key.to_owned();
+        let start =
+            |store: MemoryBucket, key: String| async move { store.copy(&source_key, &key).await };
+        self.send(Step::WriteData, key, start, |_| "copied").await
+    }
+
     async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {
         let start = |store: MemoryBucket, key: String| async move { store.head(&key).await };
         self.send(Step::classify_read(key), key, start, describe_presence).await

@@ -124,6 +124,17 @@ impl Backend for MemoryBucket {
         Ok(Some(Object { bytes: body.slice(start as usize..end.min(size) as usize), etag, size }))
     }
 
+    async fn copy(&self, source_key: &str, key: &str) -> Result<Option<bool>, BackendError> {
+        let request = self.admit(RequestKind::Head, 0).await?;
+        let is_empty = self.store.draw_empty_copy(&request);
+        match self.store.read(request, source_key, |_| 0).await? {
+            Some(source) if !is_empty => {
+                self.put(key, source.body.into(), Condition::None).await.map(|_| Some(true))
+            }
+            source => Ok(Some(source.is_some())),
+        }
+    }
+
     async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {
         let request = self.admit(RequestKind::Head, 0).await?;
         let object = self.store.read(request, key, |_| 0).await?;

@@ -57,6 +57,11 @@ pub struct FaultProfile {
     pub key_write_interval_ms: f64,
     /// The probability that a bulk delete fails for about half of its keys.
     pub partial_delete_probability: f64,
+    /// The probability that a copy is answered with 200 and an empty body, and copies nothing.
+    pub empty_copy_probability: f64,
+    /// The probability that the connection closes just after a 412, which fails the request that
+    /// its client sends at once. MinIO has 1.
+    pub close_after_412_probability: f64,
     /// How long creates and deletes take to appear in listings.
     pub listing_lag_ms: f64,
 }
@@ -96,6 +101,8 @@ impl FaultProfile {
         mutual_conflict_probability: 0.0,
         key_write_interval_ms: 0.0,
         partial_delete_probability: 0.0,
+        empty_copy_probability: 0.0,
+        close_after_412_probability: 0.0,
         listing_lag_ms: 0.0,
     };
 
@@ -127,6 +134,7 @@ impl FaultProfile {
         held_write_probability: 0.01,
         conflict_probability: 0.5,
         partial_delete_probability: 0.25,
+        empty_copy_probability: 0.1,
         listing_lag_ms: 30_000.0,
         ..Self::STANDARD
     };
@@ -150,6 +158,8 @@ impl FaultProfile {
             ("mutual_conflict_probability", self.mutual_conflict_probability, 1.0),
             ("key_write_interval_ms", self.key_write_interval_ms, MAX_DELAY_MS),
             ("partial_delete_probability", self.partial_delete_probability, 1.0),
+            ("empty_copy_probability", self.empty_copy_probability, 1.0),
+            ("close_after_412_probability", self.close_after_412_probability, 1.0),
             ("listing_lag_ms", self.listing_lag_ms, MAX_DELAY_MS),
         ];
         for latency in [self.write_latency, self.read_latency] {

@@ -21,6 +21,9 @@ use crate::{Condition, ListRequest, RequestCounts, RequestKind};
 /// How long a connection that did not survive a partition stays silent before it closes.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long after a 412 its client has not yet noticed that the connection is closing.
+const CONNECTION_CLOSE_DELAY: Duration = Duration::from_millis(1);
+
 /// The client name whose connectivity applies to every client that has no partition of its own.
 pub const ALL_CLIENTS: &str = "*";
 
@@ -108,6 +111,8 @@ struct StoreState<B> {
     active_puts: OverlapTracker,
     key_rate_limiter: KeyRateLimiter,
     links: Links,
+    /// The client of each closing connection, and when it notices the close.
+    closing_connections: Vec<(String, Instant)>,
     statistics: StoreStatistics,
 }
 
@@ -128,6 +133,7 @@ impl<P: Persistence> SimulatedStore<P> {
             active_puts: OverlapTracker::default(),
             key_rate_limiter: KeyRateLimiter::default(),
             links: Links::default(),
+            closing_connections: Vec::new(),
             statistics: StoreStatistics::default(),
         });
         Arc::new(Self { persistence, state, partitions: watch::Sender::default() })
@@ -185,7 +191,12 @@ impl<P: Persistence> SimulatedStore<P> {
         let (profile, plan) = {
             let state = &mut *self.state.lock();
             let profile = state.get_profile(client);
-            let plan = state.injector.plan_request(kind, &profile);
+            let mut plan = state.injector.plan_request(kind, &profile);
+            state.closing_connections.retain(|(_, close_time)| Instant::now() < *close_time);
+            if state.closing_connections.extract_if(.., |(name, _)| name == client).next().is_some()
+            {
+                plan.rejection = Some(StoreError::ConnectionClosed);
+            }
             state.statistics.requests.increment(kind);
             state.statistics.throttled += u64::from(plan.rejection == Some(StoreError::Throttled));
             state.statistics.bytes_in += upload_size;
@@ -201,6 +212,11 @@ impl<P: Persistence> SimulatedStore<P> {
     /// Completes a request that has no effect on the store with `error`, after its latency.
     pub async fn fail_request(self: &Arc<Self>, request: Request, error: StoreError) -> StoreError {
         self.respond(&request, 0).await.err().unwrap_or(error)
+    }
+
+    /// Returns whether the copy that begins with `request` is to succeed without an effect.
+    pub fn draw_empty_copy(&self, request: &Request) -> bool {
+        self.state.lock().injector.draw(request.profile.empty_copy_probability)
     }
 
     /// Completes a PUT. It takes effect even if the returned future is dropped.
@@ -341,6 +357,13 @@ impl<P: Persistence> SimulatedStore<P> {
         });
         let (request, result) = task.await.map_err(|_| StoreError::Internal)?;
         self.respond(&request, 0).await?;
+        if matches!(result, Err(StoreError::PreconditionFailed)) {
+            let mut state = self.state.lock();
+            if state.injector.draw(request.profile.close_after_412_probability) {
+                let close_time = Instant::now() + CONNECTION_CLOSE_DELAY;
+                state.closing_connections.push((request.client, close_time));
+            }
+        }
         result
     }
 

@@ -228,3 +228,33 @@ async fn abandoned_write_still_takes_effect() {
     sleep(Duration::from_secs(60)).await;
     assert_eq!(store.inspect_object("key"), Some(Bytes::from("value")));
 }
+
+#[tokio::test(start_paused = true)]
+async fn swap_repeats_only_its_get_if_the_connection_closes_after_412() {
+    let profile = FaultProfile { close_after_412_probability: 1.0, ..FaultProfile::NONE };
+    let (store, bucket) = open_bucket(profile, 1);
+    store.overwrite_object("key", Some("old".into()));
+    let outcome = bucket.compare_and_swap("key", None, "new".into(), Priority::Log).await;
+    assert!(matches!(outcome, Ok(CasOutcome::Lost { current: Some(_) })), "{outcome:?}");
+    let requests = store.get_statistics().requests;
+    assert_eq!((requests.put, requests.get), (1, 2));
+    bucket.probe_conditional_writes().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_object_is_copied_although_copies_succeed_without_an_effect() {
+    for empty_copy_probability in [0.0, 0.5, 1.0] {
+        let profile = FaultProfile { empty_copy_probability, ..FaultProfile::HOSTILE };
+        let (store, bucket) = open_bucket(profile, 1);
+        let pairs = Vec::from_iter((0..20).map(|index| (format!("a{index}"), format!("b{index}"))));
+        for (source_key, _) in &pairs[1..] {
+            store.overwrite_object(source_key, Some(source_key.clone().into()));
+        }
+        let missing_keys = bucket.copy_objects(pairs.clone(), Priority::Checkpoint).await.unwrap();
+        for (source_key, key) in &pairs {
+            assert_eq!(store.inspect_object(key), store.inspect_object(source_key));
+        }
+        assert_eq!(bucket.get_metrics().downloaded_bytes > 0, empty_copy_probability > 0.0);
+        assert_eq!(missing_keys, ["a0"]);
+    }
+}

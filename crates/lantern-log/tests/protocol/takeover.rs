@@ -284,3 +284,13 @@ async fn every_tenant_of_a_large_stream_can_be_abandoned() {
     }
     assert!(node.stream.is_stopped());
 }
+
+#[tokio::test(start_paused = true)]
+async fn writer_finds_its_seal_without_a_resend_if_connections_close_after_412() {
+    let profile = FaultProfile { close_after_412_probability: 1.0, ..FaultProfile::NONE };
+    let [old, new] = start_nodes(&MemoryBucket::new(profile, 1));
+    let log = old.create_tenant("t").await;
+    new.take_over("t").await;
+    assert_deposed(commit_text(&log, "stale").await);
+    assert_eq!(old.log.get_counters().retry_count, 0);
+}

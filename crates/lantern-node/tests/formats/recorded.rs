@@ -51,6 +51,11 @@ async fn inline_overlays_of_version_0_2_are_readable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lazily_loaded_overlays_of_version_0_2_are_readable() {
+    check_replies(&open_fixture("0.2-lazy-overlays").await, "0.2-overlays.jsonl").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn packs_of_version_0_2_are_readable() {
     // A successor replaces an unreadable pack by its segments, so one segment of each is damaged.
     let store = load_fixture("0.2-packs");

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
-use lantern_bucket::{Condition, ErrorKind, ListRequest};
+use lantern_bucket::{Bucket, Condition, ErrorKind, ListRequest, Priority};
+use lantern_runtime::Runtime;
 use lantern_s3sim::Server;
 use serde_json::{Value, json};
 
@@ -208,4 +209,21 @@ async fn boto3_works_against_the_simulator() {
     let mut command = tokio::process::Command::new(python);
     command.args(["tests/contract/check_boto3.py", &server.get_url()]);
     assert!(command.status().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn copy_that_is_answered_with_an_empty_body_is_detected() {
+    let server = start_simulator(&["--in-memory", "--set", "empty_copy_probability=1"]).await;
+    let backend = connect_to_simulator(server.as_ref().unwrap(), "client");
+    backend.put("source", "content".into(), Condition::Absent).await.unwrap();
+    backend.copy("source", "copy").await.unwrap();
+    assert_eq!(backend.head("copy").await.unwrap(), None);
+
+    let bucket = Bucket::new(backend.clone(), Runtime::from_current());
+    let copy = |key: &str| bucket.copy_objects(vec![("source".into(), key.into())], Priority::Log);
+    assert_eq!(copy("copy").await.unwrap(), [""; 0]);
+    assert_eq!(backend.get("copy", None).await.unwrap().unwrap().bytes, "content");
+    // A proxy that drops `x-amz-copy-source` turns the copy into the PUT of an empty object.
+    backend.put("empty", "".into(), Condition::Absent).await.unwrap();
+    assert_eq!(copy("empty").await.unwrap_err().get_kind(), ErrorKind::Rejected);
 }

@@ -1,13 +1,16 @@
-//! What the database assumes of an object store, checked through single attempts.
+//! What the database assumes of an object store, checked without the retries of [`Bucket`].
 
-use std::sync::Arc;
+use std::{error::Error, iter::successors, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::join_all;
 use lantern_bucket::{
     Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListRequest, MAX_KEYS_PER_REQUEST,
+    Priority,
 };
 use lantern_runtime::Runtime;
+
+const WRITER_COUNT: usize = 8;
 
 /// Runs every check against an empty store that injects no faults.
 pub async fn check_contract(backend: Arc<dyn Backend>) {
@@ -16,7 +19,27 @@ pub async fn check_contract(backend: Arc<dyn Backend>) {
     check_races(&*backend).await;
     check_listing(&*backend).await;
     check_deletes(&*backend).await;
-    Bucket::new(backend, Runtime::from_current()).probe_conditional_writes().await.unwrap();
+    let bucket = Bucket::new(backend.clone(), Runtime::from_current());
+    check_copies(&*backend, &bucket).await;
+    bucket.probe_conditional_writes().await.unwrap();
+}
+
+/// Repeats a request whose connection closed without a response. MinIO closes one after each 412,
+/// without `Connection: close`, so the pool may hold one such connection for each writer.
+async fn send_until_answered<T>(
+    send_request: impl AsyncFn() -> Result<T, BackendError>,
+) -> Result<T, BackendError> {
+    let is_unanswered = |error: &BackendError| {
+        successors(error.cause.as_deref().and_then(Error::source), |&cause| cause.source())
+            .any(|cause| cause.is::<hyper_util::client::legacy::Error>())
+    };
+    for _ in 0..WRITER_COUNT {
+        match send_request().await {
+            Err(error) if is_unanswered(&error) => {}
+            result => return result,
+        }
+    }
+    send_request().await
 }
 
 async fn put(
@@ -25,12 +48,16 @@ async fn put(
     content: &str,
     condition: Condition,
 ) -> Result<Etag, ErrorKind> {
-    let result = backend.put(key, content.as_bytes().to_vec().into(), condition).await;
+    let result = send_until_answered(async || {
+        backend.put(key, content.as_bytes().to_vec().into(), condition.clone()).await
+    })
+    .await;
     result.map_err(|error: BackendError| error.kind)
 }
 
 async fn read(backend: &dyn Backend, key: &str) -> Option<Bytes> {
-    backend.get(key, None).await.unwrap().map(|object| object.bytes)
+    let object = send_until_answered(async || backend.get(key, None).await).await.unwrap();
+    object.map(|object| object.bytes)
 }
 
 async fn check_reads(backend: &dyn Backend) {
@@ -81,7 +108,8 @@ async fn check_races(backend: &dyn Backend) {
         let key = &format!("races/{round}");
         let mut condition = Condition::Absent;
         for phase in ["create", "swap"] {
-            let contents: Vec<_> = (0..8).map(|writer| format!("{phase} by {writer}")).collect();
+            let contents: Vec<_> =
+                (0..WRITER_COUNT).map(|writer| format!("{phase} by {writer}")).collect();
             let writes =
                 contents.iter().map(|content| put(backend, key, content, condition.clone()));
             let mut winners = Vec::new();
@@ -143,4 +171,11 @@ async fn check_deletes(backend: &dyn Backend) {
     assert_eq!(read(backend, &keys[999]).await, None);
     put(backend, &keys[0], "new", Condition::Absent).await.unwrap();
     assert_eq!(read(backend, &keys[0]).await.unwrap(), "new");
+}
+
+async fn check_copies(backend: &dyn Backend, bucket: &Bucket) {
+    put(backend, "copies/a", "content", Condition::Absent).await.unwrap();
+    let pairs = ["copies/a", "copies/missing"].map(|key| (key.into(), format!("{key}.copy")));
+    assert_eq!(bucket.copy_objects(pairs.into(), Priority::Log).await.unwrap(), ["copies/missing"]);
+    assert_eq!(read(backend, "copies/a.copy").await.unwrap(), "content");
 }
