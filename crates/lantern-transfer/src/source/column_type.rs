@@ -10,12 +10,14 @@ use serde_json::Value;
 
 use super::{
     literal::{parse_python_literal, parse_sql_array},
-    number::{is_exact, parse_number},
+    number::{is_exact, parse_number, remove_number_format},
 };
 
 /// What spreadsheets and data-frame libraries write for a missing number or date.
-const MISSING_VALUE_MARKERS: [&str; 9] =
-    ["na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "none", "-"];
+const MISSING_VALUE_MARKERS: &[&str] = &[
+    "na", "n/a", "<na>", "nan", "nat", "null", "none", "-", "#n/a", "#div/0!", "#name?", "#null!",
+    "#num!", "#ref!", "#value!",
+];
 const UNAMBIGUOUS_DATE_FORMATS: [&str; 8] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
@@ -73,7 +75,7 @@ impl ColumnType {
         match self {
             Self::String => Ok((!text.is_empty()).then(|| text.into())),
             _ if self == Self::Skip || is_missing_value(text.trim()) => Ok(None),
-            _ => self.parse_value(text.trim()).map(Some).with_context(|| {
+            _ => self.parse_formatted_value(text.trim()).map(Some).with_context(|| {
                 format!(
                     "{:?} cannot be stored as type {self}; correct the value, or pass --column-type \
                      \"{name}=string\"",
@@ -81,6 +83,13 @@ impl ColumnType {
                 )
             }),
         }
+    }
+
+    fn parse_formatted_value(self, text: &str) -> Option<Value> {
+        self.parse_value(text).or_else(|| match self {
+            Self::Number | Self::DecimalComma => self.parse_value(&remove_number_format(text)),
+            _ => None,
+        })
     }
 
     pub(super) fn parse_value(self, text: &str) -> Option<Value> {

@@ -7,7 +7,9 @@ use lantern_api::Fields;
 
 use super::{
     ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, Record, decode_utf8,
-    dialect::Dialect, inference::TableInference, tokenizer::Row,
+    dialect::Dialect,
+    inference::TableInference,
+    tokenizer::{Cell, Row},
 };
 use crate::{ImportArguments, batch::EDGE_KEYS};
 
@@ -24,7 +26,7 @@ impl CsvTable {
         arguments: &ImportArguments,
         inference: &mut TableInference,
     ) -> Result<Option<Self>> {
-        let Some(dialect) = Dialect::detect_in_file(file, arguments)? else { return Ok(None) };
+        let Some(mut dialect) = Dialect::detect_in_file(file, arguments)? else { return Ok(None) };
         let has_column = |name| dialect.header.has_cell(name);
         let key_names = match has_column(&arguments.id_key) {
             true => &[arguments.id_key.as_str()][..],
@@ -46,23 +48,34 @@ impl CsvTable {
             bail!("the header row has the column {name:?} twice");
         }
 
-        let mut total_line = None;
-        dialect.visit_rows(file.open_text()?.0, |row| {
-            let mut cells = row.iterate_cells().peekable();
-            let is_total =
-                cells.peek().is_some_and(|cell| cell.bytes.eq_ignore_ascii_case(b"total"));
-            total_line = is_total.then_some(row.line);
+        let mut observe_row = |row: &Row| {
             if row.fits_columns(column_indexes.len()) && !row.has_text_after_quote {
-                for (index, cell) in column_indexes.iter().zip(cells) {
+                for (index, cell) in column_indexes.iter().zip(row.iterate_cells()) {
                     inference.observe_cell(*index, cell, &file.name, row.line);
                 }
             }
+        };
+        // A row that is labelled as a total is observed once it has turned out to be a record.
+        let mut labelled_row = None;
+        dialect.visit_rows(file.open_text()?.0, |row| {
+            labelled_row.take().inspect(&mut observe_row);
+            match has_total_label(row) {
+                true => labelled_row = Some(row.clone()),
+                false => observe_row(row),
+            }
             Ok(())
         })?;
-        if let Some(line) = total_line {
-            eprintln!(
-                "warning: line {line}: the last row looks like a total, but is read as a record"
-            );
+        if let Some(row) = labelled_row {
+            let location = format!("{}: line {}", file.name, row.line);
+            if holds_column_sums(&row, &dialect, file)? {
+                eprintln!("{location}: skipped the last row, which is the total of the others");
+                dialect.total_line = Some(row.line);
+            } else {
+                eprintln!(
+                    "warning: {location}: the last row is not the total of the others, so it is a record"
+                );
+                observe_row(&row);
+            }
         }
         Ok(Some(Self { dialect, column_names }))
     }
@@ -82,6 +95,42 @@ impl CsvTable {
         })?;
         chunks.flush_chunk()
     }
+}
+
+fn has_total_label(row: &Row) -> bool {
+    let label = row.iterate_cells().next().map_or(&[][..], |cell| cell.bytes);
+    [&b"total"[..], b"totals", b"grand total"].iter().any(|name| name.eq_ignore_ascii_case(label))
+}
+
+/// Returns whether each value after the label of `last_row` is the sum of at least two rows above it.
+fn holds_column_sums(last_row: &Row, dialect: &Dialect, file: &InputFile) -> Result<bool> {
+    for number_type in [ColumnType::Number, ColumnType::DecimalComma] {
+        let parse_number = |cell: Cell| {
+            number_type.parse_cell("", str::from_utf8(cell.bytes).ok()?).ok()??.as_f64()
+        };
+        let (mut sums, mut row_count) = (vec![0.0; last_row.count_used_cells()], 0);
+        dialect.visit_rows(file.open_text()?.0, |row| {
+            if row.line < last_row.line {
+                row_count += 1;
+                for (sum, cell) in sums.iter_mut().zip(row.iterate_cells()) {
+                    *sum += parse_number(cell).unwrap_or_default();
+                }
+            }
+            Ok(())
+        })?;
+        let is_sum = |(cell, sum): (Cell, &f64)| {
+            cell.bytes.is_empty()
+                || parse_number(cell)
+                    .is_some_and(|total| (total - sum).abs() <= 1e-9 * total.abs().max(1.0))
+        };
+        if row_count > 1
+            && sums.len() > 1
+            && last_row.iterate_cells().zip(&sums).skip(1).all(is_sum)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn parse_row(columns: &[(String, ColumnType)], row: &Row) -> Result<Record> {

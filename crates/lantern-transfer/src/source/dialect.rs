@@ -21,6 +21,8 @@ pub(super) struct Dialect {
     pub(super) header: Row,
     pub(super) delimiter: u8,
     quoting: Quoting,
+    /// The line of the last row, if that holds the sums of the others.
+    pub(super) total_line: Option<u64>,
 }
 
 impl Dialect {
@@ -51,7 +53,8 @@ impl Dialect {
         Ok(Some(dialect))
     }
 
-    /// Calls `visit_row` with each row below the header, except empty ones and repeated headers.
+    /// Calls `visit_row` with each row below the header, except empty ones, repeated headers and
+    /// the total.
     pub(super) fn visit_rows(
         &self,
         input: impl std::io::BufRead,
@@ -60,7 +63,10 @@ impl Dialect {
         let mut reader = RowReader::new(input, self.delimiter, self.quoting);
         let mut row = Row::default();
         while reader.read_row(&mut row)? {
-            if row.line > self.header.line && row.bytes != self.header.bytes {
+            if row.line > self.header.line
+                && row.bytes != self.header.bytes
+                && Some(row.line) != self.total_line
+            {
                 visit_row(&row)?;
             }
         }
@@ -151,7 +157,12 @@ fn find_header(prefix: &[u8], arguments: &ImportArguments) -> Option<Dialect> {
     });
     let select_dialect = |find_row: &dyn Fn(&[Row]) -> Option<&Row>| {
         let dialects = tables.iter().filter_map(|(delimiter, rows)| {
-            Some(Dialect { header: find_row(rows)?.clone(), delimiter: *delimiter, quoting })
+            Some(Dialect {
+                header: find_row(rows)?.clone(),
+                delimiter: *delimiter,
+                quoting,
+                total_line: None,
+            })
         });
         dialects.min_by_key(|dialect| (dialect.header.line, Reverse(dialect.header.count_cells())))
     };

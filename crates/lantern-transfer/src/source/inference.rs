@@ -15,7 +15,7 @@ use super::{
     },
     ColumnTypes,
     column_type::is_missing_value,
-    number::is_infinity,
+    number::{is_infinity, remove_number_format},
     numeric_codes::{NumberSpellings, is_numeric_code},
     tokenizer::Cell,
 };
@@ -72,8 +72,11 @@ impl TableInference {
         let (known_name, known_type) = known_column.unzip();
         let name = known_name.unwrap_or(name).to_owned();
         let index = *self.column_indexes.entry(name.clone()).or_insert_with(|| {
-            self.columns
-                .push(ColumnInference { candidates: INFERRED_TYPES.into(), ..Default::default() });
+            self.columns.push(ColumnInference {
+                candidates: INFERRED_TYPES.into(),
+
+                ..Default::default()
+            });
             self.columns.len() - 1
         });
         let column = &mut self.columns[index];
@@ -114,6 +117,8 @@ impl TableInference {
 struct ColumnInference {
     known_type: Option<ColumnType>,
     candidates: Vec<ColumnType>,
+    /// Once no candidate is left: the types that fit all cells without number formats, such as `$5`.
+    formatted_candidates: Vec<ColumnType>,
     is_comma_separated: bool,
     has_ambiguous_comma: bool,
     /// Whether a cell is quoted although a number with its text would not need quotes.
@@ -148,11 +153,13 @@ impl ColumnInference {
         self.number_spellings.observe_cell(text, describe_cell);
         // Python literals include JSON, so the later candidates need not parse a JSON cell.
         match self.candidates.first() {
-            None => return,
+            None => return self.observe_formatted_number(text),
             Some(Json) if Json.infer_value(text).is_some() => return,
             Some(_) => {}
         }
 
+        let number_types = [Number, DecimalComma]
+            .map(|number_type| self.candidates.contains(&number_type).then_some(number_type));
         let (mut first_value, mut is_ambiguous) = (None, false);
         self.candidates.retain(|candidate| {
             let Some(value) = candidate.infer_value(text) else {
@@ -166,10 +173,19 @@ impl ColumnInference {
         });
         if self.candidates.is_empty() {
             self.untyped_cell = Some(describe_cell());
+            if remove_number_format(text) != text {
+                self.formatted_candidates.extend(number_types.into_iter().flatten());
+                self.observe_formatted_number(text);
+            }
         } else if is_ambiguous {
             self.has_ambiguous_comma |= text.contains(',');
             self.ambiguous_cell.get_or_insert_with(describe_cell);
         }
+    }
+
+    fn observe_formatted_number(&mut self, text: &str) {
+        (self.formatted_candidates)
+            .retain(|candidate| candidate.infer_value(&remove_number_format(text)).is_some());
     }
 
     /// Returns the type, and a warning if the choice between numbers and strings is uncertain.
@@ -182,6 +198,14 @@ impl ColumnInference {
             return Ok((self.known_type.unwrap_or(ColumnType::String), None));
         }
         let has_quoted_string = quotes_mark_strings && self.has_optional_quotes;
+        if let (Some(number_type), Some(cell), false) =
+            (self.formatted_candidates.first(), &self.untyped_cell, has_quoted_string)
+        {
+            bail!(
+                "{cell} in column {name:?} is either a formatted number or text; pass --column-type \
+                 \"{name}={number_type}\" or \"{name}=string\""
+            );
+        }
         let column_type = match (&self.candidates[..], &self.ambiguous_cell, &self.untyped_cell) {
             ([Boolean | Number | DecimalComma, ..], ..) if has_quoted_string => ColumnType::String,
             // Locales with a decimal comma do not separate cells by commas.
@@ -278,7 +302,7 @@ mod tests {
     #[test]
     fn numbers_that_become_strings_give_a_warning() {
         for (cells, expects_warning) in
-            [(["1", "#DIV/0!", "3"], true), (["1", "$2", "$3"], true), (["1", "a", "b"], false)]
+            [(["1", "about 2", "3"], true), (["1", "2-5", "3-4"], true), (["1", "a", "b"], false)]
         {
             let (_, warning) = infer_type(&cells, b',').unwrap();
             assert_eq!(

@@ -30,6 +30,25 @@ pub(super) fn parse_number(
     canonical.parse().ok().filter(|_| is_grouped_correctly)
 }
 
+/// Rewrites what a spreadsheet's number format adds: a currency sign, a negative number as `(5)` or
+/// `5-`, a percent sign, and full-width digits. The result need not be a number.
+pub(super) fn remove_number_format(text: &str) -> String {
+    let convert_character = |character| match character {
+        '$' | '€' | '£' | '¥' | '￥' | '₹' | '₩' | '₽' => None,
+        '！'..='～' => char::from_u32(u32::from(character) - u32::from('！') + u32::from('!')),
+        _ => Some(character),
+    };
+    let text: String = text.chars().filter_map(convert_character).collect();
+    let text = text.trim();
+    let negated = (text.strip_prefix('(').and_then(|text| text.strip_suffix(')')))
+        .or_else(|| text.strip_suffix('-'));
+    let (sign, magnitude) = negated.map_or(("", text), |magnitude| ("-", magnitude.trim()));
+    match magnitude.strip_suffix('%') {
+        Some(percentage) => format!("{sign}{}e-2", percentage.trim()),
+        None => format!("{sign}{magnitude}"),
+    }
+}
+
 /// Returns whether `number` keeps all digits of `text`, from which it was parsed.
 pub(super) fn is_exact(number: &Number, text: &str) -> bool {
     let Some(float) = number.as_f64().filter(|_| number.is_f64() && text.len() > EXACT_DIGIT_COUNT)

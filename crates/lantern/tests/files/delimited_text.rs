@@ -47,6 +47,12 @@ async fn ambiguous_or_invalid_text_is_refused_until_the_named_flag_is_passed() {
         ("id,a\n1,12E45\n2,12345\n", "--column-type a=string", json!(["12E45", "12345"])),
         ("id,a\n1,{2301.10000}\n", "--column-type a=string-array", json!([["2301.10000"]])),
         ("id,a\n1,\"[1.9, 1.10]\"\n", "--column-type a=string-array", json!([["1.9", "1.10"]])),
+        ("id,a\n1,(3.25)\n2,5-\n3,7\n", "--column-type a=number", json!([-3.25, -5, 7])),
+        ("id,a\n1,$19.5\n2,\"-$1,200\"\n", "--column-type a=number", json!([19.5, -1200])),
+        ("id,a\n1,12.5%\n", "--column-type a=number", json!([0.125])),
+        ("id,a\n1,１９．５\n", "--column-type a=number", json!([19.5])),
+        ("id;a\n1;1.234,5 €\n", "--column-type a=decimal-comma", json!([1234.5])),
+        ("id,a\n1,(2020)\n", "--column-type a=string", json!(["(2020)"])),
         ("id,a\n1,[1 ... 2]\n", "--column-type a=string", json!(["[1 ... 2]"])),
     ] {
         let expected_parts: Vec<&str> = flag.split(' ').chain(["line 2"]).collect();
@@ -108,5 +114,20 @@ async fn arrays_booleans_and_timestamps_get_their_types() {
         });
         let content = format!("id,a\n1,{first}\n2,{second}\n");
         assert_eq!(import_column(&cluster, "", &content).await, Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn totals_and_formula_errors_of_a_spreadsheet_are_left_out() {
+    let cluster = start_cluster().await;
+    for (content, expected) in [
+        ("id,b,a\n1,x,0.1\n2,y,0.2\nTotal,,0.30\n", json!([0.1, 0.2])),
+        ("id;a\n1;1,5\n2;2\nTOTAL;3,5\n", json!([1.5, 2])),
+        ("id,a\n1,1\n2,2\ntotal,4\n", json!([1, 2, 4])),
+        ("id,a\n1,1\n2,2\ntotal,3\nzero,0\n", json!([1, 2, 3, 0])),
+        ("id,a\n1,1\n2,2\ntotal,x\n", json!(["1", "2", "x"])),
+        ("id,a\n1,#DIV/0!\n2,2\n", json!([null, 2])),
+    ] {
+        assert_eq!(import_column(&cluster, "", content).await, Ok(expected), "{content}");
     }
 }
