@@ -164,6 +164,6 @@ def test_lists_can_be_iterators_but_not_strings(tenant):
 
 def test_invalid_document_is_named_before_any_is_stored(tenant):
     store = LanternVectorStore(tenant, TableEmbeddings())
-    with pytest.raises(ValueError, match=r"index 1 .*text: .*unpaired surrogate.*row 'b'"):
+    with pytest.raises(TypeError, match=r"index 1 .*text: .*unpaired surrogate.*row 'b'"):
         store.add_texts(["log", "\ud83d"], ids=["a", "b"], batch_size=1)
     assert tenant.describe()["row_count"] == 0

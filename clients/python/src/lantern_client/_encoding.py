@@ -85,12 +85,11 @@ def _locate_error(value: object, error: Exception, path: tuple[str, ...] = ()) -
             _encode_value(member)
         except (TypeError, ValueError) as member_error:
             return _locate_error(member, member_error, (*path, str(key)))
+    # orjson wraps the errors of `_convert_value`.
+    cause = str(error.__cause__ if isinstance(error.__cause__, ValueError) else error)
     if isinstance(value, str) and (match := re.search("[\ud800-\udfff]", value)):
-        error = ValueError(f"the text has the unpaired surrogate U+{ord(match[0]):X} at index {match.start()}")
-    elif isinstance(error.__cause__, ValueError):
-        # orjson wraps the errors of `_convert_value`.
-        error = error.__cause__
-    message = f"{'.'.join(path)}: {error}" if path else str(error)
+        cause = f"the text has the unpaired surrogate U+{ord(match[0]):X} at index {match.start()}"
+    message = f"{'.'.join(path)}: {cause}" if path else cause
     return TypeError(message) if isinstance(error, TypeError) else ValueError(message)
 
 
