@@ -260,3 +260,5 @@ No second reader has checked this yet.
   error. They omit the key instead. The parsed requests and the random draws are the same.
 - `a_number_that_loses_trailing_zeros_gives_a_warning` expected `2301.10000` to become a number. That value is now an error, which the
   `files` tests assert. As `padded_fractions_are_numbers_with_a_warning`, the test asserts the warning for `19.90`.
+- `numbers_that_become_strings_give_a_warning` used `#DIV/0!`, which is now a missing value, and `$2`, which is now an error. The `files` tests
+  assert both, and this test uses other stray cells.
