@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{ArgAction, Args};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -129,9 +129,10 @@ pub struct LocalArguments {
     /// More flags for `lantern serve`, separated by spaces.
     #[arg(long, value_name = "FLAGS", default_value = "", allow_hyphen_values = true)]
     pub node_flags: String,
-    /// Restricts every node to these CPUs, such as `0,1`. Needs `taskset`.
-    #[arg(long, value_name = "LIST")]
-    pub node_cpus: Option<String>,
+    /// Restricts every node to these CPUs, such as `0,1`. Several lists, such as `0-1/2-3`, go to
+    /// the nodes in turn. Needs `taskset`.
+    #[arg(long, value_name = "LISTS", value_delimiter = '/', action = ArgAction::Set)]
+    pub node_cpus: Vec<String>,
     /// Flags for `lantern s3sim`, separated by spaces.
     #[arg(long, value_name = "FLAGS", default_value = "--in-memory", allow_hyphen_values = true)]
     pub simulator_flags: String,
@@ -163,7 +164,8 @@ pub struct RemoteArguments {
     #[arg(long)]
     pub tenant_prefix: Option<String>,
     /// Skips the preload: an earlier run with the same tenants and --preload has loaded the rows.
-    #[arg(long, requires = "url")]
+    /// A local cluster needs that run's --data-dir, with the bucket on disk.
+    #[arg(long)]
     pub reuse_data: bool,
     /// The number of generators that share the load, each with a disjoint set of tenants.
     #[arg(long, default_value_t = 1, requires_all = ["url", "seed"])]
@@ -184,7 +186,7 @@ pub struct FaultArguments {
     /// Seconds from the start of the measurement to the first fault.
     #[arg(long, default_value_t = 10.0, value_parser = parse_seconds)]
     pub fault_at: f64,
-    /// Seconds until a fault is undone, and a killed node restarts with an empty cache.
+    /// Seconds until a fault is undone, and a killed node restarts.
     #[arg(long, default_value_t = 30.0, value_parser = parse_seconds)]
     pub fault_duration: f64,
     /// Seconds from the end of one fault to the next.
@@ -197,6 +199,13 @@ pub struct FaultArguments {
     /// most tenants), `random`, or an index.
     #[arg(long, default_value = "largest")]
     pub victim: Victim,
+    /// Killed nodes restart with their disk caches instead of empty ones.
+    #[arg(long)]
+    pub keep_caches: bool,
+    /// Fails the run if a request fails that was scheduled this many seconds or more after a fault
+    /// was undone, and before the next. Without faults it counts from the start of the measurement.
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub recovery_timeout: Option<f64>,
 }
 
 /// The load of a run, with every default filled in. Reports include it.
@@ -278,7 +287,9 @@ impl BenchArguments {
         let mut parts = vec![format!("profile {}", self.local.profile)];
         parts.extend(self.resolve_profile_settings(settings)?.as_ref().map(Value::to_string));
         parts.extend(self.resolve_node_arguments(settings)?);
-        parts.extend(self.local.node_cpus.iter().map(|cpus| format!("on CPUs {cpus}")));
+        if !self.local.node_cpus.is_empty() {
+            parts.push(format!("on CPUs {}", self.local.node_cpus.join("/")));
+        }
         Ok(parts.join(" "))
     }
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use tokio::time::{MissedTickBehavior, interval_at};
 
-use crate::arguments::{BenchArguments, get_core_count};
-use crate::faults::run_schedule;
+use crate::arguments::BenchArguments;
+use crate::faults::{FaultKind, run_schedule};
 use crate::load::Driver;
 use crate::report::{AuditKind, Report, ResourceSample, ResourceSampler};
 use crate::session::{Progress, Session};
@@ -78,9 +78,10 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
     let mut sampler =
         ResourceSampler::new(driver.router.clone(), session.bucket_shards.clone(), simulator_pid);
     let mut faults = Vec::new();
+    let has_query_surge = arguments.faults.fault.contains(&FaultKind::QuerySurge);
     let run_load = async {
         Ok(tokio::join!(
-            driver.run_load(&workers, load_start, end),
+            driver.run_load(&workers, load_start, end, has_query_surge),
             run_schedule(session, &arguments.faults, (start, end), &mut faults),
             collect_samples(&driver, &mut sampler, start, start, end),
             display_status(&driver, &progress, load_start, end),
@@ -88,21 +89,7 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
     };
     let (load_result, fault_result, resources, ()) = run_until_interrupt(run_load).await?;
 
-    let mut report = Report {
-        settings: settings.clone(),
-        core_count: get_core_count(),
-        load: Default::default(),
-        resources,
-        idle_resources: Vec::new(),
-        faults,
-        recall: Vec::new(),
-        included_generator_count: 1,
-        live_bytes: 0,
-        live_row_count: 0,
-        audit: AuditKind::Skipped,
-        check: Default::default(),
-        failures: Vec::new(),
-    };
+    let mut report = Report::new(settings.clone(), resources, faults);
     let exit_result = check_nodes_running(session);
     let audit_result = run_until_interrupt(async {
         progress.begin_phase("Settling");
@@ -122,8 +109,16 @@ async fn run_phases(session: &mut Session, arguments: &BenchArguments) -> Result
     progress.begin_phase("Checking");
     report.load = std::mem::take(&mut driver.recorder.lock().measurements);
     report.check = driver.check_histories();
-    let results =
-        [load_result, fault_result, exit_result, audit_result, check_internal_errors(&report)];
+    let recovery_result =
+        arguments.faults.recovery_timeout.map_or(Ok(()), |seconds| report.check_recovery(seconds));
+    let results = [
+        load_result,
+        fault_result,
+        exit_result,
+        audit_result,
+        recovery_result,
+        check_internal_errors(&report),
+    ];
     report.failures =
         results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
     Ok(report)

@@ -84,7 +84,7 @@ impl Session {
         if remote.url.is_empty() {
             let executable = local.executable.clone().map_or_else(std::env::current_exe, Ok)?;
             let mut node_arguments = arguments.resolve_node_arguments(&driver.settings)?;
-            if !local.node_flags.contains("--cores") && local.node_cpus.is_none() {
+            if !local.node_flags.contains("--cores") && local.node_cpus.is_empty() {
                 // Each node would otherwise size its thread pools for the whole machine. Twice
                 // the even share leaves room for the busiest node.
                 let core_count =

@@ -41,8 +41,8 @@ pub struct ClusterOptions {
     pub simulator_arguments: Vec<String>,
     /// Extra arguments for `lantern serve`.
     pub node_arguments: Vec<String>,
-    /// The CPUs that the nodes may run on, as `taskset --cpu-list` takes them.
-    pub node_cpus: Option<String>,
+    /// CPU lists for `taskset --cpu-list`. Node `N` gets entry `N` modulo their count.
+    pub node_cpus: Vec<String>,
     /// An S3 server to use instead of the simulator.
     pub external_bucket: Option<BucketDescription>,
     /// Routes peer traffic through proxies, which [`LocalCluster::partition_node`] needs.
@@ -61,7 +61,7 @@ impl ClusterOptions {
             seed: 0,
             simulator_arguments: Vec::new(),
             node_arguments: Vec::new(),
-            node_cpus: None,
+            node_cpus: Vec::new(),
             external_bucket: None,
             uses_proxies: false,
         }
@@ -185,7 +185,7 @@ impl LocalCluster {
             }
         };
         let mut command = Command::new(&self.options.executable);
-        if let Some(cpus) = &self.options.node_cpus {
+        if let Some(cpus) = self.options.node_cpus.iter().cycle().nth(index) {
             command = Command::new("taskset");
             command.args(["--cpu-list", cpus]).arg(&self.options.executable);
         }

@@ -13,7 +13,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::probe::{Onset, mark_affected_tenants, probe_tenants};
 use super::{Fault, FaultKind, Victim};
-use crate::cluster::PartitionDirection;
+use crate::cluster::{LocalCluster, PartitionDirection};
 use crate::load::Tenant;
 use crate::report::FaultReport;
 use crate::session::Session;
@@ -58,16 +58,16 @@ pub(super) async fn run_fault(
     set_condition(session, fault.kind, &nodes, true).await?;
     let finish_fault = async {
         // This is polled before the probes, so a kill's signals precede them too.
-        run_process_fault(session, fault.kind, &nodes, &tenants, undo_at).await?;
+        run_process_fault(session, fault, &nodes, &tenants, undo_at).await?;
         set_condition(session, fault.kind, &nodes, false).await?;
-        match original_profile {
-            Some(profile) => session.update_bucket_profile(&profile).await,
-            None => Ok(()),
+        if let Some(profile) = original_profile {
+            session.update_bucket_profile(&profile).await?;
         }
+        Ok(measurement_start.elapsed().as_secs_f64())
     };
-    let (result, mut report) = tokio::join!(biased; finish_fault, probes);
-    report.end_seconds = measurement_start.elapsed().as_secs_f64();
-    result.map(|()| report)
+    let (result, report) = tokio::join!(biased; finish_fault, probes);
+    let end_seconds = measurement_start.elapsed().as_secs_f64();
+    result.map(|undo_seconds| FaultReport { undo_seconds, end_seconds, ..report })
 }
 
 fn select_victims(
@@ -77,7 +77,7 @@ fn select_victims(
 ) -> Result<Vec<usize>> {
     use FaultKind::*;
     let count = match fault.kind {
-        BrownOut | RetryStorm | RollingRestart | Scale => return Ok(Vec::new()),
+        BrownOut | RetryStorm | QuerySurge | RollingRestart | Scale => return Ok(Vec::new()),
         KillAll => usize::MAX,
         KillThree => 3,
         _ => 1,
@@ -124,6 +124,9 @@ async fn set_condition(
         let duplicate_count = if is_active { RETRY_STORM_DUPLICATE_COUNT } else { 0 };
         session.driver.duplicate_count.store(duplicate_count, Ordering::Relaxed);
     }
+    if kind == QuerySurge {
+        session.driver.is_query_surge_active.store(is_active, Ordering::Relaxed);
+    }
     let Some(&node) = nodes.first() else { return Ok(()) };
     let cluster = session.get_cluster()?;
     match (kind, is_active) {
@@ -154,7 +157,7 @@ async fn set_condition(
 /// Ends and starts processes as the fault requires, and returns when it is time to undo it.
 async fn run_process_fault(
     session: &mut Session,
-    kind: FaultKind,
+    Fault { kind, keeps_caches, .. }: Fault,
     nodes: &[usize],
     tenants: &[Arc<Tenant>],
     undo_at: Instant,
@@ -171,9 +174,9 @@ async fn run_process_fault(
                 killed.push(successor);
             }
             sleep_until(undo_at.into()).await;
-            cluster.restart_with_empty_caches(&killed).await?;
+            restart_nodes(cluster, &killed, keeps_caches).await?;
         }
-        FaultKind::KillAll => session.get_cluster()?.restart_with_empty_caches(nodes).await?,
+        FaultKind::KillAll => restart_nodes(session.get_cluster()?, nodes, keeps_caches).await?,
         FaultKind::RollingRestart => {
             for node in session.get_cluster()?.find_running_nodes() {
                 drain_node(session, node).await?;
@@ -199,6 +202,18 @@ async fn run_process_fault(
         _ => sleep_until(undo_at.into()).await,
     }
     Ok(())
+}
+
+async fn restart_nodes(
+    cluster: &mut LocalCluster,
+    nodes: &[usize],
+    keeps_caches: bool,
+) -> Result<()> {
+    if keeps_caches {
+        cluster.restart_nodes(nodes).await
+    } else {
+        cluster.restart_with_empty_caches(nodes).await
+    }
 }
 
 async fn drain_node(session: &mut Session, node: usize) -> Result<()> {

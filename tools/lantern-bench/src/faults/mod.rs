@@ -51,6 +51,8 @@ pub enum FaultKind {
     Scale,
     /// One of the above, with a random victim and a duration up to --fault-duration.
     Random,
+    /// Sends three times the queries.
+    QuerySurge,
     /// Injects nothing: measures the takeover whenever a node stops acknowledging commits.
     Observe,
 }
@@ -83,8 +85,12 @@ impl FaultKind {
             "--fault {self:?} needs {min_count} nodes, found {node_count}"
         );
         ensure!(
-            is_local || matches!(self, Self::BrownOut | Self::RetryStorm | Self::Observe),
-            "--fault {self:?} needs a local cluster; with --url use observe, brown-out or retry-storm"
+            is_local
+                || matches!(
+                    self,
+                    Self::BrownOut | Self::RetryStorm | Self::QuerySurge | Self::Observe
+                ),
+            "--fault {self:?} needs a local cluster; with --url use observe, brown-out, retry-storm or query-surge"
         );
         Ok(())
     }
@@ -120,6 +126,7 @@ struct Fault {
     kind: FaultKind,
     victim: Victim,
     duration: Duration,
+    keeps_caches: bool,
 }
 
 impl Fault {
@@ -130,18 +137,20 @@ impl Fault {
         random: &mut SmallRng,
     ) -> Self {
         let duration = Duration::from_secs_f64(arguments.fault_duration);
+        let keeps_caches = arguments.keep_caches;
         if kind != FaultKind::Random {
-            return Self { kind, victim: arguments.victim, duration };
+            return Self { kind, victim: arguments.victim, duration, keeps_caches };
         }
         let mut kinds = FaultKind::value_variants().to_vec();
         kinds.retain(|kind| {
-            !matches!(kind, FaultKind::Random | FaultKind::Observe)
+            !matches!(kind, FaultKind::Random | FaultKind::QuerySurge | FaultKind::Observe)
                 && kind.get_min_node_count() <= node_count
         });
         Self {
             kind: kinds.choose(random).copied().unwrap_or(FaultKind::KillAll),
             victim: if random.random() { Victim::Hottest } else { Victim::Random },
             duration: duration.mul_f64(random.random_range(0.02..1.0)),
+            keeps_caches,
         }
     }
 }

@@ -103,10 +103,12 @@ pub(super) async fn probe_tenants(
         first_queries.record(query_time);
     }
     let endpoints = driver.router.get_endpoints();
+    let start_seconds = (onset.time - onset.measurement_start).as_secs_f64();
     FaultReport {
         kind: onset.kind,
         nodes: onset.nodes.iter().map(|index| endpoints[*index].url.clone()).collect(),
-        start_seconds: (onset.time - onset.measurement_start).as_secs_f64(),
+        start_seconds,
+        undo_seconds: start_seconds,
         end_seconds: onset.measurement_start.elapsed().as_secs_f64(),
         first_commits,
         first_queries,

@@ -41,6 +41,8 @@ const RACING_READS_PER_THOUSAND_COMMITS: f64 = 1.0;
 const MIN_RACING_READ_RATE: f64 = 5.0;
 /// The queries of the bulk-loaded tenant, relative to `--query-rate`.
 const BULK_QUERY_SHARE: f64 = 0.05;
+/// The queries that `--fault query-surge` adds, relative to `--query-rate`.
+const SURGE_QUERY_SHARE: f64 = 2.0;
 
 /// The state that all requests share.
 pub struct Driver {
@@ -51,6 +53,8 @@ pub struct Driver {
     pub recorder: Mutex<Recorder>,
     /// How many concurrent copies of each commit are sent, besides the first.
     pub duplicate_count: AtomicU32,
+    /// Whether `SurgeQuery` arrivals are sent. Otherwise they are dropped.
+    pub is_query_surge_active: AtomicBool,
     /// Ends the arrivals before their scheduled end.
     pub is_stopped: AtomicBool,
     pub in_flight_count: AtomicUsize,
@@ -70,6 +74,7 @@ enum Arrival {
     RacingRead,
     BulkCommit,
     BulkQuery,
+    SurgeQuery,
 }
 
 impl Driver {
@@ -100,6 +105,7 @@ impl Driver {
             traffic,
             recorder: Mutex::default(),
             duplicate_count: AtomicU32::new(0),
+            is_query_surge_active: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
             in_flight_count: AtomicUsize::new(0),
             chunk_count: AtomicU64::new(0),
@@ -158,6 +164,7 @@ impl Driver {
         workers: &Arc<Workers>,
         start: Instant,
         end: Instant,
+        has_query_surge: bool,
     ) -> Result<()> {
         let Settings { commit_rate, query_rate, hot_tenant_rate, .. } = self.settings;
         let racing_read_rate =
@@ -169,12 +176,14 @@ impl Driver {
             f64::from(self.settings.bulk_row_count) / f64::from(BULK_BATCH_ROW_COUNT);
         let bulk_query_rate =
             if bulk_commit_count > 0.0 { query_rate * BULK_QUERY_SHARE } else { 0.0 };
+        let surge_query_rate = if has_query_surge { query_rate * SURGE_QUERY_SHARE } else { 0.0 };
         let streams = [
             (Arrival::BulkCommit, bulk_commit_count / (end - start).as_secs_f64(), Duration::ZERO),
             (Arrival::BulkQuery, bulk_query_rate, Duration::ZERO),
             (Arrival::Commit, commit_rate, COMMIT_DISPATCH_INTERVAL),
             (Arrival::HotTenantCommit, hot_tenant_rate, COMMIT_DISPATCH_INTERVAL),
             (Arrival::Query, query_rate, Duration::ZERO),
+            (Arrival::SurgeQuery, surge_query_rate, Duration::ZERO),
             (
                 Arrival::RacingRead,
                 if query_rate > 0.0 { racing_read_rate } else { 0.0 },
@@ -223,7 +232,9 @@ impl Driver {
             _ => self.traffic.select_tenant(scheduled_at - start, random),
         };
         let mut random = SmallRng::seed_from_u64(random.random());
-        if index % self.settings.generator_count != self.settings.generator_index {
+        let is_dropped = matches!(arrival, Arrival::SurgeQuery)
+            && !self.is_query_surge_active.load(Ordering::Relaxed);
+        if is_dropped || index % self.settings.generator_count != self.settings.generator_index {
             return;
         }
         let tenant = self.tenants[index / self.settings.generator_count].clone();
@@ -247,7 +258,7 @@ impl Driver {
                         is_admitted && driver.send_bulk_commit(&tenant, policy, &mut random).await;
                     Some((RequestKind::Commit, is_done))
                 }
-                Arrival::Query | Arrival::BulkQuery => {
+                Arrival::Query | Arrival::BulkQuery | Arrival::SurgeQuery => {
                     let is_done =
                         is_admitted && driver.send_hybrid_query(&tenant, policy, &mut random).await;
                     Some((RequestKind::Query, is_done))

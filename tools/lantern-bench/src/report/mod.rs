@@ -3,6 +3,7 @@
 
 mod latency;
 mod recorder;
+mod recovery;
 mod resources;
 mod space;
 mod summary;
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use lantern_check::history::CheckReport;
 use serde::{Deserialize, Serialize};
 
-use crate::arguments::Settings;
+use crate::arguments::{Settings, get_core_count};
 use crate::faults::FaultKind;
 pub use latency::Latencies;
 pub use recorder::{Lag, LoadMeasurements, Recorder, RequestKind, RequestLatencies};
@@ -69,6 +70,9 @@ pub struct FaultReport {
     pub nodes: Vec<String>,
     /// Seconds from the start of the measurement.
     pub start_seconds: f64,
+    /// When the fault was undone. That of an observed fault is unknown, and counts as its start.
+    pub undo_seconds: f64,
+    /// When it was undone and every probe had ended.
     pub end_seconds: f64,
     /// For each affected tenant, the time from the fault to its first commit and hybrid query.
     pub first_commits: Latencies,
@@ -83,6 +87,28 @@ struct ReportFile<'a> {
 }
 
 impl Report {
+    pub(crate) fn new(
+        settings: Settings,
+        resources: Vec<ResourceSample>,
+        faults: Vec<FaultReport>,
+    ) -> Self {
+        Self {
+            settings,
+            core_count: get_core_count(),
+            load: Default::default(),
+            resources,
+            idle_resources: Vec::new(),
+            faults,
+            recall: Vec::new(),
+            included_generator_count: 1,
+            live_bytes: 0,
+            live_row_count: 0,
+            audit: AuditKind::Skipped,
+            check: Default::default(),
+            failures: Vec::new(),
+        }
+    }
+
     /// Whether the run finished and no promise was violated.
     pub fn is_clean(&self) -> bool {
         self.check.is_clean() && self.failures.is_empty()

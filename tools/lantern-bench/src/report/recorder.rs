@@ -48,6 +48,11 @@ impl<const DIGITS: u8> RequestLatencies<DIGITS> {
         self.affected_queries.merge(&other.affected_queries);
     }
 
+    pub fn count_failures(&self) -> u64 {
+        let kinds = [&self.commits, &self.queries, &self.affected_commits, &self.affected_queries];
+        kinds.iter().map(|latencies| latencies.failed_count).sum()
+    }
+
     pub fn combine_commits(&self) -> Latencies<DIGITS> {
         let mut commits = self.commits.clone();
         commits.merge(&self.affected_commits);
@@ -65,6 +70,8 @@ impl<const DIGITS: u8> RequestLatencies<DIGITS> {
 pub struct Second {
     /// The requests scheduled in this second.
     pub latencies: RequestLatencies<2>,
+    /// Those of the largest tenant, which `latencies` includes too.
+    pub largest_tenant_latencies: RequestLatencies<2>,
     /// The commits acknowledged in this second, of the other and of the affected tenants.
     pub acknowledged_count: u64,
     pub affected_acknowledged_count: u64,
@@ -108,6 +115,7 @@ impl LoadMeasurements {
         for (index, added) in other.seconds.iter().enumerate() {
             let second = self.get_second(index);
             second.latencies.merge(&added.latencies);
+            second.largest_tenant_latencies.merge(&added.largest_tenant_latencies);
             second.max_lag_ms = second.max_lag_ms.max(added.max_lag_ms);
             second.acknowledged_count += added.acknowledged_count;
             second.affected_acknowledged_count += added.affected_acknowledged_count;
@@ -160,11 +168,12 @@ impl Recorder {
         if let Some(index) = self.get_second_index(scheduled_at) {
             self.measurements.generator_lag.record(Some(lag.total));
             self.measurements.timer_lag.record(Some(lag.timer));
+            self.measurements.latencies.record(kind, is_affected, latency);
             let second = self.measurements.get_second(index);
             second.max_lag_ms = second.max_lag_ms.max(lag.total.as_millis() as u64);
             second.latencies.record(kind, is_affected, latency);
-            self.measurements.latencies.record(kind, is_affected, latency);
             if tenant.is_largest {
+                second.largest_tenant_latencies.record(kind, is_affected, latency);
                 self.measurements.largest_tenant_latencies.record(kind, is_affected, latency);
             }
         }

@@ -60,8 +60,8 @@ pub struct ResourceSample {
     pub seconds: f64,
     pub node_cpu_seconds: Vec<f64>,
     pub node_memory_bytes: Vec<f64>,
-    /// Each metric without labels, summed over the nodes; the maximum for `lantern_max_*`.
-    /// Counters start at 0 with the first scrape of their node.
+    /// Each counter, with its labels in the key, and each gauge without labels, summed over the
+    /// nodes; the maximum for `lantern_max_*`. Counters start at 0 with their node's first scrape.
     pub node_metrics: BTreeMap<String, f64>,
     pub generator_cpu_seconds: f64,
     /// The data size of the chunks that the generator has sent, preload included.
@@ -87,15 +87,19 @@ struct NodeMetrics {
 
 impl NodeMetrics {
     fn update(&mut self, exposition: &str) {
-        for line in exposition.lines().filter(|line| !line.contains(['#', '{'])) {
+        for line in exposition.lines().filter(|line| !line.starts_with('#')) {
             let Some((name, Ok(value))) =
-                line.split_once(' ').map(|(name, value)| (name, value.parse::<f64>()))
+                line.rsplit_once(' ').map(|(name, value)| (name, value.parse::<f64>()))
             else {
                 continue;
             };
+            let is_counter = name.ends_with("_total") || name.contains("_total{");
+            if !is_counter && name.contains('{') {
+                continue;
+            }
             let previous = self.last_scraped.insert(name.to_owned(), value).unwrap_or(value);
             let total = self.accumulated.entry(name.to_owned()).or_default();
-            match name.ends_with("_total") {
+            match is_counter {
                 true if value < previous => *total += value,
                 true => *total += value - previous,
                 false => *total = value,
@@ -136,6 +140,10 @@ impl ResourceSampler {
                 node.update(&String::from_utf8_lossy(&exposition));
             }
             for (name, value) in &node.accumulated {
+                // Most label values never occur, and would triple the size of a sample.
+                if *value == 0.0 && name.contains('{') {
+                    continue;
+                }
                 let total: &mut f64 = node_metrics.entry(name.clone()).or_default();
                 let is_maximum = name.starts_with("lantern_max_");
                 *total = if is_maximum { total.max(*value) } else { *total + value };
@@ -179,5 +187,8 @@ mod tests {
         node.update("a_total 12\nb 9\n");
         node.update("a_total 3\nb 2\n");
         assert_eq!(node.accumulated, [("a_total".to_owned(), 5.0), ("b".to_owned(), 2.0)].into());
+        node.update("d_total{gate=\"x y\"} 4\n");
+        node.update("d_total{gate=\"x y\"} 6\n");
+        assert_eq!(node.get_value("d_total{gate=\"x y\"}"), 2.0);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::recovery::{OverloadSummary, RecoverySummary};
 use super::resources::BucketStatistics;
 use super::space::SpaceSummary;
 use super::{FaultReport, Latencies, Report, RequestLatencies, ResourceSample};
@@ -26,6 +27,9 @@ pub struct Summary {
     pub fault_latencies: Vec<RequestLatencies<2>>,
     /// One for each fault.
     pub fault_recoveries: Vec<RecoverySummary>,
+    /// Over the whole measurement.
+    #[serde(flatten)]
+    pub overload: OverloadSummary,
     pub cpu: Option<CpuSummary>,
     pub bucket: Option<BucketSummary>,
     /// The bucket's traffic in the second half of `--settle`.
@@ -33,14 +37,6 @@ pub struct Summary {
     pub space: SpaceSummary,
     pub recall: Option<f64>,
     pub worst_tenant_recall: Option<f64>,
-}
-
-/// The queries of a failed node's tenants, by their scheduled time after the start of the fault.
-/// Both intervals end at the next fault.
-#[derive(Clone, Debug, Serialize)]
-pub struct RecoverySummary {
-    pub queries_from_10_to_60_seconds: Latencies<2>,
-    pub queries_from_60_seconds: Latencies<2>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -104,6 +100,7 @@ impl Report {
                 .iter()
                 .map(|fault| self.summarize_recovery(fault))
                 .collect(),
+            overload: self.summarize_overload(0.0, f64::INFINITY),
             cpu: summarize_cpu(&self.resources, goodput),
             bucket: summarize_bucket(&self.resources, goodput),
             idle_bucket: summarize_bucket(
@@ -121,22 +118,12 @@ impl Report {
         self.collect_latencies(fault.start_seconds, fault.end_seconds.ceil())
     }
 
-    pub fn summarize_recovery(&self, fault: &FaultReport) -> RecoverySummary {
-        let next_fault_seconds = (self.faults.iter().map(|next| next.start_seconds))
-            .filter(|seconds| *seconds >= fault.end_seconds)
-            .fold(f64::INFINITY, f64::min);
-        let collect_queries = |start_offset: f64, end_offset: f64| {
-            let end_seconds = next_fault_seconds.min(fault.start_seconds + end_offset);
-            self.collect_latencies(fault.start_seconds + start_offset, end_seconds).affected_queries
-        };
-        RecoverySummary {
-            queries_from_10_to_60_seconds: collect_queries(10.0, 60.0),
-            queries_from_60_seconds: collect_queries(60.0, f64::INFINITY),
-        }
-    }
-
     /// Both bounds are rounded down to whole seconds.
-    fn collect_latencies(&self, start_seconds: f64, end_seconds: f64) -> RequestLatencies<2> {
+    pub(super) fn collect_latencies(
+        &self,
+        start_seconds: f64,
+        end_seconds: f64,
+    ) -> RequestLatencies<2> {
         let seconds = self.load.seconds.iter().take(end_seconds as usize);
         let mut latencies = RequestLatencies::default();
         seconds.skip(start_seconds as usize).for_each(|second| latencies.merge(&second.latencies));

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{DecimalBytes, HumanCount};
 
+use super::recovery::OverloadSummary;
 use super::space::{RunCounts, SpaceSummary};
 use super::summary::{MAX_GENERATOR_LAG_MS, Summary};
 use super::{AuditKind, FaultReport, Latencies, Report};
@@ -35,6 +36,23 @@ fn write_latency_row<const DIGITS: u8>(
         write!(output, "{:>9.1}", latencies.get_quantile_ms(quantile))?;
     }
     writeln!(output)
+}
+
+fn write_overload(output: &mut Formatter, heading: &str, summary: &OverloadSummary) -> fmt::Result {
+    let mut parts = vec![match summary.last_failure_seconds {
+        Some(seconds) => format!("the last failed request was scheduled at {seconds} s"),
+        None => "no failed request".to_owned(),
+    }];
+    parts.extend(
+        summary.max_tenant_run_count.map(|count| format!("at most {count} runs in a tenant")),
+    );
+    parts.extend(
+        summary
+            .refusals_by_gate
+            .iter()
+            .map(|(gate, count)| format!("{} refusals by {gate}", format_count(*count))),
+    );
+    writeln!(output, "{heading} {}", parts.join(", "))
 }
 
 impl Display for Report {
@@ -114,7 +132,7 @@ impl Report {
                 fault.first_queries.get_quantile_ms(1.0) / 1e3,
             )?;
         }
-        Ok(())
+        write_overload(output, "  Until the next fault or the end:", &recovery.overload)
     }
 
     fn write_resources(&self, output: &mut Formatter, summary: &Summary) -> fmt::Result {
@@ -156,6 +174,7 @@ impl Report {
             writeln!(output, "\nMemory   at most {node} on one node, {total} on all")?;
         }
         self.write_space(output, &summary.space)?;
+        write_overload(output, "Overload", &summary.overload)?;
         if let Some((recall, worst)) = summary.recall.zip(summary.worst_tenant_recall) {
             let row_count = self.recall.iter().map(|tenant| tenant.row_count).max().unwrap_or(0);
             writeln!(
