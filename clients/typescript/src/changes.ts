@@ -4,8 +4,28 @@ import { type ErrorDetails, LanternError } from "./errors.js";
 import type { Call, Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantSession } from "./sessions.js";
 
-/** No proxy abandons and resends a request sooner than this. */
-const MIN_PROXY_TIMEOUT_MS = 1000;
+interface Generation {
+  incarnation: number;
+  drop_generation?: number;
+}
+
+/** Awaits `reply`, and leaves `requestId` in `requests` only if its outcome is unknown. */
+async function recordOutcome<T>(
+  reply: Promise<T>,
+  requests: PendingRequests,
+  requestId: string,
+  getIncarnation: () => number,
+): Promise<T> {
+  try {
+    const result = await reply;
+    requests.delete(requestId);
+    return result;
+  } catch (error) {
+    if (error instanceof LanternError && error.outcome !== "unknown") requests.delete(requestId);
+    else addPendingRequest(requests, requestId, getIncarnation());
+    throw error;
+  }
+}
 
 export class ChangeSender {
   constructor(
@@ -16,24 +36,32 @@ export class ChangeSender {
 
   /**
    * Sends a change other than a commit, with the generation that the tenant has now. If the tenant is absent,
-   * `absentIncarnationKey` of that error names the incarnation.
+   * `absentIncarnationKey` of that error names the incarnation. A request id with an unknown outcome keeps its own.
    */
   async sendWithGeneration<T>(call: Call, absentIncarnationKey?: string): Promise<T> {
     const deadline = performance.now() + call.timeoutMs;
-    const generation = await this.#lookUp("/generation", call, deadline).catch((error: unknown) => {
-      const incarnation = absentIncarnationKey && error instanceof LanternError && error.details[absentIncarnationKey];
-      if (typeof incarnation !== "number") throw error;
-      return { incarnation, drop_generation: 0 };
-    });
-    this.session.incarnation = generation.incarnation;
+    const [{ requestId }, { pendingRequests }] = [call, this.session];
+    const pendingIncarnation = pendingRequests.get(requestId ?? "");
+    const hasUnknownAttempt = pendingIncarnation !== undefined;
+    const generation: Generation = hasUnknownAttempt
+      ? { incarnation: pendingIncarnation }
+      : await this.#lookUp("/generation", call, deadline).catch((error: unknown) => {
+          const incarnation = error instanceof LanternError && error.details[absentIncarnationKey ?? ""];
+          if (typeof incarnation !== "number") throw error;
+          return { incarnation };
+        });
+    if (!hasUnknownAttempt) this.session.incarnation = generation.incarnation;
     const getHeaders = (): Record<string, string> => ({
       "lantern-incarnation": `${generation.incarnation}`,
-      "lantern-drop-generation": `${generation.drop_generation}`,
+      "lantern-drop-generation": `${generation.drop_generation ?? 0}`,
     });
     // The tenant existed at the lookup, so a proxy's copy of the attempt may have reached it.
     const reviseError = (details: ErrorDetails): ErrorDetails =>
       details.code === "tenant_not_found" ? { ...details, outcome: "unknown" } : details;
-    return this.router.sendCall({ ...call, getHeaders, reviseError }, deadline);
+    const reply = this.router.sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline);
+    if (requestId === undefined) return reply;
+    addPendingRequest(pendingRequests, requestId, generation.incarnation);
+    return recordOutcome(reply, pendingRequests, requestId, () => generation.incarnation);
   }
 
   /** Sends a commit or a resolve to the incarnation that got the earlier attempts of `requestId`, if there are any. */
@@ -52,25 +80,18 @@ export class ChangeSender {
       if (details.code !== "tenant_not_found") return details;
       const replacement = (this.session.incarnation = details.incarnation as number | undefined);
       // If the tenant was deleted during the attempt, a proxy's copy may have reached it before.
-      if (followsUnknownAttempt || durationMs > Math.max(Number(details.age_ms ?? 0), MIN_PROXY_TIMEOUT_MS)) {
+      if (followsUnknownAttempt || durationMs > Number(details.age_ms ?? 0)) {
         return { ...details, outcome: "unknown" };
       }
       if (replacement === undefined) return details;
       incarnation = replacement;
       return { ...details, retryable: true };
     };
-    try {
-      const result = await this.router.sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline);
-      pendingRequests.delete(requestId);
-      return result;
-    } catch (error) {
-      if (error instanceof LanternError && error.outcome !== "unknown") pendingRequests.delete(requestId);
-      else addPendingRequest(pendingRequests, requestId, incarnation);
-      throw error;
-    }
+    const reply = this.router.sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline);
+    return recordOutcome(reply, pendingRequests, requestId, () => incarnation);
   }
 
-  #lookUp(path: string, call: Call, deadline: number): Promise<{ incarnation: number; drop_generation?: number }> {
+  #lookUp(path: string, call: Call, deadline: number): Promise<Generation> {
     return this.router.sendCall({ ...call, method: "GET", path: this.tenantPath + path, body: undefined }, deadline);
   }
 }

@@ -2,6 +2,7 @@
 
 const MAX_PENDING_REQUEST_COUNT = 100_000;
 const MAX_CLOCK_SAMPLE_COUNT = 32;
+const MAX_PINNED_POSITION_COUNT = 1024;
 
 /** The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to. */
 export type PendingRequests = Map<string, number>;
@@ -13,16 +14,23 @@ export interface TenantSession {
   ownerId?: string;
   incarnation?: number;
   pendingRequests: PendingRequests;
+  /** By position, the ids of the pins that `pinSnapshot` has created. */
+  snapshotPinIds?: Map<number, string[]>;
 }
 
 /** Sets `key`, and removes the oldest entry if `map` then has more than `maxSize`. */
-function insertBounded<Value>(map: Map<string, Value>, key: string, value: Value, maxSize: number): void {
+function insertBounded<Key, Value>(map: Map<Key, Value>, key: Key, value: Value, maxSize: number): void {
   map.delete(key);
-  if (map.set(key, value).size > maxSize) map.delete(map.keys().next().value as string);
+  if (map.set(key, value).size > maxSize) map.delete(map.keys().next().value as Key);
 }
 
 export function addPendingRequest(requests: PendingRequests, requestId: string, incarnation: number): void {
   insertBounded(requests, requestId, incarnation, MAX_PENDING_REQUEST_COUNT);
+}
+
+export function addSnapshotPin(session: TenantSession, position: number, pinId: string): void {
+  const pinIds = (session.snapshotPinIds ??= new Map<number, string[]>());
+  insertBounded(pinIds, position, [...(pinIds.get(position) ?? []), pinId], MAX_PINNED_POSITION_COUNT);
 }
 
 /** Readings of the nodes' clocks. A query echoes them, so that an owner notices if its own clock has stopped. */

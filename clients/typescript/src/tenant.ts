@@ -5,7 +5,7 @@ import type { Client } from "./client.js";
 import { encodeJson, rejectMissingRestrictions } from "./encoding.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import type { Call, Router } from "./routing.js";
-import type { PendingRequests, TenantSession } from "./sessions.js";
+import { addSnapshotPin, type PendingRequests, type TenantSession } from "./sessions.js";
 import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
 
@@ -69,8 +69,11 @@ export class Tenant {
 
   /** Deletes the tenant. `restore` undoes that within its retention, unless `purge` is set now or later. */
   async delete({ purge = false } = {}): Promise<api.PositionResponse> {
-    if (!purge) return this.#sendChange("DELETE", "");
-    return this.#changes.sendWithGeneration(this.#createCall("DELETE", "?purge=true", {}), "retained_incarnation");
+    const call = this.#createCall("DELETE", purge ? "?purge=true" : "", {});
+    const key = purge ? "retained_incarnation" : undefined;
+    const reply = await this.#changes.sendWithGeneration<api.PositionResponse>(call, key);
+    this.#session.incarnation = undefined;
+    return reply;
   }
 
   /** Makes the state at `position` or `time` the present one. With neither, it undeletes the tenant. */
@@ -188,8 +191,8 @@ export class Tenant {
    */
   async compact({ purge = false } = {}): Promise<api.CompactResponse> {
     const timeoutMs = this.#client.maintenanceTimeoutMs;
-    if (purge) return this.#sendChange("POST", "/compact", { body: encodeJson({ purge }), timeoutMs });
-    return this.#runMaintenance("/compact");
+    const body = encodeJson({ request_id: generateRequestId(), purge });
+    return purge ? this.#sendChange("POST", "/compact", { body, timeoutMs }) : this.#runMaintenance("/compact", body);
   }
 
   /** Loads the tenant into its owner's cache. */
@@ -213,10 +216,11 @@ export class Tenant {
     return this.#sendChange("DELETE", formatPinPath(pinId));
   }
 
-  /** Like `createPin`, but all callers at one position share one pin without an id. */
+  /** Like `createPin`, but `unpinSnapshot` finds the pin by its position. */
   async pinSnapshot(ttlSeconds = 3600): Promise<api.PinnedSnapshot> {
-    const body = encodeJson({ ttl_seconds: ttlSeconds });
-    return this.#sendChange("POST", "/snapshots", { body, timeoutMs: this.#client.maintenanceTimeoutMs });
+    const pin = await this.createPin(ttlSeconds, `_snapshot_${generateRequestId()}`);
+    addSnapshotPin(this.#session, pin.position, pin.id);
+    return pin;
   }
 
   /** Lists the pinned snapshots. */
@@ -224,8 +228,15 @@ export class Tenant {
     return this.#sendCall("GET", "/snapshots");
   }
 
-  /** Removes the pin without an id at `position`. */
+  /** Undoes this client's oldest `pinSnapshot` at `position`. If it has made none, it undoes all others'. */
   async unpinSnapshot(position: number): Promise<api.PositionResponse> {
+    const pinIds = this.#session.snapshotPinIds?.get(position);
+    if (pinIds?.[0]) {
+      const { id } = await this.deletePin(pinIds[0]);
+      // The last id stays, so that a repeated unpin removes no pin of another client.
+      if (pinIds.length > 1 && pinIds[0] === id) pinIds.shift();
+      return { position };
+    }
     // The reply repeats `position`, which the tenant may never have reached.
     return this.#sendChange("DELETE", `/snapshots/${position}`, { ignoresPosition: true });
   }

@@ -108,9 +108,6 @@ impl From<TenantGeneration> for RequestConditions {
     }
 }
 
-/// No proxy abandons and resends a request sooner than this.
-pub const MIN_PROXY_TIMEOUT: Duration = Duration::from_secs(1);
-
 impl ApiError {
     /// Returns the generation that creating an absent tenant would start, from the
     /// `tenant_not_found` of a generation lookup.
@@ -125,12 +122,16 @@ impl ApiError {
         Some(TenantGeneration { incarnation, drop_generation: 0 })
     }
 
-    /// Returns the tenant's present incarnation, if the request named one that had ended before
-    /// the attempt began. Otherwise a proxy may have delivered a copy of the attempt to that one.
-    pub fn find_replacement_incarnation(&self, attempt_duration: Duration) -> Option<Epoch> {
-        let age = Duration::from_millis(self.details.get("age_ms")?.as_u64()?);
-        let incarnation = Epoch(self.details.get("incarnation")?.as_u64()?);
-        (attempt_duration <= age.max(MIN_PROXY_TIMEOUT)).then_some(incarnation)
+    /// Returns whether the incarnation that a request named had ended before the attempt began.
+    /// Otherwise a proxy may have delivered a copy of the attempt to it.
+    pub fn is_deleted_before(&self, attempt_duration: Duration) -> bool {
+        let age_ms = self.details.get("age_ms").and_then(|age_ms| age_ms.as_u64());
+        age_ms.is_some_and(|age_ms| attempt_duration < Duration::from_millis(age_ms))
+    }
+
+    /// Returns the tenant's present incarnation, if the request named another one.
+    pub fn find_replacement_incarnation(&self) -> Option<Epoch> {
+        Some(Epoch(self.details.get("incarnation")?.as_u64()?))
     }
 }
 

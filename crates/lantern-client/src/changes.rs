@@ -1,12 +1,13 @@
 //! Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most
 //! once.
 
-use lantern_api::{ErrorCode, MIN_PROXY_TIMEOUT, Outcome, TenantGeneration, TenantIncarnation};
+use lantern_api::{ErrorCode, Outcome, TenantGeneration, TenantIncarnation};
+use parking_lot::Mutex;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use crate::{Client, Error, client::Call};
+use crate::{Client, Error, client::Call, session::TenantSession};
 
 /// What keeps a second copy of a call from taking effect.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,35 +22,51 @@ pub(crate) enum CallKind<'a> {
     Request(&'a str),
     /// Any other change. It names the generation that the tenant has when the call begins.
     Change,
+    /// A restore or a copy: a change with a request id.
+    Restore(&'a str),
 }
 
 impl Client {
     /// Looks up the conditions that `call` needs, and sends it until it has a final reply.
     pub(crate) async fn send<T: DeserializeOwned>(&self, mut call: Call<'_>) -> Result<T, Error> {
         let deadline = Instant::now() + call.timeout;
-        match (call.kind, call.session) {
-            (CallKind::Request(request_id), Some(session)) => {
-                let pending = session.lock().pending_requests.get(request_id).copied();
-                let known_incarnation = pending.or(session.lock().incarnation);
-                let incarnation = match known_incarnation {
-                    Some(incarnation) => incarnation,
-                    None => {
-                        let TenantIncarnation { incarnation } =
-                            self.send_lookup(&call, "incarnation", deadline).await?;
-                        *session.lock().incarnation.insert(incarnation)
-                    }
-                };
-                call.has_unknown_attempt = pending.is_some();
-                call.conditions.incarnation = Some(incarnation);
-                let result = self.send_attempts(&mut call, deadline).await;
-                if result.as_ref().is_err_and(|error| error.get_outcome() == Outcome::Unknown) {
-                    call.record_pending_request();
-                } else {
-                    session.lock().pending_requests.remove(request_id);
+        let Some(session) = call.session else {
+            return self.send_attempts(&mut call, deadline).await;
+        };
+        let request_id = call.find_request_id();
+        match request_id.and_then(|id| session.lock().pending_requests.get(id).copied()) {
+            None => self.look_up_conditions(&mut call, session, deadline).await?,
+            pending => (call.conditions.incarnation, call.has_unknown_attempt) = (pending, true),
+        }
+        let result = self.send_attempts(&mut call, deadline).await;
+        if result.as_ref().is_err_and(|error| error.get_outcome() == Outcome::Unknown) {
+            call.record_pending_request();
+        } else if let Some(request_id) = request_id {
+            session.lock().pending_requests.remove(request_id);
+        } else if call.method == Method::DELETE && call.path_segments[3..].is_empty() {
+            session.lock().incarnation = None;
+        }
+        result
+    }
+
+    async fn look_up_conditions(
+        &self,
+        call: &mut Call<'_>,
+        session: &Mutex<TenantSession>,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        match call.kind {
+            CallKind::Read | CallKind::Query | CallKind::Maintenance => {}
+            CallKind::Request(_) => {
+                call.conditions.incarnation = session.lock().incarnation;
+                if call.conditions.incarnation.is_none() {
+                    let TenantIncarnation { incarnation } =
+                        self.send_lookup(call, "incarnation", deadline).await?;
+                    call.conditions.incarnation = Some(incarnation);
+                    session.lock().incarnation = Some(incarnation);
                 }
-                result
             }
-            (CallKind::Change, Some(session)) => {
+            CallKind::Change | CallKind::Restore(_) => {
                 let creates_tenant = match call.path_segments[3..] {
                     [] => call.method == Method::PUT,
                     [route] => ["restore", "copy"].contains(&route),
@@ -57,7 +74,7 @@ impl Client {
                 };
                 let is_purge = call.parameters.iter().any(|(name, _)| *name == "purge");
                 let generation: TenantGeneration =
-                    match self.send_lookup(&call, "generation", deadline).await {
+                    match self.send_lookup(call, "generation", deadline).await {
                         Err(Error::Api(error)) if creates_tenant => {
                             error.find_next_generation().ok_or(error)?
                         }
@@ -68,10 +85,9 @@ impl Client {
                     };
                 session.lock().incarnation = Some(generation.incarnation);
                 call.conditions = generation.into();
-                self.send_attempts(&mut call, deadline).await
             }
-            _ => self.send_attempts(&mut call, deadline).await,
         }
+        Ok(())
     }
 
     async fn send_lookup<T: DeserializeOwned>(
@@ -88,11 +104,18 @@ impl Client {
     }
 }
 
-impl Call<'_> {
+impl<'a> Call<'a> {
+    fn find_request_id(&self) -> Option<&'a str> {
+        match self.kind {
+            CallKind::Request(request_id) | CallKind::Restore(request_id) => Some(request_id),
+            _ => None,
+        }
+    }
+
     /// Precedes each attempt, because the caller may drop the future during it.
     pub(crate) fn record_pending_request(&self) {
-        if let (CallKind::Request(request_id), Some(session), Some(incarnation)) =
-            (self.kind, self.session, self.conditions.incarnation)
+        if let (Some(request_id), Some(session), Some(incarnation)) =
+            (self.find_request_id(), self.session, self.conditions.incarnation)
         {
             session.lock().add_pending_request(request_id, incarnation);
         }
@@ -103,22 +126,16 @@ impl Call<'_> {
     pub(crate) fn revise_error(&mut self, error: &mut Error, send_time: Instant) {
         let (Error::Api(error), Some(session)) = (error, self.session) else { return };
         match self.kind {
-            CallKind::Change if error.code == ErrorCode::TenantNotFound => {
+            CallKind::Change | CallKind::Restore(_) if error.code == ErrorCode::TenantNotFound => {
                 error.outcome = Outcome::Unknown;
             }
-            CallKind::Request(_) if error.details.contains_key("incarnation") => {
-                let replacement = error.find_replacement_incarnation(send_time.elapsed());
-                session.lock().incarnation = replacement;
-                if replacement.is_some() && !self.has_unknown_attempt {
-                    (self.conditions.incarnation, error.retryable) = (replacement, true);
-                } else {
-                    error.outcome = Outcome::Unknown;
-                }
-            }
             CallKind::Request(_) if error.code == ErrorCode::TenantNotFound => {
-                session.lock().incarnation = None;
-                if send_time.elapsed() > MIN_PROXY_TIMEOUT {
+                let replacement = error.find_replacement_incarnation();
+                session.lock().incarnation = replacement;
+                if self.has_unknown_attempt || !error.is_deleted_before(send_time.elapsed()) {
                     error.outcome = Outcome::Unknown;
+                } else if replacement.is_some() {
+                    (self.conditions.incarnation, error.retryable) = (replacement, true);
                 }
             }
             _ => {}

@@ -7,6 +7,7 @@ use reqwest::Url;
 use tokio::time::Instant;
 
 const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
+const MAX_PINNED_POSITION_COUNT: usize = 1024;
 const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
 
 /// What the client has learned about one tenant.
@@ -19,9 +20,25 @@ pub(crate) struct TenantSession {
     /// The request ids that are in flight or have an unknown outcome, each with the incarnation
     /// that it was sent to.
     pub(crate) pending_requests: BTreeMap<String, Epoch>,
+    /// The ids of the pins that `pin_snapshot` has created.
+    pub(crate) snapshot_pin_ids: BTreeMap<Position, Vec<String>>,
 }
 
 impl TenantSession {
+    pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin_id: String) {
+        self.snapshot_pin_ids.entry(position).or_default().push(pin_id);
+        if self.snapshot_pin_ids.len() > MAX_PINNED_POSITION_COUNT {
+            self.snapshot_pin_ids.pop_first();
+        }
+    }
+
+    /// The last id of `position` stays, so that a repeated unpin removes no pin of another client.
+    pub(crate) fn remove_snapshot_pin(&mut self, position: Position, pin_id: &str) {
+        if let Some(ids) = self.snapshot_pin_ids.get_mut(&position).filter(|ids| ids.len() > 1) {
+            ids.retain(|id| id != pin_id);
+        }
+    }
+
     pub(crate) fn add_pending_request(&mut self, request_id: &str, incarnation: Epoch) {
         if self.pending_requests.len() >= MAX_PENDING_REQUEST_COUNT {
             // Among UUIDv7 ids, the first is the oldest.

@@ -6,15 +6,19 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{
-    CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest, PinnedSnapshot,
-    Position, PositionResponse, QueryRequest, QueryResponse, RequestStatus, ResolveRequest, Schema,
-    SettingsUpdate, SnapshotList, TenantDescription, TenantName, TenantSettings, TenantUsage,
+    CommitRequest, CommitResponse, CompactRequest, CompactResponse, DeletedPin, PinRequest,
+    PinnedSnapshot, Position, PositionResponse, QueryRequest, QueryResponse, RequestStatus,
+    ResolveRequest, SNAPSHOT_PIN_PREFIX, Schema, SettingsUpdate, SnapshotList, TenantDescription,
+    TenantName, TenantSettings, TenantUsage,
 };
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Client, Error, QueryPages, changes::CallKind, client::Call, session::TenantSession};
+use crate::{
+    Client, Error, QueryPages, changes::CallKind, client::Call, generate_request_id,
+    session::TenantSession,
+};
 
 /// A query's own `timeout_ms` must expire before the call does, so that the error names it.
 const QUERY_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
@@ -167,8 +171,17 @@ impl TenantClient {
     /// Merges all runs, which removes deleted and overwritten data once all of `retained_by` have
     /// ended.
     pub async fn compact(&self) -> Result<CompactResponse, Error> {
-        let response: CompactResponse =
-            self.client.send(self.create_maintenance_call("compact")).await?;
+        self.send_compaction(false, CallKind::Maintenance).await
+    }
+
+    async fn send_compaction(
+        &self,
+        purge: bool,
+        kind: CallKind<'_>,
+    ) -> Result<CompactResponse, Error> {
+        let body = encode_body(&CompactRequest { purge, request_id: Some(generate_request_id()) });
+        let call = Call { body, kind, ..self.create_maintenance_call("compact") };
+        let response: CompactResponse = self.client.send(call).await?;
         self.observe_position(response.position);
         Ok(response)
     }
@@ -205,12 +218,12 @@ impl TenantClient {
         self.send::<DeletedPin>(Method::DELETE, &["pins", pin_id]).await.map(drop)
     }
 
-    /// Like [`Self::create_pin`], but all callers at one position share one pin without an id.
+    /// Like [`Self::create_pin`], but [`Self::unpin_snapshot`] finds the pin by its position.
     pub async fn pin_snapshot(&self, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
-        let mut call = self.create_call(Method::POST, &["snapshots"]);
-        call.body = encode_body(&PinRequest { ttl_seconds });
-        call.timeout = self.client.get_options().maintenance_timeout;
-        self.client.send(call).await
+        let pin_id = format!("{SNAPSHOT_PIN_PREFIX}{}", generate_request_id());
+        let pin = self.create_pin(&pin_id, ttl_seconds).await?;
+        self.session.lock().add_snapshot_pin(pin.position, pin_id);
+        Ok(pin)
     }
 
     /// Lists the pinned snapshots.
@@ -218,8 +231,15 @@ impl TenantClient {
         Ok(self.send::<SnapshotList>(Method::GET, &["snapshots"]).await?.snapshots)
     }
 
-    /// Removes the pin without an id at `position`.
+    /// Undoes this client's oldest [`Self::pin_snapshot`] at `position`. If it has made none, it undoes
+    /// those of all other clients.
     pub async fn unpin_snapshot(&self, position: Position) -> Result<(), Error> {
+        let pin_id = self.session.lock().snapshot_pin_ids.get(&position).map(|ids| ids[0].clone());
+        if let Some(pin_id) = pin_id {
+            self.delete_pin(&pin_id).await?;
+            self.session.lock().remove_snapshot_pin(position, &pin_id);
+            return Ok(());
+        }
         let path_segments = ["snapshots", &position.to_string()];
         self.send::<PositionResponse>(Method::DELETE, &path_segments).await.map(drop)
     }

@@ -253,3 +253,43 @@ async fn query_echoes_the_clock_and_is_never_unknown() {
         "{requests:?}"
     );
 }
+
+#[tokio::test]
+async fn commit_is_unknown_if_its_incarnation_may_have_ended_during_the_attempt() {
+    let absence = ApiError::new(ErrorCode::TenantNotFound, "scripted").with_detail("age_ms", 0);
+    for error in [absence.clone(), absence.with_detail("incarnation", 5)] {
+        let lookup = create_json_reply(json!({"incarnation": 1}));
+        let replies = vec![lookup, (404, error.encode_response()), create_commit_reply()];
+        let (tenant, _) = start_recording_server(replies).await;
+        let error = tenant.commit(&Transaction::new().into()).await.unwrap_err();
+        assert_eq!(error.get_outcome(), Outcome::Unknown);
+    }
+}
+
+#[tokio::test]
+async fn unknown_restore_stays_with_its_incarnation() {
+    let (tenant, requests) = start_recording_server(vec![
+        create_json_reply(json!({"incarnation": 1, "drop_generation": 3})),
+        create_error_reply(ErrorCode::Timeout),
+        create_error_reply(ErrorCode::Forbidden),
+        create_error_reply(ErrorCode::Forbidden),
+    ])
+    .await;
+    let restore = lantern_api::RestoreRequest { request_id: "x".into(), ..Default::default() };
+    for _ in 0..2 {
+        assert_eq!(tenant.restore(&restore).await.unwrap_err().get_outcome(), Outcome::Unknown);
+    }
+    assert_eq!(*requests.lock(), ["generation", "restore 1 3", "restore 1 3", "restore 1"]);
+}
+
+#[tokio::test]
+async fn all_requests_for_a_snapshot_pin_name_one_id() {
+    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
+    let pin = create_json_reply(json!({"id": "", "position": 7, "expires_at": 0}));
+    let timeout = create_error_reply(ErrorCode::Timeout);
+    let replies = vec![lookup.clone(), timeout, pin.clone(), lookup, pin];
+    let (tenant, requests) = start_recording_server(replies).await;
+    tenant.unpin_snapshot(tenant.pin_snapshot(60).await.unwrap().position).await.unwrap();
+    let requests = requests.lock();
+    assert!(requests[1] == requests[2] && requests[1] == requests[4], "{requests:?}");
+}

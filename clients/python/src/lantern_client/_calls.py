@@ -176,6 +176,7 @@ class BaseTenant:
         """Deletes the tenant. `restore` undoes that within its retention, unless `purge` is set now or later."""
         call = self._create_call("DELETE", "?purge=true" if purge else "")
         call.absent_incarnation_key = "retained_incarnation" if purge else None
+        call.record_reply = lambda _: self._session.forget_incarnation()
         return call
 
     @define_method
@@ -186,6 +187,7 @@ class BaseTenant:
         request = {"request_id": request_id or generate_request_id(), "position": position, "time": time}
         call = self._create_maintenance_call("/restore", encode_json(request), "change")
         call.request_id, call.absent_incarnation_key = str(request["request_id"]), "next_incarnation"
+        call.pending_requests = self._session.pending_requests
         return call
 
     @define_method
@@ -203,6 +205,7 @@ class BaseTenant:
         call = self._create_maintenance_call("/copy", encode_json(request), "change")
         call.session = BaseTenant(self._client, target)._session
         call.request_id, call.absent_incarnation_key = request_id, "next_incarnation"
+        call.pending_requests = call.session.pending_requests
         return call
 
     @define_method
@@ -287,9 +290,8 @@ class BaseTenant:
 
         `purge` also erases the history and the pins.
         """
-        if purge:
-            return self._create_maintenance_call("/compact", encode_json({"purge": True}), "change")
-        return self._create_maintenance_call("/compact")
+        body = encode_json({"request_id": generate_request_id(), "purge": purge})
+        return self._create_maintenance_call("/compact", body, "change" if purge else "maintenance")
 
     @define_method
     def warm(self) -> Call[PositionResponse]:
@@ -299,10 +301,7 @@ class BaseTenant:
     @define_method
     def create_pin(self, ttl_seconds: int = 3600, pin_id: str | None = None) -> Call[Pin]:
         """Pins the current position for `at_position` reads. `pin_id` defaults to a new one."""
-        path = format_pin_path(generate_request_id() if pin_id is None else pin_id)
-        call = self._create_call("PUT", path, encode_json({"ttl_seconds": ttl_seconds}))
-        call.timeout = self._client.maintenance_timeout
-        return call
+        return self._create_pin_call(generate_request_id() if pin_id is None else pin_id, ttl_seconds)
 
     @define_method
     def renew_pin(self, pin_id: str, ttl_seconds: int = 3600) -> Call[Pin]:
@@ -316,8 +315,11 @@ class BaseTenant:
 
     @define_method
     def pin_snapshot(self, ttl_seconds: int = 3600) -> Call[PinnedSnapshot]:
-        """Like `create_pin`, but all callers at one position share one pin without an id."""
-        return self._create_maintenance_call("/snapshots", encode_json({"ttl_seconds": ttl_seconds}), "change")
+        """Like `create_pin`, but `unpin_snapshot` finds the pin by its position."""
+        pin_id = f"_snapshot_{generate_request_id()}"
+        call = self._create_pin_call(pin_id, ttl_seconds)
+        call.record_reply = lambda pin: self._session.add_snapshot_pin(pin["position"], pin_id)
+        return call
 
     @define_method
     def list_snapshots(self) -> Call[SnapshotList]:
@@ -326,7 +328,16 @@ class BaseTenant:
 
     @define_method
     def unpin_snapshot(self, position: int) -> Call[PositionResponse]:
-        """Removes the pin without an id at `position`."""
+        """Undoes this client's oldest `pin_snapshot` at `position`. If it has made none, it undoes all others'."""
+        if pin_ids := self._session.snapshot_pin_ids.get(position):
+
+            def record_reply(reply: dict[str, Any]) -> None:
+                self._session.remove_snapshot_pin(position, reply.pop("id"))
+                reply["position"] = position
+
+            call = self._create_call("DELETE", format_pin_path(pin_ids[0]))
+            call.record_reply = record_reply
+            return call
         call = self._create_call("DELETE", f"/snapshots/{position:d}")
         # The reply repeats `position`, which the tenant may never have reached.
         call.observes_position = False
@@ -340,6 +351,11 @@ class BaseTenant:
     def _create_call(self, method: Literal["GET", "PUT", "POST", "DELETE"], path: str, body: bytes = b"") -> Call[Any]:
         kind: CallKind = "read" if method == "GET" else "change"
         return Call(method, self._path + path, self._client.timeout, body, self._session, kind=kind)
+
+    def _create_pin_call(self, pin_id: str, ttl_seconds: int) -> Call[Any]:
+        call = self._create_call("PUT", format_pin_path(pin_id), encode_json({"ttl_seconds": ttl_seconds}))
+        call.timeout = self._client.maintenance_timeout
+        return call
 
     def _create_maintenance_call(self, path: str, body: bytes = b"", kind: CallKind = "maintenance") -> Call[Any]:
         return Call("POST", self._path + path, self._client.maintenance_timeout, body, self._session, kind=kind)

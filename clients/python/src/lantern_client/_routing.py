@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar, cast
 from urllib.parse import urlsplit
@@ -24,8 +24,6 @@ PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 2.0
 # Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 URL_EXCLUSION_SECONDS = 10.0
-# No proxy abandons and resends a request sooner than this.
-MIN_PROXY_TIMEOUT_SECONDS = 1.0
 MAX_REQUEST_BYTES = 32 << 20
 
 _ERROR_CLASSES = {error.outcome: error for error in (RefusedError, AbortedError, UnknownOutcomeError)}
@@ -50,6 +48,8 @@ class Call(Generic[T]):
     observes_position: bool = True
     # The key that names the incarnation if the lookup finds the tenant absent. Without it, the call fails then.
     absent_incarnation_key: str | None = None
+    # Receives the body of the successful reply.
+    record_reply: Callable[[dict[str, Any]], None] | None = None
 
 
 @dataclass(slots=True)
@@ -124,7 +124,7 @@ class RetryState(Generic[T]):
         self._send_time = 0.0
         self._drop_generation: int | None = None
         self._incarnation = call.pending_requests.get(call.request_id or "") if call.pending_requests else None
-        self._has_unknown_attempt = self._incarnation is not None and call.kind == "request"
+        self._has_unknown_attempt = self._incarnation is not None and call.kind != "read"
         if self._incarnation is None and call.kind == "request" and call.session:
             self._incarnation = call.session.incarnation
         self._previous_error: LanternError | None = None
@@ -178,6 +178,8 @@ class RetryState(Generic[T]):
                 if self._call.session:
                     self._update_session(self._call.session, body, reply.headers)
                 self._set_pending(False)
+                if self._call.record_reply:
+                    self._call.record_reply(body)
                 return cast(T, body)
         if reply.status == 413:
             message = (
@@ -208,7 +210,7 @@ class RetryState(Generic[T]):
 
     def _set_pending(self, is_pending: bool) -> None:
         requests, request_id = self._call.pending_requests, self._call.request_id or ""
-        if self._call.kind == "request" and requests is not None and self._incarnation is not None:
+        if self._call.kind != "read" and requests is not None and self._incarnation is not None:
             if is_pending:
                 requests.add_request(request_id, self._incarnation)
             else:
@@ -222,8 +224,7 @@ class RetryState(Generic[T]):
         if call.kind == "change":
             return {**details, "outcome": "unknown"}
         call.session.incarnation = details.get("incarnation")
-        max_duration = max(details.get("age_ms", 0) / 1000, MIN_PROXY_TIMEOUT_SECONDS)
-        if self._has_unknown_attempt or time.monotonic() - self._send_time > max_duration:
+        if self._has_unknown_attempt or time.monotonic() - self._send_time > details.get("age_ms", 0) / 1000:
             return {**details, "outcome": "unknown"}
         if "incarnation" in details:
             self._incarnation = details["incarnation"]

@@ -7,6 +7,7 @@ from collections import OrderedDict
 
 MAX_PENDING_REQUEST_COUNT = 100_000
 MAX_CLOCK_SAMPLE_COUNT = 32
+MAX_PINNED_POSITION_COUNT = 1024
 
 
 class PendingRequests(OrderedDict[str, int]):
@@ -28,11 +29,28 @@ class TenantSession:
         self.owner_id: str | None = None
         self.incarnation: int | None = None
         self.pending_requests = PendingRequests()
+        # By position, the ids of the pins that `pin_snapshot` has created.
+        self.snapshot_pin_ids: dict[int, list[str]] = {}
         self._lock = threading.Lock()
 
     def observe_position(self, position: int) -> None:
         with self._lock:
             self.position = max(self.position, position)
+
+    def forget_incarnation(self) -> None:
+        self.incarnation = None
+
+    def add_snapshot_pin(self, position: int, pin_id: str) -> None:
+        with self._lock:
+            self.snapshot_pin_ids.setdefault(position, []).append(pin_id)
+            if len(self.snapshot_pin_ids) > MAX_PINNED_POSITION_COUNT:
+                del self.snapshot_pin_ids[min(self.snapshot_pin_ids)]
+
+    def remove_snapshot_pin(self, position: int, pin_id: str) -> None:
+        """The last id of `position` stays, so that a repeated unpin removes no pin of another client."""
+        with self._lock:
+            if pin_id in (pin_ids := self.snapshot_pin_ids.get(position, []))[:-1]:
+                pin_ids.remove(pin_id)
 
 
 class ClockSamples:

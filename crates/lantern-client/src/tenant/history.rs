@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use lantern_api::{
-    ChangePage, ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position, PurgeOptions,
+    ChangePage, ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position,
     RestoreRequest, TenantDescription,
 };
 use reqwest::Method;
 
 use super::{TenantClient, encode_body};
-use crate::{Error, client::Call};
+use crate::{Error, changes::CallKind, client::Call};
 
 impl TenantClient {
     /// Returns the range of positions that can be read and restored.
@@ -36,23 +36,21 @@ impl TenantClient {
 
     /// Makes an earlier state the present one, also of a deleted tenant, and returns its new position.
     pub async fn restore(&self, request: &RestoreRequest) -> Result<Position, Error> {
-        self.send_for_position(self.create_long_change("restore", request)).await
+        self.send_for_position(self.create_restore_call("restore", &request.request_id, request))
+            .await
     }
 
     /// Creates the independent tenant `request.target`, and returns its first position.
     pub async fn copy(&self, request: &CopyRequest) -> Result<Position, Error> {
         let target = self.client.get_tenant(request.target.clone());
-        let mut call = self.create_long_change("copy", request);
+        let mut call = self.create_restore_call("copy", &request.request_id, request);
         (call.session, call.target) = (Some(&*target.session), Some(target.name.as_str()));
         target.send_for_position(call).await
     }
 
     /// Like [`Self::compact`], but also erases the history and the pins.
     pub async fn compact_and_purge(&self) -> Result<CompactResponse, Error> {
-        let call = self.create_long_change("compact", &PurgeOptions { purge: true });
-        let response: CompactResponse = self.client.send(call).await?;
-        self.observe_position(response.position);
-        Ok(response)
+        self.send_compaction(true, CallKind::Change).await
     }
 
     /// Like [`Self::delete`], but the tenant cannot be restored. It may be deleted already.
@@ -61,12 +59,13 @@ impl TenantClient {
         self.send_for_position(Call { parameters, ..self.create_call(Method::DELETE, &[]) }).await
     }
 
-    fn create_long_change<'a>(
+    fn create_restore_call<'a>(
         &'a self,
         route: &'a str,
+        request_id: &'a str,
         request: &impl serde::Serialize,
     ) -> Call<'a> {
-        let timeout = self.client.get_options().maintenance_timeout;
-        Call { body: encode_body(request), timeout, ..self.create_call(Method::POST, &[route]) }
+        let (body, kind) = (encode_body(request), CallKind::Restore(request_id));
+        Call { body, kind, ..self.create_maintenance_call(route) }
     }
 }
