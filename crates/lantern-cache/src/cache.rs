@@ -209,7 +209,8 @@ impl Cache {
         match &self.0.disk {
             Some(disk) => !disk.contains(object, range),
             None => {
-                object.size <= MAX_WHOLE_OBJECT_SIZE && self.0.memory.get_object_size(object) == 0
+                !MAX_WHOLE_OBJECT_SIZE.is_exceeded_by(object.size as usize)
+                    && self.0.memory.get_object_size(object) == 0
             }
         }
     }
@@ -304,7 +305,9 @@ impl Cache {
             }
             None => {}
         }
-        if payload.get_size() == object.size && object.size <= MAX_WHOLE_OBJECT_SIZE {
+        if payload.get_size() == object.size
+            && !MAX_WHOLE_OBJECT_SIZE.is_exceeded_by(object.size as usize)
+        {
             self.0.memory.insert_object(object, payload.to_bytes());
         }
     }
@@ -332,9 +335,8 @@ fn split_range(
     object: &ObjectHandle,
     range: Range<u64>,
 ) -> impl Iterator<Item = Range<u64>> + use<> {
-    let is_small = object.size <= MAX_WHOLE_OBJECT_SIZE;
-    let (step, end) =
-        (if is_small { MAX_WHOLE_OBJECT_SIZE } else { MAX_COALESCED_SIZE }, range.end);
+    let is_small = !MAX_WHOLE_OBJECT_SIZE.is_exceeded_by(object.size as usize);
+    let (step, end) = (if is_small { object.size.max(1) } else { MAX_COALESCED_SIZE }, range.end);
     range.step_by(step as usize).map(move |start| start..end.min(start + step))
 }
 

@@ -7,16 +7,17 @@ use futures::{FutureExt, future::Shared};
 use lantern_bucket::{ErrorKind, Priority};
 use lantern_runtime::Pool;
 use lantern_scheduler::WorkContext;
+use lantern_threshold::Threshold;
 use tokio::sync::oneshot;
 
 use crate::{BlockRange, Cache, CacheError, ObjectHandle, disk::PAGE_SIZE};
 
 /// Without a disk tier a range cannot be kept, so objects up to this size are downloaded whole.
-pub(crate) const MAX_WHOLE_OBJECT_SIZE: u64 = 8 << 20;
+pub(crate) const MAX_WHOLE_OBJECT_SIZE: Threshold = Threshold::new(8 << 20, 256..=4096);
 
 /// With a disk tier, objects up to this size are downloaded whole. Their ranges would take a
 /// search two or three GETs.
-const MAX_SMALL_OBJECT_SIZE: u64 = 512 << 10;
+const MAX_SMALL_OBJECT_SIZE: Threshold = Threshold::new(512 << 10, 256..=2048);
 
 /// Ranges at most this far apart share a GET. After a takeover, the bucket's read limit and the
 /// successors' links are equally scarce at about this many bytes for each request.
@@ -27,7 +28,7 @@ const MAX_GAP: u64 = 128 << 10;
 const COALESCING_DELAY: Duration = Duration::from_millis(1);
 
 /// More bytes of query downloads than this take a 200 MB/s link longer than a round trip.
-const MAX_SPECULATIVE_BYTES: u64 = 32 << 20;
+const MAX_SPECULATIVE_BYTES: Threshold = Threshold::new(32 << 20, 1..=1024);
 
 /// Coalescing stops at this size, since parallel GETs transfer faster than one.
 pub(crate) const MAX_COALESCED_SIZE: u64 = 4 << 20;
@@ -94,7 +95,8 @@ impl Cache {
         let entries = all_downloads.values().flatten();
         let ranges =
             entries.filter(|entry| entry.priority == Priority::Query).map(|entry| &entry.range);
-        ranges.map(|range| range.end - range.start).sum::<u64>() > MAX_SPECULATIVE_BYTES
+        MAX_SPECULATIVE_BYTES
+            .is_exceeded_by(ranges.map(|range| (range.end - range.start) as usize).sum())
     }
 
     /// Returns a download that covers each of `ranges`. Sorted ranges coalesce best.
@@ -135,7 +137,8 @@ impl Cache {
 
     fn widen_range(&self, object: &ObjectHandle, range: &Range<u64>) -> Range<u64> {
         let has_disk = self.0.disk.is_some();
-        if object.size <= if has_disk { MAX_SMALL_OBJECT_SIZE } else { MAX_WHOLE_OBJECT_SIZE } {
+        let max_whole_size = if has_disk { MAX_SMALL_OBJECT_SIZE } else { MAX_WHOLE_OBJECT_SIZE };
+        if !max_whole_size.is_exceeded_by(object.size as usize) {
             return 0..object.size;
         }
         // A search reads about half of a small index. Warming needs these same pieces next.

@@ -4,14 +4,15 @@ use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use lantern_bucket::Priority;
+use lantern_threshold::Threshold;
 
 use crate::{BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions};
 
 /// Blocks at most this far apart share one disk read. Copying the gap costs less than a system call.
-const MAX_SPAN_GAP: u64 = 4096;
+const MAX_SPAN_GAP: Threshold = Threshold::new(4096, 1..=64);
 
 /// Blocks are not added to a disk read beyond this size.
-const MAX_SPAN_SIZE: u64 = 1 << 20;
+const MAX_SPAN_SIZE: Threshold = Threshold::new(1 << 20, 64..=1024);
 
 /// Nearby blocks that are read from the disk together.
 struct Span {
@@ -153,8 +154,8 @@ impl BlockRead<'_> {
         let Some(disk) = &self.cache.0.disk else { return span };
         for next in self.absent_indexes[start + 1..].iter().map(get_bytes) {
             let bytes = span.bytes.start..span.bytes.end.max(next.end);
-            if next.start > span.bytes.end + MAX_SPAN_GAP
-                || bytes.end - bytes.start > MAX_SPAN_SIZE
+            if MAX_SPAN_GAP.is_exceeded_by(next.start.saturating_sub(span.bytes.end) as usize)
+                || MAX_SPAN_SIZE.is_exceeded_by((bytes.end - bytes.start) as usize)
                 || !disk.contains(self.object, &bytes)
             {
                 break;

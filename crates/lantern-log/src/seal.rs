@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesOrdered};
+use lantern_threshold::Threshold;
 
 use crate::{
     LogError, Slot, StreamId,
@@ -21,7 +22,7 @@ const FIRST_PROBE_OFFSETS: [u64; 12] = [0, 1, 3, 8, 32, 128, 384, 1024, 2048, 30
 const ESTIMATE_PROBE_OFFSETS: [u64; 4] = [0, 4, 8, 24];
 
 /// The most probes in a later round. Two such rounds search 1,024 slots.
-const MAX_PROBE_COUNT: u64 = 32;
+const MAX_PROBE_COUNT: Threshold = Threshold::new(32, 4..=8);
 
 /// How many slots to seal at once after a live writer has won one. A writer fills about 7 slots
 /// in a round trip, or 15 at the size limit; the window doubles until it outruns the writer.
@@ -102,10 +103,14 @@ impl Frontier {
             limit = slots.iter().copied().find(|slot| *slot >= next_slot).or(limit);
             slots = match limit {
                 Some(limit) => {
-                    let stride = (limit.0 - next_slot.0).div_ceil(MAX_PROBE_COUNT).max(1);
-                    next_slot.iterate_until(limit).step_by(stride as usize).collect()
+                    let slot_count = (limit.0 - next_slot.0) as usize;
+                    let stride =
+                        slot_count.div_ceil(MAX_PROBE_COUNT.get_limit_for(slot_count)).max(1);
+                    next_slot.iterate_until(limit).step_by(stride).collect()
                 }
-                None => (0..MAX_PROBE_COUNT).map(|index| next_slot + (index << 10)).collect(),
+                None => (0..MAX_PROBE_COUNT.get_value() as u64)
+                    .map(|index| next_slot + (index << 10))
+                    .collect(),
             };
         }
         Ok(frontier)

@@ -16,6 +16,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use lantern_runtime::Runtime;
+use lantern_threshold::Threshold;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -32,7 +33,7 @@ use crate::{
 const READ_RETENTION: Duration = Duration::from_secs(10);
 
 /// How many slots a reader requests ahead. The unpacked tail is requested at once.
-const MAX_READ_AHEAD: u64 = 2048;
+const MAX_READ_AHEAD: Threshold = Threshold::new(2048, 8..=64);
 
 /// How many unused streams keep their end, which saves a later recovery the lease wait.
 const MAX_IDLE_STREAM_COUNT: usize = 1024;
@@ -111,7 +112,8 @@ impl SealedStream {
     /// Starts reading `slots`. Each is known to have held a segment, so no result can be stale.
     pub(crate) fn prefetch_segments(self: &Arc<Self>, slots: Range<Slot>) {
         let start = slots.start.max(self.get_known_trim());
-        for slot in start.iterate_until(slots.end.min(start + MAX_READ_AHEAD)) {
+        let slot_count = MAX_READ_AHEAD.get_limit_for(slots.end.0.saturating_sub(start.0) as usize);
+        for slot in start.iterate_until(slots.end.min(start + slot_count as u64)) {
             drop(self.start_segment_read(slot));
         }
     }

@@ -7,6 +7,7 @@ use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, EdgesQuery, NodeSet, QueryResult, ResultEdge};
 use lantern_run::{Direction, Edge, EdgeScan};
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 
 use crate::cursor::CursorScope;
 use crate::edge_pages::{EdgePages, get_neighbor};
@@ -15,12 +16,12 @@ use crate::page::{ItemSize, Page};
 use crate::projection::parse_stored_json;
 
 /// The nodes whose first edges are read at once.
-const CONCURRENT_NODE_COUNT: usize = 32;
+const CONCURRENT_NODE_COUNT: Threshold = Threshold::new(32, 1..=2);
 /// Edges are read ahead for several nodes, so the first read of each is short.
 const FIRST_READ_EDGES: usize = 64;
 const MAX_READ_EDGES: usize = 1024;
 /// Bounds the fields that one read holds from each part.
-const MAX_READ_BYTES: usize = 1 << 20;
+const MAX_READ_BYTES: Threshold = Threshold::new(1 << 20, 1..=64);
 
 pub(crate) async fn run_edges(
     execution: &Execution<'_>,
@@ -55,7 +56,7 @@ pub(crate) async fn run_edges(
 
     let mut result_edges = Vec::new();
     let mut has_more = false;
-    'nodes: for batch in nodes.chunks(CONCURRENT_NODE_COUNT) {
+    'nodes: for batch in nodes.chunks(CONCURRENT_NODE_COUNT.get_limit_for(nodes.len())) {
         let first_reads: Vec<_> = batch.iter().copied().map(read_first_edges).collect();
         for (mut pages, mut edges) in try_join_all(first_reads).await? {
             let mut read_count = needed_count;
@@ -126,7 +127,9 @@ impl EdgeReader<'_> {
         yield_if_due().await;
         let limit = if self.neighbors.is_some() { limit.min(FIRST_READ_EDGES) } else { limit };
         let snapshot = self.execution.snapshot;
-        let limit = limit.min(MAX_READ_BYTES.div_ceil(snapshot.get_max_edge_field_bytes().max(1)));
+        let edge_bytes = snapshot.get_max_edge_field_bytes().max(1);
+        let limit =
+            limit.min(MAX_READ_BYTES.get_limit_for(limit * edge_bytes).div_ceil(edge_bytes));
         let scan = EdgeScan { includes_fields: true, ..pages.create_scan(limit) };
         let read_page = async { Ok(snapshot.scan_edges(&scan).await?) };
         let (mut edges, visible_rows) =

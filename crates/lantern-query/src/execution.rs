@@ -7,6 +7,7 @@ use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName};
 use lantern_run::{CompactString, Row, VectorField};
 use lantern_snapshot::{Part, RowLocation, Snapshot};
+use lantern_threshold::Threshold;
 use tokio::sync::{OnceCell, SetOnce};
 
 use crate::DEFAULT_MEMORY_LIMIT;
@@ -17,6 +18,8 @@ use crate::page::Page;
 use crate::projection::Projection;
 use crate::row_set::RowSet;
 use crate::{count, edges, get, scan, search, traversal};
+
+const MAX_ROW_BATCH_SIZE: Threshold = Threshold::new(256, 1..=8);
 
 pub(crate) struct Execution<'a> {
     pub snapshot: &'a Snapshot,
@@ -172,7 +175,8 @@ impl<'a> Execution<'a> {
         let row_sizes = summaries.filter_map(|summary| {
             summary.logical_size.row_bytes.checked_div(summary.row_count.into())
         });
-        ((16 << 20) / row_sizes.max().unwrap_or(0).max(1) as usize).clamp(32, 256)
+        let max_size = MAX_ROW_BATCH_SIZE.get_limit_for(self.snapshot.get_row_count() as usize);
+        ((16 << 20) / row_sizes.max().unwrap_or(0).max(1) as usize).max(32).min(max_size)
     }
 }
 

@@ -11,6 +11,7 @@ use lantern_index::attribute::{Condition, KeyRange};
 use lantern_run::attribute::{find_rows, find_rows_with_vector};
 use lantern_run::{PartData, RunError};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
+use lantern_threshold::Threshold;
 use serde_json::Value;
 
 use crate::execution::Execution;
@@ -19,12 +20,12 @@ use crate::traversal::find_reachable_rows;
 use lantern_run::QUERY_READ_OPTIONS;
 
 /// The members of one `$and` or `$or` that are evaluated at once. Each holds a bitmap of all rows.
-const MAX_CONCURRENT_MEMBERS: usize = 16;
+const MAX_CONCURRENT_MEMBERS: Threshold = Threshold::new(16, 1..=2);
 /// An estimate for the future of one member that waits for its turn.
 const OPERAND_BYTES: usize = 1024;
 /// The copy of one scalar of `$in`, and its two key ranges.
 const LIST_VALUE_BYTES: usize = 256;
-const ID_BATCH_SIZE: usize = 4096;
+const ID_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=2);
 
 /// The rows that a traversal in `$reachable` may use.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,7 +85,7 @@ where
             {
                 let ids: Vec<_> = ids.iter().filter_map(Value::as_str).collect();
                 let mut rows = create_empty()?;
-                for batch in ids.chunks(ID_BATCH_SIZE) {
+                for batch in ids.chunks(ID_BATCH_SIZE.get_limit_for(ids.len())) {
                     yield_if_due().await;
                     let locations = execution.locate_rows(batch).await?;
                     locations.into_iter().flatten().for_each(|location| rows.set(location, true));
@@ -176,7 +177,8 @@ async fn combine_operands<'a>(
     operands: Vec<BoxFuture<'_, Result<RowSet<'a>, ApiError>>>,
     operation: fn(&mut FixedBitSet, &FixedBitSet),
 ) -> Result<Option<RowSet<'a>>, ApiError> {
-    let mut results = stream::iter(operands).buffer_unordered(MAX_CONCURRENT_MEMBERS);
+    let concurrency = MAX_CONCURRENT_MEMBERS.get_limit_for(operands.len());
+    let mut results = stream::iter(operands).buffer_unordered(concurrency);
     let Some(mut rows) = results.try_next().await? else { return Ok(None) };
     while let Some(other_rows) = results.try_next().await? {
         rows.combine(&other_rows, operation);

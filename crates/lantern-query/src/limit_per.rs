@@ -47,7 +47,7 @@ pub(crate) async fn rank_with_limit_per(
         let is_exhausted = candidates.len() < depth;
         candidates.retain(|(_, location)| eligible.contains(*location));
         let mut capped_values = Vec::new();
-        for batch in candidates.chunks((2 * limit).clamp(32, execution.get_row_batch_size())) {
+        for batch in candidates.chunks((2 * limit).max(32).min(execution.get_row_batch_size())) {
             let locations: Vec<_> = batch.iter().map(|(_, location)| *location).collect();
             for (candidate, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
                 yield_if_due().await;

@@ -9,9 +9,10 @@ use futures::FutureExt;
 use futures::future::{Either, join, select};
 use lantern_run::VectorField;
 use lantern_snapshot::{RowLocation, Snapshot};
+use lantern_threshold::Threshold;
 
 /// A search that may return more rows than this does not guess which of them it will need.
-const MAX_PREFETCHED_ROW_COUNT: usize = 48;
+const MAX_PREFETCHED_ROW_COUNT: Threshold = Threshold::new(48, 1..=4);
 
 /// Returns the output of `step`. If that has to wait, the prefetch runs until it is done.
 pub(crate) async fn overlap_prefetch<T, F: Future<Output = ()>>(
@@ -46,7 +47,7 @@ pub(crate) async fn prefetch_rows(
     locations: &[RowLocation],
     vector_fields: &[VectorField],
 ) {
-    if locations.len() <= MAX_PREFETCHED_ROW_COUNT {
+    if !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len()) {
         let _ = snapshot.read_rows(locations, vector_fields).await;
     }
 }

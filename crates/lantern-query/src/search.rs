@@ -4,6 +4,7 @@ use lantern_api::{ApiError, ID_FIELD, QueryResult, ResultRow, SearchQuery};
 use lantern_run::Row;
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
+use lantern_threshold::Threshold;
 
 use crate::execution::Execution;
 use crate::highlights::Highlighter;
@@ -17,7 +18,7 @@ use crate::vector_search::parse_query_vector;
 
 /// Up to this many hits are read whole before their ties are ordered. That saves a cold search the
 /// round trip for ids; fused scores tie in most searches.
-const MAX_UNORDERED_READ_COUNT: usize = 32;
+const MAX_UNORDERED_READ_COUNT: Threshold = Threshold::new(32, 1..=4);
 
 /// A row that one side of a search found. A higher score is better.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -110,7 +111,7 @@ pub(crate) async fn run_search(
     };
     let get_locations = |ranked: &RankedRows| ranked.iter().map(|row| row.1).collect::<Vec<_>>();
     let mut result_rows = Vec::new();
-    if ranked.len() <= MAX_UNORDERED_READ_COUNT {
+    if !MAX_UNORDERED_READ_COUNT.is_exceeded_by(ranked.len()) {
         let rows = execution.read_rows(&get_locations(&ranked), &projection.vector_fields).await?;
         let mut rows: Vec<_> = ranked.iter().map(|row| row.0).zip(rows).collect();
         rows.sort_by(|a, b| compare_scores(&a.0, &b.0).then_with(|| a.1.id.cmp(&b.1.id)));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use futures::future::join_all;
 use lantern_cache::ReadOptions;
+use lantern_threshold::Threshold;
 
 use crate::table::TableWriter;
 use crate::{
@@ -16,10 +17,12 @@ use crate::{
 pub const DEAD_ORDINAL: u32 = u32::MAX;
 
 /// Fewer bytes of request ids than this are not worth the PUT for a run of their own.
-const MIN_REQUEST_RUN_BYTES: u64 = 256 << 10;
+const MIN_REQUEST_RUN_BYTES: Threshold = Threshold::new(256 << 10, 1..=512);
+/// Nor are ids below this percentage of the size of the rows and edges.
+const MIN_REQUEST_RUN_PERCENT: Threshold = Threshold::new(25, 1..=2);
 
 /// Input runs up to this size are downloaded in one GET, instead of one for each section.
-const MAX_PREFETCHED_RUN_BYTES: u64 = 8 << 20;
+const MAX_PREFETCHED_RUN_BYTES: Threshold = Threshold::new(8 << 20, 1..=4096);
 
 /// A part and the marks of what to leave out of it.
 #[derive(Clone)]
@@ -109,7 +112,9 @@ pub async fn build_run(
 ) -> Result<BuildOutput, RunError> {
     prefetch_small_runs(inputs, options.destination.get_read_options()).await;
     let (request_bytes, data_bytes) = measure_inputs(inputs);
-    let has_many_requests = request_bytes >= MIN_REQUEST_RUN_BYTES.max(data_bytes / 4);
+    let has_many_requests = MIN_REQUEST_RUN_BYTES.is_reached_by(request_bytes as usize)
+        && MIN_REQUEST_RUN_PERCENT
+            .is_reached_by((request_bytes.saturating_mul(100) / data_bytes.max(1)) as usize);
     let (Destination::Bucket { key, priority }, true) = (&options.destination, has_many_requests)
     else {
         return build_sections(store, schema, inputs, inputs, options).await;
@@ -133,7 +138,8 @@ pub async fn build_run(
 async fn prefetch_small_runs(inputs: &[BuildInput], options: ReadOptions) {
     let mut downloads = Vec::new();
     for run in inputs.iter().filter_map(|input| input.data.get_run()) {
-        if run.get_reference().summary.byte_count <= MAX_PREFETCHED_RUN_BYTES {
+        if !MAX_PREFETCHED_RUN_BYTES.is_exceeded_by(run.get_reference().summary.byte_count as usize)
+        {
             downloads.push(run.prefetch_objects(options.priority));
         }
     }

@@ -15,6 +15,7 @@ use fixedbitset::FixedBitSet;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader};
 use lantern_scheduler::{CriticalSection, yield_if_due};
+use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
 
 use crate::edges::count_logical_bytes;
@@ -24,7 +25,7 @@ use crate::{
 };
 
 /// The decompressed rows of one batch of [`Run::split_into_batches`].
-const BATCH_BYTES: usize = 8 << 20;
+const BATCH_BYTES: Threshold = Threshold::new(8 << 20, 4096..=32_768);
 /// The memory of a row in a batch, besides its content.
 const ROW_OVERHEAD_BYTES: usize = 1024;
 /// An estimate reads the unmeasured rows of a run if they are at most this many batches, and
@@ -163,7 +164,7 @@ impl Run {
             batch_bytes += ROW_OVERHEAD_BYTES
                 + *stored_bytes.unwrap_or(&(default_bytes as u32)) as usize
                 + self.get_overlay().count_patch_bytes(ordinal);
-            (batch_bytes >= BATCH_BYTES).then(|| batch_bytes = 0).is_some()
+            BATCH_BYTES.is_reached_by(batch_bytes).then(|| batch_bytes = 0).is_some()
         };
         Ok(ordinals.split_inclusive(ends_batch).collect())
     }

@@ -9,6 +9,7 @@ use lantern_run::{
     Edge, FilterUse, IdBatch, MemoryPart, PartData, QUERY_READ_OPTIONS, RequestRecord, Row,
     RunError, TenantSchema,
 };
+use lantern_threshold::Threshold;
 
 use self::patches::split_at_patches;
 use crate::change::NetChanges;
@@ -17,10 +18,10 @@ use crate::snapshot::SnapshotState;
 use crate::{Change, Part, PartKind, Snapshot};
 
 /// Larger memory parts stay apart, so that a checkpoint can divide them among parallel builds.
-const MAX_SMALL_PART_BYTES: u64 = 4 << 20;
+const MAX_SMALL_PART_BYTES: Threshold = Threshold::new(4 << 20, 256..=8192);
 
 /// One build reads a whole part, so a large batch of rows is divided into parts of this size.
-const MAX_PART_ROW_BYTES: u64 = 2 * MAX_SMALL_PART_BYTES;
+const MAX_PART_ROW_BYTES: Threshold = Threshold::new(8 << 20, 64..=4096);
 
 impl Snapshot {
     /// Returns the snapshot after `changes`, whose positions must not descend or lie below this
@@ -88,9 +89,9 @@ impl SnapshotState {
     ) {
         let (mut rows, mut row_bytes) = (Vec::new(), 0);
         for row in new_rows {
-            row_bytes += row.get_byte_count() as u64;
+            row_bytes += row.get_byte_count();
             rows.push(row);
-            if row_bytes >= MAX_PART_ROW_BYTES {
+            if MAX_PART_ROW_BYTES.is_reached_by(row_bytes) {
                 self.add_memory_part(MemoryPart::new(std::mem::take(&mut rows), &[], &[]));
                 row_bytes = 0;
             }
@@ -126,7 +127,9 @@ impl SnapshotState {
     async fn merge_small_memory_parts(&mut self) -> Result<(), RunError> {
         let mut candidates: Vec<&Part> = (self.parts.iter())
             .filter(|part| part.get_kind() == PartKind::Memory && !part.is_reserved())
-            .filter(|part| part.data.get_summary().byte_count < MAX_SMALL_PART_BYTES)
+            .filter(|part| {
+                !MAX_SMALL_PART_BYTES.is_reached_by(part.data.get_summary().byte_count as usize)
+            })
             .collect();
         candidates.sort_by_key(|part| count_entries(part));
         // A part is merged only with smaller ones of twice its size in total, so each merge

@@ -11,10 +11,11 @@ use lantern_api::Position;
 use lantern_run::{
     DeadEdges, EdgePattern, EdgePatternSet, EdgeScanner, PartData, QUERY_READ_OPTIONS,
 };
+use lantern_threshold::Threshold;
 use parking_lot::Mutex;
 
 /// A scan of fewer entries of a part never resolves a short chain.
-const MIN_RESOLVING_ENTRY_COUNT: usize = 64;
+const MIN_RESOLVING_ENTRY_COUNT: Threshold = Threshold::new(64, 1..=8);
 /// Resolving this many deletions in a part costs about as much as one entry without a hint.
 const DELETIONS_PER_CHECKED_ENTRY: usize = 16;
 
@@ -67,8 +68,9 @@ impl MarkChain {
     pub fn is_cheaper_to_check(&self, entry_count: usize) -> bool {
         let deletion_count = self.count_deletions();
         self.batches.len() <= 4 + deletion_count / 512
-            && entry_count
-                < MIN_RESOLVING_ENTRY_COUNT + deletion_count / DELETIONS_PER_CHECKED_ENTRY
+            && !MIN_RESOLVING_ENTRY_COUNT.is_reached_by(
+                entry_count.saturating_sub(deletion_count / DELETIONS_PER_CHECKED_ENTRY),
+            )
     }
 
     pub fn create_scanner<'a>(&'a self, part: &'a PartData) -> EdgeScanner<'a> {

@@ -14,6 +14,7 @@ use lantern_run::{
     DecodeError, LogicalSize, OverlaySize, PartData, PartSummary, Run, RunError, RunReference,
     RunReferenceV1, RunStore, TenantSchema, TenantSchemaV1, verify_run,
 };
+use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
 use crate::part_list::PartList;
@@ -25,10 +26,10 @@ const FORMAT_VERSION: u8 = 2;
 /// What errors name in place of an object key.
 const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
-const MAX_INLINE_MARK_BYTES: usize = 64 << 10;
+const MAX_INLINE_MARK_BYTES: Threshold = Threshold::new(64 << 10, 1..=16);
 /// A search reads about half of an index of this size, so it is downloaded in large pieces. The
 /// first search of a larger tenant has more bytes to wait for already.
-const MAX_SMALL_INDEX_BYTES: u64 = 24 << 20;
+const MAX_SMALL_INDEX_BYTES: Threshold = Threshold::new(24 << 20, 1..=4096);
 
 /// Version 1 has another schema, other run references, and no logical sizes.
 #[derive(Serialize, Deserialize)]
@@ -170,7 +171,7 @@ impl Snapshot {
                 overlay_size: part.overlay_size,
             });
         }
-        let marks = if marks.len() <= MAX_INLINE_MARK_BYTES {
+        let marks = if !MAX_INLINE_MARK_BYTES.is_exceeded_by(marks.len()) {
             MarksLocation::Inline(marks.into())
         } else {
             let object = stored_marks::encode_object(&marks);
@@ -204,11 +205,12 @@ impl Snapshot {
         let mut parts = Vec::with_capacity(stored.runs.len());
         for (mut run, logical_size) in stored.runs.into_iter().zip(stored.logical_sizes) {
             run.reference.summary.logical_size = logical_size;
-            let open_run =
-                match index_bytes <= MAX_SMALL_INDEX_BYTES && run.reference.get_version() > 1 {
-                    true => Run::open_with_small_index,
-                    false => Run::open,
-                };
+            let open_run = match !MAX_SMALL_INDEX_BYTES.is_exceeded_by(index_bytes as usize)
+                && run.reference.get_version() > 1
+            {
+                true => Run::open_with_small_index,
+                false => Run::open,
+            };
             let data = PartData::Run(open_run(&snapshot.lineage.store, run.reference));
             let mut part = snapshot.lineage.create_part(data);
             part.dead_row_count = run.dead_row_count;

@@ -17,6 +17,7 @@ use lantern_run::{DecodeError, Row, RunError, TenantSchema, VectorField};
 use lantern_scheduler::yield_if_due;
 use lantern_scheduler::{MemoryAccount, Reservation};
 use lantern_snapshot::{Change, Effect, Snapshot};
+use lantern_threshold::Threshold;
 use serde::Serialize;
 use serde_json::{Value, value::RawValue};
 
@@ -29,7 +30,7 @@ use crate::{
 };
 
 /// The rows of `patch_where` are read in chunks, so that the limit on effects bounds memory too.
-const PATCH_CHUNK_ROW_COUNT: usize = 256;
+const PATCH_CHUNK_ROW_COUNT: Threshold = Threshold::new(256, 1..=4);
 
 /// Effects up to this size are covered by the fixed reservation of a request and its parsed form.
 const MAX_UNRESERVED_EFFECT_BYTES: usize = 8 << 10;
@@ -123,7 +124,7 @@ pub(crate) async fn prefetch_filtered_rows(request: &CommitRequest, snapshot: &S
     let prefetch = |index: usize| async move {
         let (filter, max_rows, needs_rows) = selections[index];
         let ids = find_matching_rows(snapshot, filter, max_rows).await?;
-        if needs_rows && ids.len() <= PATCH_CHUNK_ROW_COUNT {
+        if needs_rows && !PATCH_CHUNK_ROW_COUNT.is_exceeded_by(ids.len()) {
             let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
             snapshot.get_rows(&ids, vector_fields).await?;
         }
@@ -371,7 +372,7 @@ impl Evaluation<'_, '_> {
             return self.write_bulk_patch(&ids, &plan).await;
         }
         let vector_fields = collect_vector_fields(&self.reads.schema);
-        for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT) {
+        for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT.get_limit_for(ids.len())) {
             for row in snapshot.get_rows(chunk, &vector_fields).await?.iter().flatten() {
                 self.put_row(&row.id, Some(row), &patch.set, &patch.unset)?;
                 self.check_effect_size()?;

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use lantern_api::Position;
+use lantern_threshold::Threshold;
 
 use crate::{
     engine::Engine,
@@ -14,10 +15,10 @@ use crate::{
 };
 
 /// An update ends with the record that reaches this size, so an I/O thread copies it in a millisecond.
-const MAX_UPDATE_BYTES: usize = 2 << 20;
+const MAX_UPDATE_BYTES: Threshold = Threshold::new(2 << 20, 256..=2048);
 
 /// A reader gets a larger record as part of a checkpoint.
-const MAX_RECORD_BYTES: usize = 8 << 20;
+const MAX_RECORD_BYTES: Threshold = Threshold::new(8 << 20, 512..=4096);
 
 /// While a feed exists, the tenant keeps its records since the last checkpoint.
 pub struct Feed {
@@ -68,10 +69,10 @@ impl Feed {
         let (end_position, head) = (self.get_position(), self.engine.head.lock_state());
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for (position, record) in head.find_feed_records()?.iterate_after(start_position)? {
-            if position > end_position || byte_count >= MAX_UPDATE_BYTES {
+            if position > end_position || MAX_UPDATE_BYTES.is_reached_by(byte_count) {
                 break;
             }
-            if record.len() > MAX_RECORD_BYTES {
+            if MAX_RECORD_BYTES.is_exceeded_by(record.len()) {
                 return (!records.is_empty()).then_some(records);
             }
             byte_count += record.len();

@@ -23,6 +23,7 @@ use lantern_log::{LogError, TenantLog};
 use lantern_run::{RequestKey, RequestRecord, TenantSchema};
 use lantern_scheduler::{Class, TaskSize};
 use lantern_snapshot::Snapshot;
+use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::revalidation::{
@@ -50,7 +51,7 @@ use crate::{
 };
 
 /// A request with more operations and preconditions leaves the I/O pool, whose polls must be short.
-const MAX_INLINE_OPERATION_COUNT: usize = 64;
+const MAX_INLINE_OPERATION_COUNT: Threshold = Threshold::new(64, 1..=8);
 
 /// The record of a request id. It may be unconfirmed.
 struct Decision {
@@ -91,7 +92,8 @@ struct Base {
 
 /// Returns whether the evaluation of `request` is short whatever the tenant stores.
 fn is_small_blind_write(request: &CommitRequest) -> bool {
-    request.operations.len() + request.preconditions.len() <= MAX_INLINE_OPERATION_COUNT
+    !MAX_INLINE_OPERATION_COUNT
+        .is_exceeded_by(request.operations.len() + request.preconditions.len())
         && !has_filter(request)
         && collect_read_ids(request).is_empty()
 }
@@ -379,7 +381,7 @@ impl Sequencer {
         let guard = self.append_gate.lock_exclusive().await;
         let records = get_later_records(reads.position);
         let record_bytes: usize = records.iter().map(|(_, record)| record.len()).sum();
-        let is_valid = record_bytes <= MAX_EXCLUSIVE_RECORD_BYTES
+        let is_valid = !MAX_EXCLUSIVE_RECORD_BYTES.is_exceeded_by(record_bytes)
             && advance_reads(request, record, reads, &records).await?;
         Ok(is_valid.then_some(guard))
     }

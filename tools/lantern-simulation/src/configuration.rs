@@ -25,6 +25,8 @@ pub struct Configuration {
     /// The number of clients of one more tenant, which is compared with the reference model.
     pub mirrored_client_count: usize,
     pub has_disk_caches: bool,
+    /// Whether an even seed shrinks the sizes of `lantern-threshold`.
+    pub may_shrink_thresholds: bool,
     /// The bucket's behaviour until the faults end; it is `standard` afterwards.
     pub bucket_profile: FaultProfile,
     /// The probability that a poll of a node's task is delayed, and the longest delay.
@@ -53,6 +55,7 @@ impl Configuration {
             has_recreated_tenant: false,
             mirrored_client_count: 0,
             has_disk_caches: false,
+            may_shrink_thresholds: false,
             bucket_profile: FaultProfile::STANDARD,
             scheduling_jitter: (0.0, Duration::ZERO),
             poll_time: Duration::ZERO,
@@ -97,6 +100,7 @@ impl Configuration {
             has_recreated_tenant: random.draw_flag(0.4),
             mirrored_client_count: random.choose(&[0, 0, 2, 6]),
             has_disk_caches: random.draw_flag(0.2),
+            may_shrink_thresholds: true,
             bucket_profile: draw_bucket_profile(random, retry_timeout),
             scheduling_jitter: (random.choose(&[0.0, 0.01, 0.05]), max_jitter),
             poll_time: Duration::ZERO,

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use lantern_threshold::ThresholdCounts;
 use parking_lot::Mutex;
 use rand::{
     Rng, SeedableRng,
@@ -30,6 +31,8 @@ pub struct Report {
     pub digest: u64,
     /// How often each situation of interest occurred, which shows what the run exercised.
     pub counts: BTreeMap<&'static str, u64>,
+    /// Empty unless the run shrank the thresholds.
+    pub threshold_counts: ThresholdCounts,
 }
 
 #[derive(Clone)]

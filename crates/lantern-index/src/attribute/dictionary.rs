@@ -7,10 +7,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
+use lantern_threshold::Threshold;
 
 use super::postings::encode_postings;
 use super::{KeyRange, Postings};
 use crate::codec::{DecodeError, Reader, write_varint};
+
+/// The block size of a dictionary of few rows.
+const MIN_BLOCK_BYTES: Threshold = Threshold::new(2 << 10, 8..=512);
 
 /// A finished block.
 #[derive(Debug)]
@@ -40,7 +44,7 @@ impl BlockWriter {
     /// A lookup decodes half a block, and the run header has an entry for each block, so blocks
     /// grow with the `row_count` of the run.
     pub fn new(row_count: usize) -> Self {
-        let target_bytes = (row_count / 16).clamp(2 << 10, 32 << 10);
+        let target_bytes = (row_count / 16).min(32 << 10);
         Self { target_bytes, blocks: Vec::new(), previous_key: Vec::new(), postings: Vec::new() }
     }
 
@@ -50,12 +54,17 @@ impl BlockWriter {
         self.postings.clear();
         let is_bitmap = encode_postings(ordinals, &mut self.postings);
         let common_length = key.iter().zip(&self.previous_key).take_while(|(a, b)| a == b).count();
-        let is_full = |block: &Block| block.bytes.len() + self.postings.len() > self.target_bytes;
+        let is_full = |block: &Block| {
+            let byte_count = block.bytes.len() + self.postings.len();
+            byte_count > self.target_bytes && MIN_BLOCK_BYTES.is_exceeded_by(byte_count)
+        };
         let mut shared_length = common_length;
         if self.blocks.last().is_none_or(is_full) {
             let separator = key[..key.len().min(common_length + 1)].to_vec();
-            self.blocks
-                .push(Block { separator, bytes: Vec::with_capacity(self.target_bytes + 256) });
+            self.blocks.push(Block {
+                separator,
+                bytes: Vec::with_capacity(self.target_bytes.max(MIN_BLOCK_BYTES.get_value()) + 256),
+            });
             shared_length = 0;
         }
         let block_index = self.blocks.len() - 1;

@@ -1,13 +1,14 @@
 //! The ordinals of one dictionary key: delta-coded varints, or a bitmap when they are dense.
 
 use fixedbitset::FixedBitSet;
+use lantern_threshold::Threshold;
 
 use crate::codec::{DecodeError, Reader, write_varint};
 
 /// A key that more than one row in this many has is stored as a bitmap. That costs at most four
 /// bytes an ordinal, and a filter combines it a machine word at a time.
 const BITMAP_DENSITY_DIVISOR: usize = 32;
-const MIN_BITMAP_ORDINALS: usize = 16;
+const MIN_BITMAP_ORDINALS: Threshold = Threshold::new(16, 2..=4);
 const WORD_BYTES: usize = size_of::<usize>();
 const ORDINAL_OUT_OF_RANGE: DecodeError =
     DecodeError("attribute ordinal is not below the row count");
@@ -16,7 +17,7 @@ const ORDINAL_OUT_OF_RANGE: DecodeError =
 /// a bitmap, which needs no sorting.
 pub(super) fn encode_postings(ordinals: &mut [u32], output: &mut Vec<u8>) -> bool {
     let bit_count = ordinals.iter().max().map_or(0, |&last| last as usize + 1);
-    let is_bitmap = ordinals.len() >= MIN_BITMAP_ORDINALS
+    let is_bitmap = MIN_BITMAP_ORDINALS.is_reached_by(ordinals.len())
         && ordinals.len() * BITMAP_DENSITY_DIVISOR > bit_count;
     if is_bitmap {
         output.resize(bit_count.div_ceil(8), 0);

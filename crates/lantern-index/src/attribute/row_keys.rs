@@ -4,6 +4,7 @@ use std::fmt;
 
 use foldhash::{HashMap, HashSet};
 use lantern_api::VERSION_FIELD;
+use lantern_threshold::Threshold;
 use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value};
 
@@ -16,7 +17,7 @@ use crate::codec::DecodeError;
 pub const MAX_PATH_BYTES: usize = 160;
 
 /// A row whose arrays have more elements than this is worth a pass that removes duplicate keys.
-const MIN_DEDUPLICATED_ELEMENT_COUNT: usize = 128;
+const MIN_DEDUPLICATED_ELEMENT_COUNT: Threshold = Threshold::new(128, 1..=3);
 
 /// The key prefix of the rows' versions. It is not UTF-8, so no JSON path equals it.
 const VERSION_PATH: [u8; 3] = [HASH_MARKER, b'v', END];
@@ -76,7 +77,7 @@ impl RowKeys {
             .deserialize_map(root)
             .map_err(|_| DecodeError("row fields are not a JSON object"))?;
         let mut keys = extractor.keys;
-        if extractor.element_count > MIN_DEDUPLICATED_ELEMENT_COUNT {
+        if MIN_DEDUPLICATED_ELEMENT_COUNT.is_exceeded_by(extractor.element_count) {
             keys = keys.select_distinct_keys(|_| true);
         }
         let version_path = keys.store_path(&[&VERSION_PATH]);

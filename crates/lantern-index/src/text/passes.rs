@@ -4,6 +4,8 @@
 //! second, for the rows that have only common clauses, starts with nearly the final threshold. In
 //! one pass, the common clauses would be scored until enough rows with a rare one had been seen.
 
+use lantern_threshold::Threshold;
+
 use super::ParsedQuery;
 use super::bm25::ClauseScorer;
 use super::skip_entry::BlockBound;
@@ -11,7 +13,7 @@ use super::skip_entry::BlockBound;
 /// The rare clauses together have at most one in this many of the query's postings.
 const RARE_POSTINGS_DIVISOR: u64 = 8;
 /// The bounds of more clauses would exceed the threshold, so that neither pass could prune.
-const MAX_COMMON_CLAUSE_COUNT: usize = 4;
+const MAX_COMMON_CLAUSE_COUNT: Threshold = Threshold::new(4, 1..=2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ClauseRole {
@@ -47,7 +49,7 @@ pub(super) fn plan_passes(
     let max_posting_count = document_frequencies.iter().sum::<u64>() / RARE_POSTINGS_DIVISOR;
     let (mut is_rare, mut posting_count) = (vec![false; scorers.len()], 0);
     for (rank, index) in order.into_iter().enumerate() {
-        is_rare[index] = rank + MAX_COMMON_CLAUSE_COUNT < scorers.len()
+        is_rare[index] = MAX_COMMON_CLAUSE_COUNT.is_exceeded_by(scorers.len() - rank)
             || posting_count + document_frequencies[index] <= max_posting_count;
         posting_count += if is_rare[index] { document_frequencies[index] } else { 0 };
     }

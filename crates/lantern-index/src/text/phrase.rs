@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use lantern_threshold::Threshold;
+
 use super::{LEADING_FRAGMENT_OFFSET, ParsedQuery, TRAILING_FRAGMENT_OFFSET};
 
 /// The positions that one step decodes or looks up, in about a millisecond.
-const MAX_STEP_POSITION_COUNT: usize = 32_768;
+const MAX_STEP_POSITION_COUNT: Threshold = Threshold::new(32_768, 1..=8);
 
 #[derive(Clone, Debug)]
 pub(super) struct PhraseWord {
@@ -50,7 +52,7 @@ impl PhraseMatcher {
                 let (tested_starts, starts) = starts.split_at(skipped_count.min(starts.len()));
                 skipped_count -= tested_starts.len();
                 for &start in starts {
-                    if self.step_position_count >= MAX_STEP_POSITION_COUNT {
+                    if MAX_STEP_POSITION_COUNT.is_reached_by(self.step_position_count) {
                         (self.step_position_count, self.tested_start_count) =
                             (0, Some(tested_count));
                         return None;

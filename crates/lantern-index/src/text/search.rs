@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
+use lantern_threshold::Threshold;
 
 use super::clause_cursor::ClauseCursor;
 use super::cursor::PostingCursor;
@@ -16,7 +17,7 @@ use super::{Bm25Scorer, PhraseMatcher, PostingList, RowLengths, SearchPass};
 use crate::codec::DecodeError;
 
 /// Without a threshold the first window is small, so that one exists early. Later windows double.
-const FIRST_WINDOW_ROW_COUNT: u32 = 512;
+const FIRST_WINDOW_ROW_COUNT: Threshold = Threshold::new(512, 1..=16);
 const MAX_WINDOW_ROW_COUNT: u32 = 8192;
 
 /// What one run stores for one clause.
@@ -124,7 +125,7 @@ impl<'a> RunSearch<'a> {
             next_window: 0..if min_score > 0.0 {
                 MAX_WINDOW_ROW_COUNT
             } else {
-                FIRST_WINDOW_ROW_COUNT
+                FIRST_WINDOW_ROW_COUNT.get_limit_for(allowed.len()) as u32
             },
             threshold: min_score,
             accumulators: Vec::new(),

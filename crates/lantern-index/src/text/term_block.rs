@@ -4,16 +4,18 @@
 //! A postings block is a 16-bit term count, the terms, a 16-bit start offset for each list, and
 //! the lists. A positions block has the start offsets and the positions of the same terms.
 
+use lantern_threshold::Threshold;
+
 use super::analyzed::find_first_term;
 use super::postings::{Posting, encode_postings};
 use super::{PostingList, RowLengths, Term};
 use crate::codec::DecodeError;
 
 /// A block ends once its terms and lists reach this size.
-const TARGET_BLOCK_BYTES: usize = 16 << 10;
+const TARGET_BLOCK_BYTES: Threshold = Threshold::new(16 << 10, 16..=512);
 
 /// A term with this many postings starts a block, so that reading a rare term stays cheap.
-const LARGE_LIST_POSTING_COUNT: usize = 8 << 10;
+const LARGE_LIST_POSTING_COUNT: Threshold = Threshold::new(8 << 10, 1..=32);
 
 /// The two blocks of one range of terms.
 pub struct EncodedTermBlock {
@@ -65,8 +67,8 @@ pub(super) struct TermBlockWriter {
 
 impl TermBlockWriter {
     pub fn add_term(&mut self, term: Term, postings: &[Posting], lengths: &RowLengths) {
-        if postings.len() >= LARGE_LIST_POSTING_COUNT
-            || self.terms.len() * 10 + self.postings.values.len() >= TARGET_BLOCK_BYTES
+        if LARGE_LIST_POSTING_COUNT.is_reached_by(postings.len())
+            || TARGET_BLOCK_BYTES.is_reached_by(self.terms.len() * 10 + self.postings.values.len())
             || self.positions.values.len() > usize::from(u16::MAX)
         {
             self.finish_block();

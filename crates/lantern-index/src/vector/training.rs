@@ -1,6 +1,7 @@
 //! Fits a [`Quantizer`] to a sample of a run's vectors with k-means.
 
 use lantern_api::Metric;
+use lantern_threshold::Threshold;
 
 use super::Quantizer;
 use super::centroids::{ByteVectors, Centroids, TILE_SIZE};
@@ -8,7 +9,7 @@ use super::simd::{BYTE_BIAS, dispatch};
 use super::transform::{RotationBuffer, Transform};
 
 /// Below this many vectors, training costs more than lists save in a run's short life.
-const MIN_CLUSTERED_VECTOR_COUNT: usize = 8192;
+const MIN_CLUSTERED_VECTOR_COUNT: Threshold = Threshold::new(8192, 16..=64);
 /// A run with fewer vectors gets half as many lists, because each list that a query opens has
 /// a fixed cost.
 const MIN_FULLY_CLUSTERED_VECTOR_COUNT: usize = 16_384;
@@ -43,8 +44,8 @@ fn scramble_index(index: usize, bound: usize) -> usize {
 impl Trainer {
     pub fn new(metric: Metric, dimension_count: usize, vector_count: usize) -> Self {
         let list_count = match vector_count {
-            ..MIN_CLUSTERED_VECTOR_COUNT => 0,
-            MIN_CLUSTERED_VECTOR_COUNT..MIN_FULLY_CLUSTERED_VECTOR_COUNT => {
+            _ if !MIN_CLUSTERED_VECTOR_COUNT.is_reached_by(vector_count) => 0,
+            ..MIN_FULLY_CLUSTERED_VECTOR_COUNT => {
                 (vector_count.isqrt() / 2).next_multiple_of(TILE_SIZE)
             }
             _ => vector_count.isqrt().next_multiple_of(TILE_SIZE).min(MAX_LIST_COUNT),

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use lantern_api::Position;
+use lantern_threshold::Threshold;
 
 use crate::{
     KeyHasher, Slot,
@@ -12,12 +13,15 @@ use crate::{
 
 /// This many bytes are worth a read of their own, so they are not copied to save one. A memtable of
 /// 64 MiB then takes at most 256 reads, and the largest tenants add nothing to the packs.
-const MIN_SEPARATE_READ_BYTES: u64 = 256 << 10;
+const MIN_SEPARATE_READ_BYTES: Threshold = Threshold::new(256 << 10, 256..=4096);
 
 /// Every index repeats the key hashes, so a fragment keeps them only if they are few, or if it has
 /// this many payload bytes for each.
-const MAX_UNCONDITIONAL_HASH_COUNT: u64 = 64;
+const MAX_UNCONDITIONAL_HASH_COUNT: Threshold = Threshold::new(64, 1..=4);
 const MIN_BYTES_PER_HASH: u64 = 1024;
+
+/// Records that do not fit a pack of this size are left to their segments.
+const MAX_PACK_BYTES: Threshold = Threshold::new(64 << 20, 512..=8192);
 
 /// The uncovered records of one tenant epoch.
 #[derive(Default)]
@@ -65,13 +69,13 @@ impl PackQueue {
     }
 
     /// Makes the new batches before `end_slot` the last fragment, and returns the records to store
-    /// for it, which take at most `max_bytes`. If `is_merge_due` is set, or the new batches are
+    /// for it, after `pack_bytes` of others. If `is_merge_due` is set, or the new batches are
     /// large, it absorbs the fragments since the last merge. No record is copied a third time.
     pub(crate) fn plan_fragment(
         &mut self,
         end_slot: Slot,
         is_merge_due: bool,
-        max_bytes: u64,
+        pack_bytes: u64,
     ) -> Vec<StoredRecord> {
         let count_before =
             |slot| self.batches.partition_point(|(batch, _)| batch.slots.end <= slot);
@@ -83,15 +87,19 @@ impl PackQueue {
         let new = self.join_batches(first_new_index, end_index);
         let new_bytes = new.as_ref().map_or(0, |new| new.payload_length);
         let fills_segments = new.as_ref().is_some_and(|new| {
-            new_bytes >= MIN_SEPARATE_READ_BYTES * (new.slots.end.0 - new.slots.start.0)
+            new_bytes
+                >= MIN_SEPARATE_READ_BYTES.get_value() as u64
+                    * (new.slots.end.0 - new.slots.start.0)
         });
-        if fills_segments || new_bytes > max_bytes {
+        let exceeds_pack =
+            |bytes: u64| MAX_PACK_BYTES.is_exceeded_by((pack_bytes + bytes) as usize);
+        if fills_segments || exceeds_pack(new_bytes) {
             self.fragments.extend(new);
             self.batches.drain(..end_index);
             return Vec::new();
         }
-        if !(is_merge_due || new_bytes >= MIN_SEPARATE_READ_BYTES)
-            || merged.payload_length > max_bytes
+        if !(is_merge_due || MIN_SEPARATE_READ_BYTES.is_reached_by(new_bytes as usize))
+            || exceeds_pack(merged.payload_length)
         {
             self.fragments.extend(new);
             let batches = self.batches.range(first_new_index..end_index);
@@ -118,9 +126,11 @@ impl PackQueue {
                 _ => joined.key_hashes = None,
             }
         }
-        let max_count =
-            MAX_UNCONDITIONAL_HASH_COUNT.max(joined.payload_length / MIN_BYTES_PER_HASH);
-        joined.key_hashes.take_if(|hashes| hashes.len() as u64 > max_count);
+        let max_count = joined.payload_length / MIN_BYTES_PER_HASH;
+        joined.key_hashes.take_if(|hashes| {
+            hashes.len() as u64 > max_count
+                && MAX_UNCONDITIONAL_HASH_COUNT.is_exceeded_by(hashes.len())
+        });
         Some(joined)
     }
 }

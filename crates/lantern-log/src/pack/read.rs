@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Priority;
+use lantern_threshold::Threshold;
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -15,14 +16,14 @@ use crate::{
 };
 
 /// The first read of a pack has this length. The index of a full tail needs a second one.
-const INDEX_READ_BYTES: u64 = 64 << 10;
+const INDEX_READ_BYTES: Threshold = Threshold::new(64 << 10, 64..=256);
 
 /// How many packs are tried by their expected keys, and then from a listing.
 const MAX_PACK_ATTEMPT_COUNT: usize = 3;
 
 /// One read spans unneeded bytes between two payloads up to this length times the number of groups.
 /// More successors have more bandwidth between them, but share the bucket's limit on reads.
-const MAX_GAP_BYTES_PER_GROUP: u64 = 64 << 10;
+const MAX_GAP_BYTES_PER_GROUP: Threshold = Threshold::new(64 << 10, 1..=256);
 const MAX_SCALED_GROUP_COUNT: u64 = 16;
 
 /// A range is at most this multiple of the longest gap. On a slow link, small requests queue behind it.
@@ -48,8 +49,9 @@ impl PackedTail {
             payloads.extend(ranges.map(|(pack, range)| (pack, tenant.group, range)));
         }
         let group_count = index.tenants.iter().map(|tenant| u64::from(tenant.group) + 1).max();
-        let max_gap_bytes =
-            MAX_GAP_BYTES_PER_GROUP * group_count.unwrap_or(0).min(MAX_SCALED_GROUP_COUNT);
+        let max_offset = payloads.iter().map(|(_, _, range)| range.start as usize).max();
+        let max_gap_bytes = MAX_GAP_BYTES_PER_GROUP.get_limit_for(max_offset.unwrap_or(0)) as u64
+            * group_count.unwrap_or(0).min(MAX_SCALED_GROUP_COUNT);
         payloads.sort_by_key(|(pack, _, range)| (*pack, range.start));
         payloads.dedup_by(|(pack, group, range), (previous_pack, previous_group, previous)| {
             let is_joined = (pack, group) == (previous_pack, previous_group)
@@ -115,12 +117,14 @@ impl SealedStream {
 
     /// Returns `None` if the pack is missing, damaged or in a newer format.
     async fn download_index(&self, pack: Slot) -> Result<Option<PackIndex>, LogError> {
-        let mut prefix = self.download_range(pack, 0..INDEX_READ_BYTES, Priority::Segment).await?;
+        let mut prefix = self
+            .download_range(pack, 0..INDEX_READ_BYTES.get_value() as u64, Priority::Segment)
+            .await?;
         if prefix.is_empty() {
             return Ok(None);
         }
         if let Ok(length) = PackIndex::decode_length(self.id, pack, &prefix)
-            && length > prefix.len()
+            && INDEX_READ_BYTES.is_exceeded_by(length)
         {
             let remainder = self
                 .download_range(pack, prefix.len() as u64..length as u64, Priority::Segment)

@@ -9,6 +9,7 @@ use lantern_api::TenantName;
 use lantern_bucket::Priority;
 use lantern_runtime::Pool;
 use lantern_scheduler::MemoryAccount;
+use lantern_threshold::Threshold;
 use tokio::time::sleep;
 
 use crate::{
@@ -22,10 +23,7 @@ use crate::{
 
 /// A tenant's fragments are merged in one pack of this many. Its successor then reads half as many
 /// unmerged ranges on average, and one merged range for each such period of the tail.
-const MERGE_PACK_COUNT: u64 = 20;
-
-/// Records that do not fit a pack of this size are left to their segments.
-const MAX_PACK_BYTES: u64 = 64 << 20;
+const MERGE_PACK_COUNT: Threshold = Threshold::new(20, 1..=4);
 
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -98,10 +96,11 @@ impl StreamWriter {
             names.iter().map(|(id, name)| (*id, choose_successor(name))).collect();
         let groups = Vec::from_iter(BTreeSet::from_iter(successors.values()));
         // With few groups, each is merged in several parts, so that all packs have similar sizes.
-        let phase_count = (MERGE_PACK_COUNT / groups.len().max(1) as u64).max(1);
         let pack_number = end_slot.0 / self.log.0.store.pack_slot_count;
+        let merge_interval = MERGE_PACK_COUNT.get_limit_for(pack_number as usize) as u64;
+        let phase_count = (merge_interval / groups.len().max(1) as u64).max(1);
 
-        let (mut entries, mut free_bytes) = (Vec::new(), MAX_PACK_BYTES);
+        let (mut entries, mut pack_bytes) = (Vec::new(), 0);
         for (id, queue) in self.state.lock().queue.iterate_uncovered_tenants() {
             let Some(successor) = successors.get(&id) else { continue };
             if queue.is_closing && Mutation::OmitClosingTenant.is_active() {
@@ -109,10 +108,10 @@ impl StreamWriter {
             }
             let group = groups.partition_point(|other| *other < successor) as u32;
             let phase = u64::from(group) * phase_count + id % phase_count;
-            let is_merge_due = (pack_number + phase).is_multiple_of(MERGE_PACK_COUNT);
-            let records = queue.packs.plan_fragment(end_slot, is_merge_due, free_bytes);
+            let is_merge_due = (pack_number + phase).is_multiple_of(merge_interval);
+            let records = queue.packs.plan_fragment(end_slot, is_merge_due, pack_bytes);
             let byte_count: u64 = records.iter().map(StoredRecord::get_encoded_length).sum();
-            free_bytes -= byte_count;
+            pack_bytes += byte_count;
             let fragments = queue.packs.list_fragments();
             // Payloads that are superseded or covered at about the same time are adjacent.
             let Some(first_slot) = fragments.first().map(|first| first.slots.start) else {

@@ -1,6 +1,7 @@
 //! Writes a small bucket as files, for `tests/formats`.
 //!
-//! Usage: `write_format_fixture library|archive|times|overlays|packs|history|backup OUTPUT_DIRECTORY`
+//! Usage: `write_format_fixture NAME OUTPUT_DIRECTORY`, where `NAME` is `library`, `archive`, `times`,
+//! `overlays`, `lazy-overlays`, `packs`, `history` or `backup`.
 
 mod recorded;
 
@@ -10,6 +11,7 @@ use lantern_api::{TenantName, TenantOperation};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_node::{Layout, MemoryNetwork, Node, NodeOptions, NodeReply, NodeRequest};
 use lantern_runtime::SimulatedProcess;
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -100,7 +102,7 @@ async fn write_library(store: &MemoryBucket) {
 }
 
 /// The tenant `archive` has 300 rows on dedicated streams, UUIDv7 request ids, dead edges, and a
-/// closed extent with every kind of record. `tests/formats/thresholds.patch` makes so few rows take
+/// closed extent with every kind of record. Shrunk thresholds make so few rows take
 /// the layouts of a large tenant.
 async fn write_archive(store: &MemoryBucket) {
     let (node, process) = start_node(store, 1, Layout::Dedicated).await;
@@ -176,12 +178,14 @@ async fn main() -> std::io::Result<()> {
     let [_, name, output_directory] = &arguments[..] else {
         panic!("expected NAME OUTPUT_DIRECTORY")
     };
+    let _thresholds = matches!(name.as_str(), "archive" | "lazy-overlays")
+        .then(|| ShrunkThresholds::new(Shrinking::All));
     match name.as_str() {
         "library" => write_library(&store).await,
         "archive" => write_archive(&store).await,
         "times" => write_times(&store).await,
         _ => {
-            let exchanges = recorded::write_fixture(name, &store).await;
+            let exchanges = recorded::write_fixture(name.trim_start_matches("lazy-"), &store).await;
             let lines = String::from_iter(exchanges.iter().map(|exchange| format!("{exchange}\n")));
             fs::write(format!("{output_directory}.jsonl"), lines)?;
         }

@@ -8,6 +8,7 @@ use futures::future::{OptionFuture, try_join, try_join_all};
 use lantern_api::{ApiError, NodeSet, TraversalStep};
 use lantern_run::Direction;
 use lantern_snapshot::RowLocation;
+use lantern_threshold::Threshold;
 
 use crate::execution::{Execution, is_visible};
 use crate::filter::{Visibility, evaluate_filter};
@@ -16,7 +17,7 @@ pub(crate) use paths::run_traverse;
 pub(crate) use reachable::find_reachable_rows;
 
 /// The nodes whose edges are looked up together.
-const NODE_BATCH_SIZE: usize = 4096;
+const NODE_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=4);
 
 /// A step whose filter has been evaluated.
 struct Step<'a> {

@@ -161,7 +161,9 @@ impl<'a> Traversal<'a> {
         frontier.sort_by_key(|node| (node.depth, get_id(node)));
         let mut hop = Hop { execution: self.execution, arrivals: HashMap::default(), new_count: 0 };
         let mut reserved_count = 0;
-        for (batch_index, batch) in frontier.chunks(NODE_BATCH_SIZE).enumerate() {
+        for (batch_index, batch) in
+            frontier.chunks(NODE_BATCH_SIZE.get_limit_for(frontier.len())).enumerate()
+        {
             let ids: Vec<_> = batch.iter().map(get_id).collect();
             let mut scan = self
                 .execution
@@ -178,7 +180,8 @@ impl<'a> Traversal<'a> {
                     if step.may_enter_row(location) {
                         let known_depth = depths.get(&location);
                         if known_depth.is_none_or(|&depth| depth > batch[node_index].depth + 1) {
-                            let parent_index = batch_index * NODE_BATCH_SIZE + node_index;
+                            let parent_index =
+                                batch_index * NODE_BATCH_SIZE.get_value() + node_index;
                             hop.add_arrival(location, parent_index, known_depth.is_none());
                         }
                     }
@@ -256,7 +259,7 @@ impl Hop<'_> {
     ) -> Result<Vec<(CompactString, RowLocation)>, ApiError> {
         locations.sort_unstable();
         let mut rows = Vec::with_capacity(locations.len());
-        for batch in locations.chunks(4 * NODE_BATCH_SIZE) {
+        for batch in locations.chunks(4 * NODE_BATCH_SIZE.get_value()) {
             let ids = self.execution.read_ids(batch).await?;
             reservation.grow(ids.iter().map(CompactString::len).sum())?;
             rows.extend(ids.into_iter().zip(batch.iter().copied()));

@@ -47,7 +47,7 @@ async fn add_neighbors_of_rows(
 ) -> Result<(), ApiError> {
     let mut locations = rows.iter_locations().peekable();
     while locations.peek().is_some() {
-        let batch: Vec<_> = locations.by_ref().take(NODE_BATCH_SIZE).collect();
+        let batch: Vec<_> = locations.by_ref().take(NODE_BATCH_SIZE.get_value()).collect();
         let _batch_memory = step.execution.budget.reserve(batch.len() * BATCH_NODE_BYTES)?;
         let ids = step.execution.read_ids(&batch).await?;
         let ids: Vec<_> = ids.iter().map(CompactString::as_str).collect();
@@ -62,7 +62,7 @@ async fn add_neighbors_of_nodes(
     neighbors: &mut RowSet<'_>,
 ) -> Result<(), ApiError> {
     let (snapshot, directions) = (step.execution.snapshot, get_directions(step.definition));
-    for batch in ids.chunks(NODE_BATCH_SIZE) {
+    for batch in ids.chunks(NODE_BATCH_SIZE.get_limit_for(ids.len())) {
         let mut scan = snapshot.open_neighbor_scan(batch, directions, step.get_label()).await?;
         yield_if_due().await;
         while !scan.is_finished() {

@@ -10,11 +10,12 @@ use lantern_run::vector::VectorIndex;
 use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, VectorField};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, RowLocation, Snapshot};
+use lantern_threshold::Threshold;
 
 use super::memory::MemoryScan;
 
 /// The vectors that are read at once, and compared before the task yields.
-const BATCH_BYTES: usize = 4 << 20;
+const BATCH_BYTES: Threshold = Threshold::new(4 << 20, 256..=4096);
 
 /// One query vector and one field of a snapshot.
 pub(super) struct VectorSearch<'a> {
@@ -59,8 +60,9 @@ impl<'a> VectorSearch<'a> {
         4 * self.field.dimensions
     }
 
-    fn get_batch_size(&self) -> usize {
-        BATCH_BYTES / self.get_vector_bytes().max(256)
+    fn get_batch_size(&self, vector_count: usize) -> usize {
+        let vector_bytes = self.get_vector_bytes().max(256);
+        BATCH_BYTES.get_limit_for(vector_count * vector_bytes).div_ceil(vector_bytes)
     }
 
     pub fn get_index(&self, part_index: usize) -> Option<(&Run, &VectorIndex)> {
@@ -109,12 +111,11 @@ impl<'a> VectorSearch<'a> {
         let mut batch = Vec::new();
         // A scan of more than one batch would only flush the memory cache.
         let mut options = QUERY_READ_OPTIONS;
+        let batch_size = self.get_batch_size(allowed.iter().map(|rows| rows.len()).sum());
         while !remaining.is_empty() {
             batch.clear();
-            while let Some(&part_index) =
-                remaining.first().filter(|_| batch.len() < self.get_batch_size())
-            {
-                let end = allowed[part_index].len().min(next_ordinal + self.get_batch_size());
+            while let Some(&part_index) = remaining.first().filter(|_| batch.len() < batch_size) {
+                let end = allowed[part_index].len().min(next_ordinal + batch_size);
                 let ordinals =
                     (next_ordinal..end).filter(|&ordinal| allowed[part_index].contains(ordinal));
                 batch.extend(
@@ -149,7 +150,7 @@ impl<'a> VectorSearch<'a> {
         let mut order: Vec<usize> = (0..locations.len()).collect();
         order.sort_unstable_by_key(|&index| locations[index]);
         let mut keys = vec![0.0; locations.len()];
-        for (batch_index, indexes) in order.chunks(self.get_batch_size()).enumerate() {
+        for (batch_index, indexes) in order.chunks(self.get_batch_size(order.len())).enumerate() {
             if batch_index > 0 {
                 yield_if_due().await;
             }

@@ -11,6 +11,7 @@ use lantern_index::attribute::{
 };
 use lantern_index::codec::DecodeError;
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
 
 use super::Directory;
@@ -21,7 +22,7 @@ use crate::{
 
 /// Keys are inverted in batches of this size, which take about four times as much while they are
 /// sorted. The keys of 12,000 typical rows are one batch.
-const MAX_BATCH_KEY_BYTES: usize = 8 << 20;
+const MAX_BATCH_KEY_BYTES: Threshold = Threshold::new(8 << 20, 128..=4096);
 
 /// Writes the section's blocks and returns its header.
 pub(crate) async fn build_section(
@@ -66,7 +67,7 @@ async fn invert_rows(
         directory.has_dotted_names |= keys.has_dotted_name();
         key_bytes += keys.get_memory_bytes();
         batch.push((ordinal, keys));
-        if key_bytes >= MAX_BATCH_KEY_BYTES || index + 1 == rows.len() {
+        if MAX_BATCH_KEY_BYTES.is_reached_by(key_bytes) || index + 1 == rows.len() {
             let mut builder = DictionaryBuilder::default();
             batch.iter().for_each(|(ordinal, keys)| builder.add_row(*ordinal, keys));
             dictionaries.push(builder.finish(context.get_row_count() as usize));

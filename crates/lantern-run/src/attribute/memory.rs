@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_index::attribute::{Block, DictionaryBuilder};
+use lantern_threshold::Threshold;
 use parking_lot::Mutex;
 
 use super::Directory;
 use crate::{MemoryPart, RunError};
 
 /// Bounds the memory that queries on ever new paths can add to a part.
-pub(super) const MAX_CACHED_PATHS: usize = 16;
+pub(super) const MAX_CACHED_PATHS: Threshold = Threshold::new(16, 1..=3);
 
 /// The dictionary of one path. Its keys are bare values.
 #[derive(Clone)]
@@ -61,7 +62,7 @@ impl MemoryPart {
         }
         let dictionary = PathDictionary::new(builder, self.get_rows().len());
         let mut cache = cache.lock();
-        if cache.len() < MAX_CACHED_PATHS {
+        if !MAX_CACHED_PATHS.is_reached_by(cache.len()) {
             cache.insert(path.to_vec(), dictionary.clone());
         }
         Ok(dictionary)

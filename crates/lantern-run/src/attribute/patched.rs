@@ -52,7 +52,7 @@ impl PatchOverlay {
     ) -> Result<PathDictionary, RunError> {
         let cell = {
             let mut paths = self.patched_paths.0.lock();
-            if paths.len() >= MAX_CACHED_PATHS && !paths.contains_key(path) {
+            if MAX_CACHED_PATHS.is_reached_by(paths.len()) && !paths.contains_key(path) {
                 paths.clear();
             }
             paths.entry(path.to_owned()).or_default().clone()

@@ -13,20 +13,21 @@ use lantern_index::attribute::{
 };
 use lantern_index::codec::DecodeError;
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
+use lantern_threshold::Threshold;
 
 use super::Directory;
 use super::memory::PathDictionary;
 use crate::{PartData, ReadOptions, Row, Run, RunError, SectionId, TenantSchema};
 
 /// The blocks of one read: up to about 8 MiB.
-const MAX_WINDOW_BLOCKS: usize = 256;
+const MAX_WINDOW_BLOCKS: Threshold = Threshold::new(256, 1..=3);
 /// A key range of a short value, without its paths.
 const RANGE_BYTES: usize = 96;
 /// The fixed reservation of a request covers a smaller allocation.
 const MIN_RESERVED_BYTES: usize = 4 << 10;
-const ROW_BATCH_SIZE: usize = 256;
+const ROW_BATCH_SIZE: Threshold = Threshold::new(256, 2..=32);
 /// Reading a row costs about as much as walking over this many dictionary entries.
-const ENTRIES_PER_ROW_READ: usize = 2000;
+const ENTRIES_PER_ROW_READ: Threshold = Threshold::new(2000, 1..=8);
 
 /// A dictionary in which one path can be searched and walked: that of a run, or a temporary one
 /// built from rows where the part has none that can answer.
@@ -53,8 +54,9 @@ impl<'a> PathIndex<'a> {
         options: ReadOptions,
     ) -> Result<Self, RunError> {
         let selected_count = rows.count_ones(..);
-        let has_few_rows =
-            selected_count <= ROW_BATCH_SIZE && selected_count * ENTRIES_PER_ROW_READ < rows.len();
+        let has_few_rows = !ROW_BATCH_SIZE.is_exceeded_by(selected_count)
+            && ENTRIES_PER_ROW_READ
+                .is_exceeded_by(rows.len().checked_div(selected_count).unwrap_or(usize::MAX));
         if !has_few_rows
             && let Some(index) = Self::open_complete(part, schema, path, true, options).await?
         {
@@ -176,7 +178,7 @@ impl<'a> PathIndex<'a> {
             let mut block_count = 0;
             let has_room = |group: &&&[_]| {
                 block_count += group.len();
-                block_count - group.len() < MAX_WINDOW_BLOCKS
+                !MAX_WINDOW_BLOCKS.is_reached_by(block_count - group.len())
             };
             let window;
             (window, unread) = unread.split_at(unread.iter().take_while(has_room).count());
@@ -238,7 +240,7 @@ impl<'a> PathIndex<'a> {
     /// Starts an ascending walk over `value_range`, with large reads from the beginning.
     pub fn walk_whole_range(&self, value_range: &KeyRange) -> ValueWalk<'_> {
         let walk = self.walk_values(value_range, false);
-        ValueWalk { window_length: MAX_WINDOW_BLOCKS, ..walk }
+        ValueWalk { window_length: MAX_WINDOW_BLOCKS.get_value(), ..walk }
     }
 
     async fn read_blocks(&self, block_indexes: &[usize]) -> Result<Vec<Bytes>, RunError> {
@@ -288,7 +290,7 @@ impl ValueWalk<'_> {
                 let take_block = |_| take_next(&mut self.unread_blocks, self.is_descending);
                 let block_indexes: Vec<_> = (0..self.window_length).map_while(take_block).collect();
                 self.window = self.index.read_blocks(&block_indexes).await?.into();
-                self.window_length = (self.window_length * 8).min(MAX_WINDOW_BLOCKS);
+                self.window_length = (self.window_length * 8).min(MAX_WINDOW_BLOCKS.get_value());
             }
             let Some(block) = self.window.pop_front() else { return Ok(false) };
             yield_if_due().await;
@@ -332,7 +334,7 @@ pub(super) async fn visit_fields(
     mut visit: impl FnMut(u32, &Fields),
 ) -> Result<(), RunError> {
     let ordinals: Vec<_> = rows.ones().map(|ordinal| ordinal as u32).collect();
-    for batch in ordinals.chunks(ROW_BATCH_SIZE) {
+    for batch in ordinals.chunks(ROW_BATCH_SIZE.get_limit_for(ordinals.len())) {
         for (&ordinal, row) in batch.iter().zip(part.get_rows(schema, batch, &[], options).await?) {
             yield_if_due().await;
             let _reservation = reserve_memory(lantern_api::estimate_parsed_bytes(&row.fields))?;

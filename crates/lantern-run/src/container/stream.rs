@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use lantern_cache::ReadOptions;
+use lantern_threshold::Threshold;
 
 use super::{BlockAddress, Run};
 use crate::RunError;
 
 /// Large enough that the latency of a bucket read does not dominate a cold merge.
-const WINDOW_BYTES: u64 = 4 << 20;
+const WINDOW_BYTES: Threshold = Threshold::new(4 << 20, 64..=2048);
 
 /// Yields the payloads of a list of blocks in order, reading a window of them at a time.
 pub struct BlockStream {
@@ -27,7 +28,10 @@ impl BlockStream {
     /// Returns the next payload, or `None` after the last.
     pub async fn read_next(&mut self) -> Result<Option<Bytes>, RunError> {
         if self.window.is_empty() {
-            let count = count_blocks_within(self.unread.as_slice(), WINDOW_BYTES);
+            let unread_bytes =
+                self.unread.as_slice().iter().map(|address| address.length as usize).sum();
+            let window_bytes = WINDOW_BYTES.get_limit_for(unread_bytes) as u64;
+            let count = count_blocks_within(self.unread.as_slice(), window_bytes);
             let addresses = &self.unread.as_slice()[..count];
             self.window = self.run.read_blocks(addresses, self.options).await?.into();
             self.unread.by_ref().take(count).for_each(drop);

@@ -8,6 +8,7 @@ use lantern_cache::{BlockRange, ObjectHandle, ReadOptions, append_block, apply_c
 use lantern_index::codec::DecodeError;
 use lantern_runtime::{AbortOnDrop, Pool};
 use lantern_scheduler::{WorkContext, yield_if_due};
+use lantern_threshold::Threshold;
 
 use super::header::{SectionLocation, SectionLocations, encode_header};
 use super::reference::{ObjectDescriptor, derive_object_seed, format_object_key};
@@ -18,13 +19,13 @@ use super::{
 use crate::{PartSummary, RunError};
 
 /// Only an object with a single, larger block exceeds this size.
-const MAX_OBJECT_BYTES: usize = 16 << 20;
+const MAX_OBJECT_BYTES: Threshold = Threshold::new(16 << 20, 1024..=32_768);
 /// With the two being filled, a build buffers at most six objects. Four uploads at 90 MB/s
 /// keep up with a merge on one core.
 const MAX_CONCURRENT_UPLOADS: usize = 4;
 /// A build yields about every 3 ms, so that a long merge shares its thread with checkpoints.
 const YIELD_INTERVAL_BYTES: u64 = 1 << 20;
-const MAX_INLINE_HEADER_BYTES: usize = 32 << 10;
+const MAX_INLINE_HEADER_BYTES: Threshold = Threshold::new(32 << 10, 1..=16);
 
 #[derive(Clone, Debug)]
 pub enum Destination {
@@ -131,7 +132,7 @@ impl RunWriter {
         if length > i32::MAX as usize {
             return Err(RunError::TooLarge(DecodeError("block exceeds 2 GiB")));
         }
-        if self.buffers[kind as usize].bytes.len() + length > MAX_OBJECT_BYTES {
+        if MAX_OBJECT_BYTES.is_exceeded_by(self.buffers[kind as usize].bytes.len() + length) {
             Box::pin(self.finish_object(&[kind])).await?;
         }
         let (buffer, offset) = (&mut self.buffers[kind as usize], self.byte_counts[kind as usize]);
@@ -142,7 +143,7 @@ impl RunWriter {
                 // A run that has filled an object is large, whatever its hint.
                 _ => u64::MAX,
             };
-            buffer.bytes.reserve(capacity.min(MAX_OBJECT_BYTES as u64) as usize);
+            buffer.bytes.reserve(capacity.min(MAX_OBJECT_BYTES.get_value() as u64) as usize);
             buffer.bytes.extend_from_slice(OBJECT_PREFIX);
         }
         let address =
@@ -164,7 +165,7 @@ impl RunWriter {
         use SectionId::{IncomingEdges, OutgoingEdges, Requests, Sizes};
         let is_rarely_read = matches!(section_id, OutgoingEdges | IncomingEdges | Requests | Sizes);
         self.locations[section_id as usize] =
-            if is_rarely_read && header.len() > MAX_INLINE_HEADER_BYTES {
+            if is_rarely_read && MAX_INLINE_HEADER_BYTES.is_exceeded_by(header.len()) {
                 SectionLocation::Block(self.write_block(&header).await?)
             } else {
                 SectionLocation::Inline(header.into())
@@ -231,7 +232,7 @@ impl RunWriter {
         encode_header(&self.locations, &mut header_block);
         let header = self.write_block(&header_block).await?;
         // Caches keep, evict and distribute objects of one kind more simply, but each costs a PUT.
-        if self.get_byte_count() > MAX_OBJECT_BYTES as u64 {
+        if MAX_OBJECT_BYTES.is_exceeded_by(self.get_byte_count() as usize) {
             self.finish_object(&[BlockKind::Payload]).await?;
         }
         self.finish_object(&[BlockKind::Index, BlockKind::Payload]).await?;

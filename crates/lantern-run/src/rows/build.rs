@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use futures::future::try_join_all;
 use lantern_index::codec::write_varint;
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 
 use super::directory::RowGroup;
 use super::read::{find_groups, read_stored_rows};
@@ -13,15 +14,15 @@ use crate::vector::IndexBuilder;
 use crate::{BuildContext, DEAD_ORDINAL, LogicalSize, PartData, RunError, RunWriter, VectorField};
 
 /// The stored bytes that one step reads from all inputs.
-const BATCH_BYTES: usize = 8 << 20;
+const BATCH_BYTES: Threshold = Threshold::new(8 << 20, 1024..=8192);
 /// The memory of a row in a batch, besides its blocks.
 const ROW_OVERHEAD_BYTES: usize = 256;
 /// The sizes of this many rows of an input are looked up at once.
-const SIZE_LOOKUP_ROW_COUNT: usize = 1024;
+const SIZE_LOOKUP_ROW_COUNT: Threshold = Threshold::new(1024, 1..=16);
 /// A group of several rows has at most this size, since searches read scattered single rows.
-const MAX_GROUP_BYTES: usize = 4 << 10;
+const MAX_GROUP_BYTES: Threshold = Threshold::new(4 << 10, 32..=1024);
 /// Bounds the entries that a read skips.
-const MAX_GROUP_ROW_COUNT: u32 = 64;
+const MAX_GROUP_ROW_COUNT: Threshold = Threshold::new(64, 1..=8);
 
 struct RowInput<'a> {
     context: &'a BuildContext<'a>,
@@ -38,7 +39,7 @@ impl RowInput<'_> {
         let (map, options) = (&self.context.row_maps[self.index], self.context.read_options);
         let ordinals: Vec<u32> = (self.next_ordinal..map.len() as u32)
             .filter(|&ordinal| map[ordinal as usize] != DEAD_ORDINAL)
-            .take(SIZE_LOOKUP_ROW_COUNT)
+            .take(SIZE_LOOKUP_ROW_COUNT.get_limit_for(map.len()))
             .collect();
         self.next_ordinal = ordinals.last().map_or(0, |ordinal| ordinal + 1);
         self.row_sizes = match &self.context.inputs[self.index].data {
@@ -98,8 +99,8 @@ struct GroupWriter {
 impl GroupWriter {
     async fn add_row(&mut self, row: &StoredRow, writer: &mut RunWriter) -> Result<(), RunError> {
         let byte_count = self.fields_block.len() + self.vectors_block.len();
-        if byte_count + row.count_stored_bytes() > MAX_GROUP_BYTES
-            || self.row_count == MAX_GROUP_ROW_COUNT
+        if MAX_GROUP_BYTES.is_exceeded_by(byte_count + row.count_stored_bytes())
+            || MAX_GROUP_ROW_COUNT.is_reached_by(self.row_count as usize)
         {
             self.write_group(writer).await?;
         }
@@ -154,7 +155,8 @@ pub(crate) async fn build_section(
     while end < context.row_sources.len() {
         let (start, mut batch_bytes) = (end, 0);
         inputs.iter_mut().for_each(|input| input.ordinals.clear());
-        while let Some(source) = context.row_sources.get(end).filter(|_| batch_bytes < BATCH_BYTES)
+        while let Some(source) =
+            context.row_sources.get(end).filter(|_| !BATCH_BYTES.is_reached_by(batch_bytes))
         {
             let input = &mut inputs[source.input_index as usize];
             if input.row_sizes.is_empty() {

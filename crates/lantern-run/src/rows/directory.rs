@@ -11,11 +11,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
+use lantern_threshold::Threshold;
 
 use crate::{BlockAddress, Section};
 
 /// A lookup decodes half this many groups on average. Each restart point takes 32 bytes.
-const RESTART_INTERVAL: usize = 32;
+const RESTART_INTERVAL: Threshold = Threshold::new(32, 1..=4);
 
 /// Consecutive rows: a block of their vectors, if they have any, and then a block of their fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -91,7 +92,7 @@ impl Section for RowDirectory {
         let (mut restart_points, mut group_count) = (Vec::new(), 0);
         while !reader.is_empty() {
             group.decode_next(reader)?;
-            if group_count % RESTART_INTERVAL == 0 {
+            if group_count % RESTART_INTERVAL.get_limit_for(group_count + 1) == 0 {
                 restart_points.push((group, header.len() - reader.get_remaining().len()));
             }
             group_count += 1;
@@ -115,7 +116,7 @@ pub(super) struct GroupCursor<'a> {
 impl GroupCursor<'_> {
     pub fn find_group(&mut self, ordinal: u32) -> Result<RowGroup, DecodeError> {
         let distance = ordinal.wrapping_sub(self.group.first_ordinal) as usize;
-        if distance >= RESTART_INTERVAL * self.group.row_count as usize
+        if distance >= RESTART_INTERVAL.get_value() * self.group.row_count as usize
             || ordinal < self.group.first_ordinal
         {
             let RowDirectory { header, restart_points, .. } = self.directory;

@@ -14,6 +14,7 @@ use lantern_api::Position;
 use lantern_api::limits::MAX_EFFECT_BYTES;
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use lantern_index::vector::{pack_floats, unpack_floats};
+use lantern_threshold::Threshold;
 use smallvec::SmallVec;
 use zstd::zstd_safe::{CCtx, DCtx, compress_bound};
 
@@ -21,7 +22,7 @@ use crate::row::remove_fields;
 use crate::{FieldId, Row, RowVectors, VectorField};
 
 /// Shorter fields gain about as much as the header and the entropy table of a frame take.
-const MIN_COMPRESSED_FIELDS_BYTES: usize = 256;
+const MIN_COMPRESSED_FIELDS_BYTES: Threshold = Threshold::new(256, 32..=128);
 const COMPRESSION_LEVEL: i32 = 1;
 
 thread_local! {
@@ -91,7 +92,9 @@ impl StoredRow {
 
     /// Compresses the values that are not compressed yet, where that makes them shorter.
     pub fn compress_values(&mut self) {
-        if !self.fields.is_compressed() && self.fields.length >= MIN_COMPRESSED_FIELDS_BYTES {
+        if !self.fields.is_compressed()
+            && MIN_COMPRESSED_FIELDS_BYTES.is_reached_by(self.fields.length)
+        {
             let mut frame = Vec::with_capacity(compress_bound(self.fields.length));
             COMPRESSOR
                 .with_borrow_mut(|context| {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader};
 use lantern_scheduler::{MemoryAccount, Reservation, attach_guard, yield_if_due};
+use lantern_threshold::Threshold;
 
 use super::directory::{RowDirectory, RowGroup};
 use super::{StoredRow, version_1};
@@ -13,7 +14,7 @@ use crate::table::MIN_TRACKED_READ_BYTES;
 use crate::{BlockAddress, PartData, Row, Run, RunError, SectionId, TenantSchema, VectorField};
 
 /// A block holds all vector fields of its rows, so a read of one field holds at most this much.
-const MAX_VECTOR_READ_BYTES: usize = 16 << 20;
+const MAX_VECTOR_READ_BYTES: Threshold = Threshold::new(16 << 20, 1..=128);
 /// About 0.3 ms of decompression for typical rows.
 const ROWS_PER_YIELD: usize = 64;
 
@@ -42,7 +43,8 @@ impl PartData {
         };
         let byte_count: usize = stored_rows.iter().map(count_decompressed_bytes).sum();
         let mut reservations = None;
-        if block_reservation.get_bytes() + byte_count as u64 >= MIN_TRACKED_READ_BYTES {
+        if MIN_TRACKED_READ_BYTES.is_reached_by(block_reservation.get_bytes() as usize + byte_count)
+        {
             let reservation = (MemoryAccount::get_current().reserve_bytes(byte_count))
                 .map_err(|error| RunError::MemoryRefused(error.into()))?;
             reservations = Some(Arc::new([reservation, block_reservation]));
@@ -91,7 +93,9 @@ pub(crate) async fn read_vectors(
 ) -> Result<Vec<Option<Bytes>>, RunError> {
     let groups = find_groups(run, ordinals, options).await?;
     let row_sizes = groups.iter().map(|group| (group.vectors_length / group.row_count) as usize);
-    let window_size = MAX_VECTOR_READ_BYTES.div_ceil(row_sizes.fold(1, usize::max));
+    let row_bytes = row_sizes.fold(1, usize::max);
+    let window_size =
+        MAX_VECTOR_READ_BYTES.get_limit_for(ordinals.len() * row_bytes).div_ceil(row_bytes);
     let has_several_windows = ordinals.len() > window_size;
     let mut vectors = Vec::with_capacity(ordinals.len());
     for (ordinals, groups) in ordinals.chunks(window_size).zip(groups.chunks(window_size)) {

@@ -9,15 +9,16 @@ use lantern_index::bloom::may_contain;
 use lantern_index::codec::DecodeError;
 use lantern_index::table::{BlockCursor, compare_keys};
 use lantern_scheduler::{Reservation, attach_guard};
+use lantern_threshold::Threshold;
 
 use super::directory::TableDirectory;
 use crate::{BlockAddress, BlockList, Run, RunError, SectionId};
 
 /// A batch holds at most this many blocks at once: 32 MiB of keys or 64 MiB of edges.
-const MAX_BLOCKS_PER_READ: usize = 8192;
+const MAX_BLOCKS_PER_READ: Threshold = Threshold::new(8192, 1..=4);
 
 /// A smaller read is not worth an allocation for each block to track its memory.
-pub(crate) const MIN_TRACKED_READ_BYTES: u64 = 256 << 10;
+pub(crate) const MIN_TRACKED_READ_BYTES: Threshold = Threshold::new(256 << 10, 1..=1024);
 
 /// Which Bloom filters a lookup consults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -337,7 +338,7 @@ impl<'a> TableReader<'a> {
     ) -> Result<(), RunError> {
         visits.sort_unstable();
         let groups: Vec<_> = visits.chunk_by(|left, right| left.0 == right.0).collect();
-        for window in groups.chunks(MAX_BLOCKS_PER_READ) {
+        for window in groups.chunks(MAX_BLOCKS_PER_READ.get_limit_for(groups.len())) {
             let block_indexes: Vec<usize> = window.iter().map(|group| group[0].0).collect();
             for (mut cursor, group) in
                 self.read_blocks(&block_indexes).await?.into_iter().zip(window)
@@ -354,7 +355,7 @@ impl<'a> TableReader<'a> {
 
 /// Rows are slices of their blocks, so the reservation of a large read must last as long as those.
 fn attach_reservation(blocks: Vec<Bytes>, reservation: Reservation) -> Vec<Bytes> {
-    if reservation.get_bytes() < MIN_TRACKED_READ_BYTES {
+    if !MIN_TRACKED_READ_BYTES.is_reached_by(reservation.get_bytes() as usize) {
         return blocks;
     }
     let reservation = Arc::new(reservation);

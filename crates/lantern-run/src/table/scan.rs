@@ -6,14 +6,15 @@ use bytes::Bytes;
 use lantern_index::codec::DecodeError;
 use lantern_index::table::BlockCursor;
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 
 use super::{Entry, TableReader};
 use crate::RunError;
 use crate::container::count_blocks_within;
 
 /// Large enough that the latency of a bucket read does not dominate a cold merge.
-const MAX_WINDOW_BYTES: u64 = 4 << 20;
-const INITIAL_WINDOW_BYTES: u64 = 16 << 10;
+const MAX_WINDOW_BYTES: Threshold = Threshold::new(4 << 20, 64..=2048);
+const INITIAL_WINDOW_DIVISOR: u64 = 256;
 /// A scan of cached blocks never waits, so a long one yields to let a timeout cancel it.
 const BLOCKS_PER_YIELD: usize = 64;
 
@@ -32,7 +33,7 @@ pub(crate) struct TableScan<'a> {
 impl<'a> TableScan<'a> {
     /// Starts a scan of the whole table.
     pub async fn start_full(table: TableReader<'a>) -> Result<Self, RunError> {
-        let mut scan = Self::new(table, MAX_WINDOW_BYTES);
+        let mut scan = Self::new(table, MAX_WINDOW_BYTES.get_value() as u64);
         scan.seek_ordinal(0).await?;
         Ok(scan)
     }
@@ -44,7 +45,10 @@ impl<'a> TableScan<'a> {
         start: &[u8],
         prefix: &[u8],
     ) -> Result<Self, RunError> {
-        let mut scan = Self::new(table, INITIAL_WINDOW_BYTES);
+        let mut scan = Self::new(
+            table,
+            (MAX_WINDOW_BYTES.get_value() as u64).div_ceil(INITIAL_WINDOW_DIVISOR),
+        );
         if !prefix.is_empty() {
             scan.end_block_index = scan.table.find_blocks_by_prefix(prefix).end;
         }
@@ -118,7 +122,8 @@ impl<'a> TableScan<'a> {
             }
             let block_indexes: Vec<usize> = (block_index..block_index + count).collect();
             self.window = self.table.read_blocks(&block_indexes).await?.into();
-            self.window_bytes = (self.window_bytes * 8).min(MAX_WINDOW_BYTES);
+            let next_bytes = self.window_bytes as usize * 8;
+            self.window_bytes = next_bytes.min(MAX_WINDOW_BYTES.get_limit_for(next_bytes)) as u64;
         }
         Ok(())
     }

@@ -4,23 +4,27 @@ use bytes::Bytes;
 use lantern_index::bloom::{build_filter, hash_key};
 use lantern_index::edge;
 use lantern_index::table::{BlockBuilder, measure_common_prefix};
+use lantern_threshold::Threshold;
 
 use super::directory::TableDirectory;
 use crate::{RunError, RunWriter, SectionId};
 
 /// A filter covers about this many keys, which bounds what one lookup has to load.
-const KEYS_PER_FILTER: usize = 32 * 1024;
+const KEYS_PER_FILTER: Threshold = Threshold::new(32 * 1024, 1..=64);
 /// A table's only filter goes into the directory if it is at most this large.
-const MAX_INLINE_FILTER_BYTES: usize = 16 * 1024;
+const MAX_INLINE_FILTER_BYTES: Threshold = Threshold::new(16 * 1024, 1..=64);
 /// Filters are held back up to this size and written together, so one read fetches many.
-const MAX_BUFFERED_FILTER_BYTES: usize = 4 << 20;
+const MAX_BUFFERED_FILTER_BYTES: Threshold = Threshold::new(4 << 20, 1..=256);
+const KEY_BLOCK_BYTES: Threshold = Threshold::new(4 << 10, 16..=256);
+const EDGE_BLOCK_BYTES: Threshold = Threshold::new(8 << 10, 16..=512);
+const REQUEST_BLOCK_BYTES: Threshold = Threshold::new(16 << 10, 16..=512);
 
 /// Returns the target size of a block.
-fn get_block_bytes(section_id: SectionId) -> usize {
+fn get_block_bytes(section_id: SectionId) -> Threshold {
     match section_id {
-        SectionId::Keys => 4 * 1024,
-        SectionId::OutgoingEdges | SectionId::IncomingEdges => 8 * 1024,
-        _ => 16 * 1024,
+        SectionId::Keys => KEY_BLOCK_BYTES,
+        SectionId::OutgoingEdges | SectionId::IncomingEdges => EDGE_BLOCK_BYTES,
+        _ => REQUEST_BLOCK_BYTES,
     }
 }
 
@@ -67,7 +71,7 @@ impl<'a> TableWriter<'a> {
     /// Adds an entry whose `key` is above all earlier ones, and returns its ordinal.
     pub async fn add_entry(&mut self, key: &[u8], value: &[u8]) -> Result<u32, RunError> {
         if self.run_writer.is_some() {
-            if self.block.get_byte_count() >= get_block_bytes(self.section_id) {
+            if get_block_bytes(self.section_id).is_reached_by(self.block.get_byte_count()) {
                 self.write_block(false).await?;
                 let length = measure_common_prefix(key, self.block.get_last_key()) + 1;
                 self.separator = key[..length.min(key.len())].to_vec();
@@ -98,19 +102,24 @@ impl<'a> TableWriter<'a> {
         });
         self.block.clear();
 
-        if self.filter_hashes.len() < if is_last { 1 } else { KEYS_PER_FILTER } {
+        if self.filter_hashes.is_empty()
+            || !(is_last || KEYS_PER_FILTER.is_reached_by(self.filter_hashes.len()))
+        {
             return Ok(());
         }
         let filter = build_filter(&self.filter_hashes, get_filter_bits_per_key(self.section_id));
         self.filter_hashes.clear();
-        if is_last && directory.filter_ends.is_empty() && filter.len() <= MAX_INLINE_FILTER_BYTES {
+        if is_last
+            && directory.filter_ends.is_empty()
+            && !MAX_INLINE_FILTER_BYTES.is_exceeded_by(filter.len())
+        {
             directory.inline_filter = filter.into();
             return Ok(());
         }
         directory.filter_ends.push(directory.blocks.len() as u32);
         self.buffered_filters.push(filter);
         let buffered_bytes: usize = self.buffered_filters.iter().map(Vec::len).sum();
-        if is_last || buffered_bytes >= MAX_BUFFERED_FILTER_BYTES {
+        if is_last || MAX_BUFFERED_FILTER_BYTES.is_reached_by(buffered_bytes) {
             for filter in std::mem::take(&mut self.buffered_filters) {
                 directory.filter_blocks.0.push(run_writer.write_block(&filter).await?);
             }

@@ -9,13 +9,14 @@ use lantern_index::text::{
     InvertedRows, MergeInput, RowLengths, TermBlock, TermRange, merge_terms,
 };
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 
 use super::TextIndex;
 use crate::field_section::{append_field_index, load_field_index};
 use crate::{BuildContext, DEAD_ORDINAL, FieldId, PartData, Run, RunError, RunWriter};
 
 /// The input bytes that one step merges. Small enough that the output stays in the CPU caches.
-const RANGE_BYTES: u64 = 4 << 20;
+const RANGE_BYTES: Threshold = Threshold::new(4 << 20, 256..=2048);
 
 /// Writes the section's blocks and returns its header.
 pub(crate) async fn build_section(
@@ -94,7 +95,8 @@ async fn build_index(
     // A corrupt directory must not cause more steps than the size of the run allows.
     let count_bytes =
         |input: &RunInput| input.count_bytes().min(input.run.get_reference().summary.byte_count);
-    let range_count = runs.iter().map(count_bytes).sum::<u64>().div_ceil(RANGE_BYTES);
+    let input_bytes = runs.iter().map(count_bytes).sum::<u64>() as usize;
+    let range_count = input_bytes.div_ceil(RANGE_BYTES.get_limit_for(input_bytes));
     for range in TermRange::split(range_count as u32) {
         let reads = runs.iter().map(|input| input.read_range(range, context.read_options));
         let blocks = try_join_all(reads).await?;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_index::text::{Clause, CountedRows, RowPosting, TextColumns};
 use lantern_scheduler::{Reservation, yield_if_due};
+use lantern_threshold::Threshold;
 
 use crate::{FieldId, MemoryPart, RunError, TenantSchema};
 
 /// The clauses whose rows are loaded together, so that their cache misses overlap.
-const CLAUSE_BATCH_SIZE: usize = 4;
+const CLAUSE_BATCH_SIZE: Threshold = Threshold::new(4, 1..=2);
 
 /// A posting, and its score while those of a row are summed.
 const POSTING_BYTES: usize = 2 * size_of::<RowPosting>();
@@ -54,8 +55,9 @@ impl MemoryPart {
     ) -> Result<Vec<RowPosting>, RunError> {
         let (rows, mut postings, mut candidates) = (self.get_rows(), Vec::new(), Vec::new());
         let initial_bytes = memory.get_bytes() as usize;
-        for start in (0..clauses.len()).step_by(CLAUSE_BATCH_SIZE) {
-            for (clause_index, clause) in (start..).zip(&clauses[start..]).take(CLAUSE_BATCH_SIZE) {
+        let batch_size = CLAUSE_BATCH_SIZE.get_limit_for(clauses.len());
+        for start in (0..clauses.len()).step_by(batch_size) {
+            for (clause_index, clause) in (start..).zip(&clauses[start..]).take(batch_size) {
                 fields[clause.field_index].1.visit_candidates(clause.term, |ordinal| {
                     if counted_rows.contains_row(ordinal) {
                         prefetch(&rows[ordinal as usize].text_cache);

@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use lantern_index::codec::DecodeError;
 use lantern_index::vector::{ListEncoder, Quantizer, Trainer};
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 
 use super::{ChunkAddress, ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
@@ -20,10 +21,10 @@ use crate::{BuildContext, PartData, RunError, RunWriter, TenantSchema, VectorFie
 /// The vectors that one step reads.
 const BATCH_BYTES: usize = 4 << 20;
 /// The vectors that are decompressed and encoded at once, which fit into the L2 cache.
-const ENCODED_ROW_COUNT: usize = 256;
+const ENCODED_ROW_COUNT: Threshold = Threshold::new(256, 1..=16);
 /// The codes that are buffered before they are written: a million vectors of 768 dimensions. Each
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
-const MAX_BUFFERED_CODE_BYTES: usize = 512 << 20;
+const MAX_BUFFERED_CODE_BYTES: Threshold = Threshold::new(512 << 20, 64..=1024);
 
 /// Returns an upper bound on the codes that a build buffers for `row_count` rows of `row_bytes`
 /// in total.
@@ -33,7 +34,12 @@ pub fn estimate_code_buffer_bytes(schema: &TenantSchema, row_count: u64, row_byt
         // Five bits for each padded dimension, and an ordinal, an offset and two scales.
         vector_count * (field.dimensions.next_multiple_of(64) as u64 * 5 / 8 + 16)
     };
-    schema.vectors.values().map(estimate_field).sum::<u64>().min(MAX_BUFFERED_CODE_BYTES as u64)
+    schema
+        .vectors
+        .values()
+        .map(estimate_field)
+        .sum::<u64>()
+        .min(MAX_BUFFERED_CODE_BYTES.get_value() as u64)
 }
 
 /// A vector field that rows of the new run have.
@@ -65,7 +71,7 @@ pub(crate) struct IndexBuilder<'a> {
     trained: &'a TrainedField,
     encoder: ListEncoder<'a>,
     lists: Vec<Vec<ChunkAddress>>,
-    max_buffered_bytes: usize,
+    field_count: usize,
 }
 
 impl<'a> IndexBuilder<'a> {
@@ -80,7 +86,7 @@ impl<'a> IndexBuilder<'a> {
             trained,
             encoder: ListEncoder::new(&trained.quantizer),
             lists: vec![Vec::new(); trained.quantizer.get_list_count()],
-            max_buffered_bytes: MAX_BUFFERED_CODE_BYTES / field_count,
+            field_count,
         }
     }
 
@@ -96,12 +102,13 @@ impl<'a> IndexBuilder<'a> {
         rows: &[StoredRow],
         writer: &mut RunWriter,
     ) -> Result<(), RunError> {
-        if self.encoder.get_buffered_bytes() >= self.max_buffered_bytes {
+        if MAX_BUFFERED_CODE_BYTES
+            .is_reached_by(self.encoder.get_buffered_bytes() * self.field_count)
+        {
             self.write_chunks(writer).await?;
         }
-        for (start, rows) in
-            (first_ordinal..).step_by(ENCODED_ROW_COUNT).zip(rows.chunks(ENCODED_ROW_COUNT))
-        {
+        let batch_size = ENCODED_ROW_COUNT.get_limit_for(rows.len());
+        for (start, rows) in (first_ordinal..).step_by(batch_size).zip(rows.chunks(batch_size)) {
             let (mut ordinals, mut vectors) = (Vec::new(), Vec::new());
             for (ordinal, row) in (start..).zip(rows) {
                 let report = |cause| report_corruption(self.context, ordinal, cause);

@@ -9,17 +9,18 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use lantern_cache::Cache;
 use lantern_run::Direction;
+use lantern_threshold::Threshold;
 
 use crate::{Part, PartId};
 
-const HINTS_PER_PAGE: u32 = 512;
+const HINTS_PER_PAGE: Threshold = Threshold::new(512, 2..=16);
 /// The edge number as a `u32`, then the part id and the row ordinal in one `u64`.
 const HINT_BYTES: usize = 12;
 const ORDINAL_BITS: u32 = 26;
 const UNKNOWN_EDGE_NUMBER: u32 = u32::MAX;
 const NO_ROW: u64 = u64::MAX;
 /// Fewer hints are not worth a new page, so the short lists of ordinary nodes take no memory.
-const MIN_NEW_PAGE_HINTS: usize = 32;
+const MIN_NEW_PAGE_HINTS: Threshold = Threshold::new(32, 1..=2);
 
 #[derive(Clone, Copy)]
 pub(super) struct Hint {
@@ -57,12 +58,15 @@ pub(super) struct HintTable<'a> {
     namespace: &'a OnceLock<u64>,
     /// The index and content of the page that was read last; empty if it is not cached.
     current_page: (u32, Bytes),
+    page_length: u32,
 }
 
 impl<'a> HintTable<'a> {
     pub fn open(cache: &'a Cache, part: &'a Part, direction: Direction) -> Self {
         let namespace = &part.shared.hint_namespaces[direction as usize];
-        Self { cache, namespace, current_page: (u32::MAX, Bytes::new()) }
+        let edge_count = part.data.get_summary().edge_count as usize;
+        let page_length = HINTS_PER_PAGE.get_limit_for(edge_count) as u32;
+        Self { cache, namespace, page_length, current_page: (u32::MAX, Bytes::new()) }
     }
 
     fn find_page(&self, page_index: u32) -> Option<Bytes> {
@@ -71,27 +75,27 @@ impl<'a> HintTable<'a> {
 
     #[inline]
     pub fn get_hint(&mut self, ordinal: u32) -> Option<Hint> {
-        let page_index = ordinal / HINTS_PER_PAGE;
+        let page_index = ordinal / self.page_length;
         if self.current_page.0 != page_index {
             self.current_page = (page_index, self.find_page(page_index).unwrap_or_default());
         }
         let (hints, _) = self.current_page.1.as_chunks();
-        Hint::decode(hints.get((ordinal % HINTS_PER_PAGE) as usize)?)
+        Hint::decode(hints.get((ordinal % self.page_length) as usize)?)
     }
 
     /// Stores (entry ordinal, hint) pairs. Of concurrent updates of one page, one is kept.
     pub fn store_hints(&mut self, hints: &[(u32, Hint)]) {
         for hints in
-            hints.chunk_by(|left, right| left.0 / HINTS_PER_PAGE == right.0 / HINTS_PER_PAGE)
+            hints.chunk_by(|left, right| left.0 / self.page_length == right.0 / self.page_length)
         {
-            let page_index = hints[0].0 / HINTS_PER_PAGE;
+            let page_index = hints[0].0 / self.page_length;
             let mut page = match self.find_page(page_index) {
                 Some(page) => page.to_vec(),
-                None if hints.len() < MIN_NEW_PAGE_HINTS => continue,
-                None => vec![u8::MAX; HINTS_PER_PAGE as usize * HINT_BYTES],
+                None if !MIN_NEW_PAGE_HINTS.is_reached_by(hints.len()) => continue,
+                None => vec![u8::MAX; self.page_length as usize * HINT_BYTES],
             };
             for (ordinal, hint) in hints {
-                page.as_chunks_mut().0[(ordinal % HINTS_PER_PAGE) as usize] = hint.encode();
+                page.as_chunks_mut().0[(ordinal % self.page_length) as usize] = hint.encode();
             }
             let namespace = *self.namespace.get_or_init(|| self.cache.create_derived_namespace());
             self.cache.insert_derived_block(namespace, page_index, page.into());

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use lantern_run::{
     CompactString, Direction, EdgeListBatch, FilterUse, IdBatch, QUERY_READ_OPTIONS, RunError,
 };
+use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
 
 use super::hints::{Hint, HintTable};
@@ -19,15 +20,15 @@ use crate::part_list::PartMetadata;
 use crate::{Part, PartId, RowLocation, Snapshot};
 
 /// The entries that one round reads, which bounds its memory and its time without a yield.
-const MAX_ROUND_ENTRIES: usize = 16_384;
+const MAX_ROUND_ENTRIES: Threshold = Threshold::new(16_384, 1..=16);
 /// The neighbor's id, its lookup and its location, for an entry without a hint.
 const ROUND_ENTRY_BYTES: usize = 160;
 /// Batches of these sizes spend one more round trip of a cold read to save CPU time: on a lookup in
 /// the part that has the edge, and on the filter blocks.
-const MIN_OWN_PART_BATCH_SIZE: usize = 64;
-const MIN_FILTERED_BATCH_SIZE: usize = 512;
+const MIN_OWN_PART_BATCH_SIZE: Threshold = Threshold::new(64, 1..=4);
+const MIN_FILTERED_BATCH_SIZE: Threshold = Threshold::new(512, 1..=4);
 /// The pending edge deletions at which a tenant with hints resolves them ahead of its queries.
-const MAX_PENDING_DELETION_COUNT: usize = 128;
+const MAX_PENDING_DELETION_COUNT: Threshold = Threshold::new(128, 1..=8);
 
 /// The unread edges of a batch of nodes.
 pub struct NeighborScan<'a> {
@@ -60,7 +61,11 @@ struct Misses {
 type Neighbor = (u32, Option<CompactString>);
 
 fn select_filter_use(lookup_count: usize) -> FilterUse {
-    if lookup_count >= MIN_FILTERED_BATCH_SIZE { FilterUse::All } else { FilterUse::Inline }
+    if MIN_FILTERED_BATCH_SIZE.is_reached_by(lookup_count) {
+        FilterUse::All
+    } else {
+        FilterUse::Inline
+    }
 }
 
 impl Snapshot {
@@ -73,8 +78,9 @@ impl Snapshot {
                 .iter()
                 .any(|namespace| namespace.get().is_some())
         };
-        (self.0.parts.iterate_metadata().find(has_hints))
-            .is_some_and(|part| part.count_pending_edge_deletions() >= MAX_PENDING_DELETION_COUNT)
+        (self.0.parts.iterate_metadata().find(has_hints)).is_some_and(|part| {
+            MAX_PENDING_DELETION_COUNT.is_reached_by(part.count_pending_edge_deletions())
+        })
     }
 
     /// Turns the pending edge deletions into dead marks, for this snapshot and all later ones.
@@ -140,7 +146,7 @@ impl NeighborScan<'_> {
     pub fn estimate_round_bytes(&self, max_list_entries: usize) -> usize {
         let lists = self.tables.iter().flat_map(|table| &table.lists);
         let entry_count: usize = lists.map(|(_, list)| list.len().min(max_list_entries)).sum();
-        entry_count.min(MAX_ROUND_ENTRIES) * ROUND_ENTRY_BYTES
+        entry_count.min(MAX_ROUND_ENTRIES.get_limit_for(entry_count)) * ROUND_ENTRY_BYTES
     }
 
     fn remove_finished_lists(&mut self) {
@@ -157,7 +163,7 @@ impl NeighborScan<'_> {
         max_list_entries: usize,
         mut visit: impl FnMut(usize, RowLocation),
     ) -> Result<(), RunError> {
-        let mut remaining_count = MAX_ROUND_ENTRIES;
+        let mut remaining_count = MAX_ROUND_ENTRIES.get_value();
         let (mut selections, mut loads) = (Vec::new(), Vec::new());
         for table in &mut self.tables {
             selections.push(table.take_entries(max_list_entries, &mut remaining_count));
@@ -249,7 +255,7 @@ impl NeighborScan<'_> {
             id_ranges.push(start..ids.len());
         }
         let mut locations = vec![None; ids.len()];
-        if ids.len() >= MIN_OWN_PART_BATCH_SIZE {
+        if MIN_OWN_PART_BATCH_SIZE.is_reached_by(ids.len()) {
             // A row is usually in the part that has its edges, since they were committed together.
             let mut lookups = Vec::new();
             for (table, range) in self.tables.iter().zip(&id_ranges) {

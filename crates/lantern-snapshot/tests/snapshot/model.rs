@@ -10,6 +10,7 @@ use lantern_run::{
     RowVectors, TenantSchema,
 };
 use lantern_snapshot::{Change, Effect, MergeOutput, Reservation, Snapshot};
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -307,6 +308,12 @@ async fn run_steps(steps: Vec<Step>) {
 proptest! {
     #[test]
     fn snapshots_match_the_model(steps in vec(generate_step(), 0..100)) {
+        block_on(run_steps(steps));
+    }
+
+    #[test]
+    fn snapshots_with_shrunk_thresholds_match_the_model(steps in vec(generate_step(), 0..60), seed: u64) {
+        let _thresholds = ShrunkThresholds::new(Shrinking::Random { seed });
         block_on(run_steps(steps));
     }
 }

@@ -12,15 +12,16 @@ use lantern_api::{ApiError, ErrorCode, PatchWhere, check_limit};
 use lantern_run::{Row, RowPatch, RunError};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, PartKind, Snapshot};
+use lantern_threshold::Threshold;
 use serde_json::value::to_raw_value;
 
 use super::{PATCH_CHUNK_ROW_COUNT, collect_vector_fields};
 use crate::TenantOptions;
 
 /// Every checkpoint stores the overlays again, so a larger patch rewrites its rows.
-const MAX_PATCH_BYTES: usize = 4 << 10;
+const MAX_PATCH_BYTES: Threshold = Threshold::new(4 << 10, 16..=256);
 /// For this many overlay entries of a tenant, a patch needs the minimum row count once more.
-const ENTRIES_PER_MIN_ROW_COUNT: usize = 32;
+const ENTRIES_PER_MIN_ROW_COUNT: Threshold = Threshold::new(32, 1..=4);
 
 pub(crate) struct PlannedPatch {
     pub patch: RowPatch,
@@ -83,7 +84,9 @@ impl PatchPlanner {
     ) -> Result<Option<PlannedPatch>, ApiError> {
         let (schema, parts) = (snapshot.get_schema(), snapshot.load_parts().await?);
         let has_enough_rows = |entry_count: usize| {
-            ids.len() >= self.min_row_count * (1 + entry_count / ENTRIES_PER_MIN_ROW_COUNT)
+            ids.len()
+                >= self.min_row_count
+                    * (1 + entry_count / ENTRIES_PER_MIN_ROW_COUNT.get_limit_for(entry_count))
         };
         let needs_rewrite = |name: &String| {
             let mut declared_paths = schema.vectors.keys().chain(schema.text.keys());
@@ -96,7 +99,7 @@ impl PatchPlanner {
         }
         let patch = convert_patch(operation);
         let patch_bytes = patch.get_byte_count();
-        if patch_bytes > MAX_PATCH_BYTES {
+        if MAX_PATCH_BYTES.is_exceeded_by(patch_bytes) {
             return Ok(None);
         }
         let entry_count = parts.iter().map(|part| part.get_overlay_entries().len()).sum();
@@ -118,7 +121,7 @@ impl PatchPlanner {
         let locations: Vec<_> =
             locations.filter(|location| needs_rows[location.part_index]).collect();
         let vector_fields = collect_vector_fields(schema);
-        for chunk in locations.chunks(PATCH_CHUNK_ROW_COUNT) {
+        for chunk in locations.chunks(PATCH_CHUNK_ROW_COUNT.get_limit_for(locations.len())) {
             for (location, row) in
                 chunk.iter().zip(snapshot.read_rows(chunk, &vector_fields).await?)
             {

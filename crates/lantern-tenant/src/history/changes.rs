@@ -11,6 +11,7 @@ use lantern_api::{
 use lantern_run::{BulkPatch, CompactString, DecodeError, Direction, EdgeScan, TenantSchema};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 use lantern_snapshot::{Effect, Snapshot};
+use lantern_threshold::Threshold;
 
 use super::{
     archive::{Restoration, get_record_time_ms},
@@ -24,12 +25,12 @@ use crate::{
 };
 
 /// A page ends with the record that reaches this size.
-const MAX_PAGE_RECORD_BYTES: usize = 4 << 20;
+const MAX_PAGE_RECORD_BYTES: Threshold = Threshold::new(4 << 20, 256..=4096);
 /// A vector component has 4 bytes in a record, and 32 as a JSON value.
 const OPERATION_MEMORY_FACTOR: usize = 8;
 /// A restore is one change, so this bounds both the records that it undoes and the data it brings back.
 const MAX_RESTORE_BYTES: usize = 32 << 20;
-const ROW_BATCH_SIZE: usize = 256;
+const ROW_BATCH_SIZE: Threshold = Threshold::new(256, 1..=4);
 const MAX_RESTORED_EDGE_COUNT: usize = 100_000;
 
 /// Source, label and target; `None` matches any. One of the ends is `None`, so one scan finds all.
@@ -99,7 +100,7 @@ impl Timeline<'_> {
                 }));
                 page.position = position;
                 if page.changes.len() >= request.limit
-                    || (byte_count >= MAX_PAGE_RECORD_BYTES && !page.changes.is_empty())
+                    || (MAX_PAGE_RECORD_BYTES.is_reached_by(byte_count) && !page.changes.is_empty())
                 {
                     return Ok(page);
                 }
@@ -224,7 +225,7 @@ async fn read_effects(
         reservation.grow(OPERATION_MEMORY_FACTOR * size).map(|()| byte_count <= MAX_RESTORE_BYTES)
     };
     let row_ids: Vec<&str> = writes.row_ids.iter().map(CompactString::as_str).collect();
-    for ids in row_ids.chunks(ROW_BATCH_SIZE) {
+    for ids in row_ids.chunks(ROW_BATCH_SIZE.get_limit_for(row_ids.len())) {
         let rows = snapshot.get_rows(ids, &collect_vector_fields(snapshot.get_schema())).await?;
         if !reserve_bytes(rows.iter().flatten().map(|row| row.get_byte_count()).sum())? {
             return Ok(None);

@@ -9,6 +9,7 @@ use lantern_api::TenantName;
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions, finish_block, verify_block};
 use lantern_run::{DecodeError, RunError, strip_object_prefix};
+use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -19,7 +20,7 @@ use crate::{
 const OBJECT_PREFIX: &[u8; 8] = b"LHST\x01\0\0\0";
 
 /// A value up to this size is not worth a PUT.
-const MAX_INLINE_VALUE_BYTES: usize = 512;
+const MAX_INLINE_VALUE_BYTES: Threshold = Threshold::new(512, 32..=256);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ValueLocation {
@@ -54,7 +55,7 @@ pub(super) async fn write_value(
     value: &impl Serialize,
 ) -> Result<ValueLocation, RunError> {
     let mut object = encode_value(value, OBJECT_PREFIX.to_vec());
-    if object.len() <= MAX_INLINE_VALUE_BYTES {
+    if !MAX_INLINE_VALUE_BYTES.is_exceeded_by(object.len()) {
         return Ok(ValueLocation::new_inline(value));
     }
     finish_block(&mut object, 0);

@@ -12,6 +12,7 @@ use lantern_api::{CommitRequest, Filter, Operation, Position, Precondition};
 use lantern_query::count_matching_rows;
 use lantern_run::CompactString;
 use lantern_snapshot::{Change, Effect, Snapshot};
+use lantern_threshold::Threshold;
 
 use crate::{error::Result, evaluation::ReadSet, record::decode_record};
 
@@ -19,7 +20,7 @@ use crate::{error::Result, evaluation::ReadSet, record::decode_record};
 pub(super) const MIN_REVALIDATED_EVALUATION_TIME: Duration = Duration::from_millis(50);
 
 /// The records that are examined behind the closed gate, in a few milliseconds.
-pub(super) const MAX_EXCLUSIVE_RECORD_BYTES: usize = 1 << 20;
+pub(super) const MAX_EXCLUSIVE_RECORD_BYTES: Threshold = Threshold::new(1 << 20, 1..=1024);
 
 /// Moves `reads` past `later_records` and returns `true`, unless they could change `record`, which
 /// is the committed result of `request`.
