@@ -32,6 +32,7 @@ pub(crate) fn hash_keys<'a>(
 /// What is known of the records after a checkpoint without their fragments' payloads.
 pub(crate) struct RecordSummary {
     pub(crate) key_hashes: Vec<KeyHash>,
+    pub(crate) unpacked_records: Vec<Bytes>,
     pub(crate) extent: Extent,
 }
 
@@ -39,6 +40,8 @@ pub(crate) struct RecordSummary {
 pub struct DeferredRecords {
     /// One for each record, in position order.
     pub key_hashes: Arc<[KeyHash]>,
+    /// The last records, which the segments after the newest pack have supplied already.
+    pub unpacked_records: Vec<Bytes>,
     /// Retries after every transient failure of the bucket.
     pub download: AbortOnDrop<Result<Vec<(Position, Bytes)>, LogError>>,
 }

@@ -124,9 +124,14 @@ impl<'a> Replay<'a> {
         self.read_segments(&mut scan, stream, tail.index.end_slot..end_slot).await?;
         scan.damage.map_or(Ok(()), Err)?;
         let records = self.records.iter().map(|(_, _, record)| record);
-        Ok(hash_keys(records, self.log.0.options.hash_key).zip(scan.extent).map(
-            |(hashes, extent)| RecordSummary { key_hashes: [key_hashes, hashes].concat(), extent },
-        ))
+        let Some((hashes, extent)) =
+            hash_keys(records, self.log.0.options.hash_key).zip(scan.extent)
+        else {
+            return Ok(None);
+        };
+        key_hashes.extend(hashes);
+        let records = self.resolve_blobs().await?.into_iter().map(|(_, record)| record);
+        Ok(Some(RecordSummary { key_hashes, unpacked_records: records.collect(), extent }))
     }
 
     async fn read_segments(

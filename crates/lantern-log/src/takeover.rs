@@ -181,8 +181,11 @@ impl Claim {
         });
         (recovered.last_position, recovered.new_extent) =
             (summary.extent.last_position, Some(summary.extent));
-        recovered.deferred_records =
-            Some(DeferredRecords { key_hashes, download: download.abort_on_drop() });
+        recovered.deferred_records = Some(DeferredRecords {
+            key_hashes,
+            unpacked_records: summary.unpacked_records,
+            download: download.abort_on_drop(),
+        });
         Ok(recovered)
     }
 

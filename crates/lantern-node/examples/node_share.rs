@@ -206,6 +206,9 @@ async fn main() {
     options.cache_directory = Some(directory.path().into());
     options.max_tail_segment_count =
         read_argument("tail_segments", options.max_tail_segment_count as f64) as u64;
+    options.tenant.default_retention =
+        Duration::from_secs_f64(read_argument("retention_seconds", 0.0));
+    options.min_link_bytes_per_second = read_argument("assumed_link_mbit", 100.0) * 125e3;
     options.request_budget = Some(read_argument("budget", 0.0)).filter(|budget| *budget > 0.0);
     options.log.pack_slot_count =
         read_argument("pack_slots", options.log.pack_slot_count as f64) as u64;

@@ -35,6 +35,9 @@ pub struct NodeOptions {
     pub layout_overrides: BTreeMap<TenantName, Layout>,
     /// The bytes of log that all successors together should have to replay at most.
     pub max_tail_bytes: u64,
+    /// The bandwidth to the bucket that each successor is assumed to have, unless this node has
+    /// uploaded faster.
+    pub min_link_bytes_per_second: f64,
     /// The segments that a stream should keep at most. 4,800 last a busy node three minutes, and
     /// cost each successor about 20 reads of packs.
     pub max_tail_segment_count: u64,
@@ -71,6 +74,7 @@ impl Default for NodeOptions {
             layout: Layout::default(),
             layout_overrides: BTreeMap::new(),
             max_tail_bytes: 256 << 20,
+            min_link_bytes_per_second: 12.5e6,
             max_tail_segment_count: 4800,
             request_budget: None,
             idle_timeout: Duration::from_secs(120),

@@ -66,7 +66,7 @@ impl Recovery {
     pub fn defer_records(mut self, records: Option<DeferredRecords>) -> Self {
         self.deferred = records.map(|records| {
             let download_end = CancellationToken::new();
-            self.restored.head.defer_records(&records.key_hashes, download_end.clone());
+            self.restored.head.defer_records(&records, download_end.clone());
             (records, download_end.drop_guard())
         });
         self

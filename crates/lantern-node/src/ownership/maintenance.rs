@@ -7,7 +7,7 @@ use std::{
 
 use lantern_api::{ApiError, ErrorCode, UnavailableTenant};
 
-use super::{Ownership, table::OpenTenant};
+use super::{Ownership, table::OpenTenant, tail::BandwidthEstimate};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_SAMPLE: u64 = 10;
@@ -27,7 +27,7 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 
 impl Ownership {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
-        let mut last_renewal_tick = 0;
+        let (mut last_renewal_tick, mut bandwidth) = (0, BandwidthEstimate::default());
         for tick in 1u64.. {
             tokio::time::sleep(TICK_INTERVAL).await;
             if self.context.has_failed() {
@@ -35,7 +35,7 @@ impl Ownership {
             }
             let tenants = self.table.list_open();
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
-            self.bound_tails(&tenants);
+            self.bound_tails(&tenants, &mut bandwidth);
             if self.has_leased_read.swap(false, Relaxed) {
                 last_renewal_tick = tick + LEASE_RENEWAL_TICK_COUNT;
             }

@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 use lantern_log::{Stream, StreamTail, TenantTail};
 
 use super::{Ownership, table::OpenTenant};
+use crate::context::NodeContext;
 
 /// Every successor reads the segments after the newest pack. They are many only in a dedicated
 /// stream, which has no packs, and while the link has no capacity for packs.
@@ -27,6 +28,37 @@ const MAX_TAIL_FILL: u64 = 4;
 
 /// Dedicated streams share the node's bound, but each gets at least this fraction of it.
 const MIN_DEDICATED_SHARE: f64 = 1.0 / 32.0;
+
+/// After a takeover, hundreds of small memtables exceed the bound at once. Builds beyond those that
+/// the bucket uploads concurrently would only wait, each with several times its memtable's memory.
+const MAX_CONCURRENT_CHECKPOINT_COUNT: usize = 64;
+
+/// The part of the 10 s of refused writes that is left for downloading the tail. The detection of
+/// a failure takes seconds, one successor gets more than the mean, and ranges include gaps.
+const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(3);
+
+/// Estimates the successors' bandwidth from the highest rate at which this node has uploaded.
+#[derive(Default)]
+pub(super) struct BandwidthEstimate {
+    bytes_per_second: f64,
+    sample_time: Duration,
+    uploaded_bytes: u64,
+}
+
+impl BandwidthEstimate {
+    /// `uploaded_bytes` counts an upload at its start, so a short sample would overstate the rate.
+    fn record_total(&mut self, uploaded_bytes: u64, now: Duration) {
+        let duration = now.saturating_sub(self.sample_time);
+        if duration >= 2 * MAX_DOWNLOAD_TIME {
+            let rate = (uploaded_bytes - self.uploaded_bytes) as f64 / duration.as_secs_f64();
+            *self = Self {
+                bytes_per_second: rate.max(self.bytes_per_second),
+                sample_time: now,
+                uploaded_bytes,
+            };
+        }
+    }
+}
 
 /// Returns how many tenants must be checkpointing now. `fills` says how far back the oldest batch
 /// of each is, as a fraction of the bound, oldest first.
@@ -54,7 +86,11 @@ impl Ownership {
 
     /// Requests the checkpoints that the tail bound and the memory limit need, and tells
     /// admission how much space is left.
-    pub(super) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
+    pub(super) fn bound_tails(
+        &self,
+        tenants: &[Arc<OpenTenant>],
+        bandwidth: &mut BandwidthEstimate,
+    ) {
         self.bound_dedicated_tails(tenants);
         let stream = self.shared_stream.get_current().filter(|stream| !stream.is_stopped());
         let tail = stream.as_ref().map(Stream::get_tail).unwrap_or_default();
@@ -62,11 +98,27 @@ impl Ownership {
         let free_tail_bytes =
             stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream, &tail));
         let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;
-        self.bound_memtables(tenants, &tail, memtable_bytes);
+        self.bound_memtables(
+            tenants,
+            &tail,
+            memtable_bytes,
+            self.compute_max_uncovered_bytes(bandwidth),
+        );
         self.bound_run_headers(tenants);
         let free_memtable_bytes =
             self.context.memory.get_memtable_limit().saturating_sub(memtable_bytes);
         self.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
+    }
+
+    /// Returns what all successors together can download in [`MAX_DOWNLOAD_TIME`], at most
+    /// `max_tail_bytes`.
+    fn compute_max_uncovered_bytes(&self, bandwidth: &mut BandwidthEstimate) -> u64 {
+        let NodeContext { options, runtime, cluster, cache, .. } = &*self.context;
+        bandwidth.record_total(cache.get_bucket().get_metrics().uploaded_bytes, runtime.now());
+        let successor_count = cluster.get_view().list_successors(cluster.get_local()).len().max(1);
+        let bytes_per_second = bandwidth.bytes_per_second.max(options.min_link_bytes_per_second)
+            * successor_count as f64;
+        options.max_tail_bytes.min((bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64)
     }
 
     /// Returns `tail` as a fraction of the bound that it is closest to, for a stream that has
@@ -136,10 +188,15 @@ impl Ownership {
     /// A tenant that writes `r` bytes a second and checkpoints every `t` seconds holds `r * t / 2`.
     /// For a given sum of those, the checkpoints are fewest if `r * t * t`, which is its size times
     /// its age, is the same for all tenants.
-    fn bound_memtables(&self, tenants: &[Arc<OpenTenant>], tail: &StreamTail, memtable_bytes: u64) {
+    fn bound_memtables(
+        &self,
+        tenants: &[Arc<OpenTenant>],
+        tail: &StreamTail,
+        memtable_bytes: u64,
+        max_bytes: u64,
+    ) {
         let target_bytes = self.context.memory.get_memtable_target();
-        let mut excess_bytes =
-            memtable_bytes.saturating_sub(target_bytes.min(self.context.options.max_tail_bytes));
+        let mut excess_bytes = memtable_bytes.saturating_sub(target_bytes.min(max_bytes));
         if excess_bytes == 0 {
             return;
         }
@@ -152,7 +209,7 @@ impl Ownership {
         sizes.sort_by_cached_key(|(size, open)| {
             Reverse(u128::from(*size) * ages.get(&open.name).unwrap_or(&MAX_TAIL_AGE).as_millis())
         });
-        for (size, open) in sizes {
+        for (size, open) in sizes.into_iter().take(MAX_CONCURRENT_CHECKPOINT_COUNT) {
             if excess_bytes > 0 {
                 open.tenant.request_checkpoint();
                 excess_bytes = excess_bytes.saturating_sub(size);

@@ -66,6 +66,17 @@ async fn blind_write_passes_the_download_and_all_other_requests_see_its_records(
 }
 
 #[tokio::test(start_paused = true)]
+async fn retry_of_the_last_commit_before_the_crash_passes_the_download() {
+    let cluster = crash_owner_of_long_tail().await;
+    let replay = send_commit(&cluster, 1, create_large_commit(ROW_COUNT - 1)).await;
+    assert_eq!(
+        (&replay.body["replayed"], &replay.body["position"]),
+        (&json!(true), &json!(ROW_COUNT))
+    );
+    assert_eq!(cluster.get_metrics(1).tenant.memtable_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn crash_during_the_download_loses_neither_the_tail_nor_a_blind_write() {
     let cluster = crash_owner_of_long_tail().await;
     assert_eq!(cluster.commit_row(1, "tenant", "blind").await.status, 200);

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use lantern_api::{ApiError, CommitRequest, Position, SettingKey};
-use lantern_log::KeyHash;
+use lantern_log::{DeferredRecords, KeyHash};
 use lantern_run::RequestKey;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use twox_hash::XxHash3_64;
@@ -42,14 +42,23 @@ pub fn hash_record_key(record: &[u8]) -> Option<KeyHash> {
 }
 
 impl HeadState {
-    /// Moves the head from the checkpoint past one placeholder for each hash. None can be decoded.
-    pub fn defer_records(&mut self, key_hashes: &[KeyHash], download_end: CancellationToken) {
-        for _ in key_hashes {
+    /// Moves the head from the checkpoint past `records`, with a placeholder for each missing one.
+    /// The commits that were in flight at the failure are the last, so their retries need not wait.
+    pub fn defer_records(&mut self, records: &DeferredRecords, download_end: CancellationToken) {
+        let DeferredRecords { key_hashes, unpacked_records, .. } = records;
+        let missing_hashes = &key_hashes[..key_hashes.len() - unpacked_records.len()];
+        for _ in missing_hashes {
             self.recent.push_record(Bytes::new(), None);
+        }
+        for record in unpacked_records {
+            let Ok(RecordHeader::Request { id, .. }) = decode_header(record) else {
+                unreachable!("the log has hashed the key of each unpacked record");
+            };
+            self.recent.push_record(record.clone(), Some(RequestKey::new(id)));
         }
         self.unarchived.push_record(self.get_position(), &Bytes::new());
         self.record_count += key_hashes.len() as u64;
-        let request_hashes = key_hashes.iter().copied().collect();
+        let request_hashes = missing_hashes.iter().copied().collect();
         self.deferred = Some(DeferredState { request_hashes, download_end });
     }
 
