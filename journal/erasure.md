@@ -38,11 +38,27 @@ segment stayed for good. All 9 had a damaged member list, which I had not though
 streams and the evicted nodes. Replacing a corrupt list now records an unknown evicted node, whose sweep lists the
 shared streams too.
 
+## A writer that no seal reaches
+
+If a stream has no listed segment, a damaged trim hides the writer's slot, and a damaged manifest hides a dedicated stream. A
+paused owner then acknowledged commits to the erased tenant.
+
+| Option | Result |
+|---|---|
+| A second record of each trim and binding | Needs no clock, but is a new stored format, adds requests to each dedicated open, and can be damaged too. Not built |
+| The writer reads its trim beside each segment | Every commit waits for the slower of two requests. Not built |
+| **A lease on the poll of the member list** | No new request, and it covers any damage. Such a deletion takes 6 s longer |
+
+## A damaged trim under a running writer
+
+The first fix released all tenants and started a new stream, under a lock that opens waited for. With 150 tenants on three nodes
+a commit then took over 0.5 s. The writer now overwrites the trim after a proof, and no tenant notices. The model has 82,878
+states for this, and loses a record without the proof.
+
 ## What remains
 
-- The two gaps in the fence that `docs/protocol.md` describes. Closing them needs a second record of each binding.
-- A damaged final seal is passed and later deleted, so a writer that is paused for all that time could win its slot.
-- A member list that is missing while no node runs looks like a new database, so its orphaned streams are not found.
+- The membership lease needs one of the owner's two clocks to show a pause. If both stop, and the stream also has no listed
+  segment, a resumed owner serves the erased tenant until its next poll, at most a second later.
 - The model covers the erasure with a readable manifest (35,228 and 83,745 states). The one without is tested only
   on the real code.
 

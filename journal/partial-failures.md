@@ -64,3 +64,10 @@ The price is that an even split with clients on both sides now costs a takeover 
 Restarting a loop would keep whatever state it left half changed, while an exit is a crash, which is tested.
 Making every detached task fatal needs no marking, but one tenant's bad record would then end each successor in
 turn. So tasks are marked with `spawn_critical`, and a test checks that an idle node runs no other kind.
+
+## How long a minority waits
+
+It waited a fixed number of ticks after a challenge was cleared. Its own probe timeout and the challenge came on top, and ticks
+stretch while the list is written, so the window was narrow: 2.5 s let a minority win, and 4 s reached the 10 s bound. It now waits until
+its first failed probe is one interval and two congested timeouts old. A three-way split of congested nodes took 9.4 s
+before, and now takes under 9 s. With a congested timeout of 6 s, the old rule let one node evict two.

@@ -51,3 +51,20 @@ one to three vectors, also added a round trip to some queries. I removed both to
 BM25 now treats the rows that the top-level filter hides like dead rows. That decodes every posting list of the query, and replaces
 the one cached set of field statistics whenever the filter changes. Its cost has not been measured. Two channels remain: centroids are
 trained on all rows, and an edge to a hidden row disappears while an edge to an absent row does not.
+
+### What the centroids reveal
+
+One run had 16,000 visible vectors of 384 dimensions. Half of 20 random targets had hidden rows around them, and in a second build
+the other half. Each target got 50 filtered top-10 searches, which were compared with the exact results.
+
+| Hidden rows at a target | Misses in 10,000 results at such targets | At the other targets |
+|---|---|---|
+| 0 | | 8 |
+| 1 | 7 | 12 |
+| 20 | 12 | 15 |
+| 1,000 | 0 | 28 |
+
+I expected no signal. A row or a document gives none, but a cluster that fills several lists does: those lists have few visible
+rows, so the scan goes further and misses less. That shows no id, field or vector, but it shows that a large hidden topic exists.
+Removing the dependence needs a scan of all lists under every permission filter, which is 500 MB of coarse codes for each search of
+4.7 million rows. That was not built.

@@ -15,12 +15,12 @@ lead elsewhere now, so each bug has a scenario instead.
 | That final pass came too early | 1 of 2,000 | The monotonic clock jumped forward | The delay is counted in ticks | Only the random seeds |
 | An empty segment stayed at the trim of a released stream | 9 of 40,000 | A lease renewal was in flight at the release, and the sweep deleted only below the trim | An ended dedicated stream with abandoned PUTs is sealed and collected | `lease_segment_that_lands_after_a_release_is_collected` |
 | A takeover took 12 s after an owner lost the bucket | 1 of 8,000, and 10.1 s in 1 of 12,000 | Responses to earlier, slow requests still arrived, and each reset the node's measure of its outage | A success counts at most 3 s after its request started | `late_response_does_not_hide_a_loss_of_the_bucket` in `lantern-bucket` |
-| A deleted tenant's dedicated stream was never collected | 1 of 102,000 (287773 at `d35ee38`) | The tombstone landed, but its write failed, so the owner left the stream to a takeover that never came | Abandoning a pinned stream schedules its collection | `stream_is_collected_after_a_delete_with_an_unknown_outcome`, which is that seed |
-| A takeover took 10.2 s after an owner lost the bucket | 1 of 102,000 (215207 at `d35ee38`) | Requests that a witness had sent during its own earlier outage timed out 10 s later, which looked like a brown-out and withdrew its vote for 3 s. The first guess, single 503s, was wrong | Timeouts are no evidence of a present brown-out | `old_timeouts_do_not_delay_a_takeover`, which is that seed |
+| A deleted tenant's dedicated stream was never collected | 1 of 102,000 (287773 at `d35ee38`) | The tombstone landed, but its write failed, so the owner left the stream to a takeover that never came | Abandoning a pinned stream schedules its collection | `stream_is_collected_after_a_delete_with_an_unknown_outcome` in `lantern-log` |
+| A takeover took 10.2 s after an owner lost the bucket | 1 of 102,000 (215207 at `d35ee38`) | Requests that a witness had sent during its own earlier outage timed out 10 s later, which looked like a brown-out and withdrew its vote for 3 s. The first guess, single 503s, was wrong | Timeouts are no evidence of a present brown-out | `old_timeouts_do_not_delay_a_takeover` in `lantern-node` |
 | A tenant took no commit for 10.2 s after the bucket had rejected its new owner's requests | 1 of 136,000 (6906398 at `83edeac`) | Prefetched tail reads that had failed unseen stayed cached, so each recovery failed on the next one. When the cache expired, the rest was read one segment at a time | A failed read removes itself, and a missing one restarts the prefetch | `failed_tail_reads_neither_fail_nor_slow_the_next_recovery` |
 | A query on a damaged tenant got `tenant_not_found` | 1 of 7,700 (2203 at `ad7abe3`) | It joined the transition that a late deletion of an earlier incarnation had started, and took that request's error as its own | Only the initiator gets that error | `late_deletion_does_not_make_a_damaged_tenant_look_absent` |
 | An isolated node evicted the other two | 1 of 7,700 (5113 at `ad7abe3`) | Congestion had raised only the majority's probe timeout, beyond the 2.5 s that a minority waits | It waits 3.25 s. At 4 s a three-way split took 10.0 s | Only the random seeds; `third_of_a_three_way_split_that_has_clients_takes_all_tenants` bounds the wait |
-| A deleted tenant's segments stayed while their writer ran | 1 of 7,700 (6437 at `ad7abe3`) | The stream's trim was damaged, and only a former writer's stream was collected despite damage | The writer releases its tenants and starts a new stream | `running_writer_replaces_a_stream_whose_trim_is_damaged` |
+| A deleted tenant's segments stayed while their writer ran | 1 of 7,700 (6437 at `ad7abe3`) | The stream's trim was damaged, and only a former writer's stream was collected despite damage | The writer [replaces the trim](erasure.md#a-damaged-trim-under-a-running-writer) | `running_writer_collects_a_stream_whose_trim_is_damaged` |
 
 All twelve seeds of the deleted edges and the empty segment pass at `2ee1abe` with just those two fixes applied.
 

@@ -5,7 +5,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::{Cluster, membership::POLL_INTERVAL};
 
@@ -14,6 +14,8 @@ const MEMBERSHIP_LEASE: Duration = POLL_INTERVAL.saturating_mul(5);
 
 /// What others wait for the end of a former member's lease. It allows for different clock rates.
 pub const MEMBERSHIP_LEASE_WAIT: Duration = MEMBERSHIP_LEASE.saturating_add(POLL_INTERVAL);
+
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Cluster {
     /// Returns the monotonic and the Unix time in milliseconds. A hypervisor may stop the former.
@@ -34,11 +36,11 @@ impl Cluster {
         clocks.all(|(end_time_ms, time_ms)| time_ms < end_time_ms.load(Relaxed))
     }
 
-    /// Like [`Self::holds_lease`], but first reads the member list if the lease has expired.
-    pub async fn confirm_membership(&self) -> bool {
-        if !self.holds_lease() {
-            let _ = timeout(MEMBERSHIP_LEASE, self.refresh_members()).await;
+    /// Completes once the lease holds. An evicted node has to rejoin for that.
+    pub async fn wait_for_lease(&self) {
+        while !self.holds_lease() {
+            self.0.poll_request.notify_one();
+            sleep(LEASE_CHECK_INTERVAL).await;
         }
-        self.holds_lease()
     }
 }

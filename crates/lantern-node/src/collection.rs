@@ -1,5 +1,6 @@
 //! Collects the streams and the tenants that former members have left behind.
 
+mod late_objects;
 mod reminders;
 
 use std::{
@@ -44,6 +45,7 @@ impl Collector {
         let collector = Arc::new(Self { context, ownership, router });
         runtime.spawn_critical(Pool::Io, collector.clone().run_collection());
         runtime.spawn_critical(Pool::Io, collector.clone().run_reminders());
+        runtime.spawn_critical(Pool::Io, collector.clone().run_daily_sweeps());
         runtime.spawn_critical(Pool::Io, collector.run_manifest_sweeps());
     }
 

@@ -1,13 +1,18 @@
 //! Makes a request leave this node with its tenant, whatever the request is waiting for.
 
-use std::{pin::Pin, time::Duration};
+use std::{
+    pin::{Pin, pin},
+    time::Duration,
+};
 
-use lantern_api::{ApiError, ErrorCode, TenantOperation};
+use lantern_api::{ApiError, ErrorCode, Outcome, TenantOperation};
 use lantern_tenant::TenantError;
 use tokio::time::{sleep, timeout};
 
 use super::Executor;
-use crate::{operation::classify_operation, ownership::OpenTenant};
+use crate::{
+    errors::create_unavailable_error, operation::classify_operation, ownership::OpenTenant,
+};
 
 /// Most requests end within this time, and so never subscribe to any event. A request also gets it
 /// after its tenant has left, to finish or to report a more exact outcome than `unknown`.
@@ -21,8 +26,15 @@ impl Executor {
         open: &OpenTenant,
         operation: &TenantOperation,
         deadline: Option<Duration>,
-        mut execution: Pin<&mut (dyn Future<Output = Result<T, TenantError>> + Send + '_)>,
+        execution: Pin<&mut (dyn Future<Output = Result<T, TenantError>> + Send + '_)>,
     ) -> Option<Result<T, TenantError>> {
+        let had_lease = self.context.cluster.holds_lease();
+        let mut execution = pin!(async {
+            match execution.await {
+                result if had_lease => result,
+                result => Box::pin(self.confirm_membership(open, result)).await,
+            }
+        });
         let max_wait = deadline
             .map_or(Duration::MAX, |deadline| deadline.saturating_sub(self.context.runtime.now()));
         if let Ok(result) = timeout(GRACE_PERIOD.min(max_wait), execution.as_mut()).await {
@@ -40,6 +52,27 @@ impl Executor {
             );
             Err(ApiError::new(ErrorCode::Timeout, message).into())
         }))
+    }
+
+    /// Returns a final `result` only once this node knows that it has not been evicted. The tenant
+    /// may otherwise have been erased without a seal.
+    async fn confirm_membership<T>(
+        &self,
+        open: &OpenTenant,
+        result: Result<T, TenantError>,
+    ) -> Result<T, TenantError> {
+        match &result {
+            Err(TenantError::NotOwner) => return result,
+            Err(TenantError::Api(error)) if error.retryable || error.code == ErrorCode::Timeout => {
+                return result;
+            }
+            _ => self.context.cluster.wait_for_lease().await,
+        }
+        if open.tenant.get_log().is_deposed() {
+            let error = create_unavailable_error(&open.name, "its owner changed");
+            return Err(error.with_outcome(Outcome::Unknown).into());
+        }
+        result
     }
 
     async fn wait_for_departure(&self, open: &OpenTenant, operation: &TenantOperation) {

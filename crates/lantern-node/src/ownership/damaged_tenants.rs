@@ -1,12 +1,14 @@
 //! Deletes the tenants that cannot be opened, and notices lost manifests.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use lantern_api::{ApiError, Epoch, Position, TenantName};
 use lantern_bucket::{ListRequest, Priority};
-use lantern_log::{Log, LogError, ManifestState, StoredManifest, StreamId, get_blob_prefix};
+use lantern_cluster::MEMBERSHIP_LEASE_WAIT;
+use lantern_log::{Log, LogError, ManifestState, StreamId, get_blob_prefix};
 use lantern_tenant::{TenantError, format_object_prefix};
+use tokio::time::{sleep, timeout};
 
 use super::{
     Ownership,
@@ -14,9 +16,14 @@ use super::{
     table::{Acquisition, OpenTenant},
 };
 use crate::{
-    errors::{convert_log_error, create_incarnation_error},
+    errors::{
+        convert_log_error, create_incarnation_error, create_retryable_error,
+        create_unavailable_error,
+    },
     message::Message,
 };
+
+const STOP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Ownership {
     /// Writes the tombstone of `incarnation` without opening the tenant. A damaged manifest has
@@ -31,11 +38,28 @@ impl Ownership {
                 if manifest.incarnation != incarnation {
                     return Err(create_incarnation_error(tenant, incarnation));
                 }
+                if let Some(binding) = manifest.binding
+                    && self
+                        .context
+                        .log
+                        .seal_stream(binding.stream, binding.first_slot)
+                        .await
+                        .is_err()
+                {
+                    self.stop_unknown_owner(tenant).await?;
+                }
                 self.context.log.erase_tenant(manifest).await
             }
             Ok(_) => return Ok(Acquisition::Changed),
             Err(LogError::Corruption { .. }) if incarnation == Epoch(0) => {
-                self.erase_without_manifest(tenant, incarnation).await
+                match self.context.log.claim_damaged_manifest(tenant).await {
+                    Ok(claim) => {
+                        claim
+                            .erase_tenant(incarnation, self.stop_unknown_owner(tenant).await?)
+                            .await
+                    }
+                    Err(error) => Err(error),
+                }
             }
             Err(error) => Err(error),
         };
@@ -47,48 +71,52 @@ impl Ownership {
         })
     }
 
-    async fn erase_without_manifest(
+    /// Waits until every other member has stopped `tenant` or has been evicted, and then until no
+    /// former member holds a lease. Returns the shared streams of the former members.
+    async fn stop_unknown_owner(
         &self,
         tenant: &TenantName,
-        incarnation: Epoch,
-    ) -> Result<StoredManifest, LogError> {
-        let claim = self.context.log.claim_damaged_manifest(tenant).await?;
-        claim.erase_tenant(incarnation, self.stop_unknown_owner(tenant).await).await
-    }
-
-    /// Asks every other member to stop `tenant`. Returns the shared streams of those that did not
-    /// confirm it, and of former members.
-    async fn stop_unknown_owner(&self, tenant: &TenantName) -> BTreeSet<StreamId> {
-        let (view, message) = (
-            self.context.cluster.get_view(),
-            Message::StopDamagedTenant { tenant: tenant.clone() },
-        );
-        let mut calls = Vec::new();
-        for member in view.members.iter().filter(|member| member.peer != *self.context.get_local())
-        {
+    ) -> Result<BTreeSet<StreamId>, ApiError> {
+        let cluster = &self.context.cluster;
+        let message = Message::StopDamagedTenant { tenant: tenant.clone() };
+        cluster.refresh_members().await.map_err(create_retryable_error)?;
+        let (view, mut calls) = (cluster.get_view(), Vec::new());
+        for member in view.members.iter().filter(|member| member.peer != *cluster.get_local()) {
             calls.push(async {
-                let reply = self.context.call_peer(&member.peer, &message, &[]).await;
-                member.stream.as_ref().filter(|_| !matches!(reply, Ok((true, _))))
+                while cluster.get_view().find_member(member.peer.id).is_some()
+                    && !matches!(
+                        self.context.call_peer(&member.peer, &message, &[]).await,
+                        Ok((true, _))
+                    )
+                {
+                    sleep(STOP_RETRY_INTERVAL).await;
+                }
             });
         }
-        let streams = join_all(calls).await.into_iter().flatten().chain(&view.orphaned_streams);
-        streams.filter_map(|stream| stream.parse().ok()).collect()
+        timeout(self.context.options.hold_timeout, join_all(calls)).await.map_err(|_elapsed| {
+            create_unavailable_error(tenant, "a member that may still serve it does not answer")
+        })?;
+        sleep(MEMBERSHIP_LEASE_WAIT).await;
+        Ok(cluster.get_view().orphaned_streams.iter().filter_map(|id| id.parse().ok()).collect())
     }
 
-    /// Stops serving `tenant` if its manifest is damaged. Returns whether it is not served here.
+    /// Stops serving `tenant` unless its manifest still has this node's epoch. Returns whether it is
+    /// not served here.
     pub async fn stop_damaged_tenant(&self, tenant: &TenantName) -> bool {
+        // An open that is in progress may have won before the damage.
+        drop(self.table.wait_for_transition(tenant).await);
         let Some(open) = self.table.find_open(tenant) else { return true };
         matches!(self.verify_manifest(&open).await, Err(TenantError::NotOwner))
     }
 
-    /// Stops serving `open` if its manifest is damaged or missing. A generation lookup then returns
-    /// the incarnation that a deletion needs.
+    /// Stops serving `open` if its manifest is damaged, missing or claimed. A generation lookup then
+    /// returns the incarnation that a deletion needs.
     pub async fn verify_manifest(&self, open: &Arc<OpenTenant>) -> Result<(), TenantError> {
         match self.context.log.read_manifest(&open.name).await {
-            Ok(Some(_)) => Ok(()),
-            Ok(None) | Err(LogError::Corruption { .. }) => {
+            Ok(Some(manifest)) if manifest.epoch == open.tenant.get_log().get_epoch() => Ok(()),
+            Ok(_) | Err(LogError::Corruption { .. }) => {
                 let _transition = self.table.begin_closing(open);
-                self.abandon_tenant(open, "its manifest is damaged");
+                self.abandon_tenant(open, "its manifest is damaged or claimed");
                 Err(TenantError::NotOwner)
             }
             Err(error) => Err(convert_log_error(error).into()),

@@ -14,13 +14,17 @@ const TOMBSTONE_COLLECTION_TIME: Duration = Duration::from_secs(900);
 impl Ownership {
     /// Deletes what the owner of a deleted tenant may have left, once for each tombstone.
     pub fn collect_tombstone(&self, tombstone: &StoredManifest) {
-        let (tenant, epoch) = (&tombstone.tenant, tombstone.epoch);
         if self.find_tombstone_age(tombstone).is_none() {
-            self.record_tombstone(tenant, epoch);
-            let state = tombstone.checkpoint_state.clone();
-            self.context.tenant_context.collect_deleted_tenant(tenant, epoch, state);
-            self.context.log.schedule_blob_sweep(tenant);
+            self.record_tombstone(&tombstone.tenant, tombstone.epoch);
+            self.start_tombstone_collection(tombstone);
         }
+    }
+
+    /// Starts to delete the runs and blobs that `tombstone` does not need.
+    pub fn start_tombstone_collection(&self, tombstone: &StoredManifest) {
+        let (tenant, state) = (&tombstone.tenant, tombstone.checkpoint_state.clone());
+        self.context.tenant_context.collect_deleted_tenant(tenant, tombstone.epoch, state);
+        self.context.log.schedule_blob_sweep(tenant);
     }
 
     /// Gives `tombstone` the reduced `state`, and only then deletes objects, so no undelete loses any.

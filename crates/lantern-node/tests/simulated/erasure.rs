@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_api::{TenantGeneration, TenantOperation::*};
-use lantern_bucket::FaultProfile;
+use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_log::format::{HEADER_BYTES, decode_manifest, encode_manifest};
 use lantern_node::Layout;
 use serde_json::json;
@@ -268,5 +268,70 @@ async fn damaged_trims_delay_and_move_none_of_many_tenants() {
     for record in &summary.0 {
         let description = cluster.call_operation(1, &record.name, Describe).await;
         assert_eq!(description.body["row_count"], record.commit_count, "{description:?}");
+    }
+}
+
+/// No seal can be placed: the stream has no segment, and its trim or its only manifest is damaged.
+#[tokio::test(start_paused = true)]
+async fn owner_that_was_paused_during_an_erasure_serves_nothing() {
+    for (layout, damaged_keys) in [
+        (Layout::Shared, &["/trim"][..]),
+        (Layout::Shared, &["/trim", MANIFEST_KEY]),
+        (Layout::Dedicated, &["/trim"]),
+        (Layout::Dedicated, &[MANIFEST_KEY]),
+    ] {
+        let cluster = start_cluster(layout).await;
+        cluster.start_nodes([1, 2]).await;
+        let generation = cluster.call_operation(0, "lab", GetGeneration).await.body;
+        let generation: TenantGeneration = serde_json::from_value(generation).unwrap();
+        for tenant in ["lab", "neighbour"] {
+            cluster.call_operation(0, tenant, Checkpoint).await;
+        }
+        // The renewals of the read lease move the writer beyond the binding's first slot.
+        let query = json!({"min_position": 0, "queries": [{"type": "count"}]});
+        cluster.send_request(0, "lab", Query, &query).await;
+        sleep_seconds(30).await;
+        let owner = cluster.get_node(0);
+        owner.process.pause();
+        cluster.network.isolate_address(&get_address(0));
+        damaged_keys.iter().for_each(|key_suffix| drop(damage_objects(&cluster, key_suffix)));
+        sleep_seconds(5).await;
+        assert_eq!(cluster.call_operation(1, "lab", Delete).await.status, 200);
+
+        // The poll that is due on resumption is slow, so the requests precede the eviction notice.
+        owner.store.set_connectivity(Connectivity::RequestsLost);
+        owner.process.resume();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        owner.store.set_connectivity(Connectivity::Connected);
+        let commit = create_commit("late");
+        let requests = [(Commit, &commit), (Query, &query)].map(|(operation, body)| {
+            cluster.send_conditional_request(0, "lab", operation, body, generation.into())
+        });
+        for reply in futures::future::join_all(requests).await {
+            assert_ne!(reply.unwrap().status, 200, "{layout:?}, {damaged_keys:?}");
+        }
+        cluster.list_running_nodes().into_iter().for_each(|index| cluster.kill_node(index));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_that_land_an_hour_after_a_deletion_are_erased_on_the_next_day() {
+    for layout in LAYOUTS {
+        let cluster = start_cluster(layout).await;
+        let mut keys = list_keys_with_secret(&cluster, "");
+        keys.extend(cluster.store.inspect_keys("runs/lab/"));
+        let contents = Vec::from_iter(keys.iter().map(|key| cluster.store.inspect_object(key)));
+        restart_node(&cluster).await;
+        assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
+        sleep_seconds(3600).await;
+        for (key, content) in keys.iter().zip(contents) {
+            cluster.store.overwrite_object(key, content);
+        }
+        let next_day = cluster.runtime.get_unix_time() + Duration::from_secs(86_400);
+        cluster.get_node(0).process.set_unix_time(next_day);
+        sleep_seconds(900).await;
+        keys.retain(|key| cluster.store.inspect_object(key).is_some());
+        assert_eq!(keys, [""; 0], "{layout:?}");
+        cluster.kill_node(0);
     }
 }

@@ -168,6 +168,7 @@ async fn owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoe
     assert!(start_time.elapsed().is_zero() && clock.unwrap().sample_ms.is_none(), "a leased read");
 
     let process = cluster.get_node(owner).process;
+    let pause_unix_time = process.get_runtime().get_unix_time();
     process.pause_with_stopped_clock();
     // No message tells it of the takeover.
     cluster.network.isolate_address(&get_address(owner));
@@ -179,6 +180,8 @@ async fn owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoe
         read_position(Some(Vec::new())),
         async {
             process.resume();
+            // The wall clock alone would show that the membership lease has ended.
+            process.set_unix_time(pause_unix_time);
             sleep_seconds(1).await;
             cluster.network.heal_partitions();
         },

@@ -1,0 +1,51 @@
+//! Deletes the objects whose PUTs landed after the last sweep of their tenant or stream.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use lantern_api::{ApiError, TenantName};
+use lantern_bucket::Priority;
+use lantern_log::ManifestState;
+
+use super::{CHECKPOINT_CONCURRENCY, Collector, SWEEP_DELAY};
+use crate::errors::create_retryable_error;
+
+const SWEEP_PERIOD: Duration = Duration::from_secs(24 * 3600);
+
+impl Collector {
+    /// One node sweeps at the start of each UTC day, so restarts do not postpone it.
+    pub(super) async fn run_daily_sweeps(self: Arc<Self>) {
+        let get_day = || self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
+        let mut swept_day = get_day();
+        loop {
+            tokio::time::sleep(SWEEP_DELAY).await;
+            let (day, view) = (get_day(), self.context.cluster.get_view());
+            if day != swept_day
+                && view.choose_home("sweep") == Some(self.context.get_local())
+                && let Err(error) = self.collect_late_objects().await
+            {
+                tracing::warn!(%error, "cannot sweep the objects that landed late");
+                continue;
+            }
+            swept_day = day;
+        }
+    }
+
+    async fn collect_late_objects(&self) -> Result<(), ApiError> {
+        let mut tenants = BTreeSet::<TenantName>::new();
+        for prefix in ["runs/", "blobs/"] {
+            let objects = self.context.cache.get_bucket().list(prefix, Priority::Background).await;
+            for object in objects.map_err(create_retryable_error)? {
+                tenants.extend(object.key.split('/').nth(1).and_then(|name| name.parse().ok()));
+            }
+        }
+        let tenants = Vec::from_iter(tenants);
+        let manifests = self.context.read_manifests(&tenants, CHECKPOINT_CONCURRENCY).await;
+        for manifest in manifests.iter().flatten().flatten() {
+            if manifest.state == ManifestState::Deleted {
+                self.ownership.start_tombstone_collection(manifest);
+            }
+        }
+        self.adopt_lost_streams().await?;
+        self.sweep_manifests(&[]).await.map(drop).map_err(create_retryable_error)
+    }
+}
