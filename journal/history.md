@@ -46,7 +46,7 @@ stay with every row dead, and the old runs get a request count of 0.
 The model checker has this release and the tombstone that keeps a state: 945,233 states, and three mutations.
 
 A name that is created again inherits the history. Dropping it is simpler, but an application that declares its schema at start-up would make
-every deletion final within seconds.
+every deletion final within seconds. That leaked data, and was [replaced](reused-names.md).
 
 ## Idle tenants
 

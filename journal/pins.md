@@ -15,3 +15,6 @@ shortens a pin, so a late copy is harmless. Pins of one position share one snaps
 
 A pin expires only while its tenant is open. A drain of the last node released such a tenant for good, so a drain
 with pins now asks for a manifest sweep, which opens it again.
+
+A `pin_snapshot` that lost its reply pinned twice, so the SDKs now take the third option after all. Its objection is met by a prefix:
+a client that knows no id sends `DELETE /snapshots/{position}`, which also removes the pins whose ids start with `_snapshot_`.

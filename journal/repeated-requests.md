@@ -23,6 +23,10 @@ that covers the attempt. A tenant that the attempt itself opens has an age near 
 age, so attempts of up to a second always move on. The cost: a proxy that resends within a second, with a deletion and a creation
 in between, can still save a commit twice. A durable creation time would close that, but outcomes would then depend on wall clocks.
 
+An independent check produced that second commit, so the exception is gone. The manifest now sums the time for which the incarnation
+has been open, by monotonic clocks, and an absent tenant reports how long the node has known its tombstone. Where that is less than
+the attempt took, the outcome is `unknown`.
+
 ## Pauses
 
 A plain HTTP request carries nothing that dates it, so the node refuses changes that it reads within 3 s of a gap in its own

@@ -262,3 +262,15 @@ No second reader has checked this yet.
   `files` tests assert. As `padded_fractions_are_numbers_with_a_warning`, the test asserts the warning for `19.90`.
 - `numbers_that_become_strings_give_a_warning` used `#DIV/0!`, which is now a missing value, and `$2`, which is now an error. The `files` tests
   assert both, and this test uses other stray cells.
+
+## Reused names
+
+- `deleted_tenant_is_restored_also_after_its_name_was_created_again` asserted that a new tenant restores its predecessor's rows, which was the
+  leak. As `deleted_tenant_is_restored_or_copied_after_its_name_was_created_again`, it expects the same rows from an operator's copy.
+- `history_matches_the_model_under_random_faults` required an expired position within seeds 0 to 11, and a change of timing left none. It
+  still runs those, and goes on up to seed 39 until every case has occurred.
+- The SDKs' tests of a load balancer's copy no longer wait 1.1 s before it, which is stricter.
+- The simulation's lifecycle and resending clients also set a retention, restore, and read a predecessor, which changes their draws. So a
+  release of their tenant may be one position past its log, as for the history tenant, and the final deletions purge.
+
+No second reader has checked these yet.
