@@ -6,6 +6,7 @@ use futures::future::join_all;
 use lantern_api::{TenantName, TenantOperation};
 
 use lantern_runtime::Task;
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use tokio::{
     runtime::{Builder, RngSeed},
     time::{sleep, timeout},
@@ -116,6 +117,8 @@ fn run_on_virtual_time(
         let recorder = Recorder::new(seed);
         let (configuration, resending) = create_configuration(&recorder);
         tracing::info!(target: "simulation", "{configuration:?}");
+        let thresholds = (configuration.may_shrink_thresholds && seed % 100 < 50)
+            .then(|| ShrunkThresholds::new(Shrinking::Random { seed }));
         let cluster = SimulatedCluster::new(configuration, recorder.clone());
         let run = async {
             let simulation = Simulation::start(cluster.clone(), resending).await;
@@ -127,7 +130,8 @@ fn run_on_virtual_time(
         }
         cluster.shut_down();
         recorder.add_count("simulated seconds", recorder.now().as_secs());
-        recorder.create_report()
+        let threshold_counts = thresholds.map(ShrunkThresholds::into_counts).unwrap_or_default();
+        Report { threshold_counts, ..recorder.create_report() }
     })
 }
 

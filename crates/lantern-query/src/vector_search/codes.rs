@@ -14,11 +14,12 @@ use lantern_index::vector::{
 use lantern_run::vector::{ChunkAddress, VectorIndex};
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 
 use crate::prefetch::overlap_prefetch;
 
 /// The codes that one step downloads from one run, which it holds until they are scanned.
-const MAX_DOWNLOAD_BYTES: usize = 48 << 20;
+const MAX_DOWNLOAD_BYTES: Threshold = Threshold::new(48 << 20, 1..=1024);
 /// The ordinals of a full chunk and, at 768 dimensions, most of its first group of codes.
 const PREFETCHED_COARSE_BYTES: usize = 2 << 10;
 
@@ -113,7 +114,7 @@ fn find_missing_blocks(
     lists: &[u32],
 ) -> (Vec<BlockAddress>, usize) {
     let (mut addresses, mut byte_count, mut list_count) = (Vec::new(), 0, 0);
-    while list_count < lists.len() && byte_count < MAX_DOWNLOAD_BYTES {
+    while list_count < lists.len() && !MAX_DOWNLOAD_BYTES.is_reached_by(byte_count) {
         for chunk in index
             .get_chunks(lists[list_count])
             .iter()

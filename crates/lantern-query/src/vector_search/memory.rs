@@ -7,9 +7,10 @@ use lantern_index::vector::{
 };
 use lantern_run::{FieldId, MemoryPart, RunError, TenantSchema, VectorField};
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 
 /// A smaller part is merged too soon to repay the building of its coarse blocks.
-const MIN_COARSE_SCAN_ROW_COUNT: usize = 32;
+const MIN_COARSE_SCAN_ROW_COUNT: Threshold = Threshold::new(32, 1..=4);
 
 /// One query vector, prepared for all memory parts.
 pub(super) struct MemoryScan<'a> {
@@ -34,7 +35,7 @@ impl<'a> MemoryScan<'a> {
         template: Candidate,
         shortlist: &mut Shortlist,
     ) -> Result<(), RunError> {
-        if part.get_rows().len() < MIN_COARSE_SCAN_ROW_COUNT {
+        if !MIN_COARSE_SCAN_ROW_COUNT.is_reached_by(part.get_rows().len()) {
             let ordinals = allowed.ones().map(|ordinal| ordinal as u32).collect::<Vec<_>>();
             self.refine_rows(part, &ordinals, template, shortlist);
             return Ok(());

@@ -14,6 +14,7 @@ use lantern_index::vector::{Candidate, MIN_OBSERVED_ROW_COUNT, ProbePlan, sort_c
 use lantern_run::RunError;
 use lantern_run::vector::VectorIndex;
 use lantern_snapshot::{RowLocation, Snapshot};
+use lantern_threshold::Threshold;
 use tokio::sync::SetOnce;
 
 use self::codes::scan_codes;
@@ -25,7 +26,7 @@ use crate::search::{Hit, keep_best_hits};
 
 /// A search whose allowed vectors are within both of these limits is exact, at next to no cost.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
-const MAX_EXACT_SEARCH_ROW_COUNT: usize = 4096;
+const MAX_EXACT_SEARCH_ROW_COUNT: Threshold = Threshold::new(4096, 1..=8);
 /// A fused search cares about the order of this many rows. An estimate moves a lower row by a few
 /// ranks, which hardly changes its share of a fused score.
 const FUSED_RERANK_COUNT: usize = 20;
@@ -54,9 +55,9 @@ pub(crate) async fn search_vector(
     let row_counts: Vec<usize> =
         (0..allowed.len()).map(|i| search.count_rows(i, &allowed[i])).collect();
     let row_count: usize = row_counts.iter().sum();
-    let max_exact_count =
-        MAX_EXACT_SEARCH_ROW_COUNT.min(MAX_EXACT_SEARCH_BYTES / search.get_vector_bytes());
-    let is_exact = query.exact || row_count <= max_exact_count.max(2 * limit);
+    let is_small = !MAX_EXACT_SEARCH_ROW_COUNT.is_exceeded_by(row_count)
+        && row_count * search.get_vector_bytes() <= MAX_EXACT_SEARCH_BYTES;
+    let is_exact = query.exact || is_small || row_count <= 2 * limit;
     let mut candidates = find_candidates(&search, allowed, &row_counts, limit, is_exact).await?;
     match hit_use {
         HitUse::Results => while rerank_candidates(&search, &mut candidates, limit).await? {},

@@ -92,7 +92,8 @@ impl PatchPlanner {
             let mut declared_paths = schema.vectors.keys().chain(schema.text.keys());
             name.contains('.') || declared_paths.any(|path| path.split('.').next() == Some(name))
         };
-        if !has_enough_rows(self.patch_count)
+        if ids.is_empty()
+            || !has_enough_rows(self.patch_count)
             || operation.set.keys().chain(&operation.unset).any(needs_rewrite)
         {
             return Ok(None);

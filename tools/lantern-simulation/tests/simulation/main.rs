@@ -7,6 +7,7 @@ mod regressions;
 mod resending;
 mod scenarios;
 mod standbys;
+mod thresholds;
 
 use std::collections::BTreeMap;
 

@@ -147,7 +147,7 @@ impl Generator {
     }
 
     /// Small integers make exact ties. Cosines would tie only up to rounding, so those are random.
-    fn generate_vector(&mut self, field: &str) -> Value {
+    pub fn generate_vector(&mut self, field: &str) -> Value {
         match field {
             "embedding" => {
                 json!([self.rng.random_range(-1.0..1.0), self.rng.random_range(0.1..1.0)])

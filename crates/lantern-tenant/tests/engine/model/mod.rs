@@ -5,6 +5,7 @@
 
 mod generator;
 mod hubs;
+mod thresholds;
 
 use lantern_api::{ApiError, Position, QueryResponse};
 use lantern_check::{ReferenceTenant, compare_responses};

@@ -1,0 +1,56 @@
+//! A small tenant that takes the code paths of a large one.
+
+use std::cell::RefCell;
+
+use lantern_api::ResultRow;
+use lantern_threshold::{Shrinking, ShrunkThresholds, ThresholdCounts};
+use serde_json::json;
+
+use super::{Comparison, run_seeds};
+use crate::support::parse;
+
+impl Comparison {
+    /// The search may miss a row, but must fill its limit with current rows that pass its filters.
+    async fn check_approximate_search(&mut self) {
+        let vector =
+            json!({"field": "embedding", "value": self.generator.generate_vector("embedding")});
+        let query = json!({"type": "search", "vector": vector, "limit": 1000});
+        let mut request = self.generator.generate_request(vec![query]);
+        // The field may have been dropped.
+        let Ok(mut response) = self.model.query(&parse(request.clone())) else { return };
+        let allowed_rows = response.results.remove(0).rows.unwrap();
+        let limit = 1 + self.generator.draw_below(4);
+        request["queries"][0]["limit"] = limit.into();
+        let rows = self.owner.query(request.clone()).await.unwrap().results.remove(0).rows.unwrap();
+        let is_returned = |allowed: &&ResultRow| {
+            rows.iter().any(|row| {
+                (&row.id, row.version, &row.fields)
+                    == (&allowed.id, allowed.version, &allowed.fields)
+            })
+        };
+        let counts = [rows.len(), allowed_rows.iter().filter(is_returned).count()];
+        assert_eq!(counts, [limit.min(allowed_rows.len()); 2], "seed {}: {request}", self.seed);
+    }
+}
+
+#[test]
+fn tenant_with_shrunk_thresholds_matches_the_reference_model_on_both_sides_of_each() {
+    let counts = RefCell::new(ThresholdCounts::default());
+    run_seeds(0..32, async |seed| {
+        let thresholds = ShrunkThresholds::new(Shrinking::Random { seed });
+        let mut comparison = Comparison::create(seed, 60).await;
+        comparison.insert_data(200).await;
+        for _ in 0..15 {
+            let patch = comparison.generator.generate_bulk_patch();
+            comparison.compare_commit(json!([patch]), Vec::new()).await;
+            comparison.run_maintenance().await;
+            comparison.check_approximate_search().await;
+            comparison.run_steps(seed as usize % 5).await;
+        }
+        counts.borrow_mut().add_counts(thresholds.into_counts());
+    });
+    let list_uncovered =
+        |name| counts.borrow().list_uncovered(&format!("crates/lantern-{name}/src"));
+    let uncovered = ["index", "run", "snapshot", "query"].map(|name| list_uncovered(name).unwrap());
+    assert!(uncovered.concat().is_empty(), "{uncovered:#?}");
+}
