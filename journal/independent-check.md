@@ -6,7 +6,7 @@ wrote none of the product and did not read `lantern-check` or `lantern-bench`.
 
 ```sh
 export LANTERN_EXECUTABLE=target/release/lantern PATH="$PWD/.tools/python/bin:$PATH"
-python3 -m tests.audit --seed 1 --duration 600 [--layout dedicated] [--large-tenants]
+python3 -m tests.audit --seed 1 --duration 600 [--layout dedicated] [--large-tenants] [--bulk-tenant] [--peer-partitions]
 LANTERN_TEST_S3_SERVER=minio scripts/with-external-s3 python3 -m tests.audit --external-store
 ```
 
@@ -15,7 +15,7 @@ it skips the six faults that need the simulator, and the erasure check.
 
 It prints a verdict for each promise and exits with 1 on a violation, leaving the record, the logs and the
 bucket in a directory that it names. `--record FILE` checks a saved record again. The seed fixes the order
-of the faults and each client's random choices, not the timing. All faults take about 5 minutes, and the
+of the faults and each client's random choices, not the timing. All faults take about 7 minutes, and the
 wait for deleted bytes up to 15 more; `--erasure-timeout 0` skips it. The record takes about 350 MB of
 memory for each minute of load, and several times that with `--large-tenants`.
 
@@ -42,6 +42,11 @@ memory for each minute of load, and several times that with `--large-tenants`.
 | `feed` | The change feed reproduces the tenant | A replica equals the model at every position of every page. An interruption needs a documented cause |
 | `purge` | A purge ends the history | A restore fails, and the marker falls under `erasure` |
 | `backup` | One position, with all earlier acknowledgements | Incremental backups to a second store run throughout. Each is verified, restored and read through a new node; data and sampled request ids must match one position |
+| `bulk` | Bulk patches and deletions commit, and are never lost | With `--bulk-tenant`: every read, copy and export of [200,000 rows](#bulk-patches-partitions-and-overload) equals the model |
+| `predecessor` | A reused name shows nothing of the earlier tenant | Past reads by position and time, the description, the feed and a restore all get `snapshot_expired` |
+| `lost-reply` | A repeated SDK call has one effect | A proxy drops the reply to a commit, restore, copy or `pin_snapshot`, and the tenant changes before the repetition |
+| `creation` | Queries do not block a creation, an undeletion or a copy | The first attempt succeeds while eight clients query the name |
+| `backup-owner` | Only its own database writes to a backup | After each backup, another database's backup to that prefix and a node on it must fail. Only then is it verified and restored |
 | `erasure` | A deleted tenant's bytes leave the bucket and live caches within 15 minutes | The files are searched for a marker string of each. A live tenant's marker must be found |
 | `sigterm` | No commit fails in a drain, which ends within 30 s | Clients stop choosing the node when `/readyz` fails, as a load balancer would |
 | `moves` | No commit fails in a planned move | With `--large-tenants`: every commit from 10 to 60 s after a node was replaced, while tenants move for the caches |
@@ -54,7 +59,7 @@ memory for each minute of load, and several times that with `--large-tenants`.
 
 Checked by hand, once: every route, key, default, limit, error code and scope of the API reference, the
 flags and variables of `dev`, `serve` and `s3sim`, a cursor after 590 s, and erasure after `/compact`.
-Not checked here: recall, performance, TLS, wrong clocks, partitions between nodes, the 24-hour retention of
+Not checked here: recall, performance, TLS, wrong clocks, the 24-hour retention of
 request ids, damaged objects in the bucket, and a takeover of 200 tenants at once. Nor are the clock echo under a stopped
 clock, a late `PUT` after a declared field's drop, `retained_by`, `newer_format`, timestamps, the analyzer, the order of hybrid
 searches, `load`, and the other SDKs.
@@ -73,8 +78,8 @@ A general linearizability search was not needed. After the last `resolve` every 
 aborted, so the checker replays the commits in position order on two dictionaries and compares each read
 with them. The cost is linear, and every byte of a reply is checked.
 
-`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 52 ways, at least one for
-each verdict; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
+`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 57 ways, at least one for
+each verdict but `bulk`, which `test_bulk_model.py` covers; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
 enforces neither of the two verdicts that depend on the machine's speed.
 
 ### Resent requests
@@ -199,6 +204,38 @@ tenants there, 0 of 23 on `8573154` and 0 of 27 on `9e3f302`. No run reported th
 
 Not checked: the scopes of the history routes, a killed `backup` or `restore` command, a restore that undoes over 32 MiB, reads while the
 history expires, and whether a takeover read a pack or landed on a standby. Only the long-lived tenants of a backup are compared, and they have no retention.
+
+### Bulk patches, partitions and overload
+
+Every audit passed on a release whose reopened tenants ignored their bulk patches, because no `patch_where` here matched more than 20 rows.
+`--bulk-tenant` adds 200,000 rows with a retention. A patch changes up to 80,000 of them, most often their `readers`, and a deletion
+removes up to 20,000. Beside those run past reads, restores, undeletions, checkpoints, copies, and `lantern export` of pinned positions.
+Half of the reads have a permission filter. Up to four copies at a time stay idle for 135 s, until their release, and are then read, patched
+and exported, so a run needs at least 3 minutes of load.
+
+A dictionary of 200,000 rows for each position would be too large. So each filter matches whole equivalence classes of rows, and the model holds one
+row for each of 401 classes; 201 of them are single rows, which are also patched by id. An export still compares every row.
+
+`--peer-partitions` puts a TCP proxy at each node's advertised URL, and adds four faults of 14 s: an isolated node, a node that
+its peers cannot connect to, two nodes against two, and one broken link. In them 1, 1, 2 and 0 nodes failed `/readyz`, as the manual says.
+Two other faults kill all nodes, or drain and restart each in turn, under 92 more query clients. There `sigterm` accepts `overloaded`, as it
+does for the bulk tenant.
+
+| Build | Seed | Faults | Exchanges | Longest gap | Result |
+|---|---|---|---|---|---|
+| `f51facf` | 202 | 2 partitions, both restarts | 46,521 | 2.9 s | `bulk` in 8 of 219 checks, `predecessor` in 66 of 66, `lost-reply` in 25 of 53. An export had `["everyone"]` for revoked rows |
+| `f51facf` | 204 | One node killed, then all | 7,733 | 3.7 s | `bulk` in 4 of 141, before the first fault |
+| Debug, with the overlays fixed | 203 | Both restarts, a bucket outage, `hostile` | 58,365 | 3.3 s | `bulk` held in 461 checks. 63% of the added queries got 429 |
+| Debug, with reused names fixed too | 205 | Broken links, queried creations | 69,195 | 1.8 s | `bulk`, `predecessor` and `creation` held. An idle copy came back in a new epoch |
+| The same, with the SDK fixed | 206 | 3 | 17,840 | 3.2 s | `lost-reply` held too. Another database still overwrote the backup, and a restore to a future time succeeded |
+
+Three first attempts tested nothing or the wrong thing:
+
+- The overload grouped rows by `$id`, which takes almost no time: none of 28,489 queries was refused.
+- The foreign backup was refused even by `f51facf`, since its tenants were at lower positions. It now has one at a higher position.
+- A client took the position in a copy's reply, which is the target's, for the source's, and then read a position that did not exist yet.
+
+Not checked: vectors, edges and the change feed of the bulk tenant, its content in a backup, and an operator's copy of a predecessor.
 
 ## Runs
 

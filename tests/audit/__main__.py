@@ -12,7 +12,7 @@ from collections import Counter
 from pathlib import Path
 
 from .checks import check_record
-from .faults import FAULT_KINDS, SIMULATOR_FAULT_KINDS
+from .faults import FAULT_KINDS, PARTITION_FAULT_KINDS, SIMULATOR_FAULT_KINDS
 from .placement import PLACEMENT_FAULT_KINDS
 from .readers import READER_FAULT_KINDS
 from .record import Record
@@ -21,7 +21,7 @@ from .scenario import Options, run_scenario
 
 LARGE_FAULT_KINDS = PLACEMENT_FAULT_KINDS + READER_FAULT_KINDS
 # The metrics that show whether a run reached the mechanisms that clients cannot observe.
-FEATURE_METRICS = "reader|replica|home|peer|pack|standby|moves"
+FEATURE_METRICS = "reader|replica|home|peer|pack|standby|moves|releases|overloaded"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -29,7 +29,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="selects the order of the faults and the requests")
     parser.add_argument("--duration", type=float, default=0, help="seconds of load; each fault runs at least once")
     parser.add_argument("--layout", choices=["shared", "dedicated"], default="shared")
-    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS + LARGE_FAULT_KINDS)
+    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS + LARGE_FAULT_KINDS + PARTITION_FAULT_KINDS)
+    parser.add_argument("--bulk-tenant", action="store_true", help="add a tenant of 200,000 rows with bulk patches")
+    parser.add_argument(
+        "--peer-partitions",
+        action="store_true",
+        help="add partitions between nodes, which then connect through proxies",
+    )
     parser.add_argument(
         "--large-tenants", action="store_true", help="add tenants that exceed the caches, and faults that move them"
     )
@@ -47,6 +53,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--record", type=Path, help="check this record.json instead of starting a cluster")
     arguments = parser.parse_args()
     fault_kinds = FAULT_KINDS + LARGE_FAULT_KINDS if arguments.large_tenants else FAULT_KINDS
+    if arguments.peer_partitions:
+        fault_kinds = fault_kinds + PARTITION_FAULT_KINDS
     if arguments.external_store:
         if "LANTERN_TEST_S3_ENDPOINT" not in os.environ:
             parser.error("--external-store requires LANTERN_TEST_S3_ENDPOINT, which scripts/with-external-s3 sets")
@@ -56,7 +64,7 @@ def parse_arguments() -> argparse.Namespace:
         arguments.erasure_timeout = 0
     arguments.faults = arguments.faults or fault_kinds
     if unsupported_kinds := set(arguments.faults) - set(fault_kinds):
-        parser.error(f"--faults {' '.join(sorted(unsupported_kinds))} requires --large-tenants")
+        parser.error(f"--faults {' '.join(sorted(unsupported_kinds))} requires --large-tenants or --peer-partitions")
     return arguments
 
 
@@ -84,6 +92,7 @@ def main() -> int:
             resending_clients=arguments.resending_clients,
             resending_steps=arguments.resending_steps,
             has_full_backups=True,
+            has_bulk_tenant=arguments.bulk_tenant,
         )
         if arguments.external_store:
             endpoint = os.environ["LANTERN_TEST_S3_ENDPOINT"]

@@ -10,6 +10,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, replace
 
+from .bulk_model import BULK_TENANT
 from .call_checks import check_calls
 from .history_checks import check_histories
 from .lifecycle import check_lifecycles, is_answered
@@ -258,21 +259,25 @@ def check_availability(record: Record, exchanges: list[Exchange], report: Report
 
 
 def check_errors(record: Record, report: Report) -> None:
-    drains = [fault for fault in record.faults if fault.kind == "sigterm"]
+    drains = [fault for fault in record.faults if fault.kind in ("sigterm", "sigterm_in_overload")]
     settlings = [fault for fault in record.faults if fault.kind == "kill_and_settle"]
     for drain in drains:
         report.check("sigterm", drain.exit_seconds <= MAX_DRAIN_SECONDS, f"the exit took {drain.exit_seconds} s")
     report.check("errors", not record.unexpected_exits, f"{record.unexpected_exits}")
     for exchange in record.exchanges:
-        report.check("errors", exchange.status not in (400, 500), "unexpected status", exchange)
+        unexpected_statuses = (500,) if exchange.label == "history-future-restore" else (400, 500)
+        report.check("errors", exchange.status not in unexpected_statuses, "unexpected status", exchange)
         if exchange.route != "/commit":
             continue
         if exchange.status >= 400:
             outcomes = ("unknown",) if exchange.status == 504 else ("refused", "aborted", "unknown")
             report.check("errors", exchange.get_error("outcome") in outcomes, f"expected one of {outcomes}", exchange)
-        if any(drain.start_time - 0.5 < exchange.start_time < drain.end_time for drain in drains):
-            holds = exchange.status == NOT_DELIVERED or 200 <= exchange.status < 429
-            report.check("sigterm", holds, "a commit failed", exchange)
+        for drain in drains:
+            if drain.start_time - 0.5 < exchange.start_time < drain.end_time:
+                may_be_overloaded = drain.kind == "sigterm_in_overload" or exchange.tenant.startswith(BULK_TENANT)
+                holds = exchange.status == NOT_DELIVERED or 200 <= exchange.status < 429
+                holds |= may_be_overloaded and exchange.status == 429
+                report.check("sigterm", holds, "a commit failed", exchange)
         if any(
             fault.start_time + MAX_UNAVAILABLE_SECONDS < exchange.start_time < fault.end_time for fault in settlings
         ):
@@ -302,4 +307,7 @@ def check_record(record: Record) -> Report:
     check_histories(record, report)
     check_backup_commands(record, report)
     check_errors(record, report)
+    for observation in record.observations:
+        message = "at {time:.1f} s, {subject} is {actual}, expected one of {allowed}".format_map(vars(observation))
+        report.check(observation.promise, observation.actual in observation.allowed, message)
     return report

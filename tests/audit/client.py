@@ -4,10 +4,11 @@ import random
 import threading
 import time
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from .cluster import Cluster, Node, Recorder
-from .record import Exchange, Json
+from .record import Exchange, Json, Observation
 
 # The node holds a request for 8 s and a commit for 20 s; the long timeout also outlasts a 30 s pause.
 SHORT_TIMEOUT = 3.0
@@ -60,7 +61,8 @@ class Client:
     ) -> Exchange:
         node = node or self.choose_node()
         exchange = self.state.recorder.send(node, tenant, method, route, body or {}, self.timeout, label, headers)
-        if exchange.status == 200 and "position" in exchange.reply:
+        # The position in the reply to a copy is the target's.
+        if exchange.status == 200 and "position" in exchange.reply and route != "/copy":
             self.state.positions[tenant] = max(self.state.positions.get(tenant, 0), exchange.reply["position"])
         return exchange
 
@@ -80,6 +82,20 @@ class Client:
                 return exchange
             time.sleep(0.2)
         raise TimeoutError(f"no answer in {MAX_ATTEMPT_COUNT} attempts: {exchange.format_summary()}")
+
+    def look_up_conditions(self, name: str, missing_key: str = "next_incarnation") -> Json:
+        lookup = self.send_until_answered(name, "GET", "/generation")
+        return {
+            "Lantern-Incarnation": lookup.reply.get("incarnation", lookup.get_error(missing_key) or 0),
+            "Lantern-Drop-Generation": lookup.reply.get("drop_generation", 0),
+        }
+
+    def send_conditionally(self, tenant: str, method: str, route: str, body: Json | None = None) -> Exchange:
+        return self.send_until_answered(tenant, method, route, body, headers=self.look_up_conditions(tenant))
+
+    def record_observation(self, promise: str, subject: str, actual: object, allowed: Sequence[object]) -> None:
+        recorder = self.state.recorder
+        recorder.record.observations.append(Observation(promise, subject, recorder.get_time(), actual, list(allowed)))
 
     def create_request_id(self) -> str:
         """Returns a UUIDv7 or an id without a timestamp, since the two are looked up differently."""

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from .peer_proxy import PeerProxy
 from .record import NO_REPLY, NOT_DELIVERED, Exchange, Json, Record
 
 STARTUP_TIMEOUT = 120.0
@@ -32,6 +33,10 @@ def wait_until_readable(descriptor: int, timeout: float) -> bool:
     poller = select.poll()
     poller.register(descriptor, select.POLLIN)
     return bool(poller.poll(timeout * 1000))
+
+
+def parse_port(url: str) -> int:
+    return int(url.rpartition(":")[2])
 
 
 def send_request(
@@ -81,6 +86,18 @@ class Node:
     is_routable: bool = True
     # Whether it is paused or cut off. Clients send it only a small share of their requests.
     is_impaired: bool = False
+    proxy: PeerProxy | None = None
+
+    def get_advertised_url(self) -> str:
+        return self.proxy.url if self.proxy else self.url
+
+    def block_peers(self, peers: list["Node"]) -> None:
+        """Stalls the connections from `peers` to this node, and resumes all others."""
+        assert self.proxy is not None
+        self.proxy.configure_routing(parse_port(self.url), [peer.pid for peer in peers])
+
+    def is_ready(self) -> bool:
+        return send_single_request(self.url, "GET", "/readyz", {})[0] == 200
 
     def has_exited(self) -> bool:
         if self.process:
@@ -123,8 +140,9 @@ class Cluster:
         if cache_limit:
             self.serve_flags += ["--cache-limit", str(cache_limit)]
         self.nodes: list[Node] = []
+        self.has_peer_proxies = False
         self.bucket: Json = {}
-        self.port_reservations = contextlib.ExitStack()
+        self.resources = contextlib.ExitStack()
         arguments = ["dev", "--nodes", "1", "--port", "0", "--data-dir", str(directory), *store_flags]
         arguments += ["--", *self.serve_flags]
         self.dev_process = subprocess.Popen([executable, *arguments], stdout=subprocess.DEVNULL)
@@ -136,7 +154,14 @@ class Cluster:
         self.bucket, node = description["bucket"], description["nodes"][0]
         self.nodes.append(Node(node["url"], node["pid"], Path(node["cache_dir"]), self.bucket["access_key_id"]))
         for index in range(1, node_count):
-            self.nodes.append(self.start_node(index, "127.0.0.1:0"))
+            self.nodes.append(self.start_node(index))
+
+    def enable_peer_proxies(self) -> None:
+        """Replaces each node by one that advertises a `PeerProxy`, as all later nodes will."""
+        self.has_peer_proxies = True
+        for index, node in enumerate(self.nodes):
+            self.kill_nodes([node])
+            self.restart_node(index, keep_address=False)
 
     def get_access_key(self, name: str) -> str:
         return str(self.bucket["access_key_id"]) if self.has_external_store else f"audit-{name}"
@@ -148,13 +173,18 @@ class Cluster:
             "AWS_REGION": "us-east-1",
         }
 
-    def start_node(self, index: int, address: str) -> Node:
+    def start_node(self, index: int, port: int = 0, proxy_port: int = 0) -> Node:
+        address = f"127.0.0.1:{port}"
         cache_directory = self.nodes[index].cache_directory if index < len(self.nodes) else None
         cache_directory = cache_directory or self.directory / f"audit-node-{index}"
         access_key = self.get_access_key(str(index))
         environment = self.build_environment(access_key)
         command = [self.executable, "serve", "--bucket", self.bucket["uri"], "--endpoint", self.bucket["url"]]
         command += ["--listen", address, "--cache-dir", str(cache_directory), *self.serve_flags]
+        proxy = PeerProxy(proxy_port) if self.has_peer_proxies else None
+        if proxy:
+            self.resources.callback(proxy.close)
+            command += ["--advertise", proxy.url]
         log_path = self.directory / f"audit-node-{index}.log"
         with log_path.open("a") as log:
             process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=log, text=True)
@@ -165,23 +195,30 @@ class Cluster:
             process.kill()
             process.wait()
             raise ChildProcessError(f"node {index} did not start on {address}; see {log_path}")
-        return Node(line.split()[-1], process.pid, cache_directory, access_key, process)
+        node = Node(line.split()[-1], process.pid, cache_directory, access_key, process, proxy=proxy)
+        if proxy:
+            node.block_peers([])
+        return node
 
-    def reserve_port(self, node: Node) -> None:
-        """Keeps the OS from giving an exited node's port to another process, since clients still send to it."""
-        reservation = self.port_reservations.enter_context(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        with contextlib.suppress(OSError):
-            reservation.bind(("127.0.0.1", int(node.url.rpartition(":")[2])))
+    def reserve_ports(self, node: Node) -> None:
+        """Keeps the OS from giving an exited node's ports to another process, since clients still send to them."""
+        if node.proxy:
+            node.proxy.close()
+        for url in {node.url, node.get_advertised_url()}:
+            reservation = self.resources.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            with contextlib.suppress(OSError):
+                reservation.bind(("127.0.0.1", parse_port(url)))
 
     def restart_node(self, index: int, keep_address: bool) -> None:
-        self.reserve_port(self.nodes[index])
+        node = self.nodes[index]
+        self.reserve_ports(node)
         if keep_address:
-            # Another process may have been given the port meanwhile.
-            with contextlib.suppress(ChildProcessError):
-                self.nodes[index] = self.start_node(index, self.nodes[index].url.removeprefix("http://"))
+            # Another process may have been given a port meanwhile.
+            with contextlib.suppress(OSError):
+                self.nodes[index] = self.start_node(index, parse_port(node.url), parse_port(node.get_advertised_url()))
                 return
-        self.nodes[index] = self.start_node(index, "127.0.0.1:0")
+        self.nodes[index] = self.start_node(index)
 
     def kill_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -189,7 +226,7 @@ class Cluster:
             node.send_signal(signal.SIGKILL)
         wait_until(lambda: all(node.has_exited() for node in nodes), 60, "the exit of the killed nodes")
         for node in nodes:
-            self.reserve_port(node)
+            self.reserve_ports(node)
 
     def change_profile(self, settings: Json) -> None:
         status, reply = send_single_request(self.bucket["url"], "PUT", "/_admin/profile", settings)
@@ -200,7 +237,7 @@ class Cluster:
         self.kill_nodes(self.nodes)
         self.dev_process.terminate()
         self.dev_process.wait()
-        self.port_reservations.close()
+        self.resources.close()
 
 
 class Recorder:

@@ -1,12 +1,15 @@
 """The faults. Each `inject_*` method impairs the cluster, waits, and returns with every node running."""
 
+import contextlib
 import shutil
 import signal
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import Node, send_single_request, wait_until
+from .cluster import Node, wait_until
 from .lifecycle import build_upsert
+from .overload import apply_query_load
 from .record import Fault, Json
 from .workload import Workload
 
@@ -28,7 +31,11 @@ FAULT_KINDS = [
     "pause_majority",
     "kill_in_outage",
     "deletion_in_drain",
+    "kill_all_in_overload",
+    "rolling_restart_in_overload",
+    "queried_creation",
 ]
+PARTITION_FAULT_KINDS = ["isolated_node", "one_way_partition", "even_partition", "broken_link"]
 # These change the simulator's profile, so they cannot run on another S3 server.
 SIMULATOR_FAULT_KINDS = {
     "bucket_partition",
@@ -39,6 +46,7 @@ SIMULATOR_FAULT_KINDS = {
     "kill_in_outage",
 }
 PAUSE_SECONDS = 30
+PARTITION_SECONDS = 14
 
 
 class Injector(Workload):
@@ -59,7 +67,7 @@ class Injector(Workload):
     def choose_owner_index(self) -> int:
         """Returns the owner of a tenant, with a preference for the busy tenants."""
         owner = self.send_until_answered(self.choose_tenant(), "GET", "").reply.get("owner")
-        urls = [node.url for node in self.state.cluster.nodes]
+        urls = [node.get_advertised_url() for node in self.state.cluster.nodes]
         return urls.index(owner) if owner in urls else self.random.randrange(len(urls))
 
     def get_node(self, index: int) -> Node:
@@ -136,7 +144,7 @@ class Injector(Workload):
         node = self.get_node(index)
         threads = self.start_burst(node)
         node.send_signal(signal.SIGTERM)
-        wait_until(lambda: send_single_request(node.url, "GET", "/readyz", {})[0] != 200, 60, "a failure of /readyz")
+        wait_until(lambda: not node.is_ready(), 60, "a failure of /readyz")
         node.is_routable = False
         wait_until(node.has_exited, 120, "the exit after SIGTERM")
         fault.exit_seconds = self.state.recorder.get_time() - fault.start_time
@@ -234,7 +242,7 @@ class Injector(Workload):
         """Creates a checkpointed tenant on `owner`, and returns its marker, whose lower case is its name."""
         for _ in range(100):
             marker = f"ERASE{self.random.getrandbits(64):016x}"
-            if self.send_until_answered(marker.lower(), "PUT", "").reply["owner"] == owner.url:
+            if self.send_until_answered(marker.lower(), "PUT", "").reply["owner"] == owner.get_advertised_url():
                 break
         self.send_until_answered(marker.lower(), "POST", "/commit", build_upsert("first", "a", {"marker": marker}))
         self.send_until_answered(marker.lower(), "POST", "/checkpoint")
@@ -243,6 +251,88 @@ class Injector(Workload):
     def delete_marked_tenant(self, marker: str) -> None:
         self.send_until_answered(marker.lower(), "DELETE", "")
         self.state.deleted_markers.append(marker)
+
+    def partition_peers(self, index: int, offsets: list[int], other_offsets: list[int], is_symmetric: bool) -> None:
+        """Blocks connections from `other_offsets` to `offsets`, which count from node `index`. Clients use /readyz."""
+        nodes, threads = self.state.cluster.nodes, []
+        sides = [[nodes[(index + offset) % len(nodes)] for offset in side] for side in (offsets, other_offsets)]
+        for targets, sources in [sides, sides[::-1]] if is_symmetric else [sides]:
+            for node in targets:
+                node.block_peers(sources)
+
+        def update_readiness() -> bool:
+            for node in nodes:
+                node.is_impaired = not node.is_ready()
+            return not any(node.is_impaired for node in nodes)
+
+        for poll_index in range(4 * PARTITION_SECONDS):
+            if poll_index % 8 == 0:
+                threads += self.start_burst(nodes[index])
+            update_readiness()
+            time.sleep(0.25)
+        print(f"          nodes that fail /readyz: {sum(node.is_impaired for node in nodes)}", flush=True)
+        for node in nodes:
+            node.block_peers([])
+        wait_until(update_readiness, 60, "the readiness of all nodes after a partition")
+        for thread in threads:
+            thread.join()
+
+    def inject_isolated_node(self, index: int, _: Fault) -> None:
+        self.partition_peers(index, [0], [1, 2, 3], is_symmetric=True)
+
+    def inject_one_way_partition(self, index: int, _: Fault) -> None:
+        self.partition_peers(index, [0], [1, 2, 3], is_symmetric=False)
+
+    def inject_even_partition(self, index: int, _: Fault) -> None:
+        self.partition_peers(index, [0, 1], [2, 3], is_symmetric=True)
+
+    def inject_broken_link(self, index: int, _: Fault) -> None:
+        self.partition_peers(index, [0], [1], is_symmetric=True)
+
+    @contextlib.contextmanager
+    def apply_overload(self) -> Iterator[None]:
+        """Adds expensive queries on the long-lived tenants, and on four others with enough rows to saturate nodes."""
+        tenants = [f"overload-{index}" for index in range(4)]
+        for tenant in tenants:
+            if self.send_until_answered(tenant, "PUT", "").reply["row_count"] == 0:
+                for batch_index in range(5):
+                    row_ids = [f"{index}-{batch_index}" for index in range(10_000)]
+                    rows = [{"op": "upsert", "id": row_id, "fields": {"value": row_id}} for row_id in row_ids]
+                    commit = {"request_id": f"load-{batch_index}", "operations": rows}
+                    self.send_until_answered(tenant, "POST", "/commit", commit)
+        with apply_query_load(self, 20 * tenants + 2 * self.state.recorder.record.tenants):
+            time.sleep(4)
+            yield
+            time.sleep(8)
+
+    def inject_kill_all_in_overload(self, index: int, fault: Fault) -> None:
+        with self.apply_overload():
+            self.inject_kill_all(index, fault)
+
+    def inject_rolling_restart_in_overload(self, _index: int, _fault: Fault) -> None:
+        recorder = self.state.recorder
+        with self.apply_overload():
+            for index in range(len(self.state.cluster.nodes)):
+                drain = Fault("sigterm_in_overload", recorder.get_time(), 0.0)
+                self.inject_sigterm(index, drain)
+                wait_until(self.get_node(index).is_ready, 60, "the readiness of a restarted node")
+                drain.end_time = recorder.get_time()
+                recorder.record.faults.append(drain)
+
+    def inject_queried_creation(self, _index: int, _fault: Fault) -> None:
+        """Creates, undeletes and copies to names that clients keep querying. Each first attempt must succeed."""
+        name, target = (f"queried-{self.random.getrandbits(48):x}" for _ in range(2))
+
+        def send_once(method: str, route: str, body: Json) -> None:
+            status = self.send(name, method, route, body).status
+            self.record_observation("creation", f"the status of {method} {name}{route}", status, [200, 201])
+
+        with apply_query_load(self, 8 * [name, target]):
+            send_once("PUT", "", {})
+            self.send_conditionally(name, "PUT", "/settings", {"retention_seconds": 86_400})
+            send_once("POST", "/copy", {"request_id": "copy", "target": target})
+            self.send_conditionally(name, "DELETE", "")
+            send_once("POST", "/restore", {"request_id": "undelete"})
 
     def inject_hostile(self, index: int, fault: Fault) -> None:
         """Kills one owner and pauses another while the bucket fails in every ambiguous way."""

@@ -3,23 +3,22 @@
 Each tenant alternates between a phase of concurrent clients and a sequential change of its schema or incarnation.
 """
 
-import functools
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
+from .bulk_model import BULK_TENANT, build_class_queries
 from .client import LONG_TIMEOUT, MAX_ATTEMPT_COUNT, PADDING_OPERATIONS, SHORT_TIMEOUT, SharedState
+from .model import EXPORT_QUERIES
 from .record import Exchange, Json
 from .workload import SCHEMA, Workload
 
 HISTORY_PREFIX = "history-"
 COPY_SEPARATOR = ".copy-"
-EXPORT_QUERIES: list[Json] = [{"type": "scan", "select": ["*"], "limit": 10_000}, {"type": "edges"}]
 # Times have a resolution of 1 ms, so the interval that a recorded time lies in has this margin on each side.
 TIME_MARGIN_SECONDS = 0.002
-PHASE_SECONDS = 3
 
 
 @dataclass
@@ -33,9 +32,27 @@ class HistoryTenant:
     requests: list[tuple[str, Json]] = field(default_factory=list)
     # The incarnation and body of each restore of a deleted tenant.
     undeletions: list[tuple[int, Json]] = field(default_factory=list)
+    copy_names: list[str] = field(default_factory=list)
+
+
+def build_export_request(name: str) -> Json:
+    return {"queries": build_class_queries() if name.startswith(BULK_TENANT) else EXPORT_QUERIES}
 
 
 class HistoryClient(Workload):
+    phase_seconds = 3
+    client_timeouts: tuple[float, ...] = (SHORT_TIMEOUT, LONG_TIMEOUT)
+    # The method that each concurrent client repeats, and its mean interval in seconds.
+    step_intervals: tuple[tuple[str, float], ...] = (
+        *3 * [("run_writer", 0.05)],
+        ("run_resender", 0.1),
+        ("run_reader", 0.03),
+        ("read_feed_page", 0.1),
+        ("run_restore", 0.7),
+        ("run_copy", 0.7),
+        ("run_maintenance", 0.7),
+    )
+
     def __init__(self, state: SharedState, seed: str, timeout: float, tenant: HistoryTenant) -> None:
         super().__init__(state, seed, timeout)
         self.tenant = tenant
@@ -50,13 +67,6 @@ class HistoryClient(Workload):
         with ThreadPoolExecutor() as executor:
             futures = [executor.submit(self.send_until_answered, *arguments) for _ in range(self.random.randint(1, 3))]
         return [future.result() for future in futures][-1]
-
-    def look_up_conditions(self, name: str, missing_key: str = "next_incarnation") -> Json:
-        lookup = self.send_until_answered(name, "GET", "/generation")
-        return {
-            "Lantern-Incarnation": lookup.reply.get("incarnation", lookup.get_error(missing_key) or 0),
-            "Lantern-Drop-Generation": lookup.reply.get("drop_generation", 0),
-        }
 
     def send_change(self, method: str, route: str, body: Json, label: str) -> None:
         headers = self.look_up_conditions(self.tenant.name)
@@ -92,11 +102,13 @@ class HistoryClient(Workload):
         return {"time": timestamp}
 
     def export_tenant(self, name: str, point: Json, label: str = "") -> None:
-        self.send_until_answered(name, "POST", "/query", point | {"queries": EXPORT_QUERIES}, label)
+        self.send_until_answered(name, "POST", "/query", point | build_export_request(name), label)
 
     def run_writer(self) -> None:
         is_large = self.random.random() < 0.02
-        commit = self.build_commit(PADDING_OPERATIONS) if is_large else self.generate_commit()
+        self.send_commit(self.build_commit(PADDING_OPERATIONS) if is_large else self.generate_commit())
+
+    def send_commit(self, commit: Json) -> None:
         self.send_to_tenant("POST", "/commit", commit)
         self.tenant.requests.append(("/commit", commit))
 
@@ -139,6 +151,7 @@ class HistoryClient(Workload):
         other_body = body | {"request_id": self.create_request_id()}
         self.send_duplicates("/copy", other_body, incarnation, "history-existing-target")
         self.send_until_answered(target, "POST", "/query", self.generate_query(target))
+        self.tenant.copy_names.append(target)
 
     def run_maintenance(self) -> None:
         self.send(self.tenant.name, "POST", self.random.choice(["/checkpoint", "/compact"]))
@@ -160,27 +173,18 @@ class HistoryClient(Workload):
         return self.tenant.feed_position > after
 
     def repeat_step(self, run_step: Callable[[], object], interval: float) -> None:
-        deadline = time.monotonic() + PHASE_SECONDS
+        deadline = time.monotonic() + self.phase_seconds
         while time.monotonic() < deadline:
             time.sleep(self.random.uniform(0, 2 * interval))
             run_step()
 
     def run_concurrent_phase(self) -> None:
-        steps: list[tuple[Callable[[HistoryClient], object], float]] = [
-            *3 * [(HistoryClient.run_writer, 0.05)],
-            (HistoryClient.run_resender, 0.1),
-            (HistoryClient.run_reader, 0.03),
-            (HistoryClient.read_feed_page, 0.1),
-            (HistoryClient.run_restore, 0.7),
-            (HistoryClient.run_copy, 0.7),
-            (HistoryClient.run_maintenance, 0.7),
-        ]
-        with ThreadPoolExecutor(len(steps)) as executor:
+        with ThreadPoolExecutor(len(self.step_intervals)) as executor:
             futures = []
-            for method, interval in steps:
-                timeout = self.random.choice([SHORT_TIMEOUT, LONG_TIMEOUT])
-                client = HistoryClient(self.state, f"{self.random.random()}", timeout, self.tenant)
-                futures.append(executor.submit(client.repeat_step, functools.partial(method, client), interval))
+            for method_name, interval in self.step_intervals:
+                timeout = self.random.choice(self.client_timeouts)
+                client = type(self)(self.state, f"{self.random.random()}", timeout, self.tenant)
+                futures.append(executor.submit(client.repeat_step, getattr(client, method_name), interval))
         for future in futures:
             future.result()
 
@@ -204,16 +208,34 @@ class HistoryClient(Workload):
         self.tenant.requests = [("/restore", body)]
         self.tenant.undeletions.append((self.tenant.incarnation, body))
 
-    def recreate_tenant(self) -> None:
-        self.delete_tenant()
-        self.send_change("PUT", "", SCHEMA, "history-create")
-        self.tenant.requests = []
-
-    def run_tenant(self) -> None:
-        name = self.tenant.name
+    def create_incarnation(self) -> None:
         self.send_change("PUT", "", SCHEMA, "history-create")
         self.send_change("PUT", "/settings", {"retention_seconds": 86_400}, "history-settings")
         self.tenant.earliest_position = self.send_to_tenant("GET", "/history").reply["earliest_position"]
+        self.tenant.requests = []
+
+    def recreate_tenant(self) -> None:
+        """Creates the name again, and requests the predecessor's data on every route of the history."""
+        name, position, timestamp = self.tenant.name, self.choose_position(), self.record_time()
+        last_position = self.state.positions[name]
+        self.delete_tenant()
+        self.create_incarnation()
+        overlap = max(0, last_position + 1 - self.tenant.earliest_position)
+        self.record_observation("predecessor", f"the count of inherited positions of {name}", overlap, [0])
+        self.export_tenant(name, {"at_position": position}, "history-predecessor")
+        self.export_tenant(name, {"at_time": timestamp}, "history-predecessor")
+        self.send_to_tenant("GET", f"/history/{position}", {}, "history-predecessor")
+        self.send_to_tenant("GET", f"/changes?after={position}", {"after": position}, "history-predecessor")
+        self.send_restore({"position": position}, "history-predecessor")
+        self.start_feed(self.tenant.earliest_position)
+
+    def send_restore(self, point: Json, label: str) -> None:
+        self.send_to_tenant("POST", "/restore", {"request_id": self.create_request_id()} | point, label)
+
+    def run_tenant(self) -> None:
+        name = self.tenant.name
+        self.create_incarnation()
+        self.send_restore({"time": (datetime.now(UTC) + timedelta(hours=1)).isoformat()}, "history-future-restore")
         self.start_feed(self.tenant.earliest_position)
         marker_row = {"op": "upsert", "id": "marker", "fields": {"kind": "marker", "marker": self.tenant.marker}}
         self.send_to_tenant("POST", "/commit", self.build_commit([marker_row]) | {"request_id": "first"})
@@ -256,9 +278,11 @@ def run_history_tenant(parent: Workload) -> None:
 
 
 def read_final_history(client: Workload, name: str) -> None:
-    """Exports a tenant, and repeats a sample of its past reads and feed pages."""
-    client.send_until_answered(name, "POST", "/query", {"queries": EXPORT_QUERIES})
+    """Exports a tenant, and repeats a sample of the past reads and feed pages since its last creation."""
+    client.send_until_answered(name, "POST", "/query", build_export_request(name))
     exchanges = [exchange for exchange in client.state.recorder.record.exchanges if exchange.tenant == name]
-    reads = [exchange for exchange in exchanges if exchange.request.keys() & {"at_position", "at_time", "after"}]
+    start = max((index for index, exchange in enumerate(exchanges) if exchange.label == "history-create"), default=0)
+    reads = [read for read in exchanges[start:] if read.method != "CLI"]
+    reads = [read for read in reads if read.request.keys() & {"at_position", "at_time", "after"}]
     for read in client.random.sample(reads, min(len(reads), 10)):
-        client.send_until_answered(name, read.method, read.route, read.request)
+        client.send_until_answered(name, read.method, read.route, read.request, read.label)

@@ -1,13 +1,13 @@
 """Checks the exchanges of `history.py`: it computes a tenant's state at every position, and compares each reply."""
 
 import bisect
-import copy
 import math
 from collections import defaultdict
 
-from .history import COPY_SEPARATOR, EXPORT_QUERIES, HISTORY_PREFIX
+from .bulk_model import BULK_TENANT, BulkState
+from .history import COPY_SEPARATOR, HISTORY_PREFIX
 from .lifecycle import is_answered
-from .model import Abort, Model
+from .model import Abort, State, list_declared_fields
 from .outcomes import Watermark, get_outcome
 from .record import Exchange, Json, Record, Report
 
@@ -21,51 +21,11 @@ EXPECTED_STATUSES = {
     "history-late-undelete": ("undelete", (404,)),
     "history-read-deleted": ("undelete", (404,)),
     "history-existing-target": ("copy", (409,)),
+    "history-predecessor": ("predecessor", (410,)),
+    "history-future-restore": ("restore", (400,)),
     "history-purge": ("purge", (200,)),
     "history-restore-purged": ("purge", (404, 410)),
 }
-
-
-def list_declared_fields(schema: Json) -> frozenset[str]:
-    return frozenset([*schema.get("text", {}), *schema.get("vectors", {})])
-
-
-class State(Model):
-    declared_fields: frozenset[str] = frozenset()
-
-    def copy_state(self) -> "State":
-        state = copy.copy(self)
-        state.rows, state.edges, state.receipts = dict(self.rows), dict(self.edges), dict(self.receipts)
-        return state
-
-    def drop_field(self, name: str, position: int) -> None:
-        super().drop_field(name, position)
-        self.declared_fields -= {name}
-
-    def apply_change(self, change: Json) -> None:
-        for operation in change["operations"]:
-            if operation["op"] == "put_schema":
-                self.declared_fields = list_declared_fields(operation["schema"])
-            elif operation["op"] == "drop_field":
-                self.drop_field(operation["name"], change["position"])
-            else:
-                self.apply_operation(operation, operation.get("id", ""), change["position"])
-
-    def get_content(self) -> dict[object, object]:
-        """Returns what the change feed reproduces, which is everything but the versions."""
-        rows = {row_id: row["fields"] for row_id, row in (self.rows | self.receipts).items()}
-        return dict([*rows.items(), *self.edges.items(), ("$schema", self.declared_fields)])
-
-    def find_read_difference(self, read: Exchange) -> str | None:
-        for query, result in zip(read.request["queries"], read.reply["results"], strict=True):
-            if query == EXPORT_QUERIES[0]:
-                expected = [row for _, row in sorted((self.rows | self.receipts).items())]
-                if (actual := result["rows"]) != expected:
-                    row_ids = {row["id"] for row in expected + actual if row not in expected or row not in actual}
-                    return f"the export differs in {sorted(row_ids)[:5]}"
-            elif difference := self.find_difference(query, result, set()):
-                return difference
-        return None
 
 
 class HistoryChecker:
@@ -74,6 +34,7 @@ class HistoryChecker:
         self.answers = [exchange for exchange in exchanges if is_answered(exchange)]
         # The position in the reply to a copy is the target's.
         self.observed = Watermark([a for a in self.answers if "position" in a.reply and a.route != "/copy"])
+        self.affected_counts = {a.reply["position"]: a.reply["affected"] for a in self.answers if "affected" in a.reply}
         # The first attempt of the request that changed the state at each position.
         self.events: dict[int, Exchange] = {}
         self.positions: list[int] = []
@@ -103,6 +64,8 @@ class HistoryChecker:
                 abort_time = min(answer.end_time for answer in answers)
                 is_resolved = any(other.route == "/resolve" and other.start_time < abort_time for other in group)
                 self.report.check(promise, is_resolved, "aborted without a resolve", first)
+            if first.route == "/commit" and first.tenant.startswith(BULK_TENANT):
+                self.report.check("bulk", "aborted" not in outcomes, "aborted within all limits", answers[0])
             for position in outcomes:
                 if isinstance(position, int):
                     self.report.check("P2", position not in self.events, f"two requests have {position=}", first)
@@ -143,10 +106,11 @@ class HistoryChecker:
     def replay_events(self, initial_state: State) -> None:
         self.positions, self.states = [-1], [initial_state]
         for position, event in sorted(self.events.items()):
-            state = State() if event.label == "history-create" else self.states[-1].copy_state()
+            state = (initial_state if event.label == "history-create" else self.states[-1]).copy_state()
             if event.route == "/commit":
                 result = state.run_commit(event.request, position)
-                self.report.check("serializable", not isinstance(result, Abort), f"the model gives {result}", event)
+                holds = not isinstance(result, Abort) and self.affected_counts.get(position, result) == result
+                self.report.check("serializable", holds, f"the model gives {result}", event)
             elif event.route == "/restore":
                 point = self.get_point(event.request)
                 state = state if point is None else self.get_state(point)
@@ -161,6 +125,8 @@ class HistoryChecker:
             self.states.append(state)
 
     def get_read_promise(self, read: Exchange) -> str:
+        if read.tenant.startswith(BULK_TENANT):
+            return "bulk"
         if read.request.keys() & {"at_position", "at_time"}:
             return "past-read"
         if COPY_SEPARATOR in read.tenant:
@@ -189,16 +155,16 @@ class HistoryChecker:
         position = int(description.route.removeprefix("/history/"))
         if position not in self.undefined_positions:
             state, reply = self.get_state(position), description.reply
-            expected = (state.declared_fields, len(state.rows) + len(state.receipts))
+            expected = (state.declared_fields, state.count_rows(state.rows | state.receipts))
             actual = (list_declared_fields(reply.get("schema", {})), reply.get("row_count"))
             self.report.check("past-read", actual == expected, f"expected {expected}", description)
 
     def may_interrupt_feed(self, position: int) -> bool:
-        """Whether `position` is a recreation, or a restore that undoes a field drop or such an interruption."""
+        """Whether `position` is a restore that undoes a field drop or such an interruption."""
         if not (event := self.events.get(position)):
             return False
         if event.route != "/restore" or (point := self.get_point(event.request)) is None:
-            return event.label == "history-create"
+            return False
         undone_positions = [other for other in self.events if point < other < position]
         return any(self.events[p].label == "history-drop" or self.may_interrupt_feed(p) for p in undone_positions)
 
@@ -245,7 +211,11 @@ class HistoryChecker:
     def check_tenant(self, initial_state: State) -> None:
         self.replay_events(initial_state)
         for answer in self.answers:
-            if answer.label:
+            if answer.label == "history-late-undelete" and answer.status == 200:
+                event = self.events.get(answer.reply["position"])
+                holds = event is not None and event.request == answer.request
+                self.report.check("undelete", holds, "expected 404 or the position of the first reply", answer)
+            elif answer.label:
                 promise, statuses = EXPECTED_STATUSES[answer.label]
                 self.report.check(promise, answer.status in statuses, f"{answer.label} expects {statuses}", answer)
             elif answer.route == "/query":
@@ -264,7 +234,7 @@ def check_histories(record: Record, report: Report) -> None:
             if exchange.route == "/copy" and not exchange.label:
                 copies[exchange.request["target"]].append(exchange)
     checkers = {name: HistoryChecker(record, by_tenant[name], report) for name in by_tenant if name not in copies}
-    for checker in checkers.values():
-        checker.check_tenant(State())
+    for name, checker in checkers.items():
+        checker.check_tenant(BulkState() if name == BULK_TENANT else State())
     for target, attempts in copies.items():
         checkers[attempts[0].tenant].check_copy(attempts, by_tenant[target])

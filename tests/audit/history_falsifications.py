@@ -4,9 +4,10 @@ import copy
 import dataclasses
 from collections.abc import Callable
 
-from .history import COPY_SEPARATOR, EXPORT_QUERIES, HISTORY_PREFIX
+from .history import COPY_SEPARATOR, HISTORY_PREFIX
 from .lifecycle import is_answered
-from .record import Exchange, Json, Record
+from .model import EXPORT_QUERIES
+from .record import Exchange, Json, Observation, Record
 
 EXTRA_EDGE = {"source": "extra", "label": "cites", "target": "extra", "fields": {}}
 
@@ -123,6 +124,27 @@ def restore_purged_tenant(record: Record) -> None:
     record.exchanges.append(dataclasses.replace(restore, label="history-restore-purged"))
 
 
+def read_predecessor(record: Record) -> None:
+    record.exchanges.append(dataclasses.replace(edit_first(record, is_present_export), label="history-predecessor"))
+
+
+def repeat_late_undeletion(record: Record) -> None:
+    repeat_at_next_position(record, lambda exchange: exchange.route == "/restore" and len(exchange.request) == 1)
+    record.exchanges[-1].label = "history-late-undelete"
+
+
+def repeat_unanswered_call(record: Record) -> None:
+    record.observations = [Observation("lost-reply", "the pin count", 0, 2, [1])]
+
+
+def fail_queried_creation(record: Record) -> None:
+    record.observations = [Observation("creation", "the status", 0, 503, [200, 201])]
+
+
+def overwrite_backup(record: Record) -> None:
+    record.observations = [Observation("backup-owner", "the start of a node", 0, "successful", ["refused"])]
+
+
 def add_edge_to_backup(record: Record) -> None:
     edit_backup(record)[0].reply["results"][2]["edges"].append(EXTRA_EDGE)
 
@@ -162,6 +184,11 @@ HISTORY_FALSIFICATIONS: dict[Callable[[Record], None], str] = {
     interrupt_feed_without_cause: "feed",
     end_feed_early: "feed",
     restore_purged_tenant: "purge",
+    repeat_late_undeletion: "undelete",
+    read_predecessor: "predecessor",
+    repeat_unanswered_call: "lost-reply",
+    fail_queried_creation: "creation",
+    overwrite_backup: "backup-owner",
     add_edge_to_backup: "backup",
     omit_acknowledged_commit_from_backup: "backup",
     change_outcome_in_backup: "backup",

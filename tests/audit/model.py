@@ -1,12 +1,16 @@
 """One tenant as two dictionaries, written from the API reference. It covers only what the workload sends."""
 
+import copy
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 from .corpus import PASSAGE_PREFIX, SCORE_TOLERANCE, Corpus, compute_bm25_score, is_corpus_query
-from .record import Json
+from .record import Exchange, Json
+
+EXPORT_QUERIES: list[Json] = [{"type": "scan", "select": ["*"], "limit": 10_000}, {"type": "edges"}]
 
 
 @dataclass(frozen=True)
@@ -16,9 +20,20 @@ class Abort:
     current_version: int | None = None
 
 
+def list_values(fields: Json, name: str) -> list[Any]:
+    value = fields.get(name, [])
+    return value if isinstance(value, list) else [value]
+
+
 def match_filter(fields: Json, row_filter: Json) -> bool:
-    """Tests a conjunction of equalities."""
-    return all(fields.get(name) == value for name, value in row_filter.items())
+    """Tests a conjunction of equalities and `$in` conditions."""
+    return all(
+        any(
+            value in operand["$in"] if isinstance(operand, dict) else value == operand
+            for value in list_values(fields, name)
+        )
+        for name, operand in row_filter.items()
+    )
 
 
 class Model:
@@ -33,6 +48,9 @@ class Model:
 
     def get_version(self, row_id: str) -> int | None:
         return self.rows[row_id]["version"] if row_id in self.rows else None
+
+    def count_rows(self, row_ids: Iterable[str]) -> int:
+        return len(list(row_ids))
 
     def run_commit(self, request: Json, position: int, dry_run: bool = False) -> Abort | list[int]:
         """Returns the reason to abort `request`, or the match counts of its `_where` operations."""
@@ -52,9 +70,9 @@ class Model:
                 continue
             if "filter" in operation:
                 row_ids = [row["id"] for row in draft.find_rows(operation["filter"])]
-                if len(row_ids) > operation.get("max_rows", 1000):
+                if self.count_rows(row_ids) > operation.get("max_rows", 1000):
                     return Abort("limit_exceeded")
-                affected.append(len(row_ids))
+                affected.append(self.count_rows(row_ids))
             elif operation["op"] == "patch" and row_ids[0] not in draft.rows and not operation.get("create"):
                 return Abort("precondition_failed", row_ids[0])
             for row_id in row_ids:
@@ -159,6 +177,48 @@ class Model:
         unexpected = [item for item in actual if item not in expected][:2]
         missing = [item for item in expected if item not in actual][:2]
         return f"{query['type']} has unexpected {unexpected} and lacks {missing}"
+
+
+def list_declared_fields(schema: Json) -> frozenset[str]:
+    return frozenset([*schema.get("text", {}), *schema.get("vectors", {})])
+
+
+class State(Model):
+    declared_fields: frozenset[str] = frozenset()
+
+    def copy_state(self) -> "State":
+        state = copy.copy(self)
+        state.rows, state.edges, state.receipts = dict(self.rows), dict(self.edges), dict(self.receipts)
+        return state
+
+    def drop_field(self, name: str, position: int) -> None:
+        super().drop_field(name, position)
+        self.declared_fields -= {name}
+
+    def apply_change(self, change: Json) -> None:
+        for operation in change["operations"]:
+            if operation["op"] == "put_schema":
+                self.declared_fields = list_declared_fields(operation["schema"])
+            elif operation["op"] == "drop_field":
+                self.drop_field(operation["name"], change["position"])
+            else:
+                self.apply_operation(operation, operation.get("id", ""), change["position"])
+
+    def get_content(self) -> dict[object, object]:
+        """Returns what the change feed reproduces, which is everything but the versions."""
+        rows = {row_id: row["fields"] for row_id, row in (self.rows | self.receipts).items()}
+        return dict([*rows.items(), *self.edges.items(), ("$schema", self.declared_fields)])
+
+    def find_read_difference(self, read: Exchange) -> str | None:
+        for query, result in zip(read.request["queries"], read.reply["results"], strict=True):
+            if query == EXPORT_QUERIES[0]:
+                expected = [row for _, row in sorted((self.rows | self.receipts).items())]
+                if (actual := result["rows"]) != expected:
+                    row_ids = {row["id"] for row in expected + actual if row not in expected or row not in actual}
+                    return f"the export differs in {sorted(row_ids)[:5]}"
+            elif difference := self.find_difference(query, result, set()):
+                return difference
+        return None
 
 
 def remove_fields(rows: list[Json], names: set[str]) -> list[Json]:

@@ -72,7 +72,7 @@ class PlacementInjector(Injector, LargeWorkload):
         self.submit_commit(tenant, self.generate_commit())
         owner = self.send_until_answered(tenant, "GET", "").reply["owner"]
         time.sleep(IDLE_SECONDS)
-        self.inject_sigterm([node.url for node in nodes].index(owner), fault)
+        self.inject_sigterm([node.get_advertised_url() for node in nodes].index(owner), fault)
         requests = [(node, self.generate_query(tenant)) for node in nodes for _ in range(2)]
         with ThreadPoolExecutor(len(requests)) as executor:
             futures = [executor.submit(self.send, tenant, "POST", "/query", body, "", node) for node, body in requests]

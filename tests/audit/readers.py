@@ -51,7 +51,7 @@ class ReaderInjector(PlacementInjector):
                     if max(counts) > 50:
                         break
                 owner = self.send_until_answered(tenant, "GET", "").reply["owner"]
-                yield [node.url for node in nodes].index(owner), counts.index(max(counts))
+                yield [node.get_advertised_url() for node in nodes].index(owner), counts.index(max(counts))
                 time.sleep(4)
             finally:
                 stop_event.set()

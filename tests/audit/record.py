@@ -101,6 +101,17 @@ class Backup:
 
 
 @dataclass
+class Observation:
+    """A result of a sequential client that needs no model: `promise` holds if `actual` is in `allowed`."""
+
+    promise: str
+    subject: str
+    time: float
+    actual: object
+    allowed: list[object]
+
+
+@dataclass
 class Record:
     tenants: list[str] = field(default_factory=list)
     # Each has one sequential client, and neither its receipts nor its availability are checked.
@@ -113,6 +124,7 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     backups: list[Backup] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
     # For each wall-clock time in a request, the start and end of an interval of the record's clock that contains it.
     time_intervals: dict[str, list[float]] = field(default_factory=dict)
     # The highest value of each metric that any node reported before a fault.
@@ -133,6 +145,7 @@ class Record:
         calls: list[Any] = record.calls
         faults: list[Any] = record.faults
         backups: list[Any] = record.backups
+        observations: list[Any] = record.observations
         for backup in backups:
             backup["exchanges"] = [Exchange(**exchange) for exchange in backup["exchanges"]]
         return dataclasses.replace(
@@ -141,6 +154,7 @@ class Record:
             calls=[Call(**call) for call in calls],
             faults=[Fault(**fault) for fault in faults],
             backups=[Backup(**backup) for backup in backups],
+            observations=[Observation(**observation) for observation in observations],
         )
 
 
@@ -182,6 +196,11 @@ PROMISES = {
     "feed": "the change feed reproduces every state, and is interrupted only where the manual says",
     "purge": "a purged tenant cannot be restored",
     "backup": "a restored backup has the data and request ids of one position, at or after the backup's start",
+    "backup-owner": "neither another database's backup nor a node writes to a backup",
+    "predecessor": "a tenant can neither read nor restore the data of an earlier tenant with its name",
+    "lost-reply": "a repeated SDK commit, restore, copy or pin whose reply was lost has one effect",
+    "creation": "queries on a name do not make its creation, its undeletion or a copy to it fail",
+    "bulk": "bulk patches and deletions commit, and every read, copy and export of 200,000 rows equals the model",
     "erasure": "a deleted tenant's bytes leave the bucket and the caches",
     "sigterm": "no commit fails during a drain, and the node exits within 30 s",
     "moves": "no commit fails while tenants move for the sake of the caches",

@@ -11,12 +11,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .backup import BACKUP_DIRECTORY, BackupClient
+from .bulk_workload import create_bulk_tenant
 from .client import LONG_TIMEOUT, SHORT_TIMEOUT, SharedState
 from .cluster import Cluster, Recorder
-from .faults import Injector
+from .faults import PARTITION_FAULT_KINDS, Injector
 from .history import HISTORY_PREFIX, list_live_tenants, read_final_history, run_history_tenant
 from .large_workload import PASSAGE_SCAN, PASSAGE_SCHEMA, LargeWorkload
 from .lifecycle import MARKER_PATTERN, Lifecycle
+from .lost_replies import LostReplyClient
 from .outcomes import get_outcome
 from .placement import CACHE_LIMIT_BYTES
 from .readers import ReaderInjector
@@ -51,6 +53,7 @@ class Options:
     resending_steps: list[str] = field(default_factory=lambda: list(STEP_WEIGHTS))
     # A full backup takes at least 30 s. Otherwise only the long-lived tenants are backed up.
     has_full_backups: bool = False
+    has_bulk_tenant: bool = False
 
 
 def build_client_loops(
@@ -78,8 +81,10 @@ def build_client_loops(
         loops.append((functools.partial(run_tenant_clients, state, kind, options.resending_steps, generator), 0.1))
     for index in range(3):
         loops.append((functools.partial(run_history_tenant, Workload(state, f"{seed}-history-{index}", 0)), 0.1))
-    client = (LargeWorkload if options.has_large_tenants else Workload)(state, f"{seed}-backup", LONG_TIMEOUT)
-    loops.append((BackupClient(client, backup_cluster, options.has_full_backups).run_backup, 5))
+    loops.append((LostReplyClient(state, f"{seed}-lost-replies").run_repetitions, 0.1))
+    if options.has_bulk_tenant:
+        bulk_client = create_bulk_tenant(state, seed)
+        loops += [(bulk_client.run_tenant, 0), (bulk_client.run_copy_checks, 0)]
     record = state.recorder.record
     for tenant in record.tenants:
         client = Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT)
@@ -91,6 +96,8 @@ def build_client_loops(
         for method in (LargeWorkload.run_writer, LargeWorkload.run_reader):
             client = LargeWorkload(state, f"{seed}-large-{method.__name__}-{index}", LONG_TIMEOUT)
             loops.append((functools.partial(method, client), 0.2))
+    client = (LargeWorkload if options.has_large_tenants else Workload)(state, f"{seed}-backup", LONG_TIMEOUT)
+    loops.append((BackupClient(client, backup_cluster, options.has_full_backups).run_backup, 5))
     return loops
 
 
@@ -203,6 +210,8 @@ def run_scenario(options: Options) -> Record:
     cluster = Cluster(options.executable, options.directory, options.layout, cache_limit, options.store_flags)
     with contextlib.closing(cluster):
         cluster.start_nodes(INITIAL_NODE_COUNT)
+        if set(options.fault_kinds) & set(PARTITION_FAULT_KINDS):
+            cluster.enable_peer_proxies()
         state = SharedState(cluster, Recorder(record))
         injector = Injector(state, f"{options.seed}-injector", LONG_TIMEOUT)
         for tenant in record.tenants + record.sparse_tenants:

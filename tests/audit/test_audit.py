@@ -276,7 +276,8 @@ FALSIFICATIONS: dict[Callable[[Record], None], str] = {
 
 
 def test_every_promise_has_a_falsification() -> None:
-    assert {*FALSIFICATIONS.values(), *HISTORY_FALSIFICATIONS.values()} == set(PROMISES)
+    """`test_bulk_model.py` falsifies `bulk`, since the short audit has no bulk tenant."""
+    assert {*FALSIFICATIONS.values(), *HISTORY_FALSIFICATIONS.values(), "bulk"} == set(PROMISES)
 
 
 @pytest.mark.parametrize("falsify", FALSIFICATIONS, ids=lambda function: function.__name__)
