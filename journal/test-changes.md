@@ -279,3 +279,12 @@ No second reader has checked this yet.
   release of their tenant may be one position past its log, as for the history tenant, and the final deletions purge.
 
 No second reader has checked these yet.
+
+## The audit's reused names and late undeletions
+
+- A recreated tenant had to return its predecessor's history, and could interrupt the feed at its creation. It must now refuse that history.
+- A late copy of an undeletion had to get 404. Since a retry joins its first attempt, it may also get that attempt's position, and no other.
+  The next read must still find the tenant deleted.
+- Clients no longer take the position in a copy's reply for a position of the source.
+
+No second reader has checked these yet.
