@@ -10,7 +10,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -23,7 +22,7 @@ use tokio::time::sleep;
 use crate::{
     LogError, Slot, StreamId,
     format::{Segment, SlotObject},
-    pack::PackedTail,
+    pack::{DecodedRange, PackedTail},
     seal::StreamEnd,
     store::Store,
 };
@@ -91,7 +90,7 @@ pub(crate) struct SharedReads {
     /// By the newest pack that was tried.
     pub(crate) indexes: BTreeMap<Slot, SharedResult<Arc<PackedTail>>>,
     /// By pack, start offset and end offset.
-    pub(crate) ranges: BTreeMap<(Slot, u64, u64), SharedResult<Bytes>>,
+    pub(crate) ranges: BTreeMap<(Slot, u64, u64), SharedResult<Arc<DecodedRange>>>,
 }
 
 impl SealedStream {

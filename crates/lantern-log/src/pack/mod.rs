@@ -19,4 +19,4 @@ mod read;
 mod write;
 
 pub(crate) use plan::PackQueue;
-pub(crate) use read::PackedTail;
+pub(crate) use read::{DecodedRange, PackedTail};

@@ -26,6 +26,9 @@ const MAX_PACK_ATTEMPT_COUNT: usize = 3;
 const MAX_GAP_BYTES_PER_GROUP: Threshold = Threshold::new(64 << 10, 1..=256);
 const MAX_SCALED_GROUP_COUNT: u64 = 16;
 
+/// Gaps are read only as far as all successors together would otherwise need more ranges than this.
+const TARGET_RANGE_COUNT: usize = 400;
+
 /// A range is at most this multiple of the longest gap. On a slow link, small requests queue behind it.
 const MAX_RANGE_FACTOR: u64 = 8;
 
@@ -33,12 +36,28 @@ const MAX_RANGE_FACTOR: u64 = 8;
 /// link the queue then stays short, for the open and the first commits.
 const INITIAL_RANGE_READ_COUNT: usize = 4;
 
+/// The records of the intact fragments in one range, by their offsets in the pack. The recovered
+/// tenants share these buffers, so a retained range takes little memory of its own.
+pub(crate) type DecodedRange = BTreeMap<u64, Vec<(Position, StoredRecord)>>;
+
 /// The part of a stream's tail that an index describes.
 pub(crate) struct PackedTail {
     pub(crate) index: PackIndex,
     /// The end offset of each range to read, by its pack and start offset.
     range_ends: BTreeMap<(Slot, u64), u64>,
-    read_permits: Arc<Semaphore>,
+    read_permits: Semaphore,
+}
+
+/// Returns the longest gap that [`TARGET_RANGE_COUNT`] ranges must span to cover the sorted
+/// `payloads`, each of which has a pack, a group and a byte range.
+fn find_longest_read_gap(payloads: &[(Slot, u32, Range<u64>)]) -> u64 {
+    let measure_gap = |[previous, next]: &[(Slot, u32, Range<u64>); 2]| {
+        let is_joinable = (previous.0, previous.1) == (next.0, next.1);
+        if is_joinable { next.2.start.saturating_sub(previous.2.end) } else { u64::MAX }
+    };
+    let mut gaps = Vec::from_iter(payloads.array_windows().map(measure_gap));
+    gaps.sort_unstable();
+    gaps.into_iter().nth_back(TARGET_RANGE_COUNT - 1).unwrap_or(0)
 }
 
 impl PackedTail {
@@ -53,9 +72,10 @@ impl PackedTail {
         let max_gap_bytes = MAX_GAP_BYTES_PER_GROUP.get_limit_for(max_offset.unwrap_or(0)) as u64
             * group_count.unwrap_or(0).min(MAX_SCALED_GROUP_COUNT);
         payloads.sort_by_key(|(pack, _, range)| (*pack, range.start));
+        let max_read_gap_bytes = max_gap_bytes.min(find_longest_read_gap(&payloads));
         payloads.dedup_by(|(pack, group, range), (previous_pack, previous_group, previous)| {
             let is_joined = (pack, group) == (previous_pack, previous_group)
-                && range.start.saturating_sub(previous.end) <= max_gap_bytes
+                && range.start.saturating_sub(previous.end) <= max_read_gap_bytes
                 && range.end - previous.start <= MAX_RANGE_FACTOR * max_gap_bytes;
             if is_joined {
                 previous.end = range.end;
@@ -64,7 +84,7 @@ impl PackedTail {
         });
         let range_ends =
             payloads.into_iter().map(|(pack, _, range)| ((pack, range.start), range.end));
-        let read_permits = Arc::new(Semaphore::new(INITIAL_RANGE_READ_COUNT));
+        let read_permits = Semaphore::new(INITIAL_RANGE_READ_COUNT);
         Self { index, range_ends: range_ends.collect(), read_permits }
     }
 
@@ -155,31 +175,48 @@ impl SealedStream {
         tracing::warn!(key, %error, "a pack is unreadable; reading its segments instead");
     }
 
-    /// Starts reading `fragment` of `tail`. The future yields `None` unless a pack has it intact.
-    pub(crate) fn start_fragment_read<'a>(
-        self: &'a Arc<Self>,
+    fn decode_range(
+        &self,
         tail: &PackedTail,
-        fragment: &'a Fragment,
-    ) -> impl Future<Output = Result<Option<Vec<(Position, StoredRecord)>>, LogError>> + use<'a>
-    {
+        pack: Slot,
+        range: Range<u64>,
+        bytes: &[u8],
+    ) -> DecodedRange {
+        let decode_fragment = |fragment: &Fragment| {
+            let (_, payload) = (fragment.get_payload_range())
+                .filter(|(other, payload)| *other == pack && range.contains(&payload.start))?;
+            let offsets =
+                (payload.start - range.start) as usize..(payload.end - range.start) as usize;
+            let records = fragment.decode_records(bytes.get(offsets).unwrap_or_default());
+            let records = records.inspect_err(|error| self.report_unreadable_pack(pack, error));
+            Some((payload.start, records.ok()?))
+        };
+        let fragments = tail.index.tenants.iter().flat_map(|tenant| &tenant.fragments);
+        fragments.filter_map(decode_fragment).collect()
+    }
+
+    /// Starts reading `fragment` of `tail`. The future yields `None` unless a pack has it intact.
+    pub(crate) fn start_fragment_read(
+        self: &Arc<Self>,
+        tail: &Arc<PackedTail>,
+        fragment: &Fragment,
+    ) -> impl Future<Output = Result<Option<Vec<(Position, StoredRecord)>>, LogError>> + use<> {
         let read = fragment.get_payload_range().and_then(|(pack, payload)| {
             let (&(_, start), &end) =
                 tail.range_ends.range(..=(pack, payload.start)).next_back()?;
-            let (stream, permits) = (self.clone(), tail.read_permits.clone());
+            let (stream, tail) = (self.clone(), tail.clone());
             let download = async move {
-                let _permit = permits.acquire().await;
+                let _permit = tail.read_permits.acquire().await;
                 let result = stream.download_range(pack, start..end, Priority::Blob).await;
-                permits.add_permits(1);
-                result
+                tail.read_permits.add_permits(1);
+                Ok(Arc::new(stream.decode_range(&tail, pack, start..end, &result?)))
             };
             let read = self.share_read(|reads| &mut reads.ranges, (pack, start, end), download);
-            Some((pack, read, (payload.start - start) as usize..(payload.end - start) as usize))
+            Some((read, payload.start))
         });
         async move {
-            let Some((pack, read, range)) = read else { return Ok(None) };
-            let bytes = read.await?;
-            let records = fragment.decode_records(bytes.get(range).unwrap_or_default());
-            Ok(records.inspect_err(|error| self.report_unreadable_pack(pack, error)).ok())
+            let Some((read, offset)) = read else { return Ok(None) };
+            Ok(read.await?.get(&offset).cloned())
         }
     }
 }

@@ -109,3 +109,37 @@ async fn records_that_turn_out_to_be_lost_are_reported_as_corruption() {
     let description = cluster.call_operation(1, "tenant", Describe).await;
     assert_eq!(description.body["error"]["code"], "corruption", "{description:?}");
 }
+
+/// The records of a tenant with a retention are never deferred, and a precondition needs them.
+#[tokio::test(start_paused = true)]
+async fn tail_is_short_enough_for_two_successors_on_the_slowest_supported_link() {
+    let (link_bytes_per_second, mut options) = (2e6, create_options(Layout::Shared));
+    options.min_link_bytes_per_second = link_bytes_per_second;
+    options.tenant.default_retention = Duration::from_secs(3600);
+    let cluster = TestCluster::start(1, options).await;
+    let tenants = Vec::from_iter((0..24).map(|index| format!("tenant{index}")));
+    join_all(tenants.iter().map(|tenant| cluster.create_tenant(0, tenant))).await;
+    cluster.start_nodes([1, 2]).await;
+    cluster.store.set_profile(FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD });
+    let commit_row = async |index: u64| {
+        sleep(Duration::from_millis(12 * index)).await;
+        let (tenant, commit) = (&tenants[index as usize % 24], create_large_commit(index));
+        assert_eq!(cluster.send_request(0, tenant, Commit, &commit).await.unwrap().status, 200);
+    };
+    join_all((0..10_000).map(commit_row)).await;
+    cluster.get_node(0).process.pause();
+    let commit = json!({
+        "request_id": "conditional",
+        "preconditions": [{"id": "new", "version": null}],
+        "operations": [{"op": "upsert", "id": "new", "fields": {}}],
+    });
+    let start_time = Instant::now();
+    for reply in
+        join_all(tenants.iter().map(|tenant| cluster.send_request(1, tenant, Commit, &commit)))
+            .await
+    {
+        assert_eq!(reply.as_ref().unwrap().status, 200, "{reply:?}");
+    }
+    println!("the slowest commit: {:?}", start_time.elapsed());
+    assert!(start_time.elapsed() < Duration::from_secs(10));
+}
