@@ -64,18 +64,6 @@ impl Bucket {
         }))
     }
 
-    /// Says whether the node lacked CPU time in the last `duration`, about 50 ms. From the first
-    /// call on, merges and cache warming transfer only what each call allows, until that is rare.
-    pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
-        let log_bytes = self.0.scheduler.lock().get_budget(RequestKind::Put).take_log_bytes();
-        for kind in [RequestKind::Get, RequestKind::Put] {
-            self.update_scheduler(kind, |scheduler| {
-                let allowance = &mut scheduler.get_budget(kind).bulk_allowance;
-                allowance.record_cpu_sample(duration, is_starved, log_bytes);
-            });
-        }
-    }
-
     /// Reads a whole object; `None` means that the key does not exist.
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Option<Object>, BucketError> {
         let demand = Demand::new(RequestKind::Get, priority, None);

@@ -8,7 +8,6 @@
 //! atomically with it, and GET and HEAD see every completed write. Listings may lag, and a write
 //! that failed or was abandoned may still take effect at any later time.
 
-mod allowance;
 mod backend;
 mod bucket;
 mod conditional;
@@ -37,5 +36,6 @@ pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};
 pub use permit::Permit;
 pub use priority::Priority;
 pub use s3::{S3Backend, S3ConfigurationError, S3Credentials, S3Options};
+pub use scheduler::BucketUsage;
 pub use simulated::{Connectivity, FaultProfile, MemoryBucket};
 pub use transfer_check::PendingTransfer;

@@ -2,15 +2,37 @@
 
 use std::time::Duration;
 
+use lantern_scheduler::{Class, TenantKey};
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     BackendError, Bucket, ErrorKind, Priority, RequestKind,
     congestion::{RoundTrip, SMALL_TRANSFER_BYTES, TransferSample},
-    scheduler::{Demand, Grant, Scheduler},
+    scheduler::{BucketUsage, Demand, Grant, Scheduler},
 };
 
 impl Bucket {
+    /// Limits the transfers of queries, warming and merges to what the cores can spare beside a log.
+    pub fn limit_bulk_transfers(&self) {
+        let core_count = self.0.runtime.get_core_count() as u64;
+        for kind in [RequestKind::Get, RequestKind::Put] {
+            self.0.scheduler.lock().get_budget(kind).core_count = Some(core_count);
+        }
+    }
+
+    /// Returns whether a query should be admitted, which it is unless the cache misses of `tenant`
+    /// have a persistent backlog. It would then spend GETs and still exceed its timeout.
+    pub fn admit_query(&self, tenant: TenantKey) -> bool {
+        let now = self.0.runtime.now();
+        self.0.scheduler.lock().get_channel(RequestKind::Get).admit_query(tenant, now)
+    }
+
+    /// Returns an array that is indexed by [`Class`].
+    pub fn get_usage(&self) -> [BucketUsage; Class::COUNT] {
+        let scheduler = self.0.scheduler.lock();
+        Class::ALL.map(|class| scheduler.get_usage(class))
+    }
+
     /// Returns how many bytes of uploads the link is estimated to carry without a long queue.
     pub fn get_upload_window_bytes(&self) -> u64 {
         self.0.scheduler.lock().get_budget(RequestKind::Put).window.get_byte_limit()
@@ -36,9 +58,9 @@ impl Bucket {
     }
 
     pub(crate) async fn acquire_permit(&self, demand: Demand) -> Permit {
-        let (sender, receiver) = oneshot::channel();
+        let ((sender, receiver), now) = (oneshot::channel(), self.0.runtime.now());
         self.update_scheduler(demand.kind, |scheduler| {
-            scheduler.get_channel(demand.kind).add_waiter(demand, sender);
+            scheduler.get_channel(demand.kind).add_waiter(demand, sender, now);
         });
         receiver.await.expect("a waiter is dropped only after its receiver")
     }

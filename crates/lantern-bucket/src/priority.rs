@@ -29,6 +29,9 @@ pub(crate) struct Policy {
     /// The number of concurrent attempts that throttling never reduces.
     pub(crate) min_concurrency: usize,
     pub(crate) max_concurrency: usize,
+    /// The bytes in flight for each core of a node. A transfer costs kernel and I/O thread time that
+    /// no thread priority covers, and a burst of them delays the log. 1 MiB gives about 11 MB/s.
+    pub(crate) max_bytes_per_core: Option<u64>,
     /// An overdue attempt gets a hedge, but not before this delay.
     pub(crate) min_hedge_delay: Duration,
     /// The range of the exponential backoff between attempts.
@@ -58,10 +61,24 @@ impl Priority {
             Self::Blob => ([16, 256], [0, 10, 500]),
             Self::Query => ([4, 256], [0, 10, 500]),
             Self::Checkpoint => ([4, 48], [1000, 50, 1000]),
-            Self::Warming => ([1, 48], [1000, 50, 1000]),
-            Self::Background => ([2, 24], [2000, 200, 4000]),
+            // Warming and merges end an overload, so 503 responses leave each about 170 MB/s.
+            Self::Warming => ([4, 48], [1000, 50, 1000]),
+            Self::Background => ([4, 24], [2000, 200, 4000]),
+        };
+        let max_bytes_per_core = match self {
+            Self::Log | Self::Segment | Self::Blob | Self::Checkpoint => None,
+            Self::Query => Some(4 << 20),
+            Self::Warming => Some(3 << 20),
+            Self::Background => Some(4 << 20),
         };
         let [min_hedge_delay, min_backoff, max_backoff] = delays_ms.map(Duration::from_millis);
-        Policy { min_concurrency, max_concurrency, min_hedge_delay, min_backoff, max_backoff }
+        Policy {
+            min_concurrency,
+            max_concurrency,
+            max_bytes_per_core,
+            min_hedge_delay,
+            min_backoff,
+            max_backoff,
+        }
     }
 }

@@ -1,22 +1,22 @@
 //! Decides which attempt is sent next. First attempts, retries, hedges and copies all wait here, so
 //! they share one budget of requests and of bytes in each direction.
 //!
-//! The [`FairQueue`] orders the attempts by class and tenant. Three signals set the budget:
+//! The [`FairQueue`] orders the attempts by class and tenant. Two signals set the budget:
 //!
 //! | Signal | Limits | Floor |
 //! |---|---|---|
 //! | Latency | The bytes in flight | One transfer for each priority |
 //! | 503 responses | The requests in flight below the log | A few for each priority |
-//! | Starved I/O threads | The byte rate of queries, warming and merges | In proportion to the log |
+//!
+//! On a node, queries, warming and merges also have a fixed limit on their bytes in flight.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use lantern_scheduler::{Class, Eligibility, FairQueue, TenantKey, WorkContext};
+use lantern_scheduler::{Backlog, Class, Eligibility, FairQueue, TenantKey, WorkContext};
 use tokio::sync::oneshot;
 
 use crate::{
     Permit, Priority, RequestKind,
-    allowance::BulkAllowance,
     congestion::{
         CongestionWindow, RoundTrip, TransferSample, compute_overdue_delay, get_charged_bytes,
     },
@@ -40,8 +40,18 @@ const MAX_TAIL_READ_BYTES: u64 = 25 << 20;
 /// The assumed size of a segment before any has been read.
 const TYPICAL_SEGMENT_BYTES: u64 = 320 << 10;
 
-/// Queries keep this many bytes in flight without an allowance, which is about 80 MB/s.
-const MIN_QUERY_BYTES: u64 = 4 << 20;
+/// The wait of a query's GET under overload. A cold search waits three to five times.
+const QUERY_TARGET_DELAY: Duration = Duration::from_millis(250);
+
+/// What one class uses of the store, in reads and writes together.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BucketUsage {
+    /// The attempts that were sent, and their expected sizes.
+    pub request_count: u64,
+    pub byte_count: u64,
+    /// The attempts that wait for the scheduler.
+    pub queue_length: usize,
+}
 
 /// What an attempt asks of the store.
 #[derive(Clone, Copy)]
@@ -57,13 +67,6 @@ pub(crate) struct Demand {
 impl Demand {
     pub(crate) fn new(kind: RequestKind, priority: Priority, size: Option<u64>) -> Self {
         Self { kind, priority, size, service_time: Duration::ZERO }
-    }
-
-    /// Returns the bytes that count against the [`BulkAllowance`].
-    fn get_bulk_bytes(&self) -> u64 {
-        self.size
-            .filter(|_| self.priority == Priority::Query || self.priority >= Priority::Warming)
-            .unwrap_or(0)
     }
 }
 
@@ -87,9 +90,8 @@ struct Waiter {
 pub(crate) struct Budget {
     pub(crate) window: CongestionWindow,
     request_limit: RequestLimit,
-    pub(crate) bulk_allowance: BulkAllowance,
-    /// The bytes of segments and blobs since the last CPU sample.
-    log_bytes: u64,
+    /// Without it, `Policy::max_bytes_per_core` does not apply.
+    pub(crate) core_count: Option<u64>,
     /// Until this time, checkpoints and merges are short of bandwidth.
     shortage_end_time: Duration,
     request_counts: [usize; Priority::COUNT],
@@ -114,10 +116,6 @@ impl Budget {
             self.shortage_end_time = self.shortage_end_time.max(now + SHORTAGE_DURATION);
         }
         self.window.record_transfer(sample);
-    }
-
-    pub(crate) fn take_log_bytes(&mut self) -> u64 {
-        std::mem::take(&mut self.log_bytes)
     }
 
     pub(crate) fn record_object_size(&mut self, priority: Priority, size: u64) {
@@ -153,11 +151,10 @@ impl Budget {
             (Priority::Segment, RequestKind::Get) => MAX_TAIL_READ_BYTES,
             _ => u64::MAX,
         };
+        let max_own_bytes = (policy.max_bytes_per_core.zip(self.core_count))
+            .map_or(u64::MAX, |(byte_count, core_count)| byte_count * core_count);
         own_count < policy.max_concurrency
-            && (demand.get_bulk_bytes() == 0
-                || !self.bulk_allowance.is_exhausted()
-                || (priority == Priority::Query
-                    && self.charged_bytes[priority as usize] < MIN_QUERY_BYTES))
+            && self.charged_bytes[priority as usize] < max_own_bytes
             && (own_count == 0 || bytes <= self.window.get_byte_limit().min(max_bytes))
             && (own_count < policy.min_concurrency
                 || self.request_counts.iter().sum::<usize>() < self.request_limit.get_count())
@@ -167,16 +164,6 @@ impl Budget {
         let size = self.estimate_size(demand);
         self.request_counts[demand.priority as usize] += 1;
         self.charged_bytes[demand.priority as usize] += get_charged_bytes(size);
-        // The floor of queries creates no debt, which would stop warming and merges.
-        if !self.bulk_allowance.is_exhausted() {
-            self.bulk_allowance.spend_bytes(demand.get_bulk_bytes());
-        }
-        if matches!(demand.priority, Priority::Segment | Priority::Blob) {
-            self.log_bytes += size;
-        }
-        if (demand.priority, demand.kind) == (Priority::Segment, RequestKind::Get) {
-            self.bulk_allowance.record_tail_read();
-        }
         let overdue_delay = demand.service_time
             + if demand.priority == Priority::Log {
                 compute_overdue_delay(size, FENCING_LATENCY)
@@ -199,11 +186,20 @@ impl Budget {
 pub(crate) struct Channel {
     pub(crate) budget: Budget,
     waiters: FairQueue<Waiter>,
+    /// Of the tenants that have attempts of [`Priority::Query`] in `waiters`.
+    query_backlogs: BTreeMap<TenantKey, Backlog>,
+    /// The admitted requests and bytes of each class.
+    totals: [(u64, u64); Class::COUNT],
 }
 
 impl Channel {
     /// Queues an attempt for the tenant of the calling task, earliest deadline first.
-    pub(crate) fn add_waiter(&mut self, demand: Demand, sender: oneshot::Sender<Permit>) {
+    pub(crate) fn add_waiter(
+        &mut self,
+        demand: Demand,
+        sender: oneshot::Sender<Permit>,
+        now: Duration,
+    ) {
         let WorkContext { tenant, deadline, .. } = WorkContext::get_current();
         let (tenant, deadline) = match demand.priority {
             Priority::Log => (TenantKey::NODE, None),
@@ -211,6 +207,10 @@ impl Channel {
             Priority::Segment => (TenantKey::from_name("/segments"), None),
             _ => (tenant, deadline),
         };
+        if demand.priority == Priority::Query {
+            let entry = self.query_backlogs.entry(tenant);
+            entry.or_insert_with(|| Backlog::new(QUERY_TARGET_DELAY)).add_waiter(now);
+        }
         let rank = deadline.map_or(0, |deadline| deadline.as_micros() as u64);
         self.waiters.push_ranked(
             demand.priority.get_class(),
@@ -218,6 +218,20 @@ impl Channel {
             rank,
             Waiter { demand, sender },
         );
+    }
+
+    pub(crate) fn admit_query(&mut self, tenant: TenantKey, now: Duration) -> bool {
+        self.query_backlogs.get_mut(&tenant).is_none_or(|backlog| backlog.admit_task(now))
+    }
+
+    fn remove_query_waiter(&mut self, tenant: TenantKey, is_sent: bool, now: Duration) {
+        let backlog = self.query_backlogs.get_mut(&tenant).expect("add_waiter has inserted it");
+        backlog.remove_waiter();
+        if backlog.get_waiting_count() == 0 {
+            self.query_backlogs.remove(&tenant);
+        } else if is_sent {
+            backlog.record_completion(now);
+        }
     }
 
     /// Admits an optional attempt if the link has capacity to spare.
@@ -238,8 +252,14 @@ impl Channel {
                 (false, _) => Eligibility::SkipClass,
             }
         }) {
-            if !waiter.sender.is_closed() {
+            let is_sent = !waiter.sender.is_closed();
+            if key.class == Class::Query {
+                self.remove_query_waiter(key.tenant, is_sent, now);
+            }
+            if is_sent {
                 let grant = self.budget.admit(waiter.demand, now);
+                let (request_count, byte_count) = &mut self.totals[key.class as usize];
+                (*request_count, *byte_count) = (*request_count + 1, *byte_count + grant.size);
                 self.waiters.charge(key.class, key.tenant, REQUEST_COST_BYTES + grant.size);
                 grants.push((waiter.sender, grant));
             }
@@ -260,6 +280,16 @@ impl Scheduler {
         for channel in &mut self.channels {
             channel.budget.window.record_round_trip(round_trip);
         }
+    }
+
+    pub(crate) fn get_usage(&self, class: Class) -> BucketUsage {
+        let mut usage = BucketUsage::default();
+        for channel in &self.channels {
+            usage.request_count += channel.totals[class as usize].0;
+            usage.byte_count += channel.totals[class as usize].1;
+            usage.queue_length += channel.waiters.count_items(class);
+        }
+        usage
     }
 
     pub(crate) fn get_channel(&mut self, kind: RequestKind) -> &mut Channel {

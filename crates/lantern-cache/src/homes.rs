@@ -18,8 +18,9 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::{BlockRange, Cache, CacheError, ObjectHandle};
 
-/// The bucket is also asked if a home has not replied after this delay, about the latency of a GET.
-const QUERY_HEDGE_DELAY: Duration = Duration::from_millis(30);
+/// The bucket is also asked if a home has not replied after this delay. With a shorter one, a
+/// shortage of CPU time would also exhaust the bucket's read limit.
+const QUERY_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// A home serves merges after queries, and no client waits for them.
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_millis(250);

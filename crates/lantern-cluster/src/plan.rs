@@ -6,51 +6,68 @@ use lantern_api::TenantName;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::NodeId;
+use crate::Peer;
 
-/// The nodes that serve or cache one tenant.
+/// The key of the stored plan. It is a hint: a missing, outdated or damaged one costs only downloads.
+pub const PLAN_KEY: &str = "cluster/plan";
+
+/// The magic and the format version.
+const PLAN_PREFIX: &[u8] = b"LNPL\x01";
+
+/// The hash of a node's address. Roles belong to it, because a disk cache outlives its process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HostId(pub u64);
+
+impl From<&Peer> for HostId {
+    fn from(peer: &Peer) -> Self {
+        Self(XxHash3_64::oneshot(peer.address.as_bytes()))
+    }
+}
+
+/// The hosts that serve or cache one tenant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
-    /// The node that last reported the tenant as open. Only the manifest decides who owns it.
-    pub owner: NodeId,
-    /// Whether that node reported it as worth caching.
+    /// The host that last reported the tenant as open. Only the manifest decides who owns it.
+    pub owner: HostId,
+    /// The host that should own it. It differs from `owner` before a move, and after a failure.
+    pub planned_owner: HostId,
+    /// Whether `owner` should hand the tenant to `planned_owner` now.
+    pub is_moving: bool,
+    /// Whether `owner` reported it as worth caching.
     pub has_queries: bool,
-    /// The node to which the owner should hand the tenant.
-    pub move_target: Option<NodeId>,
     /// Caches the index, and takes over if the owner fails.
-    pub standby: Option<NodeId>,
-    /// Cache the index, and share the queries equally with the owner. The standby is one of them.
-    pub readers: Vec<NodeId>,
+    pub standby: Option<HostId>,
+    /// Cache the index, and execute queries. The standby is one of them.
+    pub readers: Vec<HostId>,
     /// Cache equal shares of the payload. If there are none, the owner caches it.
-    pub cache_homes: Vec<NodeId>,
-    /// The number of consecutive rounds in which no node has reported the tenant.
-    pub(crate) missed_round_count: u8,
+    pub cache_homes: Vec<HostId>,
 }
 
 impl Assignment {
-    /// Returns whether `node` is the standby, a reader or a cache home.
-    pub fn has_cache_on(&self, node: NodeId) -> bool {
-        self.standby == Some(node)
-            || self.readers.contains(&node)
-            || self.cache_homes.contains(&node)
+    /// Iterates over the standby, the readers and the cache homes.
+    pub fn iterate_caches(&self) -> impl Iterator<Item = HostId> {
+        self.standby.iter().chain(&self.readers).chain(&self.cache_homes).copied()
+    }
+
+    pub fn has_cache_on(&self, host: HostId) -> bool {
+        self.iterate_caches().any(|other| other == host)
     }
 
     /// Creates the assignment of a tenant that involves only `owner`.
-    pub(crate) fn new(owner: NodeId) -> Self {
-        let (readers, cache_homes) = Default::default();
+    pub(crate) fn new(owner: HostId) -> Self {
         Self {
             owner,
+            planned_owner: owner,
+            is_moving: false,
             has_queries: false,
-            move_target: None,
             standby: None,
-            readers,
-            cache_homes,
-            missed_round_count: 0,
+            readers: Vec::new(),
+            cache_homes: Vec::new(),
         }
     }
 }
 
-/// The result of [`compute_plan`](crate::compute_plan). It omits the tenants that have no
+/// The result of a [`Planner`](crate::Planner). It omits the tenants that have no
 /// queries and involve only their owner.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
@@ -74,6 +91,19 @@ impl Plan {
             postcard::to_extend(&assignments, Vec::new()).expect("a Vec accepts every write");
         let checksum = if assignments.is_empty() { 0 } else { XxHash3_64::oneshot(&encoded) };
         Self { assignments, checksum }
+    }
+
+    /// Returns the stored form, which `nonce` makes unique.
+    pub fn encode(&self, nonce: u64) -> Vec<u8> {
+        postcard::to_extend(&(nonce, self.checksum, &self.assignments), PLAN_PREFIX.to_vec())
+            .expect("a Vec accepts every write")
+    }
+
+    /// Returns `None` if `bytes` are damaged or have another format version.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (_nonce, checksum, assignments): (u64, u64, _) =
+            postcard::from_bytes(bytes.strip_prefix(PLAN_PREFIX)?).ok()?;
+        Some(Self::new(assignments)).filter(|plan| plan.checksum == checksum)
     }
 
     pub fn get_checksum(&self) -> u64 {

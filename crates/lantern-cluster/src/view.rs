@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use lantern_api::TenantName;
 use twox_hash::XxHash3_64;
 
-use crate::{NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList};
+use crate::{HostId, NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList};
 
 /// A node has lost the bucket if its stall has lasted for the first time while the access of most
 /// others has worked for the second. Nodes leave a brown-out at different times, which must not
@@ -29,6 +29,7 @@ pub enum Health {
 #[derive(Clone, Debug)]
 pub struct MemberView {
     pub peer: Peer,
+    pub host: HostId,
     pub health: Health,
     /// Whether this node's own probes succeed.
     pub is_reachable: bool,
@@ -107,6 +108,7 @@ impl ClusterView {
             };
             MemberView {
                 peer: member.peer.clone(),
+                host: HostId::from(&member.peer),
                 health,
                 is_reachable: !observation.is_unreachable,
                 last_reply_time: observation.last_reply_time,
@@ -180,10 +182,10 @@ impl ClusterView {
     }
 
     /// Returns the node that takes over `tenant` from `failed`: its restarted process, which may
-    /// have a warm disk cache, or else the standby, or else one chosen by rendezvous hashing.
+    /// have a warm disk cache, or else one with the index, or else one chosen by rendezvous hashing.
     pub fn choose_successor(&self, failed: &Peer, tenant: &TenantName) -> Option<&Peer> {
         (self.find_restarted(failed))
-            .or_else(|| self.find_standby(tenant).filter(|standby| standby.id != failed.id))
+            .or_else(|| self.find_index_host(tenant, failed.id))
             .or_else(|| choose_highest_rank(tenant.as_str(), self.iterate_others(failed.id)))
     }
 
@@ -209,14 +211,28 @@ impl ClusterView {
         choose_highest_rank("planner", members.map(|member| &member.peer))
     }
 
-    /// Returns the member `id` if it may be given tenants.
-    pub fn find_available(&self, id: NodeId) -> Option<&Peer> {
-        self.find_member(id).filter(|member| member.is_available()).map(|member| &member.peer)
+    pub fn find_host(&self, host: HostId) -> Option<&MemberView> {
+        self.members.iter().find(|member| member.host == host)
+    }
+
+    /// Returns the member on `host` if it may be given tenants.
+    pub fn find_available(&self, host: HostId) -> Option<&Peer> {
+        self.find_host(host).filter(|member| member.is_available()).map(|member| &member.peer)
     }
 
     /// Returns the standby of `tenant`, if it has an available one.
     pub fn find_standby(&self, tenant: &TenantName) -> Option<&Peer> {
-        self.find_available(self.plan.find_assignment(tenant)?.standby?)
+        let assignment = self.plan.find_assignment(tenant)?;
+        self.find_available(assignment.standby.filter(|standby| *standby != assignment.owner)?)
+    }
+
+    /// Returns the standby of `tenant` or, if that is `excluded` or unavailable, another available
+    /// node that has its index cached.
+    pub fn find_index_host(&self, tenant: &TenantName, excluded: NodeId) -> Option<&Peer> {
+        let assignment = self.plan.find_assignment(tenant)?;
+        let hosts = assignment.standby.iter().chain([&assignment.planned_owner]);
+        (hosts.chain(&assignment.readers).filter_map(|host| self.find_available(*host)))
+            .find(|peer| peer.id != excluded)
     }
 
     /// Iterates over the available readers of `tenant`.
@@ -224,17 +240,17 @@ impl ClusterView {
         let assignment = self.plan.find_assignment(tenant).into_iter();
         assignment
             .flat_map(|assignment| &assignment.readers)
-            .filter_map(|id| self.find_available(*id))
+            .filter_map(|host| self.find_available(*host))
     }
 
     /// Returns the node that caches the payload of `tenant` under `key`, if the tenant has cache
-    /// homes and that one is healthy.
+    /// homes and that one is healthy. The others share the objects of a failed home until it returns.
     pub fn choose_cache_home(&self, tenant: &TenantName, key: &str) -> Option<&Peer> {
         let homes = &self.plan.find_assignment(tenant)?.cache_homes;
-        let id =
-            homes.iter().max_by_key(|id| XxHash3_64::oneshot_with_seed(id.0, key.as_bytes()))?;
-        let member = self.find_member(*id).filter(|member| member.health == Health::Healthy)?;
-        Some(&member.peer)
+        let members = homes.iter().filter_map(|host| self.find_host(*host));
+        let member = (members.filter(|member| member.health != Health::Failed))
+            .max_by_key(|member| XxHash3_64::oneshot_with_seed(member.host.0, key.as_bytes()))?;
+        (member.health == Health::Healthy).then_some(&member.peer)
     }
 }
 

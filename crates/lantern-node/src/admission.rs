@@ -13,8 +13,7 @@ use std::{
 };
 
 use lantern_api::{
-    ApiError, ErrorCode, TenantName, TenantOperation, Validate, estimate_parsed_bytes,
-    parse_request,
+    ApiError, Gate, TenantName, TenantOperation, Validate, estimate_parsed_bytes, parse_request,
 };
 use lantern_runtime::Pool;
 use lantern_scheduler::{
@@ -22,7 +21,6 @@ use lantern_scheduler::{
 };
 use lantern_tenant::{Tenant, TenantError};
 use serde::de::DeserializeOwned;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{NodeRequest, context::NodeContext, memory::REQUEST_OVERHEAD_BYTES};
 
@@ -33,30 +31,6 @@ pub(crate) const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
 const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-
-/// With a timer this late, the I/O threads wait for a core.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
-
-/// Queries that wait for the bucket need no thread, but must leave request memory for commits.
-const MAX_PENDING_QUERY_COUNT: usize = 1024;
-
-/// Counts the unanswered queries of one tenant.
-pub(crate) struct QueryPermits(Semaphore);
-
-impl Default for QueryPermits {
-    fn default() -> Self {
-        Self(Semaphore::new(MAX_PENDING_QUERY_COUNT))
-    }
-}
-
-impl QueryPermits {
-    pub fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, ApiError> {
-        self.0.try_acquire().map_err(|_| {
-            let message = format!("the tenant has {MAX_PENDING_QUERY_COUNT} unanswered queries");
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
-    }
-}
 
 pub(crate) struct Admission {
     context: Arc<NodeContext>,
@@ -109,7 +83,7 @@ impl Admission {
             "checkpoints lag behind commits: {held_bytes} bytes of the tenant await one, and the \
              node has space for {free_bytes} more"
         );
-        Err(ApiError::new(ErrorCode::Overloaded, message))
+        Err(ApiError::overloaded(Gate::Checkpoints, message))
     }
 
     /// Returns the size of the task that parses `body`, or `None` if the I/O thread should do that,
@@ -123,15 +97,13 @@ impl Admission {
         tenant.charge_rate_quota(class)?;
         let size = match classify_body(body) {
             TaskSize::Short if !self.is_io_saturated.load(Relaxed) => return Ok(None),
-            TaskSize::Short if class == Class::Commit => TaskSize::Offloaded,
             size => size,
         };
         tenant.admit_task(class, size).map(|()| Some(size))
     }
 
-    /// Samples the I/O threads. `report_sample` gets the duration of each sample,
-    /// and whether the I/O threads lacked CPU time in it.
-    pub async fn run_sampling(&self, report_sample: impl Fn(Duration, bool)) {
+    /// Samples whether the I/O threads are saturated.
+    pub async fn run_sampling(self: Arc<Self>) {
         let mut park_count = None;
         loop {
             let start_time = self.context.runtime.now();
@@ -144,8 +116,7 @@ impl Admission {
             let previous_count =
                 std::mem::replace(&mut park_count, self.context.runtime.get_park_count(Pool::Io));
             let is_busy = park_count.is_some() && park_count == previous_count;
-            report_sample(duration, is_busy || delay > MAX_TIMER_DELAY);
-            if is_busy || self.cpu.count_waiting_tasks(TaskSize::Offloaded) == 0 {
+            if is_busy || self.cpu.count_waiting_tasks(Class::Commit, TaskSize::Short) == 0 {
                 self.is_io_saturated.store(is_busy, Relaxed);
             }
         }
@@ -188,7 +159,7 @@ impl Admission {
         let account = self.open_request_account(tenant);
         let byte_count = body_bytes + REQUEST_OVERHEAD_BYTES;
         (account.reserve_bytes(byte_count))
-            .inspect_err(|_| self.context.counters.overloaded.increment())?
+            .inspect_err(|error| self.context.counters.record_refusal(error))?
             .transfer_to_account(byte_count);
         Ok(account)
     }

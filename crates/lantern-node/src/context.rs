@@ -9,8 +9,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use lantern_api::{ApiError, Gate};
 use lantern_cache::Cache;
-use lantern_cluster::{Channel, Cluster, Health, NodeId, Peer, TransportError};
+use lantern_cluster::{
+    ChangeReason, Channel, Cluster, Health, HostId, NodeId, Peer, TransportError,
+};
 use lantern_log::{Log, NodeIdentity};
 use lantern_runtime::Runtime;
 use lantern_tenant::TenantContext;
@@ -73,6 +76,10 @@ impl NodeContext {
         self.cluster.get_local()
     }
 
+    pub fn get_host(&self) -> HostId {
+        self.get_local().into()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.cluster.is_draining()
     }
@@ -103,10 +110,18 @@ pub(crate) struct Counters {
     pub reader_queries: Counter,
     pub reader_fallbacks: Counter,
     pub forwards: Counter,
-    pub overloaded: Counter,
+    pub refusals: [Counter; Gate::NAMES.len()],
+    pub role_changes: [Counter; ChangeReason::NAMES.len()],
     pub takeovers: Counter,
     pub moves: Counter,
     pub idle_releases: Counter,
+}
+
+impl Counters {
+    /// Counts `error` if it is `overloaded`.
+    pub fn record_refusal(&self, error: &ApiError) {
+        error.find_gate_index().inspect(|index| self.refusals[*index].increment());
+    }
 }
 
 pub(crate) fn convert_identity(identity: &NodeIdentity) -> Peer {

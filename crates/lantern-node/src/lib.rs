@@ -42,7 +42,7 @@ mod status;
 mod traffic;
 
 pub use lantern_cluster::{
-    CONNECTION_COUNT, ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions,
+    CONNECTION_COUNT, ChangeReason, ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions,
     PeerTransport, TransportError, select_connection,
 };
 pub use lantern_log::LogOptions;

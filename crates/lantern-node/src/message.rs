@@ -18,28 +18,56 @@ pub(crate) enum Message {
     Serve(ForwardedRequest),
     /// Warm the cache for a move, with the checkpoint state in the body.
     /// The reply is a [`MoveReadiness`].
-    PrepareMove { tenant: TenantName, has_queries: bool, max_wait: Duration },
+    PrepareMove {
+        tenant: TenantName,
+        has_queries: bool,
+        max_wait: Duration,
+    },
     /// Open a tenant that the sender has just released. The reply says whether it is open.
-    FinishMove { tenant: TenantName },
+    FinishMove {
+        tenant: TenantName,
+    },
     /// The reply is a [`NodeReport`](crate::status::NodeReport).
     GetStatus,
     /// Stop a tenant whose manifest is damaged. The reply says whether it is no longer served.
-    StopDamagedTenant { tenant: TenantName },
+    StopDamagedTenant {
+        tenant: TenantName,
+    },
     /// The sender has recreated a tenant, so the incarnation that routers have cached is outdated.
-    RecordIncarnation { tenant: TenantName, incarnation: Epoch },
-    /// The reply is a [`LoadReport`], or `None` just after the start.
-    GetLoad,
-    /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
-    UpdatePlan { planner: NodeId },
+    RecordIncarnation {
+        tenant: TenantName,
+        incarnation: Epoch,
+    },
+    /// These two indexes carried plans of process ids. A node that sends them gets `Unsupported`.
+    UnusedIndex6(Uninhabited),
+    UnusedIndex7(Uninhabited),
     /// The reply is an optional [`ReaderStatus`](lantern_tenant::ReaderStatus).
-    UpdateReplica { tenant: TenantName, update: FeedUpdate },
+    UpdateReplica {
+        tenant: TenantName,
+        update: FeedUpdate,
+    },
     /// Run the query in the body. The reply is `Ok(())` and the response, or a
     /// [`ReaderRefusal`](lantern_tenant::ReaderRefusal).
-    QueryReplica { tenant: TenantName, position: ReadPosition, timeout: Duration },
+    QueryReplica {
+        tenant: TenantName,
+        position: ReadPosition,
+        timeout: Duration,
+    },
     /// Names tenants and the checkpoint states that the sender has. The reply is [`CheckpointStates`].
-    GetCheckpoints { checksums: Vec<(TenantName, Option<u64>)> },
+    GetCheckpoints {
+        checksums: Vec<(TenantName, Option<u64>)>,
+    },
     /// The reply says for each request whether it is a hit. Its body has the blocks of the hits.
-    ReadBlocks { tenant: TenantName, requests: Vec<BlockRequest> },
+    ReadBlocks {
+        tenant: TenantName,
+        requests: Vec<BlockRequest>,
+    },
+    /// The reply is an optional [`LoadReport`].
+    GetLoad,
+    /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
+    UpdatePlan {
+        planner: NodeId,
+    },
     /// Like `Serve`, with [`RequestConditions::is_operator`]. The receiver must support version 3.
     ServeOperator(ForwardedRequest),
 }
@@ -53,6 +81,9 @@ pub(crate) struct ForwardedRequest {
     pub trace_id: u128,
     pub routing: RoutingContext,
 }
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Uninhabited {}
 
 /// The named tenants that are open and queried, each with its state if that has changed.
 pub(crate) type CheckpointStates = Vec<(TenantName, Option<Bytes>)>;

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use lantern_bucket::BucketMetrics;
+use lantern_api::Gate;
+use lantern_bucket::{BucketMetrics, BucketUsage};
 use lantern_cache::CacheMetrics;
-use lantern_cluster::Health;
+use lantern_cluster::{ChangeReason, Health};
 use lantern_log::LogCounters;
+use lantern_scheduler::{Class, CpuUsage};
 use lantern_tenant::TenantMetrics;
 
-use crate::Node;
+use crate::{Node, context::Counter};
 
 /// The state of a node at one moment. Fields that end in `_total` are counters since its start.
 #[derive(Clone, Debug, Default)]
@@ -25,8 +27,15 @@ pub struct NodeMetrics {
     pub replica_count: u64,
     /// Attempts sent to another node.
     pub forwards_total: u64,
-    /// Requests refused with `overloaded`.
-    pub overloaded_total: u64,
+    /// Requests refused with `overloaded`, indexed by [`Gate`].
+    pub refusals_total: [u64; Gate::NAMES.len()],
+    /// The changes that this node has made as the planner, indexed by [`ChangeReason`].
+    pub role_changes_total: [u64; ChangeReason::NAMES.len()],
+    /// Indexed by [`Class`], as is `bucket_usage`.
+    pub cpu_usage: [CpuUsage; Class::COUNT],
+    pub bucket_usage: [BucketUsage; Class::COUNT],
+    /// The most confirmed records that a reader of this node's tenants lacks.
+    pub reader_lag_record_count: u64,
     /// Tenants taken over from a failed owner.
     pub takeovers_total: u64,
     /// Tenants handed to another node, for balance or by a drain.
@@ -40,6 +49,8 @@ pub struct NodeMetrics {
     pub orphaned_stream_count: u64,
     /// The bytes of runs that remain to be downloaded, as an owner or in another role.
     pub cold_bytes: u64,
+    /// The bytes that queries read on this node, and that do not fit its cache.
+    pub excess_bytes: u64,
     pub tail_bytes: u64,
     pub tail_segment_count: u64,
     pub runs: RunMetrics,
@@ -111,7 +122,12 @@ impl Node {
             reader_fallbacks_total: counters.reader_fallbacks.get_value(),
             replica_count: self.0.replica_server.get_replicas().count_tenants() as u64,
             forwards_total: counters.forwards.get_value(),
-            overloaded_total: counters.overloaded.get_value(),
+            refusals_total: counters.refusals.each_ref().map(Counter::get_value),
+            role_changes_total: counters.role_changes.each_ref().map(Counter::get_value),
+            cpu_usage: self.0.context.tenant_context.get_cpu_scheduler().get_usage(),
+            bucket_usage: self.0.context.cache.get_bucket().get_usage(),
+            reader_lag_record_count: self.0.router.executor.get_reader_lag(),
+            excess_bytes: self.0.placement.get_excess_bytes(),
             takeovers_total: counters.takeovers.get_value(),
             moves_total: counters.moves.get_value(),
             idle_releases_total: counters.idle_releases.get_value(),

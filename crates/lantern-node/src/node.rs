@@ -41,19 +41,20 @@ pub(crate) struct NodeParts {
     pub replica_server: ReplicaServer,
     pub traffic: TrafficMeter,
     home_server: HomeServer,
-    router: Arc<Router>,
+    pub router: Arc<Router>,
 }
 
 impl Node {
     /// Probes the bucket's conditional writes, joins the cluster and starts the background tasks.
     /// Peers send messages as soon as the node has joined, so bind the listener first.
     pub async fn start(
-        mut options: NodeOptions,
+        options: NodeOptions,
         runtime: Runtime,
         bucket: Bucket,
         transport: Arc<dyn PeerTransport>,
     ) -> Result<Self, ClusterError> {
         bucket.probe_conditional_writes().await?;
+        bucket.limit_bulk_transfers();
         let memory = MemoryLimit(options.memory_limit);
         let cache_options = CacheOptions {
             memory_limit: memory.get_cache_limit(),
@@ -61,7 +62,6 @@ impl Node {
             disk_limit: options.cache_limit,
         };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
-        options.tenant.cache_capacity_bytes = cache.get_capacity();
         let tenant_options = memory.limit_tenant_options(options.tenant.clone());
         let identity = NodeIdentity {
             address: options.advertise_url.clone(),
@@ -112,7 +112,7 @@ impl Node {
             traffic,
             router,
         }));
-        runtime.spawn_critical(Pool::Io, node.clone().run_cpu_sampling());
+        runtime.spawn_critical(Pool::Io, node.0.admission.clone().run_sampling());
         Ok(node)
     }
 
@@ -174,16 +174,7 @@ impl Node {
     ) -> Bytes {
         let placement = self.0.placement.clone();
         let reply = async move { envelope.encode_message(&handler(placement), &[]) };
-        self.0.context.runtime.spawn_on(Pool::Query, reply).await
-    }
-
-    /// Tells the bucket and placement when the node lacks CPU time.
-    pub(crate) async fn run_cpu_sampling(self) {
-        let report_sample = |duration, is_starved| {
-            self.0.context.cache.get_bucket().record_cpu_sample(duration, is_starved);
-            self.0.placement.record_cpu_sample(duration, is_starved);
-        };
-        self.0.admission.run_sampling(report_sample).await;
+        self.0.context.runtime.spawn_on(Pool::Compute, reply).await
     }
 
     /// Answers a message that another node has sent through its

@@ -62,7 +62,8 @@ mod tests {
         const CHILD_VARIABLE: &str = "LANTERN_TEST_IS_CHILD";
         if std::env::var_os(CHILD_VARIABLE).is_some() {
             let pools = ThreadPools::start(1).unwrap();
-            let task = pools.get_runtime().spawn_critical(Pool::Query, async { panic!("defect") });
+            let task =
+                pools.get_runtime().spawn_critical(Pool::Compute, async { panic!("defect") });
             let _ = pools.run_to_completion(AssertUnwindSafe(task).catch_unwind());
             return;
         }

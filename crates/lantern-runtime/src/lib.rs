@@ -1,7 +1,7 @@
 //! Clock, randomness and executors, real and simulated.
 //!
 //! Everything from `lantern-node` down receives a [`Runtime`] instead of using the ambient clock,
-//! generator or executor. In production it is backed by three Tokio thread pools. In a simulation
+//! generator or executor. In production it is backed by two Tokio thread pools. In a simulation
 //! it is a [`SimulatedProcess`] on one paused Tokio thread, which a test can pause, kill or skew.
 
 // This crate is the one that wraps the ambient clock, generator and executor.
@@ -23,10 +23,8 @@ pub use task::{AbortOnDrop, Task, yield_to_woken_task};
 pub enum Pool {
     /// Sockets, timers and the commit path. A poll should take well under a millisecond.
     Io,
-    /// Query execution, and other CPU-bound work that a client waits for.
-    Query,
-    /// Checkpoints and merges, at a lower scheduling priority.
-    Background,
+    /// Queries, builds and all other CPU-bound work, at a lower scheduling priority.
+    Compute,
 }
 
 /// A handle to the clocks, the random generator and the executors of one process.
@@ -59,6 +57,15 @@ impl Runtime {
         }
     }
 
+    /// Returns the CPU time of the calling thread, which excludes preemptions and pauses. A simulated
+    /// poll is never preempted, so there it is [`Self::now`].
+    pub fn get_thread_cpu_time(&self) -> Duration {
+        match &self.0 {
+            Backend::Real(_) => real::get_thread_cpu_time(),
+            Backend::Simulated(process) => process.get_boot_time(),
+        }
+    }
+
     /// Returns the wall-clock time since the Unix epoch. It can jump in either direction.
     pub fn get_unix_time(&self) -> Duration {
         match &self.0 {
@@ -87,14 +94,17 @@ impl Runtime {
 
     /// Returns the number of cores that the pools are sized for; a simulated process has 2.
     pub fn get_core_count(&self) -> usize {
-        self.get_thread_count(Pool::Background)
+        match &self.0 {
+            Backend::Real(handles) => handles.core_count,
+            Backend::Simulated(_) => 2,
+        }
     }
 
     /// Returns the number of threads in `pool`.
     pub fn get_thread_count(&self, pool: Pool) -> usize {
         match &self.0 {
             Backend::Real(handles) => handles.get_handle(pool).metrics().num_workers(),
-            Backend::Simulated(_) if pool == Pool::Query => real::count_query_threads(2),
+            Backend::Simulated(_) if pool == Pool::Compute => real::count_compute_threads(2),
             Backend::Simulated(_) => 2,
         }
     }

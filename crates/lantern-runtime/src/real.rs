@@ -11,16 +11,15 @@ use crate::{Backend, Pool, Runtime};
 /// of the bucket. More threads only add work stealing and wake-ups.
 const MAX_IO_THREAD_COUNT: usize = 8;
 
-/// When cores are contended, each pool gets about 40% of the CPU weight of the one before it.
+/// When cores are contended, a compute thread gets a sixth of the CPU weight of an I/O thread.
 /// Starved I/O threads would refuse commits, whose retries then cost more than the queries gained.
-const QUERY_NICE_INCREMENT: i32 = 4;
-const BACKGROUND_NICE_INCREMENT: i32 = 8;
+const COMPUTE_NICE_INCREMENT: i32 = 8;
 
-/// Owns the three thread pools of a node. Dropping it cancels their tasks.
+/// Owns the two thread pools of a node. Dropping it cancels their tasks.
 pub struct ThreadPools {
     io: tokio::runtime::Runtime,
-    query: tokio::runtime::Runtime,
-    background: tokio::runtime::Runtime,
+    compute: tokio::runtime::Runtime,
+    core_count: usize,
 }
 
 impl ThreadPools {
@@ -35,12 +34,10 @@ impl ThreadPools {
         let io_thread_count = core_count.div_ceil(2).clamp(core_count.min(2), MAX_IO_THREAD_COUNT);
         Ok(Self {
             io: create_builder("io", io_thread_count).build()?,
-            query: create_builder("query", count_query_threads(core_count))
-                .on_thread_start(|| lower_thread_priority(QUERY_NICE_INCREMENT))
+            compute: create_builder("compute", count_compute_threads(core_count))
+                .on_thread_start(|| lower_thread_priority(COMPUTE_NICE_INCREMENT))
                 .build()?,
-            background: create_builder("background", core_count)
-                .on_thread_start(|| lower_thread_priority(BACKGROUND_NICE_INCREMENT))
-                .build()?,
+            core_count,
         })
     }
 
@@ -48,15 +45,15 @@ impl ThreadPools {
     pub fn get_runtime(&self) -> Runtime {
         Runtime(Backend::Real(Arc::new(PoolHandles {
             io: self.io.handle().clone(),
-            query: self.query.handle().clone(),
-            background: self.background.handle().clone(),
+            compute: self.compute.handle().clone(),
+            core_count: self.core_count,
         })))
     }
 
     /// Runs `future` to completion, then stops the pools without waiting for their other tasks.
     pub fn run_to_completion<F: Future>(self, future: F) -> F::Output {
         let output = self.io.block_on(future);
-        for pool in [self.background, self.query, self.io] {
+        for pool in [self.compute, self.io] {
             pool.shutdown_background();
         }
         output
@@ -64,7 +61,7 @@ impl ThreadPools {
 }
 
 /// The threads beyond the core count let a query start while long polls occupy every core.
-pub(crate) fn count_query_threads(core_count: usize) -> usize {
+pub(crate) fn count_compute_threads(core_count: usize) -> usize {
     core_count + core_count.div_ceil(2)
 }
 
@@ -78,29 +75,37 @@ fn lower_thread_priority(nice_increment: i32) {
 
 pub(crate) struct PoolHandles {
     io: Handle,
-    query: Handle,
-    background: Handle,
+    compute: Handle,
+    pub(crate) core_count: usize,
 }
 
 impl PoolHandles {
     pub(crate) fn from_current() -> Self {
-        Self { io: Handle::current(), query: Handle::current(), background: Handle::current() }
+        let core_count = Handle::current().metrics().num_workers();
+        Self { io: Handle::current(), compute: Handle::current(), core_count }
     }
 
     pub(crate) fn get_handle(&self, pool: Pool) -> &Handle {
         match pool {
             Pool::Io => &self.io,
-            Pool::Query => &self.query,
-            Pool::Background => &self.background,
+            Pool::Compute => &self.compute,
         }
     }
 }
 
 pub(crate) fn get_boot_time() -> Duration {
     #[cfg(target_os = "linux")]
-    let time = clock_gettime(ClockId::Boottime);
+    return read_clock(ClockId::Boottime);
     // On macOS, the monotonic clock keeps counting while the host sleeps.
     #[cfg(not(target_os = "linux"))]
-    let time = clock_gettime(ClockId::Monotonic);
+    return read_clock(ClockId::Monotonic);
+}
+
+pub(crate) fn get_thread_cpu_time() -> Duration {
+    read_clock(ClockId::ThreadCPUTime)
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -6,22 +6,16 @@
 
 use std::time::Duration;
 
-use crate::TaskSize;
-
 /// A burst may last this many target delays: 1 s for the queries that were held during a takeover.
 const MAX_BURST_DELAY_COUNT: u32 = 4;
 
 /// Keeps the threads busy when one task takes longer than the target delay.
 const MIN_QUEUE_LENGTH: f64 = 2.0;
 
-/// Returns the wait of an admitted task under overload. Short tasks arrive in tens of thousands a
-/// second, and a longer queue of them would exhaust request memory and HTTP/2 streams.
-fn get_target_delay(size: TaskSize) -> Duration {
-    Duration::from_millis(if size.is_short() { 40 } else { 250 })
-}
-
-#[derive(Default)]
-pub(crate) struct Backlog {
+/// The queue of one tenant for one resource.
+pub struct Backlog {
+    /// The wait of admitted work under overload.
+    target_delay: Duration,
     waiting_count: usize,
     /// When `waiting_count` last rose from 0.
     start_time: Duration,
@@ -33,6 +27,17 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
+    pub fn new(target_delay: Duration) -> Self {
+        Self {
+            target_delay,
+            waiting_count: 0,
+            start_time: Duration::ZERO,
+            overload_end_time: Duration::ZERO,
+            completion_count: 0.0,
+            completion_time: Duration::ZERO,
+        }
+    }
+
     pub fn get_waiting_count(&self) -> usize {
         self.waiting_count
     }
@@ -48,16 +53,15 @@ impl Backlog {
         self.waiting_count -= 1;
     }
 
-    pub fn record_completion(&mut self, size: TaskSize, now: Duration) {
-        (self.completion_count, self.completion_time) =
-            (self.count_completions(size, now) + 1.0, now);
+    pub fn record_completion(&mut self, now: Duration) {
+        (self.completion_count, self.completion_time) = (self.count_completions(now) + 1.0, now);
     }
 
     /// Returns whether another task may join the queue.
-    pub fn admit_task(&mut self, size: TaskSize, now: Duration) -> bool {
-        let burst_duration = MAX_BURST_DELAY_COUNT * get_target_delay(size);
+    pub fn admit_task(&mut self, now: Duration) -> bool {
+        let burst_duration = MAX_BURST_DELAY_COUNT * self.target_delay;
         let is_burst = (self.overload_end_time..self.start_time + burst_duration).contains(&now);
-        let max_length = self.count_completions(size, now).max(MIN_QUEUE_LENGTH);
+        let max_length = self.count_completions(now).max(MIN_QUEUE_LENGTH);
         let is_admitted = is_burst || (self.waiting_count as f64) < max_length;
         if !is_admitted {
             self.overload_end_time = now + burst_duration;
@@ -65,8 +69,8 @@ impl Backlog {
         is_admitted
     }
 
-    fn count_completions(&self, size: TaskSize, now: Duration) -> f64 {
+    fn count_completions(&self, now: Duration) -> f64 {
         let age = now.saturating_sub(self.completion_time);
-        self.completion_count * (-age.div_duration_f64(get_target_delay(size))).exp()
+        self.completion_count * (-age.div_duration_f64(self.target_delay)).exp()
     }
 }

@@ -21,6 +21,11 @@ impl Class {
     pub const COUNT: usize = 6;
     pub const ALL: [Self; Self::COUNT] =
         [Self::Log, Self::Commit, Self::Query, Self::Checkpoint, Self::Warming, Self::Merge];
+
+    /// Returns the value of the `class` label in metrics.
+    pub fn get_name(self) -> &'static str {
+        ["log", "commit", "query", "checkpoint", "warming", "merge"][self as usize]
+    }
 }
 
 /// The hash of a tenant's name. Two tenants with equal keys would only share one fair share.

@@ -14,8 +14,9 @@ mod queue;
 mod threads;
 mod time_slice;
 
+pub use backlog::Backlog;
 pub use context::{Class, TenantKey, WorkContext};
-pub use cpu::{CpuScheduler, TaskSize};
+pub use cpu::{CpuScheduler, CpuUsage, TaskSize};
 pub use cpu_times::CpuTimes;
 pub use memory::{
     BuildReservation, MemoryAccount, MemoryLedger, MemoryUse, Reservation, ReservedBuffer,

@@ -111,7 +111,8 @@ impl<T> FairQueue<T> {
         mut get_eligibility: impl FnMut(QueueKey, &T) -> Eligibility,
     ) -> Option<(QueueKey, T)> {
         let mut classes = Class::ALL;
-        classes.sort_by_key(|class| self.classes[*class as usize].virtual_time.max(self.clock));
+        // A class that was skipped is behind the clock, and keeps its turn.
+        classes.sort_by_key(|class| self.classes[*class as usize].virtual_time);
         let key = classes.into_iter().find_map(|class| {
             self.classes[class as usize].find_eligible(class, &mut get_eligibility)
         })?;

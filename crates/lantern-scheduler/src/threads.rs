@@ -1,4 +1,4 @@
-//! Grants the threads of one pool to tasks, one poll at a time.
+//! Grants the threads of the compute pool to tasks, one poll at a time.
 
 use std::{
     collections::BTreeMap,
@@ -16,14 +16,16 @@ use lantern_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 
 use crate::{
-    Class, ClassWeights, Eligibility, FairQueue, QueueKey, TaskSize, TenantKey, backlog::Backlog,
-    cpu_times::MAX_POLL_CHARGE,
+    Backlog, Class, ClassWeights, CpuTimes, CpuUsage, Eligibility, FairQueue, QueueKey, TaskSize,
+    TenantKey, WorkContext, cpu_times::CpuMeter,
 };
 
-/// Commits and queries are equal, so that one tenant's commits leave half of the query pool to the
-/// queries of the others. Against bulk commits, checkpoints keep 40% of the background pool and
-/// merges 20%.
+/// Commits and queries are equal, so that one tenant's commits leave half of the pool to the queries
+/// of the others. Against a backlog of either, checkpoints keep 40% of the pool and merges 20%.
 const CPU_WEIGHTS: ClassWeights = [16, 4, 4, 4, 1, 2];
+
+/// A longer simulated poll has included a pause of the process.
+const MAX_POLL_CHARGE: Duration = Duration::from_secs(1);
 
 /// The tasks that share a backlog and a limit on their threads.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +35,23 @@ pub(crate) struct GroupKey {
     pub size: TaskSize,
 }
 
-#[derive(Default)]
+impl GroupKey {
+    pub fn new(WorkContext { tenant, class, .. }: WorkContext, size: TaskSize) -> Self {
+        Self { tenant, class, size }
+    }
+
+    /// Returns whether a poll may take many time slices.
+    fn has_long_polls(self) -> bool {
+        self.size == TaskSize::Bulk || self.class > Class::Query
+    }
+
+    /// Returns the wait of an admitted task under overload. Short tasks arrive in tens of thousands
+    /// a second, and a longer queue of them would exhaust request memory and HTTP/2 streams.
+    fn get_target_delay(self) -> Duration {
+        Duration::from_millis(if self.size == TaskSize::Short { 40 } else { 250 })
+    }
+}
+
 struct Group {
     task_count: usize,
     running_count: usize,
@@ -65,29 +83,35 @@ struct PoolState {
     queue: FairQueue<Arc<TaskState>>,
     groups: BTreeMap<GroupKey, Group>,
     running_count: usize,
-    running_bulk_count: usize,
+    long_poll_count: usize,
     spawned_count: u64,
+    meter: CpuMeter,
 }
 
 impl PoolState {
     fn get_group(&mut self, task: &TaskState) -> &mut Group {
-        self.groups.entry(task.group).or_default()
+        self.groups.entry(task.group).or_insert_with(|| Group {
+            task_count: 0,
+            running_count: 0,
+            backlog: Backlog::new(task.group.get_target_delay()),
+        })
     }
 
     fn grant_thread(&mut self, task: &TaskState) {
         self.running_count += 1;
-        self.running_bulk_count += usize::from(task.group.size == TaskSize::Bulk);
+        self.long_poll_count += usize::from(task.group.has_long_polls());
         self.get_group(task).running_count += 1;
         task.has_thread.store(true, Relaxed);
     }
 
-    fn release_thread(&mut self, task: &TaskState, poll_time: Duration) {
+    fn release_thread(&mut self, task: &TaskState, cpu_time: Duration) {
         if task.has_thread.swap(false, Relaxed) {
             self.running_count -= 1;
-            self.running_bulk_count -= usize::from(task.group.size == TaskSize::Bulk);
+            self.long_poll_count -= usize::from(task.group.has_long_polls());
             self.get_group(task).running_count -= 1;
-            let cost = poll_time.min(MAX_POLL_CHARGE).as_nanos() as u64;
-            self.queue.charge(task.group.class, task.group.tenant, cost.max(1));
+            let GroupKey { tenant, class, .. } = task.group;
+            self.queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
+            self.meter.record_poll(tenant, class, cpu_time);
         }
     }
 
@@ -108,33 +132,44 @@ impl PoolState {
 }
 
 impl PoolThreads {
-    pub fn new(runtime: &Runtime, pool: Pool) -> Arc<Self> {
+    pub fn new(runtime: &Runtime) -> Arc<Self> {
         let queue = FairQueue::new(CPU_WEIGHTS);
         let state = PoolState {
             queue,
             groups: BTreeMap::new(),
             running_count: 0,
-            running_bulk_count: 0,
+            long_poll_count: 0,
             spawned_count: 0,
+            meter: CpuMeter::default(),
         };
         Arc::new(Self {
             runtime: runtime.clone(),
             core_count: runtime.get_core_count(),
-            thread_count: runtime.get_thread_count(pool),
+            thread_count: runtime.get_thread_count(Pool::Compute),
             state: state.into(),
         })
     }
 
     pub fn admit_task(&self, key: GroupKey) -> bool {
         let groups = &mut self.state.lock().groups;
-        groups
-            .get_mut(&key)
-            .is_none_or(|group| group.backlog.admit_task(key.size, self.runtime.now()))
+        groups.get_mut(&key).is_none_or(|group| group.backlog.admit_task(self.runtime.now()))
     }
 
-    pub fn count_waiting_tasks(&self, size: TaskSize) -> usize {
+    pub fn take_cpu_times(&self) -> CpuTimes {
+        std::mem::take(&mut self.state.lock().meter.tenant_times)
+    }
+
+    pub fn get_usage(&self) -> [CpuUsage; Class::COUNT] {
         let state = self.state.lock();
-        let groups = state.groups.iter().filter(|(key, _)| key.size == size);
+        Class::ALL.map(|class| CpuUsage {
+            cpu_time: state.meter.class_times[class as usize],
+            queue_length: state.queue.count_items(class),
+        })
+    }
+
+    pub fn count_waiting_tasks(&self, class: Class, size: TaskSize) -> usize {
+        let state = self.state.lock();
+        let groups = state.groups.iter().filter(|(key, _)| (key.class, key.size) == (class, size));
         groups.map(|(_, group)| group.backlog.get_waiting_count()).sum()
     }
 
@@ -151,21 +186,17 @@ impl PoolThreads {
 
     /// A poll cannot be preempted, except by the kernel. So the threads beyond the core count are
     /// reserved for groups that have none, which then do not wait for another group's long poll.
-    /// For the same reason, bulk tasks leave one thread to the others.
+    /// For the same reason, tasks with long polls never hold more threads than there are cores.
     fn dispatch_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
         if state.running_count >= self.thread_count || state.queue.is_empty() {
             return None;
         }
         let has_free_core = state.running_count < self.core_count;
-        let is_bulk_at_limit = state.running_bulk_count >= (self.thread_count - 1).max(1);
+        let admits_long_poll = state.long_poll_count < self.core_count;
         let (_, task) = state.queue.pop_eligible(|_, task| {
-            match has_free_core || state.groups[&task.group].running_count == 0 {
-                _ if is_bulk_at_limit && task.group.size == TaskSize::Bulk => {
-                    Eligibility::SkipTenant
-                }
-                true => Eligibility::Ready,
-                false => Eligibility::SkipTenant,
-            }
+            let is_eligible = (has_free_core || state.groups[&task.group].running_count == 0)
+                && (admits_long_poll || !task.group.has_long_polls());
+            if is_eligible { Eligibility::Ready } else { Eligibility::SkipTenant }
         })?;
         state.get_group(&task).backlog.remove_waiter();
         state.grant_thread(&task);
@@ -181,7 +212,8 @@ pub(crate) struct Registration {
     rank: u64,
     is_thread_requested: bool,
     queue_key: Option<QueueKey>,
-    poll_start_time: Option<Duration>,
+    /// The CPU time of the last poll, until it has been charged.
+    poll_cpu_time: Option<Duration>,
 }
 
 impl Registration {
@@ -196,14 +228,13 @@ impl Registration {
         let (rank, queue_key) = pool.update_state(|state, now| {
             state.spawned_count += 1;
             state.get_group(&task).task_count += 1;
-            let rank = if group.size.is_short() { 0 } else { state.spawned_count };
+            let rank = if group.size == TaskSize::Short { 0 } else { state.spawned_count };
             (rank, state.request_thread(&task, rank, now))
         });
-        Self { pool, task, rank, is_thread_requested: true, queue_key, poll_start_time: None }
+        Self { pool, task, rank, is_thread_requested: true, queue_key, poll_cpu_time: None }
     }
 
-    /// Waits for a thread, and returns the time from which the task is charged.
-    pub async fn acquire_thread(&mut self) -> Duration {
+    pub async fn acquire_thread(&mut self) {
         if !std::mem::replace(&mut self.is_thread_requested, true) {
             self.queue_key = self
                 .pool
@@ -218,15 +249,18 @@ impl Registration {
             if has_thread() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
-        *self.poll_start_time.insert(self.pool.runtime.now())
+    }
+
+    pub fn record_poll(&mut self, cpu_time: Duration) {
+        self.poll_cpu_time = Some(cpu_time.min(MAX_POLL_CHARGE));
     }
 
     /// Charges the poll. A task that `is_runnable` competes for the thread that it releases.
     pub fn release_thread(&mut self, is_runnable: bool) {
-        let start_time = self.poll_start_time.take();
+        let cpu_time = self.poll_cpu_time.take().unwrap_or_default();
         self.is_thread_requested = is_runnable;
         self.queue_key = self.pool.update_state(|state, now| {
-            state.release_thread(&self.task, now.saturating_sub(start_time.unwrap_or(now)));
+            state.release_thread(&self.task, cpu_time);
             is_runnable.then(|| state.request_thread(&self.task, self.rank, now))?
         });
     }
@@ -235,16 +269,13 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.pool.update_state(|state, now| {
-            state.release_thread(
-                &self.task,
-                now.saturating_sub(self.poll_start_time.unwrap_or(now)),
-            );
+            state.release_thread(&self.task, self.poll_cpu_time.unwrap_or_default());
             let is_queued = self.queue_key.is_some_and(|key| state.queue.remove(key).is_some());
             let group = state.get_group(&self.task);
             if is_queued {
                 group.backlog.remove_waiter();
-            } else if self.poll_start_time.is_some() {
-                group.backlog.record_completion(self.task.group.size, now);
+            } else if self.poll_cpu_time.is_some() {
+                group.backlog.record_completion(now);
             }
             group.task_count -= 1;
             if group.task_count == 0 {

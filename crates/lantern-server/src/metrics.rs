@@ -5,13 +5,15 @@ use std::{
     time::Duration,
 };
 
-use lantern_node::NodeMetrics;
+use lantern_api::Gate;
+use lantern_node::{ChangeReason, NodeMetrics};
+use lantern_scheduler::Class;
 use prometheus_client::{
     encoding::EncodeLabelSet,
     metrics::{
         counter::{ConstCounter, Counter},
         family::Family,
-        gauge::ConstGauge,
+        gauge::{ConstGauge, Gauge},
         histogram::Histogram,
     },
     registry::Registry,
@@ -95,6 +97,7 @@ impl HttpMetrics {
         let help = "Time from a request's headers to its reply";
         registry.register("http_request_duration_seconds", help, self.durations.clone());
         register_node_metrics(registry, node);
+        register_labelled_metrics(registry, node);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &root)
             .expect("writing to a String does not fail");
@@ -129,7 +132,7 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
             node.reader_fallbacks_total,
         ),
         ("forwards", "Attempts sent to another node", node.forwards_total),
-        ("overloaded", "Requests refused with overloaded", node.overloaded_total),
+        ("overloaded", "Requests refused with overloaded", node.refusals_total.iter().sum()),
         ("takeovers", "Tenants taken over from a failed owner", node.takeovers_total),
         ("moves", "Tenants handed to another node", node.moves_total),
         ("idle_releases", "Tenants released because they were idle", node.idle_releases_total),
@@ -177,6 +180,14 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
         ("cache_memory_bytes", "Size of the memory cache", node.cache.memory_bytes),
         ("cache_disk_bytes", "Size of the disk cache", node.cache.disk_bytes),
         ("cold_bytes", "Runs that queries need and the cache lacks", node.cold_bytes),
+        ("cache_excess_bytes", "Runs that queries need and that do not fit", node.excess_bytes),
+        ("pending_merges", "Background merges that run or wait", node.tenant.pending_merge_count),
+        ("pending_merge_bytes", "Bytes that they will write", node.tenant.pending_merge_bytes),
+        (
+            "reader_lag_records",
+            "The most records that a reader lacks",
+            node.reader_lag_record_count,
+        ),
         ("memory_limit_bytes", "The value of --memory-limit", node.memory_limit_bytes),
     ] {
         registry.register(name, help, ConstGauge::new(value));
@@ -187,16 +198,64 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
     ] {
         registry.register(name, help, ConstGauge::new(value.as_secs_f64()));
     }
+}
+
+fn register_labelled_metrics(registry: &mut Registry, node: &NodeMetrics) {
+    let classes = Class::ALL.map(Class::get_name);
     let requests = &node.bucket.requests;
-    let request_counts = Family::<[(&str, &str); 1], Counter>::default();
-    for (method, count) in [
-        ("put", requests.put),
-        ("get", requests.get),
-        ("head", requests.head),
-        ("list", requests.list),
-        ("delete", requests.delete),
-    ] {
-        request_counts.get_or_create(&[("method", method)]).inc_by(count);
+    let counters: [(_, _, _, &[&str], &[u64]); _] = [
+        (
+            "bucket_requests",
+            "Bucket requests, failed ones included",
+            "method",
+            &["put", "get", "head", "list", "delete"],
+            &[requests.put, requests.get, requests.head, requests.list, requests.delete],
+        ),
+        (
+            "refusals",
+            "Requests refused with overloaded",
+            "gate",
+            &Gate::NAMES,
+            &node.refusals_total,
+        ),
+        (
+            "role_changes",
+            "Changes made as the planner",
+            "reason",
+            &ChangeReason::NAMES,
+            &node.role_changes_total,
+        ),
+        (
+            "class_bucket_requests",
+            "Bucket requests",
+            "class",
+            &classes,
+            &node.bucket_usage.map(|usage| usage.request_count),
+        ),
+        (
+            "class_bucket_bytes",
+            "Their expected sizes",
+            "class",
+            &classes,
+            &node.bucket_usage.map(|usage| usage.byte_count),
+        ),
+    ];
+    for (name, help, label, label_values, counts) in counters {
+        let family = Family::<[(&str, &str); 1], Counter>::default();
+        for (label_value, count) in label_values.iter().zip(counts) {
+            family.get_or_create(&[(label, label_value)]).inc_by(*count);
+        }
+        registry.register(name, help, family);
     }
-    registry.register("bucket_requests", "Bucket requests, failed ones included", request_counts);
+
+    let cpu_seconds = Family::<[(&str, &str); 1], Counter<f64, AtomicU64>>::default();
+    let queue_lengths = Family::<[(&str, &str); 2], Gauge>::default();
+    for ((class, cpu), bucket) in classes.into_iter().zip(node.cpu_usage).zip(node.bucket_usage) {
+        cpu_seconds.get_or_create(&[("class", class)]).inc_by(cpu.cpu_time.as_secs_f64());
+        for (queue, length) in [("cpu", cpu.queue_length), ("bucket", bucket.queue_length)] {
+            queue_lengths.get_or_create(&[("queue", queue), ("class", class)]).set(length as i64);
+        }
+    }
+    registry.register("class_cpu_seconds", "CPU time on the compute threads", cpu_seconds);
+    registry.register("queue_length", "Tasks or bucket requests that wait", queue_lengths);
 }

@@ -2,12 +2,12 @@
 
 use lantern_bucket::Priority;
 use lantern_run::{BuildOptions, Destination};
-use lantern_scheduler::{Class, MemoryUse};
+use lantern_scheduler::{Class, MemoryUse, TaskSize, WorkContext};
 use lantern_snapshot::{MergeOutput, PartId};
 
 use crate::{
-    error::Result, memory::estimate_build_memory, record::redact_outcome, scope::TenantScope,
-    view::View,
+    error::Result, memory::estimate_build_memory, merges::MergeSize, record::redact_outcome,
+    scope::TenantScope, view::View,
 };
 
 pub(crate) async fn merge_parts(
@@ -27,9 +27,15 @@ pub(crate) async fn merge_parts(
     let memory_bytes = estimate_build_memory(&view.snapshot, &part_ids).await?;
     let memory_use = if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
     let _memory = scope.get_context().ledger.reserve_build(memory_use, memory_bytes).await;
+    // Within a tenant, the oldest task runs first. A short merge must not wait for a long one.
+    let size = match class == Class::Merge && MergeSize::estimate(scope, view, &part_ids).is_short {
+        true => TaskSize::Short,
+        false => TaskSize::Unbounded,
+    };
     let options =
         BuildOptions { destination, drop_requests_before_ms, replace_outcome: redact_outcome };
     let view = view.clone();
     let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
-    scope.spawn_task(class, build).abort_on_drop().await
+    let context = WorkContext::new(class, scope.get_tenant_key());
+    scope.spawn_with_context(context, size, build).abort_on_drop().await
 }

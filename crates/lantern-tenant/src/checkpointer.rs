@@ -215,7 +215,8 @@ impl Checkpointer {
             let record_bytes = view.record_bytes - checkpoint.get_view().record_bytes;
             checkpoint.get_schedule().record_checkpoint(record_bytes);
             let parts = view.snapshot.get_part_statistics();
-            let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
+            let memory_parts: Vec<_> =
+                parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
             let (options, now) = (self.scope.get_options(), self.scope.get_runtime().now());
             // A memtable that filled slowly because commits were refused must not build slowly.
             let build_time = match self.is_checkpoint_lagging() {
@@ -224,7 +225,11 @@ impl Checkpointer {
             };
             let run_bytes =
                 (build_time.as_secs_f64() * options.build_bytes_per_second as f64) as u64;
-            let mut groups = group_parts(memory_parts, run_bytes.max(options.checkpoint_run_bytes));
+            // More runs than cores would build no sooner, and each slows every query.
+            let core_count = self.scope.get_runtime().get_core_count() as u64;
+            let memory_bytes: u64 = memory_parts.iter().map(|part| part.summary.byte_count).sum();
+            let min_run_bytes = options.checkpoint_run_bytes.max(memory_bytes.div_ceil(core_count));
+            let mut groups = group_parts(memory_parts, run_bytes.max(min_run_bytes));
             let mut merged_runs = Vec::new();
             if let [group] = &mut groups[..] {
                 let record_count = self.head.lock_state().get_record_count();

@@ -25,6 +25,9 @@ pub struct TenantMetrics {
     pub checkpoint_count: u64,
     /// Background merges; those that a checkpoint does are not counted.
     pub merge_count: u64,
+    /// The background merges that run or wait for a permit, and the bytes that they will write.
+    pub pending_merge_count: u64,
+    pub pending_merge_bytes: u64,
     pub freeze_count: u64,
     pub failed_maintenance_count: u64,
     /// Bytes of runs written by checkpoints and merges.
@@ -48,8 +51,9 @@ pub struct TenantContext {
     pub(crate) counters: Arc<Counters>,
     pub(crate) cursors: Arc<CursorRegistry>,
     pub(crate) deletion_queue: DeletionQueue,
-    /// One for each background merge that may run on this node.
-    pub(crate) merge_permits: Arc<Semaphore>,
+    /// One for each background merge that may run on this node. A short merge never waits for a long one.
+    pub(crate) short_merge_permits: Arc<Semaphore>,
+    pub(crate) long_merge_permits: Arc<Semaphore>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     write_version_source: Arc<dyn Fn() -> u8 + Send + Sync>,
 }
@@ -72,7 +76,7 @@ impl TenantContext {
             ),
         );
         let store = RunStore { cache, runtime };
-        let merge_permits = Arc::new(Semaphore::new(options.max_node_merge_count));
+        let core_count = store.runtime.get_core_count();
         let ledger = MemoryLedger::new(options.ledger_capacity_bytes);
         Self {
             cpu: CpuScheduler::new(store.runtime.clone()),
@@ -82,7 +86,8 @@ impl TenantContext {
             options: Arc::new(options),
             counters,
             deletion_queue,
-            merge_permits,
+            short_merge_permits: Arc::new(Semaphore::new(core_count)),
+            long_merge_permits: Arc::new(Semaphore::new(core_count.div_ceil(2))),
             flush_requests,
             write_version_source: Arc::new(|| 0),
         }
@@ -124,6 +129,8 @@ impl TenantContext {
         TenantMetrics {
             checkpoint_count: counters.checkpoint_count.load(Relaxed),
             merge_count: counters.merge_count.load(Relaxed),
+            pending_merge_count: counters.pending_merge_count.load(Relaxed),
+            pending_merge_bytes: counters.pending_merge_bytes.load(Relaxed),
             freeze_count: counters.freeze_count.load(Relaxed),
             failed_maintenance_count: counters.failed_maintenance_count.load(Relaxed),
             written_run_bytes: counters.written_run_bytes.load(Relaxed),

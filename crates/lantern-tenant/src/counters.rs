@@ -1,6 +1,6 @@
 //! Totals that all tenants of a node update.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::atomic::AtomicU64;
 
 #[derive(Default)]
 pub(crate) struct Counters {
@@ -10,5 +10,6 @@ pub(crate) struct Counters {
     pub failed_maintenance_count: AtomicU64,
     pub written_run_bytes: AtomicU64,
     pub deleted_object_count: AtomicU64,
-    pub run_bytes: Arc<AtomicU64>,
+    pub pending_merge_count: AtomicU64,
+    pub pending_merge_bytes: AtomicU64,
 }

@@ -1,6 +1,6 @@
 //! The error of a tenant operation, divided by what the node does next.
 
-use lantern_api::{ApiError, ErrorCode, Outcome};
+use lantern_api::{ApiError, ErrorCode, Gate, Outcome};
 use lantern_log::{LogError, TenantLog};
 use lantern_run::RunError;
 
@@ -40,7 +40,9 @@ impl From<LogError> for TenantError {
             | LogError::Closing { .. }
             | LogError::Superseded { .. }
             | LogError::StreamStopped { .. } => return Self::NotOwner,
-            LogError::Overloaded { .. } => ErrorCode::Overloaded,
+            LogError::Overloaded { .. } => {
+                return ApiError::overloaded(Gate::Log, error.to_string()).into();
+            }
             LogError::Bucket(_) => ErrorCode::Unavailable,
             LogError::Corruption { .. } => ErrorCode::Corruption,
             LogError::NewerFormat { .. } => ErrorCode::NewerFormat,

@@ -36,6 +36,7 @@ mod job;
 mod maintenance;
 mod memory;
 mod merge_schedule;
+mod merges;
 mod mutation;
 mod objects;
 mod options;

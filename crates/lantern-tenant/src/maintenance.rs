@@ -4,14 +4,11 @@
 //! at the checkpoint position, so it can be published at once, and at every later position.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_api::{ApiError, Gate, Position};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_scheduler::Class;
@@ -25,6 +22,7 @@ use crate::{
     error::{Result, verify_corruption},
     head::Head,
     job::Job,
+    merges::{MergeSize, PendingMerges},
     policy::RunSize,
     replica::Replica,
     scope::TenantScope,
@@ -43,8 +41,7 @@ pub(crate) struct Maintenance {
     /// Shared by each background merge; exclusive for whoever needs that none is running. It is
     /// taken before the checkpoint's lock.
     merge_gate: Arc<tokio::sync::RwLock<()>>,
-    /// The number of running background merges. It changes under the checkpoint's lock.
-    merge_count: AtomicUsize,
+    pending_merges: PendingMerges,
     /// Held during a compaction. It has the position and the end time of the last one.
     last_compaction: tokio::sync::Mutex<(Position, Duration)>,
 }
@@ -65,27 +62,24 @@ impl Maintenance {
             replica,
             checkpointer,
             merge_gate: Arc::default(),
-            merge_count: AtomicUsize::new(0),
+            pending_merges: PendingMerges::default(),
             last_compaction: Default::default(),
         })
     }
 
-    /// Fails if checkpoints or merges lag too far to accept another record.
+    /// Fails if checkpoints lag too far to accept another record.
     pub fn check_backlog(self: &Arc<Self>, memtable_bytes: u64) -> Result<()> {
         let options = self.scope.get_options();
         let error = match self.checkpointer.get_run_count() {
             Err(failure) => failure,
-            Ok(run_count)
-                if memtable_bytes > options.max_memtable_bytes
-                    || run_count > options.max_run_count =>
-            {
+            Ok(run_count) if memtable_bytes > options.max_memtable_bytes => {
                 self.start_checkpoint();
                 let message = format!(
-                    "checkpoints and merges lag: {memtable_bytes} bytes await a checkpoint \
-                     (limit {}), and the tenant has {run_count} runs (limit {})",
-                    options.max_memtable_bytes, options.max_run_count
+                    "checkpoints lag: {memtable_bytes} bytes await one (limit {}), and the tenant \
+                     has {run_count} runs",
+                    options.max_memtable_bytes
                 );
-                ApiError::new(ErrorCode::Overloaded, message)
+                ApiError::overloaded(Gate::Checkpoints, message)
             }
             Ok(_) => return Ok(()),
         };
@@ -98,6 +92,9 @@ impl Maintenance {
     }
 
     async fn write_checkpoint_with_retries(self: Arc<Self>) -> Result<()> {
+        if self.checkpointer.get_run_count().unwrap_or(0) > self.scope.get_options().max_run_count {
+            self.pending_merges.wait_for_short_merge().await;
+        }
         // A large record that filled the memtable must be part of this checkpoint.
         self.log.wait_confirmed(self.log.get_last_position()).await?;
         let mut retry_delay = Duration::from_millis(500);
@@ -142,7 +139,7 @@ impl Maintenance {
 
     /// Starts the background merges that are due.
     fn start_merges(self: &Arc<Self>, checkpoint: &mut Checkpoint) {
-        while self.merge_count.load(Relaxed) < self.scope.get_options().max_merge_count {
+        while self.pending_merges.get_count() < self.scope.get_options().max_merge_count {
             let parts = checkpoint.get_view().snapshot.get_part_statistics();
             let Some(part_ids) =
                 checkpoint.get_schedule().select_background_runs(&parts, self.get_record_count())
@@ -155,18 +152,18 @@ impl Maintenance {
             ) else {
                 return;
             };
-            self.merge_count.fetch_add(1, Relaxed);
+            let size = MergeSize::estimate(&self.scope, checkpoint.get_view(), &part_ids);
+            let merge = self.pending_merges.add_merge(&self.scope, size);
             let maintenance = self.clone();
             self.scope.spawn_task(Class::Log, async move {
-                let permit = maintenance.scope.get_context().merge_permits.acquire().await;
+                let permit = merge.acquire_permit().await;
                 // The newest view saves copying the rows that died while the merge waited.
                 let view = maintenance.checkpointer.lock_checkpoint().await.get_view().clone();
                 let result = maintenance.merge_runs(view, part_ids.clone()).await;
                 drop(permit);
                 let result = verify_corruption(&maintenance.log, result).await;
                 let mut checkpoint = maintenance.checkpointer.lock_checkpoint().await;
-                maintenance.merge_count.fetch_sub(1, Relaxed);
-                drop((reservation, gate_guard));
+                drop((merge, reservation, gate_guard));
                 match result {
                     Ok(_) => maintenance.start_merges(&mut checkpoint),
                     // The next checkpoint starts the merge again, unless its inputs are corrupt.
@@ -250,13 +247,15 @@ impl Maintenance {
         Ok(position)
     }
 
-    /// Starts the task that cleans the tenant once in each period without records.
-    pub fn start_idle_cleaning(self: &Arc<Self>) {
+    /// Starts the merges that the previous owner has left, and the task that cleans the tenant once
+    /// in each period without records.
+    pub fn start_merging(self: &Arc<Self>) {
         // The jitter spreads the merges of tenants whose traffic ends at the same time.
         let factor = 1.0 + self.scope.get_runtime().random_fraction() / 4.0;
         let interval = self.scope.get_options().settle_delay.mul_f64(factor);
         let maintenance = self.clone();
         self.scope.spawn_task::<()>(Class::Log, async move {
+            maintenance.start_merges(&mut *maintenance.checkpointer.lock_checkpoint().await);
             let mut previous_count = maintenance.get_record_count();
             let mut cleaned_count = None;
             loop {
@@ -266,12 +265,10 @@ impl Maintenance {
                     // A failure is not retried: cleaning only saves space, and may fail for ever.
                     let result = maintenance.clean_idle_tenant(record_count).await;
                     let result = verify_corruption(&maintenance.log, result).await;
-                    if result
-                        .inspect_err(|error| maintenance.scope.report_failure("Cleaning", error))
-                        .unwrap_or(true)
-                    {
-                        cleaned_count = Some(record_count);
+                    if let Err(error) = result {
+                        maintenance.scope.report_failure("Cleaning", &error);
                     }
+                    cleaned_count = Some(record_count);
                 }
                 previous_count = record_count;
             }
@@ -279,12 +276,9 @@ impl Maintenance {
     }
 
     /// Starts the merges that are due for a tenant that is idle at `record_count`, and writes
-    /// nothing if there are none. Returns `false` if merges are still deferred.
-    async fn clean_idle_tenant(self: &Arc<Self>, record_count: u64) -> Result<bool> {
+    /// nothing if there are none.
+    async fn clean_idle_tenant(self: &Arc<Self>, record_count: u64) -> Result<()> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        if checkpoint.get_schedule().are_merges_deferred() {
-            return Ok(false);
-        }
         checkpoint.get_schedule().mark_idle(record_count);
         let parts = self.replica.apply_confirmed().await?.snapshot.get_part_statistics();
         if !checkpoint.get_schedule().select_inline_runs(&parts, record_count, u64::MAX).is_empty()
@@ -292,7 +286,7 @@ impl Maintenance {
             drop(checkpoint);
             self.write_checkpoint().await?;
         }
-        Ok(true)
+        Ok(())
     }
 
     async fn publish_checkpoint(&self, checkpoint: &mut Checkpoint) -> Result<()> {
@@ -303,7 +297,7 @@ impl Maintenance {
 
     /// Returns the number of merges and checkpoints in progress.
     pub fn count_builds(&self) -> usize {
-        self.merge_count.load(Relaxed) + usize::from(self.checkpoint_job.is_running())
+        self.pending_merges.get_count() + usize::from(self.checkpoint_job.is_running())
     }
 
     fn get_record_count(&self) -> u64 {

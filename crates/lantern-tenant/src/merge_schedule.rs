@@ -1,7 +1,7 @@
-//! When a tenant merges: not just after it is opened, sparingly while it is being written, and down
-//! to the settled dead fraction once it is idle.
+//! When a tenant merges: sparingly while it is being written, and down to the settled dead fraction
+//! once it is idle.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::collections::BTreeSet;
 
 use lantern_snapshot::{PartId, PartKind, PartStatistics};
 
@@ -12,36 +12,25 @@ use crate::{
 
 pub(crate) struct MergeSchedule {
     context: TenantContext,
-    /// The time before which only a high run count starts a merge.
-    start_time: Duration,
+    /// Whether the tenant is being released, which must not wait for a merge.
+    is_closing: bool,
     /// The record count with which the tenant was last found idle.
     idle_record_count: Option<u64>,
-    /// Without `is_idle` and `cache_fill`, which are computed on use.
+    /// Without `is_idle`, which is computed on use.
     conditions: TenantConditions,
-    /// The size of the checkpoint's runs, as a share of the node's total.
-    run_bytes: u64,
     /// Runs that a merge could not read because one of them is corrupt.
     unmergeable_parts: BTreeSet<PartId>,
-}
-
-impl Drop for MergeSchedule {
-    fn drop(&mut self) {
-        self.context.counters.run_bytes.fetch_sub(self.run_bytes, Relaxed);
-    }
 }
 
 impl MergeSchedule {
     pub fn new(context: &TenantContext, view: &View) -> Self {
         let runtime = &context.store.runtime;
-        let has_runs = !view.snapshot.get_part_statistics().is_empty();
-        let delay = if has_runs { context.options.initial_merge_delay } else { Duration::ZERO };
         let jitter = 2.0 * runtime.random_fraction() - 1.0;
         let mut schedule = Self {
             context: context.clone(),
-            start_time: runtime.now() + delay,
+            is_closing: false,
             idle_record_count: None,
             conditions: TenantConditions { jitter, ..Default::default() },
-            run_bytes: 0,
             unmergeable_parts: BTreeSet::new(),
         };
         schedule.record_runs(view);
@@ -51,9 +40,6 @@ impl MergeSchedule {
     /// Call with each new `view` of the checkpoint.
     pub fn record_runs(&mut self, view: &View) {
         let parts = view.snapshot.get_part_statistics();
-        let sizes = parts.iter().map(|part| part.summary.byte_count);
-        let old_bytes = std::mem::replace(&mut self.run_bytes, sizes.fold(0, u64::saturating_add));
-        self.context.counters.run_bytes.fetch_add(self.run_bytes.wrapping_sub(old_bytes), Relaxed);
         let live_sizes = parts.iter().map(|part| RunSize::estimate(part, 0).get_live_data_bytes());
         self.conditions.live_bytes = live_sizes.fold(0, u64::saturating_add);
     }
@@ -65,11 +51,7 @@ impl MergeSchedule {
 
     /// Leaves the merges that are due to the next epoch.
     pub fn defer_merges(&mut self) {
-        self.start_time = Duration::MAX;
-    }
-
-    pub fn are_merges_deferred(&self) -> bool {
-        self.context.store.runtime.now() < self.start_time
+        self.is_closing = true;
     }
 
     /// The tenant counts as idle for as long as it has `record_count` records.
@@ -85,13 +67,10 @@ impl MergeSchedule {
         self.idle_record_count == Some(record_count)
     }
 
-    /// Returns the compaction policy for the present conditions of the tenant and its node.
+    /// Returns the compaction policy for the present conditions of the tenant.
     fn get_policy(&self, record_count: u64) -> CompactionPolicy {
-        let options = &self.context.options;
-        options.compaction.apply_conditions(TenantConditions {
+        self.context.options.compaction.apply_conditions(TenantConditions {
             is_idle: self.is_idle(record_count),
-            cache_fill: self.context.counters.run_bytes.load(Relaxed) as f64
-                / options.cache_capacity_bytes.max(1) as f64,
             ..self.conditions
         })
     }
@@ -122,7 +101,7 @@ impl MergeSchedule {
     ) -> Vec<PartId> {
         let (part_ids, sizes, other_live_bytes) = self.list_candidates(parts);
         // A tenant that is never open for long still needs a bound on its runs.
-        if self.are_merges_deferred() && sizes.len() < self.context.options.max_run_count / 8 {
+        if self.is_closing && sizes.len() < self.context.options.max_run_count / 4 {
             return Vec::new();
         }
         let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored);
@@ -148,9 +127,9 @@ impl MergeSchedule {
         // A small merge waits for the next checkpoint, which does it without more requests.
         let input_bytes: u64 = indexes.iter().map(|&index| sizes[index].get_total_bytes()).sum();
         let is_small = input_bytes < options.max_inline_merge_bytes / 2;
-        let can_wait = (is_small && !self.is_idle(record_count) || self.are_merges_deferred())
-            && parts.len() < options.max_run_count / 2;
-        (!indexes.is_empty() && !can_wait)
+        let can_wait =
+            is_small && !self.is_idle(record_count) && parts.len() < options.max_run_count / 2;
+        (!indexes.is_empty() && !can_wait && !self.is_closing)
             .then(|| indexes.into_iter().map(|index| part_ids[index]).collect())
     }
 }

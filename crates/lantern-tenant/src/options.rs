@@ -15,7 +15,7 @@ pub struct TenantOptions {
     /// Commits are refused while the memtable, including the part being checkpointed, exceeds
     /// this size. 20,000 commits/s of 4.7 kB fill it in 3.9 s, so a checkpoint may take 1.9 s.
     pub max_memtable_bytes: u64,
-    /// A checkpoint that must be quick builds several runs in parallel, of at least this size.
+    /// A checkpoint that must be quick builds up to one run on each core, of at least this size.
     pub checkpoint_run_bytes: u64,
     /// The speed of one build and its upload, in memtable bytes a second. A checkpoint is divided
     /// so that it takes at most half as long as its memtable took to fill.
@@ -23,20 +23,14 @@ pub struct TenantOptions {
     /// A merge that rewrites at most this many bytes of runs is done by a checkpoint, which saves
     /// a run PUT and a manifest write. Larger ones would delay the trimming of the log.
     pub max_inline_merge_bytes: u64,
-    /// Commits are refused while the tenant has more runs than this, because merges lag.
+    /// With more runs than this, each checkpoint first waits for a short merge. That paces commits
+    /// to what merges achieve.
     pub max_run_count: usize,
-    /// The number of background merges that one tenant runs at once.
+    /// The background merges of one tenant that may run or wait for a permit.
     pub max_merge_count: usize,
-    /// The same for all tenants of a node. It bounds the buffers and the cache space of merges.
-    pub max_node_merge_count: usize,
-    /// A tenant that is opened with runs starts no merge for this long, because the runs are not
-    /// cached and its first queries need the network.
-    pub initial_merge_delay: Duration,
     /// A tenant that has had no record for one to 2.5 times this delay is cleaned down to the
     /// policy's `settled_dead_fraction`. It must be well below the node's idle timeout.
     pub settle_delay: Duration,
-    /// The size of the cache of runs, which the node sets. Dead bytes may use only what live bytes leave free.
-    pub cache_capacity_bytes: u64,
     /// Confirmed records are applied in the background once this many are waiting, which bounds
     /// the work that the next read has to do.
     pub apply_record_count: usize,
@@ -76,12 +70,9 @@ impl Default for TenantOptions {
             checkpoint_run_bytes: 16 << 20,
             build_bytes_per_second: 40 << 20,
             max_inline_merge_bytes: 16 << 20,
-            max_run_count: 128,
-            max_merge_count: 6,
-            max_node_merge_count: 8,
-            initial_merge_delay: Duration::from_secs(30),
+            max_run_count: 64,
+            max_merge_count: 8,
             settle_delay: Duration::from_secs(30),
-            cache_capacity_bytes: u64::MAX,
             apply_record_count: 512,
             freeze_row_count: 2500,
             min_bulk_patch_row_count: 128,

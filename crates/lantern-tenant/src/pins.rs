@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{
-    ApiError, COPY_PIN_PREFIX, ErrorCode, PinnedSnapshot, Position, SnapshotList, check_limit,
+    ApiError, COPY_PIN_PREFIX, ErrorCode, Gate, PinnedSnapshot, Position, SnapshotList, check_limit,
 };
 use lantern_log::TenantLog;
 
@@ -124,7 +124,7 @@ impl Pins {
         )
         .and(check_limit("the count of pins", count_holders(pins), MAX_HOLDER_COUNT))
         .map_err(|error| match other_ids.any(|id| id.starts_with(COPY_PIN_PREFIX)) {
-            true => ApiError::new(ErrorCode::Overloaded, error.message + ", with running copies"),
+            true => ApiError::overloaded(Gate::Operations, error.message + ", with running copies"),
             false => error,
         })
     }

@@ -1,13 +1,15 @@
 //! The compaction policy: a pure function from run sizes to the runs that one merge rewrites.
 //!
-//! Runs are unordered, so any subset can be merged. Two rules select one:
+//! Runs are unordered, so any subset can be merged. Two rules select one, in this order:
 //!
 //! - **Tiering** bounds the run count. The smallest runs are merged once their total is
 //!   `growth_factor` times the largest of them, so a byte is rewritten once for each such factor.
+//!   The factor falls to 2 as the runs pile up, and a pile is merged in several short merges.
 //! - **Cleaning** bounds space. While the tenant as a whole has too many dead bytes, the run with
 //!   the highest dead fraction is rewritten. A threshold for the tenant lets old runs become much
 //!   emptier than a threshold for each run would, which makes each reclaimed byte cheaper.
-//!   Much smaller runs join the merge, which saves them a tiering merge of their own.
+//!   Much smaller runs join the merge, which saves them a tiering merge of their own. A long
+//!   cleaning leaves the smallest ones to tiering, which removes them sooner.
 //!
 //! Runs that hold only request ids are a class of their own. Ids outlive rows by far, so counting
 //! them as live data would hide dead rows, and merging them with rows would copy them for ever.
@@ -19,6 +21,9 @@ const EDGE_BYTES: u64 = 40;
 
 /// A tenant with a higher dead fraction is tiered by `churn_growth_factor`.
 const MIN_CHURN_DEAD_FRACTION: f64 = 0.02;
+
+/// The growth factor of a tenant with many runs.
+const MIN_GROWTH_FACTOR: f64 = 2.0;
 
 /// The size of one run, as the policy sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -105,13 +110,18 @@ pub struct CompactionPolicy {
     /// Replaces `growth_factor` in a tenant whose rows are overwritten or deleted. Cleaning will
     /// rewrite its runs anyway, so a tiering merge lowers the run count only until then.
     pub churn_growth_factor: f64,
+    /// The growth factor is at most half of the distance to this number of runs. Runs above half of
+    /// `max_run_bytes` cannot be merged with each other, and do not count.
+    pub max_tiered_run_count: usize,
+    /// A merge that writes at most this many bytes is short: it takes seconds.
+    pub max_short_merge_bytes: u64,
     /// Runs below this size count as this size: their PUT costs more than their bytes.
     pub min_run_bytes: u64,
     /// Tiering never writes a run above this size, which bounds the duration of one merge.
     pub max_run_bytes: u64,
     /// The ratio of dead bytes to all bytes above which a tenant that is being written is cleaned.
     pub max_dead_fraction: f64,
-    /// The same for an idle tenant, and on a node whose cache is full. A run without dead bytes is
+    /// The same for an idle tenant. A run without dead bytes is
     /// about 1.22 times its data, so 0.18 bounds the stored bytes to 1.5 times the data.
     pub settled_dead_fraction: f64,
 }
@@ -121,9 +131,11 @@ impl Default for CompactionPolicy {
         Self {
             growth_factor: 4.0,
             churn_growth_factor: 8.0,
+            max_tiered_run_count: 24,
+            max_short_merge_bytes: 1 << 30,
             min_run_bytes: 32 << 10,
             max_run_bytes: 4 << 30,
-            max_dead_fraction: 0.29,
+            max_dead_fraction: 0.26,
             settled_dead_fraction: 0.18,
         }
     }
@@ -143,10 +155,9 @@ impl CompactionPolicy {
                     if has_only_requests { run.live_bytes } else { run.get_live_data_bytes() };
                 tenant_size.dead_bytes += run.dead_bytes;
             }
-            let mut selected = self.select_for_cleaning(runs, candidates.clone(), tenant_size);
+            let mut selected = self.select_for_tiering(runs, candidates.clone(), tenant_size);
             if selected.is_empty() {
-                selected = self.select_for_tiering(runs, candidates, tenant_size);
-            } else {
+                selected = self.select_for_cleaning(runs, candidates.clone(), tenant_size);
                 self.add_small_runs(runs, candidates, &mut selected);
             }
             if !selected.is_empty() {
@@ -192,12 +203,18 @@ impl CompactionPolicy {
             false => self.growth_factor,
         };
         indexes.sort_by_key(|&index| runs[index].live_bytes);
+        let run_count =
+            indexes.partition_point(|&index| runs[index].live_bytes <= self.max_run_bytes / 2);
+        let max_factor = self.max_tiered_run_count.saturating_sub(run_count) as f64 / 2.0;
+        let growth_factor = growth_factor.min(max_factor.max(MIN_GROWTH_FACTOR));
         let mut total_bytes = 0;
         let mut selected_count = 0;
         for (count, &index) in (1..).zip(&indexes) {
             let run_bytes = runs[index].live_bytes.max(self.min_run_bytes);
             total_bytes += run_bytes;
-            if total_bytes > self.max_run_bytes {
+            if total_bytes > self.max_run_bytes
+                || (selected_count > 0 && total_bytes > self.max_short_merge_bytes)
+            {
                 break;
             }
             if total_bytes as f64 >= growth_factor * run_bytes as f64 {
@@ -235,14 +252,20 @@ impl CompactionPolicy {
     fn add_small_runs(&self, runs: &[RunSize], mut indexes: Vec<usize>, selected: &mut Vec<usize>) {
         let mut output_bytes: u64 = selected.iter().map(|&index| runs[index].live_bytes).sum();
         let max_small_bytes = (output_bytes as f64 / self.growth_factor) as u64;
-        indexes.retain(|index| !selected.contains(index));
+        let min_small_bytes = match output_bytes > self.max_short_merge_bytes {
+            true => (self.max_short_merge_bytes as f64 / self.churn_growth_factor) as u64,
+            false => 0,
+        };
+        indexes.retain(|index| !selected.is_empty() && !selected.contains(index));
         indexes.sort_by_key(|&index| runs[index].live_bytes);
-        for index in indexes {
-            output_bytes += runs[index].live_bytes;
-            if runs[index].live_bytes > max_small_bytes || output_bytes > self.max_run_bytes {
-                break;
+        for index in indexes.into_iter().rev() {
+            let run_bytes = runs[index].live_bytes;
+            if (min_small_bytes..=max_small_bytes).contains(&run_bytes)
+                && output_bytes + run_bytes <= self.max_run_bytes
+            {
+                output_bytes += run_bytes;
+                selected.push(index);
             }
-            selected.push(index);
         }
     }
 }
@@ -319,6 +342,30 @@ mod tests {
     fn cleaning_includes_only_much_smaller_runs() {
         let runs = [create_run(40 * MIB, 40 * MIB), create_run(11 * MIB, 0), create_run(MIB, 0)];
         assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), [0, 2]);
+    }
+
+    #[test]
+    fn pile_of_runs_gets_a_short_merge_before_any_cleaning() {
+        let mut runs = vec![create_run(64 * MIB, 0); 90];
+        runs.push(create_run(2000 * MIB, 4000 * MIB));
+        assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), Vec::from_iter(0..16));
+    }
+
+    #[test]
+    fn long_cleaning_holds_no_run_of_a_checkpoint() {
+        let runs = [(2000, 2000), (400, 0), (64, 0)];
+        let runs = runs.map(|(live_mib, dead_mib)| create_run(live_mib * MIB, dead_mib * MIB));
+        assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), [0, 1]);
+    }
+
+    #[test]
+    fn growth_factor_falls_as_runs_pile_up() {
+        let count_selected = |run_count| {
+            let sizes = (0..run_count).map(|index| (1.3_f64.powi(index) * MIB as f64) as u64);
+            let runs: Vec<_> = sizes.map(|size| create_run(size, size / 10)).collect();
+            CompactionPolicy::default().select_runs(&runs, 0).len()
+        };
+        assert_eq!([count_selected(14), count_selected(16)], [0, 16]);
     }
 
     #[test]

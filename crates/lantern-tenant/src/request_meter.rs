@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lantern_api::{ApiError, ErrorCode, SettingKey};
+use lantern_api::{ApiError, Gate, SettingKey};
 use lantern_run::TenantSchema;
 use lantern_runtime::Runtime;
 use lantern_scheduler::Class;
@@ -24,7 +24,7 @@ impl RateLimiter {
         self.used_time =
             used_time.filter(|time| *time <= now + BURST_DURATION).ok_or_else(|| {
                 let message = format!("the tenant exceeds its quota {name} of {quota}");
-                ApiError::new(ErrorCode::Overloaded, message).with_detail("quota", name)
+                ApiError::overloaded(Gate::Quota, message).with_detail("quota", name)
             })?;
         Ok(())
     }

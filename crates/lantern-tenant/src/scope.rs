@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use lantern_api::{ApiError, Epoch, ErrorCode, TenantName};
+use lantern_api::{ApiError, Epoch, ErrorCode, Gate, TenantName};
 use lantern_runtime::{AbortOnDrop, Pool, Runtime, Task};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -78,7 +78,7 @@ impl TenantScope {
 
     /// Frees `value`, which may hold a memtable, where that delays no request.
     pub fn drop_in_background(&self, value: impl Send + 'static) {
-        self.get_runtime().spawn_on(Pool::Background, async move { drop(value) });
+        self.get_runtime().spawn_on(Pool::Compute, async move { drop(value) });
     }
 
     pub fn report_failure(&self, task: &str, error: &TenantError) {
@@ -89,14 +89,21 @@ impl TenantScope {
         }
     }
 
-    /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog.
+    /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog,
+    /// or for a query if its cache misses have.
     pub fn admit_task(&self, class: Class, size: TaskSize) -> Result<()> {
-        if self.context.cpu.admit_task(WorkContext::new(class, self.tenant_key), size) {
-            return Ok(());
-        }
+        let bucket = self.context.store.cache.get_bucket();
+        let (gate, resource) =
+            if !self.context.cpu.admit_task(WorkContext::new(class, self.tenant_key), size) {
+                (Gate::Cpu, "CPU time")
+            } else if class == Class::Query && !bucket.admit_query(self.tenant_key) {
+                (Gate::BucketReads, "reads from the bucket")
+            } else {
+                return Ok(());
+            };
         let requests = if class == Class::Commit { "commits" } else { "queries" };
-        let message = format!("the tenant's {requests} exceed its share of the node's CPU time");
-        Err(ApiError::new(ErrorCode::Overloaded, message).into())
+        let message = format!("the tenant's {requests} exceed its share of the node's {resource}");
+        Err(ApiError::overloaded(gate, message).into())
     }
 
     /// Runs `future` as a part of the current request, whose deadline and memory account it inherits.
@@ -125,7 +132,7 @@ impl TenantScope {
     }
 
     /// Runs `future` until the tenant stops. A panic becomes an `internal` error.
-    fn spawn_with_context<T: Send + 'static>(
+    pub fn spawn_with_context<T: Send + 'static>(
         &self,
         context: WorkContext,
         size: TaskSize,

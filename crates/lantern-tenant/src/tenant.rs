@@ -28,6 +28,9 @@ use crate::{
 /// the bucket to the first requests of all the tenants that were taken over together.
 const RECOVERY_CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
 
+/// This many commits await their segment when they keep one core busy.
+const UNCONFIRMED_COMMITS_PER_CORE: u64 = 128;
+
 /// The size and activity of one tenant in this epoch.
 #[derive(Clone, Debug, Default)]
 pub struct TenantStatistics {
@@ -73,7 +76,7 @@ impl Tenant {
         let has_records = engine.head.lock_state().get_record_count() > 0;
         engine.pins.start_expiry();
         engine.retention.start_expiry();
-        engine.maintenance.start_idle_cleaning();
+        engine.maintenance.start_merging();
         if !is_new {
             engine.checkpointer.start_orphan_collection();
         }
@@ -166,8 +169,13 @@ impl Tenant {
     }
 
     /// Returns the number of the tenant's queries, checkpoints and merges that have work left here.
+    /// Its commits count as one for each core that they use.
     pub fn count_running_tasks(&self) -> usize {
-        self.engine.reads.count_running_queries() + self.engine.maintenance.count_builds()
+        let Engine { log, reads, maintenance, .. } = &*self.engine;
+        let commit_count = log.get_last_position().0.saturating_sub(log.get_confirmed_position().0);
+        reads.count_running_queries()
+            + maintenance.count_builds()
+            + commit_count.div_ceil(UNCONFIRMED_COMMITS_PER_CORE) as usize
     }
 
     /// Fails with `overloaded` if the tenant's tasks of `class` and `size` have a persistent backlog.

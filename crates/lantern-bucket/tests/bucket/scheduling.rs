@@ -1,6 +1,6 @@
 //! How priorities, tenants and nodes share the store's request limit, the link and the CPU.
 
-use std::{cell::Cell, time::Duration};
+use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_bucket::{Bucket, FaultProfile, MemoryBucket, Priority};
@@ -168,48 +168,6 @@ async fn whole_object_reads_are_not_hedged_before_their_transfer_can_have_ended(
     assert_eq!(bucket.get_metrics().hedge_count, 0);
 }
 
-/// Offers unlimited merge reads for 60 s to a node that is starved above `capacity`, and returns
-/// their rate and the share of starved samples in the second half.
-async fn measure_merge_reads(capacity: f64, log_rate: f64) -> (f64, f64) {
-    let ((_, [bucket]), bytes) = (open_nodes(FaultProfile::NONE), Cell::new(0));
-    let download = async {
-        loop {
-            bucket.get_range("object", 0..1 << 20, Priority::Background).await.unwrap();
-            bytes.set(bytes.get() + (1u64 << 20));
-        }
-    };
-    let interval = Duration::from_millis(50);
-    let sample = async {
-        let mut rates = Vec::new();
-        for _ in 0..1200 {
-            let size = (log_rate * interval.as_secs_f64()) as u64;
-            drop(bucket.acquire_upload_permit(size, Priority::Segment).await);
-            sleep(interval).await;
-            rates.push(bytes.take() as f64 / interval.as_secs_f64());
-            bucket.record_cpu_sample(interval, rates[rates.len() - 1] > capacity);
-        }
-        rates.split_off(600)
-    };
-    bucket.record_cpu_sample(interval, false);
-    let rates = tokio::select! { rates = sample => rates, () = download => unreachable!() };
-    let starved_count = rates.iter().filter(|rate| **rate > capacity).count();
-    (rates.iter().sum::<f64>() / 600.0, starved_count as f64 / 600.0)
-}
-
-#[tokio::test(start_paused = true)]
-async fn merge_reads_converge_below_the_rate_that_starves_the_cpu() {
-    for capacity in [100e6, 400e6] {
-        let (rate, starved_share) = measure_merge_reads(capacity, 0.0).await;
-        assert!(rate > 0.6 * capacity && starved_share < 0.05, "{rate} {starved_share}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn merges_keep_up_with_the_log_under_lasting_starvation() {
-    let (rate, _) = measure_merge_reads(0.0, 40e6).await;
-    assert!((90e6..110e6).contains(&rate), "{rate}");
-}
-
 #[tokio::test(start_paused = true)]
 async fn sporadic_503_responses_do_not_slow_queries() {
     for (profile, min_reads_per_second) in
@@ -232,40 +190,59 @@ async fn tail_reads_do_not_saturate_a_fast_link() {
     assert!((400e6..550e6).contains(&tail.bytes_per_second));
 }
 
-async fn report_cpu_samples(bucket: &Bucket, is_starved: bool, sample_count: u32) {
-    let interval = Duration::from_millis(50);
-    for _ in 0..sample_count {
-        bucket.record_cpu_sample(interval, is_starved);
-        sleep(interval).await;
+/// A simulated node has two cores.
+#[tokio::test(start_paused = true)]
+async fn bulk_transfers_of_a_node_have_a_steady_pace_from_the_first_second() {
+    for priority in [Priority::Query, Priority::Warming, Priority::Background] {
+        let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
+        bucket.limit_bulk_transfers();
+        let measure_first_second = async {
+            sleep(Duration::from_secs(1)).await;
+            bucket.get_metrics().downloaded_bytes
+        };
+        let (initial_bytes, rates) =
+            tokio::join!(measure_first_second, run_readers(&bucket, priority, "t", 200, 4 << 20));
+        assert!(initial_bytes < 100_000_000, "{initial_bytes}");
+        assert!((70e6..100e6).contains(&rates.bytes_per_second));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn cache_misses_leave_a_starved_cpu_to_commits_and_keep_a_floor() {
-    let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
-    let (queries, merges, ()) = tokio::join!(
-        run_readers(&bucket, Priority::Query, "t", 200, 256 << 10),
-        run_readers(&bucket, Priority::Background, "t", 4, 256 << 10),
-        report_cpu_samples(&bucket, true, 400),
-    );
-    assert!((60e6..130e6).contains(&queries.bytes_per_second));
-    assert!(merges.bytes_per_second > 5e6);
+async fn warming_and_merges_keep_their_pace_while_cache_misses_exhaust_the_read_limit() {
+    let (_, nodes) = open_nodes::<4>(LIMITED_READS);
+    let run_node = async |bucket: &Bucket| {
+        bucket.limit_bulk_transfers();
+        tokio::join!(
+            run_readers(bucket, Priority::Query, "t", 500, 16 << 10),
+            run_readers(bucket, Priority::Warming, "t", 8, 4 << 20),
+            run_readers(bucket, Priority::Background, "t", 8, 4 << 20),
+        )
+    };
+    for (queries, warming, merges) in join_all(nodes.iter().map(run_node)).await {
+        assert!(queries.reads_per_second > 250.0);
+        assert!(warming.bytes_per_second > 60e6 && merges.bytes_per_second > 60e6);
+    }
 }
 
+/// Each query needs 3 rounds of 10 GETs, so the read limit allows 50 of the 200 queries a second.
 #[tokio::test(start_paused = true)]
-async fn cache_misses_start_slowly_after_a_takeover() {
-    let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
-    bucket.get_range("object", 0..PAGE_BYTES, Priority::Segment).await.unwrap();
-    let measure_first_second = async {
-        report_cpu_samples(&bucket, false, 20).await;
-        let downloaded_bytes = bucket.get_metrics().downloaded_bytes;
-        report_cpu_samples(&bucket, false, 380).await;
-        downloaded_bytes
+async fn queries_beyond_the_read_limit_are_refused_and_the_admitted_ones_finish() {
+    let ((_, [bucket]), tenant) = (open_nodes(LIMITED_READS), TenantKey::from_name("cold"));
+    let run_query = async |index: u32| {
+        let arrival_time = Duration::from_millis(5) * index;
+        sleep(arrival_time).await;
+        assert!(bucket.admit_query(TenantKey::from_name("warm")));
+        let start_time = bucket.admit_query(tenant).then(Instant::now)?;
+        let context =
+            WorkContext { deadline: Some(arrival_time), ..WorkContext::new(Class::Query, tenant) };
+        for _ in 0..3 {
+            let reads = (0..10).map(|_| bucket.get_range("object", 0..100, Priority::Query));
+            assert!(context.attach_to(join_all(reads)).await.iter().all(Result::is_ok));
+        }
+        Some(start_time.elapsed())
     };
-    let (initial_bytes, queries) = tokio::join!(
-        measure_first_second,
-        run_readers(&bucket, Priority::Query, "t", 200, 256 << 10)
-    );
-    assert!(initial_bytes < 150_000_000, "{initial_bytes}");
-    assert!(queries.bytes_per_second > 700e6);
+    let results = join_all((0..6000).map(run_query)).await;
+    let latencies: Vec<_> = results[2000..].iter().flatten().collect();
+    assert!(latencies.len() > 850, "{}", latencies.len());
+    assert!(latencies.iter().all(|latency| latency.as_secs() < 2), "{latencies:?}");
 }

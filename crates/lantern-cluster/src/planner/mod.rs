@@ -1,10 +1,15 @@
-//! The planner: a pure function from the previous plan and the nodes' loads to the next plan.
+//! The planner: computes the next plan from the previous one and the nodes' loads, without I/O.
 //!
-//! Every node has a **price** for its CPU and for its cache, which rises as they fill (`model`).
-//! A new role goes to the cheapest node (`roles`), and an existing one, the owner's included
-//! (`moves`), changes its node only if that saves more than the change costs. Each move lowers the
-//! sum of all nodes' costs, so constant loads reach a plan that never changes again, and noise
-//! below the price of a change undoes nothing. journal/planner.md has the measurements.
+//! Every change of a role costs a download, which is what an overloaded cluster is short of. So:
+//!
+//! - An **absent** host keeps its roles, and gets its tenants back when it returns.
+//! - Only a tenant's first standby and cache homes, and the replacements of lost roles, are
+//!   unconditional. Every other change spends from one **download budget**, which is empty while a
+//!   host is absent or caches are cold.
+//! - Bytes are a constraint: a tenant or a further reader goes only where it fits.
+//!
+//! `roles` chooses standbys, readers and cache homes, and `moves` the owners. journal/planner.md
+//! has the measurements.
 
 mod load;
 mod model;
@@ -14,38 +19,123 @@ mod tenant;
 #[cfg(test)]
 mod tests;
 
-pub use load::{Eligibility, NodeLoad, TenantLoad};
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Assignment, Plan};
+use lantern_api::TenantName;
+pub use load::{NodeLoad, TenantLoad};
 
-/// A tenant that no node reports keeps its roles for this many rounds. It is being moved, or its
-/// owner has failed and no request has caused its takeover yet.
-const MAX_MISSED_ROUND_COUNT: u8 = 60;
+use self::model::ClusterModel;
+use crate::{Assignment, HostId, Plan};
 
-/// Returns the plan that follows `previous`. A node that is not in `loads` loses its roles.
-pub fn compute_plan(previous: &Plan, loads: &[NodeLoad]) -> Plan {
-    let (mut nodes, mean_cache_bytes) = model::create_node_models(loads);
-    let mut tenants = tenant::create_tenant_models(previous, loads, &nodes, mean_cache_bytes);
-    let mut assignments = Vec::new();
-    for (name, assignment) in previous.iterate_assignments() {
-        let missed_round_count = assignment.missed_round_count.saturating_add(1);
-        if missed_round_count <= MAX_MISSED_ROUND_COUNT
-            && tenants.binary_search_by_key(&name, |tenant| &tenant.load.name).is_err()
-        {
-            let assignment = Assignment { missed_round_count, ..assignment.clone() };
-            assignments.push((name.clone(), assignment));
+/// A tenant that no node reports keeps its roles for this many rounds of 2 s. It is being moved,
+/// awaits its takeover or is idle.
+const RETENTION_ROUND_COUNT: u32 = 15 * 60 / 2;
+
+/// A tenant with cache homes takes minutes to warm, so it keeps the roles that it does not need,
+/// readers included, until after the next day's peak.
+const DIVIDED_RETENTION_ROUND_COUNT: u32 = 36 * 3600 / 2;
+
+/// Why a plan differs from the previous one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeReason {
+    /// The tenant moves back to the node that it was taken over or drained from.
+    OwnerReturned,
+    /// The tenant moves to a node with a lower CPU utilization.
+    CpuImbalance,
+    /// The tenant moves to a node with free cache space.
+    CacheFull,
+    /// The number of its standbys or readers follows its queries.
+    Queries,
+    /// The number of its cache homes follows its size.
+    Size,
+    /// A standby, a reader or a cache home goes to a node with much less load.
+    RoleImbalance,
+    /// A host has been absent for too long, and loses its role.
+    HostLost,
+}
+
+impl ChangeReason {
+    /// The values of the `reason` label in metrics, in the order of the variants.
+    pub const NAMES: [&str; 7] = [
+        "owner_returned",
+        "cpu_imbalance",
+        "cache_full",
+        "queries",
+        "size",
+        "role_imbalance",
+        "host_lost",
+    ];
+}
+
+pub type RoleChange = (TenantName, ChangeReason);
+
+/// The state between rounds. A new planner only keeps unneeded roles for longer.
+#[derive(Default)]
+pub struct Planner {
+    /// For how many consecutive rounds each tenant has had roles that it does not need.
+    surplus_round_counts: BTreeMap<TenantName, u32>,
+}
+
+impl Planner {
+    /// Returns the plan that follows `previous`. A host that is neither in `loads` nor in
+    /// `absent_hosts` loses its roles.
+    pub fn compute_plan(
+        &mut self,
+        previous: &Plan,
+        loads: &[NodeLoad],
+        absent_hosts: &BTreeSet<HostId>,
+    ) -> (Plan, Vec<RoleChange>) {
+        let previous_counts = std::mem::take(&mut self.surplus_round_counts);
+        let mut retains_surplus = |name: &TenantName, assignment: &Assignment| {
+            let round_count = previous_counts.get(name).map_or(1, |count| count + 1);
+            self.surplus_round_counts.insert(name.clone(), round_count);
+            match assignment.cache_homes.is_empty() {
+                true => round_count <= RETENTION_ROUND_COUNT,
+                false => round_count <= DIVIDED_RETENTION_ROUND_COUNT,
+            }
+        };
+
+        let mut cluster = ClusterModel::new(loads, absent_hosts);
+        let mut tenants = tenant::create_tenant_models(previous, loads, &cluster);
+        let mut assignments: BTreeMap<_, _> = (previous.iterate_assignments())
+            .filter(|(name, assignment)| {
+                tenants.binary_search_by_key(name, |tenant| &tenant.load.name).is_err()
+                    && retains_surplus(name, assignment)
+            })
+            .map(|(name, assignment)| (name.clone(), assignment.clone()))
+            .collect();
+        for tenant in &mut tenants {
+            let present_count = tenant.previous.readers.len();
+            tenant.reader_count = roles::count_readers(tenant);
+            if tenant.reader_count < present_count
+                && (tenant.load.is_recently_opened
+                    || tenant.is_divided() && retains_surplus(&tenant.load.name, &tenant.previous))
+            {
+                tenant.reader_count = present_count;
+            }
+            tenant.charge_nodes(&mut cluster.nodes, 1.0);
+            if tenant.owner != tenant.planned_owner {
+                cluster.record_download(tenant.planned_owner, tenant.get_owner_demand().cache);
+            }
         }
-    }
 
-    tenants.iter().for_each(|tenant| tenant.charge_nodes(&mut nodes, 1.0));
-    model::scale_caches(&mut nodes);
-    roles::assign_roles(&mut tenants, &mut nodes);
-    model::scale_caches(&mut nodes);
-    moves::plan_moves(&mut tenants, &mut nodes);
+        roles::assign_roles(&mut tenants, &mut cluster);
+        moves::plan_moves(&mut tenants, &mut cluster);
 
-    for tenant in &tenants {
-        let assignment = tenant.create_assignment(&nodes);
-        assignments.extend(assignment.map(|assignment| (tenant.load.name.clone(), assignment)));
+        let mut changes = Vec::new();
+        for mut tenant in tenants {
+            let (name, assignment) = (&tenant.load.name, tenant.create_assignment(&cluster.nodes));
+            if assignment.is_moving
+                && !tenant.previous.is_moving
+                && assignment.planned_owner == tenant.previous.planned_owner
+            {
+                tenant.reasons.push(ChangeReason::OwnerReturned);
+            }
+            changes.extend(tenant.reasons.iter().map(|reason| (name.clone(), *reason)));
+            if assignment != Assignment::new(assignment.owner) {
+                assignments.insert(name.clone(), assignment);
+            }
+        }
+        (Plan::new(assignments), changes)
     }
-    Plan::new(assignments.into_iter().collect())
 }

@@ -1,35 +1,33 @@
-//! The cost of a placement: how much of each node's CPU and cache its roles use.
+//! How much of each node's CPU and cache its roles use.
 
-use std::ops::{Add, Mul, Sub};
+use std::{
+    collections::BTreeSet,
+    ops::{Add, Mul, Sub},
+};
 
-use super::load::{Eligibility, NodeLoad};
-use crate::NodeId;
+use super::load::NodeLoad;
+use crate::HostId;
 
-/// Cache space is free up to this fill. The rest is for merges and for the growth of tenants.
-const FREE_CACHE_FILL: f64 = 0.85;
+/// The download budget, as a fraction of all caches. Warming takes a few seconds for it if it is
+/// spread over all nodes.
+const DOWNLOAD_BUDGET: f64 = 0.02;
 
-/// Beyond that, a percent of a cache costs as much as this many percent of a CPU.
-const CACHE_PRICE_SLOPE: f64 = 10.0;
-
-/// If the data exceeds this fill of all caches, they count as correspondingly larger. The excess
-/// is then spread evenly, with the usual tolerance.
-const MAX_MEAN_CACHE_FILL: f64 = 0.78;
+/// A node takes a tenant up to this fill of its cache. The rest is for growth, merges and a failed
+/// node's tenants, and meanwhile holds standbys' indexes.
+pub(super) const MAX_PLANNED_FILL: f64 = 0.82;
 
 /// An amount of CPU and cache, as fractions of the mean node.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Resources {
     pub cpu: f64,
     pub cache: f64,
-    /// The part of `cache` that indexes take.
-    pub index: f64,
 }
 
 impl Add for Resources {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        let index = self.index + other.index;
-        Self { cpu: self.cpu + other.cpu, cache: self.cache + other.cache, index }
+        Self { cpu: self.cpu + other.cpu, cache: self.cache + other.cache }
     }
 }
 
@@ -37,7 +35,7 @@ impl Mul<f64> for Resources {
     type Output = Self;
 
     fn mul(self, factor: f64) -> Self {
-        Self { cpu: self.cpu * factor, cache: self.cache * factor, index: self.index * factor }
+        Self { cpu: self.cpu * factor, cache: self.cache * factor }
     }
 }
 
@@ -50,64 +48,86 @@ impl Sub for Resources {
 }
 
 pub(super) struct NodeModel {
-    pub id: NodeId,
-    pub eligibility: Eligibility,
+    pub host: HostId,
+    pub accepts_roles: bool,
     pub capacity: Resources,
+    /// With every tenant on its planned owner.
     pub used: Resources,
+    /// The part of `used` that tenants with readers take, which no move of a small tenant frees.
+    pub fixed: Resources,
+    /// The cache that changes of the plan are about to fill.
+    pub pending_download: f64,
     /// One core of this node, as a fraction of the mean node's CPU.
     pub core_share: f64,
 }
 
 impl NodeModel {
-    /// Returns the price of CPU with `demand` added, which is the utilization.
-    pub fn get_cpu_price(&self, demand: Resources) -> f64 {
-        (self.used.cpu + demand.cpu) / self.capacity.cpu
+    fn new(host: HostId, accepts_roles: bool, capacity: Resources, core_share: f64) -> Self {
+        let (used, fixed) = Default::default();
+        Self { host, accepts_roles, capacity, used, fixed, pending_download: 0.0, core_share }
     }
 
-    pub fn get_cache_fill(&self, demand: Resources) -> f64 {
-        (self.used.cache + demand.cache) / self.capacity.cache
+    /// Returns `amount` as fractions of this node.
+    pub fn get_fractions(&self, amount: Resources) -> Resources {
+        Resources { cpu: amount.cpu / self.capacity.cpu, cache: amount.cache / self.capacity.cache }
     }
 
-    pub fn get_cache_price(&self, demand: Resources) -> f64 {
-        CACHE_PRICE_SLOPE * (self.get_cache_fill(demand) - FREE_CACHE_FILL).max(0.0)
-    }
-
-    /// Returns the integral of both prices over `demand`, which may be negative.
-    pub fn get_added_cost(&self, demand: Resources) -> f64 {
-        let get_cost = |demand| {
-            self.capacity.cpu * self.get_cpu_price(demand).powi(2)
-                + self.capacity.cache * self.get_cache_price(demand).powi(2) / CACHE_PRICE_SLOPE
-        };
-        (get_cost(demand) - get_cost(Resources::default())) / 2.0
+    /// Returns the CPU utilization and the fill of the cache, with `demand` added.
+    pub fn get_utilization(&self, demand: Resources) -> Resources {
+        self.get_fractions(self.used + demand)
     }
 }
 
-/// Returns a model without roles for each of `loads`, and the mean cache size in bytes.
-pub(super) fn create_node_models(loads: &[NodeLoad]) -> (Vec<NodeModel>, f64) {
-    let get_mean = |get_value: fn(&NodeLoad) -> f64| {
-        loads.iter().map(get_value).sum::<f64>() / loads.len() as f64
-    };
-    let get_cache_bytes = |load: &NodeLoad| load.cache_bytes.max(1) as f64;
-    let mean_cpu = get_mean(|load| load.core_count * load.core_speed);
-    let mean_cache_bytes = get_mean(get_cache_bytes);
-    let create_model = |load: &NodeLoad| {
-        let core_share = load.core_speed / mean_cpu;
-        let cache = get_cache_bytes(load) / mean_cache_bytes;
-        NodeModel {
-            id: load.id,
-            eligibility: load.eligibility,
-            capacity: Resources { cpu: load.core_count * core_share, cache, index: cache },
-            used: Resources::default(),
-            core_share,
+pub(super) struct ClusterModel {
+    /// One for each of the loads, and then one for each absent host.
+    pub nodes: Vec<NodeModel>,
+    pub mean_cache_bytes: f64,
+    pub mean_core_count: f64,
+    /// In caches of the mean node. One change may make it negative.
+    download_budget: f64,
+}
+
+impl ClusterModel {
+    /// Creates a model without roles.
+    pub fn new(loads: &[NodeLoad], absent_hosts: &BTreeSet<HostId>) -> Self {
+        let node_count = loads.len() as f64;
+        let get_mean =
+            |get_value: fn(&NodeLoad) -> f64| loads.iter().map(get_value).sum::<f64>() / node_count;
+        let get_cache_bytes = |load: &NodeLoad| load.cache_bytes.max(1) as f64;
+        let mean_cpu = get_mean(|load| load.core_count * load.core_speed);
+        let mean_cache_bytes = get_mean(get_cache_bytes);
+        let cold_fraction = get_mean(|load| load.queried_cold_bytes as f64) / mean_cache_bytes;
+        let present_nodes = loads.iter().map(|load| {
+            let core_share = load.core_speed / mean_cpu;
+            let cache = get_cache_bytes(load) / mean_cache_bytes;
+            let capacity = Resources { cpu: load.core_count * core_share, cache };
+            NodeModel::new(load.host, load.accepts_roles, capacity, core_share)
+        });
+        let absent_nodes = (absent_hosts.iter())
+            .map(|host| NodeModel::new(*host, false, Resources { cpu: 1.0, cache: 1.0 }, 0.0));
+        Self {
+            nodes: present_nodes.chain(absent_nodes).collect(),
+            mean_cache_bytes,
+            mean_core_count: get_mean(|load| load.core_count),
+            download_budget: match absent_hosts.is_empty() {
+                true => (DOWNLOAD_BUDGET - cold_fraction) * node_count,
+                false => 0.0,
+            },
         }
-    };
-    (loads.iter().map(create_model).collect(), mean_cache_bytes)
-}
+    }
 
-/// Applies [`MAX_MEAN_CACHE_FILL`]. The capacity for indexes stays the real size of the cache.
-pub(super) fn scale_caches(nodes: &mut [NodeModel]) {
-    let mean_fill = nodes.iter().map(|node| node.used.cache).sum::<f64>() / nodes.len() as f64;
-    for node in nodes {
-        node.capacity.cache = node.capacity.index * (mean_fill / MAX_MEAN_CACHE_FILL).max(1.0);
+    pub fn has_download_budget(&self) -> bool {
+        self.download_budget > 0.0
+    }
+
+    pub fn record_download(&mut self, node: usize, cache: f64) {
+        self.nodes[node].pending_download += cache;
+        self.download_budget -= cache;
+    }
+
+    /// Returns the fill of all caches together, with `cache` added.
+    pub fn get_mean_fill(&self, cache: f64) -> f64 {
+        let used_cache: f64 = self.nodes.iter().map(|node| node.used.cache).sum();
+        (used_cache + cache) / self.nodes.len() as f64
     }
 }

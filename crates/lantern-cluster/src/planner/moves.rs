@@ -1,124 +1,110 @@
-//! Decides which tenants change their owner, at a pace that neither clients nor the network notice.
+//! Decides which tenants change their owner.
+//!
+//! Moves start at one imbalance and go on to a much smaller one, so that the noise of a steady load
+//! starts no further move.
 
 use super::{
-    load::Eligibility,
-    model::{NodeModel, Resources},
+    ChangeReason,
+    model::{ClusterModel, MAX_PLANNED_FILL, Resources},
     tenant::TenantModel,
 };
 
-/// A move holds the tenant's requests for about 0.4 s and has its data downloaded. It must save
-/// this price on the CPU that it shifts, which is well above the noise of a node's utilization,
-/// and this price on the bytes.
-const MOVE_CPU_PRICE: f64 = 0.12;
-const MOVE_CACHE_PRICE: f64 = 0.03;
-
-/// Bounds on the unfinished moves from or to one node. A larger tenant moves alone.
-const MAX_MOVE_COUNT: usize = 16;
-const MAX_MOVING_CPU: f64 = 0.04;
-const MAX_MOVING_BYTES: u64 = 512 << 20;
-
-/// The unfinished moves from or to one node.
-#[derive(Clone, Copy, Default)]
-struct MoveTotals {
-    count: usize,
+/// The imbalance that justifies a move.
+#[derive(Clone, Copy)]
+struct Tolerance {
+    /// The difference of the two nodes' CPU utilizations.
     cpu: f64,
-    bytes: u64,
+    /// The fill of the source's cache.
+    fill: f64,
 }
 
-impl MoveTotals {
-    fn add_tenant(self, tenant: &TenantModel) -> Self {
-        let bytes = tenant.load.index_bytes + tenant.load.payload_bytes;
-        let cpu = self.cpu + tenant.write_cpu + tenant.query_cpu;
-        Self { count: self.count + 1, cpu, bytes: self.bytes + bytes }
-    }
+const START_TOLERANCE: Tolerance = Tolerance { cpu: 0.2, fill: 0.89 };
+const STOP_TOLERANCE: Tolerance = Tolerance { cpu: 0.08, fill: MAX_PLANNED_FILL };
 
-    fn is_within_bounds(self) -> bool {
-        self.count <= MAX_MOVE_COUNT && self.cpu <= MAX_MOVING_CPU && self.bytes <= MAX_MOVING_BYTES
-    }
+/// If the data exceeds this fill of all caches, they count as correspondingly larger. The excess
+/// is then spread evenly, with the usual tolerance.
+const MAX_MEAN_FILL: f64 = 0.78;
 
-    fn admits_tenant(self, tenant: &TenantModel) -> bool {
-        self.count == 0 || self.add_tenant(tenant).is_within_bounds()
-    }
-}
+/// A full cache moves no tenant to a node whose CPU utilization would exceed this.
+const MAX_TARGET_UTILIZATION: f64 = 0.75;
 
-/// Keeps the unfinished moves that still save anything, and adds those that save their price.
-pub(super) fn plan_moves(tenants: &mut [TenantModel], nodes: &mut [NodeModel]) {
-    let mut planner = MovePlanner { totals: vec![MoveTotals::default(); nodes.len()], nodes };
-    let mut candidates: Vec<Vec<_>> = planner.nodes.iter().map(|_| Vec::new()).collect();
-    for tenant in tenants {
-        match tenant.move_target.take() {
-            _ if !tenant.load.is_movable => {}
-            Some(target) if planner.get_saving(tenant, target) > 0.0 => {
-                planner.start_move(tenant, target);
-            }
-            _ => candidates[tenant.owner].push(tenant),
-        }
+/// A node is the target of further moves while it has less than this fraction of the mean cache to
+/// download, which takes it about 15 s.
+const MAX_PENDING_DOWNLOAD: f64 = 0.08;
+
+/// A tenant above either of these delays many requests at once, and moves only as a last resort.
+const MAX_SMALL_TENANT_CPU: f64 = 0.04;
+const MAX_SMALL_TENANT_BYTES: u64 = 512 << 20;
+
+pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
+    let fill_scale = (cluster.get_mean_fill(0.0) / MAX_MEAN_FILL).max(1.0);
+    let mut planner = MovePlanner { cluster, fill_scale };
+    let mut candidates: Vec<_> = (tenants.iter_mut())
+        .filter(|tenant| tenant.load.is_movable && !tenant.load.is_recently_opened)
+        .filter(|tenant| tenant.owner == tenant.planned_owner)
+        .collect();
+    if !candidates.iter().any(|tenant| planner.find_move(tenant, START_TOLERANCE).is_some()) {
+        return;
     }
-    let get_price = |node: usize| {
-        let (node, demand) = (&planner.nodes[node], Resources::default());
-        node.get_cpu_price(demand) + node.get_cache_price(demand)
-    };
-    let mut sources = Vec::from_iter(0..candidates.len());
-    sources.sort_by(|left, right| get_price(*right).total_cmp(&get_price(*left)));
-    for source in sources {
-        // A tenant that exceeds the bounds delays many requests at once, and is the last resort.
-        candidates[source].sort_by_cached_key(|tenant| {
-            let is_small = MoveTotals::default().add_tenant(tenant).is_within_bounds();
-            (!is_small, tenant.former_owner.is_none(), tenant.hash_name())
-        });
-        for tenant in &mut candidates[source] {
-            if let Some(target) = planner.choose_target(tenant) {
-                planner.start_move(tenant, target);
-            }
-        }
+    candidates.sort_by_cached_key(|tenant| {
+        let is_small = tenant.get_owner_demand().cpu <= MAX_SMALL_TENANT_CPU
+            && tenant.get_total_bytes() <= MAX_SMALL_TENANT_BYTES;
+        ((!is_small).then(|| tenant.get_total_bytes()), tenant.hash_name())
+    });
+    // The worst imbalances get the download budget first.
+    for tolerance in [START_TOLERANCE, STOP_TOLERANCE] {
+        candidates.retain_mut(|tenant| !planner.try_move(tenant, tolerance));
     }
 }
 
 struct MovePlanner<'a> {
-    /// With the unfinished moves counted as finished.
-    nodes: &'a mut [NodeModel],
-    totals: Vec<MoveTotals>,
+    cluster: &'a mut ClusterModel,
+    fill_scale: f64,
 }
 
 impl MovePlanner<'_> {
-    fn choose_target(&self, tenant: &TenantModel) -> Option<usize> {
-        if !self.totals[tenant.owner].admits_tenant(tenant) {
-            return None;
-        }
-        let is_candidate = |node: &usize| {
-            *node != tenant.owner
-                && self.nodes[*node].eligibility == Eligibility::AllRoles
-                && self.totals[*node].admits_tenant(tenant)
+    /// Returns the least utilized node that the tenant fits, if its owner exceeds `tolerance`.
+    fn find_move(
+        &self,
+        tenant: &TenantModel,
+        tolerance: Tolerance,
+    ) -> Option<(usize, ChangeReason)> {
+        let (nodes, demand) = (&self.cluster.nodes, tenant.get_owner_demand());
+        let find_utilization = |node: usize| {
+            let utilization = nodes[node].get_utilization(demand);
+            let is_candidate = node != tenant.owner
+                && nodes[node].accepts_roles
+                && nodes[node].pending_download < MAX_PENDING_DOWNLOAD
+                && !tenant.readers.contains(&node)
+                && utilization.cache <= MAX_PLANNED_FILL * self.fill_scale;
+            is_candidate.then_some((utilization.cpu, node))
         };
-        let get_net_saving = |node: usize| {
-            let demand = get_moved_demand(tenant, node);
-            let download = if tenant.former_owner == Some(node) { 0.0 } else { demand.cache };
-            let price =
-                MOVE_CPU_PRICE * tenant.get_owner_demand().cpu + MOVE_CACHE_PRICE * download;
-            (self.get_saving(tenant, node) - price, node)
-        };
-        let savings = (0..self.nodes.len()).filter(is_candidate).map(get_net_saving);
-        let (saving, target) = savings.max_by(|left, right| left.0.total_cmp(&right.0))?;
-        (saving > 0.0).then_some(target)
-    }
-
-    fn get_saving(&self, tenant: &TenantModel, target: usize) -> f64 {
-        let demand = get_moved_demand(tenant, target);
-        -self.nodes[tenant.owner].get_added_cost(demand * -1.0)
-            - self.nodes[target].get_added_cost(demand)
-    }
-
-    fn start_move(&mut self, tenant: &mut TenantModel, target: usize) {
-        let demand = get_moved_demand(tenant, target);
-        for (node, factor) in [(tenant.owner, -1.0), (target, 1.0)] {
-            self.nodes[node].used = self.nodes[node].used + demand * factor;
-            self.totals[node] = self.totals[node].add_tenant(tenant);
+        let (target_utilization, target) = (0..nodes.len())
+            .filter(|_| self.cluster.has_download_budget())
+            .filter_map(find_utilization)
+            .min_by(|left, right| left.0.total_cmp(&right.0))?;
+        // Comparing the nodes half way through the move makes each move lower the sum of squares.
+        let source = &nodes[tenant.owner];
+        let difference = source.get_utilization(demand * -0.5).cpu
+            - nodes[target].get_utilization(demand * 0.5).cpu;
+        let fill = source.get_utilization(Resources::default()).cache / self.fill_scale;
+        if fill > tolerance.fill
+            && demand.cache > 0.0
+            && target_utilization <= MAX_TARGET_UTILIZATION
+        {
+            Some((target, ChangeReason::CacheFull))
+        } else {
+            (difference > tolerance.cpu).then_some((target, ChangeReason::CpuImbalance))
         }
-        tenant.move_target = Some(target);
     }
-}
 
-/// A `target` that is a standby or a reader exchanges its role with the owner.
-fn get_moved_demand(tenant: &TenantModel, target: usize) -> Resources {
-    tenant.get_owner_demand() - tenant.get_replica_demand(target)
+    fn try_move(&mut self, tenant: &mut TenantModel, tolerance: Tolerance) -> bool {
+        let Some((target, reason)) = self.find_move(tenant, tolerance) else { return false };
+        self.cluster.record_download(target, tenant.get_owner_demand().cache);
+        tenant.charge_nodes(&mut self.cluster.nodes, -1.0);
+        tenant.set_planned_owner(target, Some(tenant.owner));
+        tenant.charge_nodes(&mut self.cluster.nodes, 1.0);
+        tenant.reasons.push(reason);
+        true
+    }
 }

@@ -1,8 +1,8 @@
 //! Decides how many standbys, readers and cache homes a tenant has, and which nodes they are.
 
 use super::{
-    load::Eligibility,
-    model::{NodeModel, Resources},
+    ChangeReason,
+    model::{ClusterModel, MAX_PLANNED_FILL, NodeModel, Resources},
     tenant::TenantModel,
 };
 
@@ -28,50 +28,74 @@ const MAX_OWNER_CPU: f64 = 0.5;
 /// A reader applies all the tenant's records, so queries of less than this are not divided further.
 const MIN_DIVIDED_QUERY_CPU: f64 = 0.25;
 
-/// A node accepts another tenant's index up to the first fill of its cache with indexes, and keeps
-/// it up to the second.
-const MAX_NEW_INDEX_FILL: f64 = 0.75;
-const MAX_KEPT_INDEX_FILL: f64 = 0.85;
-
 /// Revises all roles but the owner's.
-pub(super) fn assign_roles(tenants: &mut [TenantModel], nodes: &mut [NodeModel]) {
-    // New tenants are placed largest first, so that the smaller ones fill the gaps.
+pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
+    // The largest tenants get the download budget first, and the smaller ones fill the gaps.
     tenants.sort_by_cached_key(|tenant| {
-        let is_new = tenant.standby.is_none() && tenant.cache_homes.is_empty();
-        let new_bytes = is_new.then_some(tenant.load.index_bytes + tenant.load.payload_bytes);
-        (std::cmp::Reverse(new_bytes), tenant.hash_name())
+        let is_placed_by_size = tenant.standby.is_none() || tenant.reader_count > 0;
+        (std::cmp::Reverse(is_placed_by_size.then(|| tenant.get_total_bytes())), tenant.hash_name())
     });
-    let mut standby_counts = StandbyCounts::new(tenants, nodes.len());
+    let mut standby_counts = StandbyCounts::new(tenants, cluster.nodes.len());
     for tenant in tenants {
-        tenant.charge_nodes(nodes, -1.0);
-        assign_cache_homes(tenant, nodes);
-        assign_standby(tenant, nodes, &mut standby_counts);
-        assign_readers(tenant, nodes);
-        tenant.charge_nodes(nodes, 1.0);
+        tenant.charge_nodes(&mut cluster.nodes, -1.0);
+        assign_standby(tenant, cluster, &mut standby_counts);
+        assign_cache_homes(tenant, cluster);
+        assign_readers(tenant, cluster);
+        tenant.charge_nodes(&mut cluster.nodes, 1.0);
     }
 }
 
-fn assign_cache_homes(tenant: &mut TenantModel, nodes: &[NodeModel]) {
-    let margin = if tenant.cache_homes.is_empty() { 1.0 } else { ROLE_COUNT_HYSTERESIS };
-    let is_divided = (tenant.index + tenant.payload).cache * margin > MAX_UNDIVIDED_CACHE;
-    let index_nodes = [&[tenant.owner], tenant.standby.as_slice(), &tenant.readers].concat();
-    let other_count = (0..nodes.len()).filter(|node| !index_nodes.contains(node)).count();
-    let fill = tenant.index.cache + tenant.payload.cache / nodes.len() as f64;
-    let fill_margin = if tenant.cache_homes.contains(&tenant.owner) { 1.0 } else { margin };
+/// Returns the number of readers that the CPU time of the tenant's queries needs. Queries that wait
+/// for the bucket or for a core use none, so cold or idle readers never lead to more.
+pub(super) fn count_readers(tenant: &TenantModel) -> usize {
+    let max_query_cpu = (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU);
+    count_nodes(tenant.query_cpu / max_query_cpu, 1 + tenant.previous.readers.len()).max(1) - 1
+}
+
+fn needs_cache_homes(tenant: &TenantModel) -> bool {
+    let margin = if tenant.is_divided() { ROLE_COUNT_HYSTERESIS } else { 1.0 };
+    (tenant.index_cache + tenant.payload_cache) * margin > MAX_UNDIVIDED_CACHE
+}
+
+fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
+    let (node_count, present_count) = (cluster.nodes.len(), tenant.previous.cache_homes.len());
+    if present_count == 0 && !needs_cache_homes(tenant) {
+        return;
+    }
+    let index_nodes =
+        [&[tenant.planned_owner], tenant.standby.as_slice(), &tenant.readers].concat();
+    let other_count = (0..node_count).filter(|node| !index_nodes.contains(node)).count();
+    let fill = tenant.index_cache + tenant.payload_cache / node_count as f64;
+    let fill_margin =
+        match tenant.is_divided() && !tenant.cache_homes.contains(&tenant.planned_owner) {
+            true => ROLE_COUNT_HYSTERESIS,
+            false => 1.0,
+        };
     let excludes_index_nodes = other_count > 1
         && fill * fill_margin
-            > MAX_INDEX_AND_SHARE_FILL.max(tenant.payload.cache / other_count as f64);
-    let count = count_nodes(tenant.payload.cache / MAX_CACHE_PER_HOME, tenant.cache_homes.len())
-        .min(if excludes_index_nodes { other_count } else { nodes.len() });
-    let count = if is_divided && count > 1 { count } else { 0 };
-    let share = tenant.payload * (1.0 / count as f64);
-    let find_price = |node: usize| {
-        let has_index = node == tenant.owner || tenant.standby == Some(node);
-        let demand = if has_index { share + tenant.index } else { share };
-        (!excludes_index_nodes || !index_nodes.contains(&node))
-            .then(|| nodes[node].get_cache_fill(demand) + nodes[node].get_cache_price(demand))
+            > MAX_INDEX_AND_SHARE_FILL.max(tenant.payload_cache / other_count as f64);
+    let count = match needs_cache_homes(tenant) {
+        _ if present_count > 0 && !cluster.has_download_budget() => present_count,
+        true => count_nodes(tenant.payload_cache / MAX_CACHE_PER_HOME, present_count),
+        false => 0,
     };
-    tenant.cache_homes = choose_nodes(nodes, count, &tenant.cache_homes, find_price);
+    let count = count.min(if excludes_index_nodes { other_count } else { node_count });
+    let count = if count > 1 { count } else { 0 };
+    let share = tenant.payload_cache / count as f64;
+    let find_price = |node: usize, model: &NodeModel| {
+        let has_index = index_nodes.contains(&node);
+        let cache = if has_index { share + tenant.index_cache } else { share };
+        (!excludes_index_nodes || !has_index)
+            .then(|| model.get_utilization(Resources { cpu: 0.0, cache }).cache)
+    };
+    let homes = choose_nodes(cluster, count, &tenant.cache_homes, share, find_price);
+    tenant.reasons.extend(find_reason(
+        &homes,
+        &tenant.cache_homes,
+        present_count,
+        ChangeReason::Size,
+    ));
+    tenant.cache_homes = homes;
 }
 
 /// Counts, for each owner, its tenants that need a standby and the ones that each node has.
@@ -85,8 +109,8 @@ impl StandbyCounts {
         let totals = vec![0; node_count];
         let mut counts = Self { by_node: vec![totals.clone(); node_count], totals };
         for tenant in tenants.iter().filter(|tenant| tenant.load.has_queries) {
-            counts.totals[tenant.owner] += 1;
-            tenant.standby.inspect(|standby| counts.by_node[tenant.owner][*standby] += 1);
+            counts.totals[tenant.planned_owner] += 1;
+            tenant.standby.inspect(|standby| counts.by_node[tenant.planned_owner][*standby] += 1);
         }
         counts
     }
@@ -94,49 +118,77 @@ impl StandbyCounts {
 
 /// The price rises with the node's share of the same owner's tenants, so that the failure of an
 /// owner adds about the same load to every other node.
-fn assign_standby(tenant: &mut TenantModel, nodes: &[NodeModel], counts: &mut StandbyCounts) {
+fn assign_standby(
+    tenant: &mut TenantModel,
+    cluster: &mut ClusterModel,
+    counts: &mut StandbyCounts,
+) {
     if !tenant.load.has_queries {
-        tenant.standby = None;
+        tenant.reasons.extend(tenant.standby.take().map(|_| ChangeReason::Queries));
         return;
     }
-    let even_count = (f64::from(counts.totals[tenant.owner]) / nodes.len() as f64).max(1.0);
-    let counts = &mut counts.by_node[tenant.owner];
+    let even_count = f64::from(counts.totals[tenant.planned_owner]) / cluster.nodes.len() as f64;
+    let counts = &mut counts.by_node[tenant.planned_owner];
     tenant.standby.inspect(|standby| counts[*standby] -= 1);
-    let demand = Resources { cpu: tenant.get_owner_demand().cpu, ..tenant.index };
-    let find_price = |node: usize| {
-        let price = find_replica_price(tenant, nodes, node, demand)?;
-        Some(price + f64::from(counts[node]) / even_count)
+    let is_reader = tenant.reader_count > 0 || needs_cache_homes(tenant);
+    let demand = Resources { cpu: tenant.get_owner_demand().cpu, cache: tenant.index_cache };
+    let find_price = |node: usize, model: &NodeModel| match is_reader {
+        _ if node == tenant.planned_owner => None,
+        true => find_reader_price(model, demand, tenant.readers.contains(&node)),
+        false => {
+            Some(model.get_utilization(demand).cpu + f64::from(counts[node]) / even_count.max(1.0))
+        }
     };
-    tenant.standby = choose_nodes(nodes, 1, tenant.standby.as_slice(), find_price).pop();
+    // A lost standby is replaced by a reader, which has the index already.
+    let incumbents =
+        if tenant.standby.is_some() { tenant.standby.as_slice() } else { &tenant.readers };
+    let standby = choose_nodes(cluster, 1, incumbents, tenant.index_cache, find_price);
+    let previous_count = tenant.previous.standby.iter().count();
+    tenant.reasons.extend(find_reason(
+        &standby,
+        tenant.standby.as_slice(),
+        previous_count,
+        ChangeReason::Queries,
+    ));
+    tenant.standby = standby.first().copied();
     tenant.standby.inspect(|standby| counts[*standby] += 1);
 }
 
-fn assign_readers(tenant: &mut TenantModel, nodes: &[NodeModel]) {
-    let max_query_cpu = (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU);
-    let present_count = 1 + tenant.readers.len();
-    let min_count = if tenant.load.is_recently_opened { present_count } else { 1 };
-    let count = count_nodes(tenant.query_cpu / max_query_cpu, present_count).max(min_count);
-    let share = Resources { cpu: tenant.query_cpu / count as f64, ..tenant.get_query_cache() };
-    let find_price = |node: usize| match tenant.standby == Some(node) {
-        true => Some(f64::NEG_INFINITY),
-        false => find_replica_price(tenant, nodes, node, share),
+fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
+    let (present_count, mut count) = (tenant.previous.readers.len(), tenant.reader_count);
+    if !cluster.has_download_budget() {
+        count = count.min(present_count);
+    }
+    let demand = tenant.divide_demand(count)[1];
+    // More readers than fit would evict what queries read, and so exhaust the bucket's read limit.
+    let get_cache = |count| tenant.index_cache + tenant.payload_cache + count as f64 * demand.cache;
+    while count > tenant.readers.len() && cluster.get_mean_fill(get_cache(count)) > MAX_PLANNED_FILL
+    {
+        count -= 1;
+    }
+    // The standby of a divided tenant is ready before the load comes.
+    let count = count.max(usize::from(tenant.is_divided() && tenant.standby.is_some()));
+    let find_price = |node: usize, model: &NodeModel| match node {
+        _ if node == tenant.planned_owner => None,
+        _ if tenant.standby == Some(node) => Some(f64::NEG_INFINITY),
+        _ => find_reader_price(model, demand, tenant.readers.contains(&node)),
     };
-    tenant.readers = choose_nodes(nodes, count - 1, &tenant.readers, find_price);
+    let readers = choose_nodes(cluster, count, &tenant.readers, demand.cache, find_price);
+    tenant.reasons.extend(find_reason(
+        &readers,
+        &tenant.readers,
+        present_count,
+        ChangeReason::Queries,
+    ));
+    tenant.readers = readers;
 }
 
-/// Returns the price on `node` of `demand`, or `None` if the node is the tenant's owner or the
-/// index does not fit.
-fn find_replica_price(
-    tenant: &TenantModel,
-    nodes: &[NodeModel],
-    node: usize,
-    demand: Resources,
-) -> Option<f64> {
-    let has_index = tenant.standby == Some(node) || tenant.readers.contains(&node);
-    let max_fill = if has_index { MAX_KEPT_INDEX_FILL } else { MAX_NEW_INDEX_FILL };
-    let model = &nodes[node];
-    (node != tenant.owner && (model.used + tenant.index).index <= max_fill * model.capacity.index)
-        .then(|| model.get_cpu_price(demand) + model.get_cache_price(demand))
+/// Returns the price of `demand` on a node, or `None` if it would not fit even after the small
+/// tenants have moved away. What cannot move counts twice.
+fn find_reader_price(model: &NodeModel, demand: Resources, is_incumbent: bool) -> Option<f64> {
+    let (used, fixed) = (model.get_utilization(demand), model.get_fractions(model.fixed + demand));
+    (is_incumbent || fixed.cache <= MAX_PLANNED_FILL)
+        .then_some(used.cpu + used.cache + fixed.cpu + fixed.cache)
 }
 
 /// Returns the number of nodes for `demand`, which is in units of what one node should get.
@@ -144,26 +196,47 @@ fn count_nodes(demand: f64, present_count: usize) -> usize {
     present_count.clamp(demand.ceil() as usize, (demand * ROLE_COUNT_HYSTERESIS).ceil() as usize)
 }
 
-/// Returns the `count` cheapest nodes for a role that `incumbents` have now, or all that can have it.
+/// Returns the `count` cheapest nodes for a role that `incumbents` have now, or all that can have
+/// it. Each new one spends `cache` from the download budget, without which no incumbent is replaced.
 fn choose_nodes(
-    nodes: &[NodeModel],
+    cluster: &mut ClusterModel,
     count: usize,
     incumbents: &[usize],
-    find_price: impl Fn(usize) -> Option<f64>,
+    cache: f64,
+    find_price: impl Fn(usize, &NodeModel) -> Option<f64>,
 ) -> Vec<usize> {
     if count == 0 {
         return Vec::new();
     }
-    let find_candidate = |node: usize| match incumbents.contains(&node) {
-        true => Some((find_price(node)? - ROLE_CHANGE_PRICE, node)),
-        false if nodes[node].eligibility == Eligibility::AllRoles => {
-            Some((find_price(node)?, node))
-        }
+    let has_budget = cluster.has_download_budget();
+    let find_candidate = |(node, model): (usize, &NodeModel)| match incumbents.contains(&node) {
+        true => Some((false, find_price(node, model)? - ROLE_CHANGE_PRICE, node)),
+        false if model.accepts_roles => Some((!has_budget, find_price(node, model)?, node)),
         false => None,
     };
-    let mut candidates: Vec<_> = (0..nodes.len()).filter_map(find_candidate).collect();
-    if count < candidates.len() {
-        candidates.select_nth_unstable_by(count - 1, |left, right| left.0.total_cmp(&right.0));
+    let mut candidates: Vec<_> =
+        cluster.nodes.iter().enumerate().filter_map(find_candidate).collect();
+    candidates.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+    let nodes: Vec<_> = candidates.into_iter().take(count).map(|(_, _, node)| node).collect();
+    for node in nodes.iter().filter(|node| !incumbents.contains(node)) {
+        cluster.record_download(*node, cache);
     }
-    candidates.into_iter().take(count).map(|(_, node)| node).collect()
+    nodes
+}
+
+/// Returns why a role that had `previous_count` hosts, of which `incumbents` are left, now has `nodes`.
+fn find_reason(
+    nodes: &[usize],
+    incumbents: &[usize],
+    previous_count: usize,
+    count_reason: ChangeReason,
+) -> Option<ChangeReason> {
+    if incumbents.len() < previous_count {
+        // `restore_roles` has recorded the lost host.
+        None
+    } else if nodes.len() != previous_count {
+        Some(count_reason)
+    } else {
+        nodes.iter().any(|node| !incumbents.contains(node)).then_some(ChangeReason::RoleImbalance)
+    }
 }

@@ -5,34 +5,44 @@ use std::collections::BTreeMap;
 use twox_hash::XxHash3_64;
 
 use super::{
-    load::{Eligibility, NodeLoad, TenantLoad},
-    model::{NodeModel, Resources},
+    ChangeReason,
+    load::{NodeLoad, TenantLoad},
+    model::{ClusterModel, NodeModel, Resources},
 };
-use crate::{Assignment, NodeId, Plan};
+use crate::{Assignment, HostId, Plan};
+
+/// The time of one request on the I/O threads and in the kernel, which no task is charged for.
+const REQUEST_CPU_SECONDS: f64 = 300e-6;
 
 /// A cluster with less CPU utilization is planned as if it had this much, with the difference
-/// divided equally among its tenants. A new node then gets tenants although no other is busy, while
-/// an imbalance of a light load, which harms nobody, moves nothing.
+/// divided among its tenants by size. A new node then gets tenants although no other is busy, and
+/// a quiet night does not undo the placement of the peak.
 const MIN_MEAN_UTILIZATION: f64 = 0.4;
 
-/// Bounds a tenant's part of that difference, so that a handful of idle tenants never moves.
+/// Each tenant counts as this much larger in that division.
+const NOMINAL_BYTES: f64 = 1e6;
+
+/// Bounds a small tenant's part of that difference, so that a handful of idle ones never moves.
 const MAX_NOMINAL_CPU: f64 = 0.02;
 
-/// Nodes are indexes into the list of [`NodeModel`]s.
+/// Nodes are indexes into [`ClusterModel::nodes`].
 pub(super) struct TenantModel<'a> {
     pub load: &'a TenantLoad,
+    pub previous: Assignment,
+    pub reasons: Vec<ChangeReason>,
     pub owner: usize,
-    pub former_owner: Option<usize>,
-    pub move_target: Option<usize>,
+    pub planned_owner: usize,
     pub standby: Option<usize>,
     pub readers: Vec<usize>,
+    /// The number of readers that it should have.
+    pub reader_count: usize,
     pub cache_homes: Vec<usize>,
     pub write_cpu: f64,
     /// On the owner and all readers together.
     pub query_cpu: f64,
     nominal_cpu: f64,
-    pub index: Resources,
-    pub payload: Resources,
+    pub index_cache: f64,
+    pub payload_cache: f64,
 }
 
 impl TenantModel<'_> {
@@ -42,79 +52,97 @@ impl TenantModel<'_> {
         XxHash3_64::oneshot(self.load.name.as_str().as_bytes())
     }
 
-    pub fn get_reader_demand(&self) -> Resources {
-        Resources {
-            cpu: self.query_cpu / (1 + self.readers.len()) as f64,
-            ..self.get_query_cache()
-        }
+    pub fn get_total_bytes(&self) -> u64 {
+        self.load.index_bytes + self.load.payload_bytes
     }
 
-    /// Returns what a node that executes queries has cached.
-    pub fn get_query_cache(&self) -> Resources {
-        if self.cache_homes.is_empty() { self.index + self.payload } else { self.index }
+    /// Returns whether its payload is divided among cache homes.
+    pub fn is_divided(&self) -> bool {
+        !self.cache_homes.is_empty()
+    }
+
+    /// Returns the demands of the owner and of each of `reader_count` readers. The owner executes
+    /// queries only as far as its writes leave it less busy than they are.
+    pub fn divide_demand(&self, reader_count: usize) -> [Resources; 2] {
+        let total_cpu = self.write_cpu + self.query_cpu + self.nominal_cpu;
+        let owner_cpu = self.write_cpu.max(total_cpu / (1 + reader_count) as f64);
+        let cache = self.index_cache + if self.is_divided() { 0.0 } else { self.payload_cache };
+        [owner_cpu, (total_cpu - owner_cpu) / reader_count.max(1) as f64]
+            .map(|cpu| Resources { cpu, cache })
     }
 
     pub fn get_owner_demand(&self) -> Resources {
-        self.get_reader_demand()
-            + Resources { cpu: self.write_cpu + self.nominal_cpu, ..Resources::default() }
+        self.divide_demand(self.readers.len())[0]
     }
 
-    /// Returns the demand on `node` as a standby or a reader.
-    pub fn get_replica_demand(&self, node: usize) -> Resources {
+    /// Returns the demand on `node` as a reader. The one that is the standby also reserves the CPU
+    /// for a takeover. Any other standby uses only the cache space that is left over.
+    pub fn get_reader_demand(&self, node: usize) -> Resources {
         match self.readers.contains(&node) {
-            true => self.get_reader_demand(),
-            false if self.standby == Some(node) => self.index,
+            true if self.standby == Some(node) => self.divide_demand(self.readers.len() - 1)[0],
+            true => self.divide_demand(self.readers.len())[1],
             false => Resources::default(),
         }
     }
 
     /// Adds the demand of each role, times `factor`, to its node.
     pub fn charge_nodes(&self, nodes: &mut [NodeModel], factor: f64) {
-        let mut charge_node =
-            |node: usize, demand: Resources| nodes[node].used = nodes[node].used + demand * factor;
-        charge_node(self.owner, self.get_owner_demand());
-        let standby = self.standby.filter(|standby| !self.readers.contains(standby));
-        for node in self.readers.iter().copied().chain(standby) {
-            charge_node(node, self.get_replica_demand(node));
-        }
-        for node in &self.cache_homes {
-            charge_node(*node, self.payload * (1.0 / self.cache_homes.len() as f64));
-        }
+        let mut charge_node = |node: usize, demand: Resources| {
+            nodes[node].used = nodes[node].used + demand * factor;
+            if !self.readers.is_empty() {
+                nodes[node].fixed = nodes[node].fixed + demand * factor;
+            }
+        };
+        charge_node(self.planned_owner, self.get_owner_demand());
+        self.readers.iter().for_each(|node| charge_node(*node, self.get_reader_demand(*node)));
+        let cache = self.payload_cache / self.cache_homes.len() as f64;
+        self.cache_homes.iter().for_each(|node| charge_node(*node, Resources { cpu: 0.0, cache }));
     }
 
-    /// Adopts the roles of `previous` whose nodes may keep them. If a standby or a reader has
-    /// become the owner, its role goes to the previous owner, which has the index cached.
-    fn restore_roles(&mut self, previous: &Assignment, indexes: &BTreeMap<NodeId, usize>) {
-        let (find_node, owner) = (|id: &NodeId| indexes.get(id).copied(), self.owner);
-        let find_replica = |id: &NodeId| match find_node(id)? {
-            node if node == owner => find_node(&previous.owner),
-            node => Some(node),
-        };
-        let has_same_owner = find_node(&previous.owner) == Some(owner);
-        self.move_target =
-            previous.move_target.as_ref().and_then(find_node).filter(|_| has_same_owner);
-        self.standby = previous.standby.as_ref().and_then(find_replica);
-        self.readers = previous.readers.iter().filter_map(find_replica).collect();
+    /// Makes `target` the planned owner. If it is the standby or a reader, that role goes to
+    /// `source`, which has the index cached.
+    pub fn set_planned_owner(&mut self, target: usize, source: Option<usize>) {
+        let exchange_role = |node: usize| if node == target { source } else { Some(node) };
+        self.standby = self.standby.and_then(exchange_role);
+        self.readers = self.readers.iter().copied().filter_map(exchange_role).collect();
+        self.planned_owner = target;
+    }
+
+    /// Adopts the roles of `self.previous` whose hosts are in `indexes`.
+    fn restore_roles(&mut self, indexes: &BTreeMap<HostId, usize>, nodes: &[NodeModel]) {
+        let (previous, find_node) = (&self.previous, |host: &HostId| indexes.get(host).copied());
+        self.standby = previous.standby.as_ref().and_then(find_node);
+        self.readers = previous.readers.iter().filter_map(find_node).collect();
         self.cache_homes = previous.cache_homes.iter().filter_map(find_node).collect();
+        let planned_owner = find_node(&previous.planned_owner);
+        if planned_owner.is_none()
+            || previous.iterate_caches().any(|host| find_node(&host).is_none())
+        {
+            self.reasons.push(ChangeReason::HostLost);
+        }
+        match planned_owner {
+            Some(node) if self.load.is_movable => self.planned_owner = node,
+            source => {
+                self.set_planned_owner(self.owner, source.filter(|node| nodes[*node].accepts_roles))
+            }
+        }
     }
 
-    /// Returns `None` if the tenant has no queries and involves only its owner.
-    pub fn create_assignment(&self, nodes: &[NodeModel]) -> Option<Assignment> {
-        let list_ids = |indexes: &[usize]| {
-            let mut ids: Vec<_> = indexes.iter().map(|node| nodes[*node].id).collect();
-            ids.sort_unstable();
-            ids
+    pub fn create_assignment(&self, nodes: &[NodeModel]) -> Assignment {
+        let list_hosts = |indexes: &[usize]| {
+            let mut hosts: Vec<_> = indexes.iter().map(|node| nodes[*node].host).collect();
+            hosts.sort_unstable();
+            hosts
         };
-        let owner = nodes[self.owner].id;
-        let assignment = Assignment {
+        Assignment {
+            owner: nodes[self.owner].host,
+            planned_owner: nodes[self.planned_owner].host,
+            is_moving: self.owner != self.planned_owner && nodes[self.planned_owner].accepts_roles,
             has_queries: self.load.has_queries,
-            move_target: self.move_target.map(|node| nodes[node].id),
-            standby: self.standby.map(|node| nodes[node].id),
-            readers: list_ids(&self.readers),
-            cache_homes: list_ids(&self.cache_homes),
-            ..Assignment::new(owner)
-        };
-        (assignment != Assignment::new(owner)).then_some(assignment)
+            standby: self.standby.map(|node| nodes[node].host),
+            readers: list_hosts(&self.readers),
+            cache_homes: list_hosts(&self.cache_homes),
+        }
     }
 }
 
@@ -122,13 +150,10 @@ impl TenantModel<'_> {
 pub(super) fn create_tenant_models<'a>(
     previous: &Plan,
     loads: &'a [NodeLoad],
-    nodes: &[NodeModel],
-    mean_cache_bytes: f64,
+    cluster: &ClusterModel,
 ) -> Vec<TenantModel<'a>> {
-    let indexes: BTreeMap<_, _> = (nodes.iter().enumerate())
-        .filter(|(_, node)| node.eligibility != Eligibility::NoRoles)
-        .map(|(index, node)| (node.id, index))
-        .collect();
+    let nodes = &cluster.nodes;
+    let indexes = nodes.iter().enumerate().map(|(index, node)| (node.host, index)).collect();
     let mut reports = Vec::new();
     let mut reader_cpu = BTreeMap::<_, f64>::new();
     for (index, load) in loads.iter().enumerate() {
@@ -142,31 +167,41 @@ pub(super) fn create_tenant_models<'a>(
 
     let create_model = |(load, owner): (&'a TenantLoad, usize)| {
         let convert_cores = |cores: f32| f64::from(cores) * nodes[owner].core_share;
-        let [index, payload] =
-            [load.index_bytes, load.payload_bytes].map(|bytes| bytes as f64 / mean_cache_bytes);
+        let request_cores = f64::from(load.request_rate) * REQUEST_CPU_SECONDS;
+        let previous = previous.find_assignment(&load.name).cloned();
         let mut tenant = TenantModel {
             load,
+            previous: previous.unwrap_or(Assignment::new(nodes[owner].host)),
+            reasons: Vec::new(),
             owner,
-            former_owner: load.former_owner.and_then(|id| indexes.get(&id).copied()),
-            move_target: None,
+            planned_owner: owner,
             standby: None,
             readers: Vec::new(),
+            reader_count: 0,
             cache_homes: Vec::new(),
-            write_cpu: convert_cores(load.write_cores),
+            write_cpu: convert_cores(load.write_cores) + request_cores / cluster.mean_core_count,
             query_cpu: convert_cores(load.query_cores) + reader_cpu.get(&load.name).unwrap_or(&0.0),
             nominal_cpu: 0.0,
-            index: Resources { cpu: 0.0, cache: index, index },
-            payload: Resources { cache: payload, ..Resources::default() },
+            index_cache: load.index_bytes as f64 / cluster.mean_cache_bytes,
+            payload_cache: load.payload_bytes as f64 / cluster.mean_cache_bytes,
         };
-        if let Some(assignment) = previous.find_assignment(&load.name) {
-            tenant.restore_roles(assignment, &indexes);
-        }
+        tenant.restore_roles(&indexes, nodes);
         tenant
     };
     let mut tenants: Vec<_> = reports.into_iter().map(create_model).collect();
-    let used_cpu: f64 = tenants.iter().map(|tenant| tenant.write_cpu + tenant.query_cpu).sum();
-    let missing_cpu = MIN_MEAN_UTILIZATION * nodes.len() as f64 - used_cpu;
-    let nominal_cpu = (missing_cpu / tenants.len() as f64).clamp(0.0, MAX_NOMINAL_CPU);
-    tenants.iter_mut().for_each(|tenant| tenant.nominal_cpu = nominal_cpu);
+    add_nominal_cpu(&mut tenants, nodes.len());
     tenants
+}
+
+fn add_nominal_cpu(tenants: &mut [TenantModel], node_count: usize) {
+    let used_cpu: f64 = tenants.iter().map(|tenant| tenant.write_cpu + tenant.query_cpu).sum();
+    let missing_cpu = (MIN_MEAN_UTILIZATION * node_count as f64 - used_cpu).max(0.0);
+    let get_weight = |tenant: &TenantModel| tenant.get_total_bytes() as f64 + NOMINAL_BYTES;
+    let total_weight: f64 = tenants.iter().map(get_weight).sum();
+    for tenant in tenants {
+        let queried_cache =
+            if tenant.load.has_queries { tenant.index_cache + tenant.payload_cache } else { 0.0 };
+        tenant.nominal_cpu =
+            (missing_cpu * get_weight(tenant) / total_weight).min(MAX_NOMINAL_CPU + queried_cache);
+    }
 }

@@ -6,7 +6,7 @@ use lantern_api::{Epoch, TenantName};
 use twox_hash::XxHash3_64;
 
 use super::*;
-use crate::NodeId;
+use crate::HostId;
 
 const CACHE_BYTES: u64 = 23 << 30;
 const CORE_COUNT: f64 = 4.0;
@@ -14,9 +14,13 @@ const CORE_COUNT: f64 = 4.0;
 #[derive(Default)]
 struct ModelCluster {
     /// The speed of each node's cores.
-    nodes: BTreeMap<NodeId, f64>,
+    nodes: BTreeMap<HostId, f64>,
     /// Each with its owner, and with the cores that it needs at speed 1.
-    tenants: Vec<(TenantLoad, NodeId)>,
+    tenants: Vec<(TenantLoad, HostId)>,
+    absent_hosts: BTreeSet<HostId>,
+    /// On each node.
+    queried_cold_bytes: u64,
+    planner: Planner,
     plan: Plan,
     /// Each reported CPU time is off by up to this fraction, and each size by a fifth of it.
     noise: f64,
@@ -50,11 +54,11 @@ impl ModelCluster {
                 has_queries: true,
                 is_recently_opened: false,
                 is_movable: true,
-                former_owner: None,
+                request_rate: 0.0,
             };
-            (load, NodeId((draw_fraction([rank, 0]) * 15.0) as u64))
+            (load, HostId((draw_fraction([rank, 0]) * 15.0) as u64))
         };
-        let nodes = (0..15).map(|id| (NodeId(id), 1.0)).collect();
+        let nodes = (0..15).map(|id| (HostId(id), 1.0)).collect();
         Self { nodes, tenants: (1..=3000).map(create_tenant).collect(), ..Self::default() }
     }
 
@@ -64,10 +68,11 @@ impl ModelCluster {
     }
 
     fn create_loads(&self) -> Vec<NodeLoad> {
-        let create_load = |(&id, &core_speed): (&NodeId, &f64)| {
+        let create_load = |(&id, &core_speed): (&HostId, &f64)| {
             let load = NodeLoad {
-                id,
-                eligibility: Eligibility::AllRoles,
+                host: id,
+                accepts_roles: true,
+                queried_cold_bytes: self.queried_cold_bytes,
                 core_count: CORE_COUNT,
                 core_speed,
                 cache_bytes: CACHE_BYTES,
@@ -80,14 +85,16 @@ impl ModelCluster {
         for (index, (load, owner)) in self.tenants.iter().enumerate() {
             let error = self.noise * (2.0 * draw_fraction([index as u64, self.round_count]) - 1.0);
             let mut readers = self.get_assignment(index).readers;
-            readers.retain(|reader| loads.contains_key(reader));
-            let query_cores = load.query_cores / (1 + readers.len()) as f32;
+            readers.retain(|reader| loads.contains_key(reader) && reader != owner);
+            let mean_cores = (load.write_cores + load.query_cores) / (1 + readers.len()) as f32;
+            let query_cores = (mean_cores - load.write_cores).max(0.0);
+            let reader_cores = (load.query_cores - query_cores) / readers.len() as f32;
             let measure_cores =
                 |cores: f32, node: &NodeLoad| cores * ((1.0 + error) / node.core_speed) as f32;
             let measure_bytes = |bytes: u64| (bytes as f64 * (1.0 + error / 5.0)) as u64;
             for reader in &readers {
                 let node = loads.get_mut(reader).unwrap();
-                node.reader_cores.push((load.name.clone(), measure_cores(query_cores, node)));
+                node.reader_cores.push((load.name.clone(), measure_cores(reader_cores, node)));
             }
             let Some(node) = loads.get_mut(owner) else { continue };
             node.tenants.push(TenantLoad {
@@ -104,22 +111,27 @@ impl ModelCluster {
     /// Returns whether the plan has changed.
     fn run_round(&mut self, counts: &mut ChangeCounts) -> bool {
         self.round_count += 1;
-        let plan = compute_plan(&self.plan, &self.create_loads());
+        let loads = self.create_loads();
+        let (plan, _) = self.planner.compute_plan(&self.plan, &loads, &self.absent_hosts);
         assert_eq!(self.plan.apply_update(plan.create_update(&self.plan)).as_ref(), Some(&plan));
         for (load, owner) in &mut self.tenants {
             let Some(next) = plan.find_assignment(&load.name) else { continue };
-            assert!(next.standby != Some(next.owner) && !next.readers.contains(&next.owner));
+            assert!(
+                next.standby != Some(next.planned_owner)
+                    && !next.readers.contains(&next.planned_owner)
+            );
             let list_caches = |assignment: &Assignment| {
                 let replicas = assignment.readers.iter().copied().chain(assignment.standby);
-                let index_nodes: BTreeSet<_> = replicas.chain([assignment.owner]).collect();
+                let index_nodes: BTreeSet<_> = replicas.chain([assignment.planned_owner]).collect();
                 (index_nodes, assignment.cache_homes.clone())
             };
             counts.role_change_count +=
                 usize::from(self.plan.find_assignment(&load.name).is_some_and(|previous| {
-                    previous.owner == next.owner && list_caches(previous) != list_caches(next)
+                    previous.planned_owner == next.planned_owner
+                        && list_caches(previous) != list_caches(next)
                 }));
-            counts.move_count += usize::from(next.move_target.is_some());
-            *owner = next.move_target.unwrap_or(*owner);
+            counts.move_count += usize::from(next.is_moving);
+            *owner = if next.is_moving { next.planned_owner } else { *owner };
         }
         std::mem::replace(&mut self.plan, plan) != self.plan
     }
@@ -142,16 +154,17 @@ impl ModelCluster {
         self.create_loads().iter().map(get_utilization).collect()
     }
 
+    /// Counts what queries read, and not the indexes that only standbys hold.
     fn list_cache_fills(&self) -> Vec<f64> {
         let mut sizes: BTreeMap<_, _> = self.nodes.keys().map(|id| (*id, 0)).collect();
         for (index, (load, owner)) in self.tenants.iter().enumerate() {
-            let Assignment { standby, readers, mut cache_homes, .. } = self.get_assignment(index);
-            for node in BTreeSet::from_iter(readers.into_iter().chain(standby).chain([*owner])) {
-                *sizes.get_mut(&node).unwrap() += load.index_bytes;
+            let Assignment { readers, mut cache_homes, .. } = self.get_assignment(index);
+            for node in BTreeSet::from_iter(readers.into_iter().chain([*owner])) {
+                *sizes.entry(node).or_default() += load.index_bytes;
             }
             cache_homes.extend(cache_homes.is_empty().then_some(*owner));
             for node in &cache_homes {
-                *sizes.get_mut(node).unwrap() += load.payload_bytes / cache_homes.len() as u64;
+                *sizes.entry(*node).or_default() += load.payload_bytes / cache_homes.len() as u64;
             }
         }
         sizes.values().map(|bytes| *bytes as f64 / CACHE_BYTES as f64).collect()
@@ -215,15 +228,84 @@ fn failed_node_leaves_its_tenants_to_all_others() {
 }
 
 #[test]
+fn absent_host_changes_no_role_and_gets_its_tenants_back() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.run_until_stable();
+    let plan = cluster.plan.clone();
+    for absent in [cluster.tenants[0].1, cluster.tenants[2999].1] {
+        cluster.nodes.remove(&absent);
+        cluster.absent_hosts.insert(absent);
+        let mut move_count = 0;
+        for (load, owner) in cluster.tenants.iter_mut().filter(|(_, owner)| *owner == absent) {
+            *owner = plan.find_assignment(&load.name).unwrap().standby.unwrap();
+            move_count += 1;
+        }
+        assert_eq!(cluster.run_until_stable(), ChangeCounts::default());
+        cluster.absent_hosts.clear();
+        cluster.nodes.insert(absent, 1.0);
+        assert_eq!(cluster.run_until_stable(), ChangeCounts { move_count, role_change_count: 0 });
+        assert_eq!(cluster.plan, plan);
+    }
+}
+
+#[test]
+fn more_queries_add_readers_only_to_warm_caches_and_as_far_as_they_fit() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.tenants.iter_mut().for_each(|(load, _)| load.payload_bytes += load.payload_bytes / 3);
+    cluster.run_until_stable();
+    let reader_count = cluster.get_assignment(0).readers.len();
+    cluster.queried_cold_bytes = CACHE_BYTES / 20;
+    cluster.tenants[0].0.query_cores *= 6.0;
+    assert_eq!(cluster.run_until_stable(), ChangeCounts::default());
+    cluster.queried_cold_bytes = 0;
+    cluster.run_until_stable();
+    assert!((reader_count + 1..=8).contains(&cluster.get_assignment(0).readers.len()));
+    assert!(cluster.list_cache_fills().iter().sum::<f64>() / 15.0 <= 0.82);
+}
+
+#[test]
+fn quiet_hour_and_idle_hour_keep_the_roles_of_the_largest_tenant() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.tenants.truncate(30);
+    cluster.run_until_stable();
+    let assignment = cluster.get_assignment(0);
+    assert!(assignment.readers.len() > 1);
+    cluster
+        .tenants
+        .iter_mut()
+        .for_each(|(load, _)| (load.write_cores, load.query_cores) = (0.0, 0.0));
+    (0..1800).for_each(|_| _ = cluster.run_round(&mut ChangeCounts::default()));
+    let tenants = std::mem::take(&mut cluster.tenants);
+    (0..1800).for_each(|_| _ = cluster.run_round(&mut ChangeCounts::default()));
+    cluster.tenants = tenants;
+    assert_eq!(cluster.get_assignment(0), assignment);
+    assert_eq!(cluster.get_assignment(29).standby, None);
+}
+
+#[test]
+fn stored_plan_round_trips_and_damage_is_detected() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.tenants.truncate(3);
+    cluster.run_until_stable();
+    let bytes = cluster.plan.encode(7);
+    assert_eq!(Plan::decode(&bytes).as_ref(), Some(&cluster.plan));
+    for index in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[index] ^= 1;
+        assert!(Plan::decode(&damaged).is_none_or(|plan| plan == cluster.plan));
+    }
+}
+
+#[test]
 fn slow_node_gets_less_and_new_node_gets_its_share() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.nodes.insert(cluster.tenants[1].1, 0.3);
     cluster.run_until_stable();
     cluster.assert_within_capacity(0.7);
-    cluster.nodes.insert(NodeId(15), 1.0);
+    cluster.nodes.insert(HostId(15), 1.0);
     cluster.run_until_stable();
     assert!(cluster.list_utilizations()[15] > 0.3);
-    let is_standby = |index: &usize| cluster.get_assignment(*index).standby == Some(NodeId(15));
+    let is_standby = |index: &usize| cluster.get_assignment(*index).standby == Some(HostId(15));
     assert!((0..3000).filter(is_standby).count() > 100);
 }
 
@@ -232,20 +314,20 @@ fn light_load_moves_tenants_only_to_a_new_node() {
     let mut cluster = ModelCluster::new(0.05);
     for (index, (load, owner)) in cluster.tenants.iter_mut().enumerate() {
         (load.index_bytes, load.payload_bytes) = (load.index_bytes / 80, load.payload_bytes / 80);
-        *owner = NodeId(index as u64 % 15);
+        *owner = HostId(index as u64 % 15);
     }
     assert_eq!(cluster.run_until_stable().move_count, 0);
-    cluster.nodes.insert(NodeId(15), 1.0);
+    cluster.nodes.insert(HostId(15), 1.0);
     let move_count = cluster.run_until_stable().move_count;
-    let tenant_count = cluster.tenants.iter().filter(|(_, owner)| *owner == NodeId(15)).count();
+    let tenant_count = cluster.tenants.iter().filter(|(_, owner)| *owner == HostId(15)).count();
     assert!(cluster.list_utilizations()[15] < 0.05);
     assert!(tenant_count > 80 && move_count == tenant_count, "{move_count} {tenant_count}");
 }
 
 #[test]
-fn readers_follow_the_queries_of_a_tenant() {
+fn readers_follow_the_queries_of_a_tenant_without_cache_homes() {
     let mut cluster = ModelCluster::new(0.0);
-    cluster.tenants.truncate(1);
+    cluster.tenants = vec![cluster.tenants.swap_remove(9)];
     for (query_cores, expected_count) in [(1.9, 0), (7.0, 3), (5.0, 3), (3.0, 2), (1.0, 0)] {
         cluster.tenants[0].0.query_cores = query_cores;
         cluster.run_until_stable();
@@ -259,7 +341,7 @@ fn tenant_of_three_caches_fits_six_nodes() {
     cluster.nodes.retain(|id, _| id.0 < 6);
     cluster.tenants.truncate(1);
     let (load, owner) = &mut cluster.tenants[0];
-    *owner = NodeId(0);
+    *owner = HostId(0);
     (load.index_bytes, load.payload_bytes) = (CACHE_BYTES / 10 * 7, CACHE_BYTES / 10 * 23);
     cluster.run_until_stable();
     cluster.assert_within_capacity(1.0);
@@ -291,11 +373,11 @@ fn plan_for_60_nodes_omits_idle_tenants_and_gives_each_standby_of_an_owner_its_o
     };
     cluster.tenants.extend((0..97_000).map(|index| {
         let name = TenantName::new(&format!("idle{index}")).unwrap();
-        (TenantLoad { name, ..idle_load.clone() }, NodeId(0))
+        (TenantLoad { name, ..idle_load.clone() }, HostId(0))
     }));
-    cluster.nodes = (0..60).map(|id| (NodeId(id), 1.0)).collect();
+    cluster.nodes = (0..60).map(|id| (HostId(id), 1.0)).collect();
     for (index, (_, owner)) in cluster.tenants.iter_mut().enumerate() {
-        *owner = NodeId(index as u64 % 60);
+        *owner = HostId(index as u64 % 60);
     }
     cluster.run_round(&mut ChangeCounts::default());
     assert_eq!(cluster.plan.iterate_assignments().count(), 3000);
@@ -310,7 +392,7 @@ fn update_applies_only_to_its_base_unless_it_is_complete() {
     let mut cluster = ModelCluster::new(1.0);
     let plans = [30, 20, 10].map(|tenant_count| {
         cluster.tenants.truncate(tenant_count);
-        compute_plan(&Plan::default(), &cluster.create_loads())
+        Planner::default().compute_plan(&Plan::default(), &cluster.create_loads(), &[].into()).0
     });
     assert_eq!(plans[0].apply_update(plans[2].create_update(&plans[1])), None);
     let complete_update = plans[2].create_update(&Plan::default());

@@ -141,7 +141,7 @@ impl StreamWriter {
         let lengths = new_records.iter().flatten().map(StoredRecord::get_encoded_length);
         let _reservation = account.record_bytes(lengths.sum::<u64>() as usize);
         let encode = async move { (encode_pack(stream, &mut index, &new_records), index) };
-        let (body, index) = context.runtime.spawn_on(Pool::Query, encode).await;
+        let (body, index) = context.runtime.spawn_on(Pool::Compute, encode).await;
         {
             let mut state = self.state.lock();
             state.schedule.record_pack();

@@ -55,6 +55,10 @@ impl Executor {
         })
     }
 
+    pub fn get_reader_lag(&self) -> u64 {
+        self.dispatcher.get_max_lag_record_count()
+    }
+
     /// Returns `None` if the tenant is no longer served here and the request had no effect.
     pub async fn execute_request(
         self: &Arc<Self>,
@@ -149,10 +153,7 @@ impl Executor {
         admission.check_log_space(tenant)?;
         let (commit, _reservation) =
             match admission.admit_body(tenant, Class::Commit, &request.body)? {
-                None => {
-                    let cpu = self.context.tenant_context.get_cpu_scheduler();
-                    cpu.measure_polls(pin!(self.sequence_commit(tenant, request))).await?
-                }
+                None => self.sequence_commit(tenant, request).await?,
                 Some(size) => {
                     let (executor, task_tenant, request) =
                         (self.clone(), tenant.clone(), request.clone());
@@ -182,7 +183,6 @@ impl Executor {
         arrival_time: Duration,
     ) -> Result<Bytes, TenantError> {
         let (admission, tenant) = (&self.admission, &open.tenant);
-        let _permit = open.query_permits.acquire_permit()?;
         let (query, _reservation) =
             match admission.admit_body(tenant, Class::Query, &request.body)? {
                 None => self.admission.parse_body::<QueryRequest>(request)?,
@@ -306,7 +306,7 @@ impl Executor {
 
     fn record_error(&self, request: &NodeRequest, error: &ApiError) {
         match error.code {
-            ErrorCode::Overloaded => self.context.counters.overloaded.increment(),
+            ErrorCode::Overloaded => self.context.counters.record_refusal(error),
             ErrorCode::Corruption | ErrorCode::NewerFormat | ErrorCode::Internal => {
                 let trace_id = format_args!("{:032x}", request.trace_id);
                 tracing::error!(tenant = %request.tenant, %trace_id, %error, "a request failed");

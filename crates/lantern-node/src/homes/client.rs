@@ -11,7 +11,7 @@ use lantern_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
-use super::BlockRequest;
+use super::{BlockRequest, parse_run_tenant};
 use crate::message::Message;
 
 /// Bounds the messages in flight to a home that has stopped. Reads use the bucket much sooner.
@@ -43,7 +43,7 @@ impl HomeClient {
     }
 
     fn find_remote_home(&self, key: &str) -> Option<Home> {
-        let tenant = key.strip_prefix("runs/")?.split_once('/')?.0.parse().ok()?;
+        let tenant = parse_run_tenant(key)?;
         let view = self.cluster.get_view();
         // The homes of a tenant without queries download nothing.
         view.plan.find_assignment(&tenant).filter(|assignment| assignment.has_queries)?;
@@ -96,7 +96,7 @@ impl CacheHomes for HomeClient {
             // A query starts all its reads in one poll. A task that it spawns on its own pool runs
             // on the same thread right after that poll, so the batch is complete without a timer.
             let client = self.clone();
-            self.runtime.spawn_on(Pool::Query, async move {
+            self.runtime.spawn_on(Pool::Compute, async move {
                 let batch = client.batches.lock().remove(&home).unwrap_or_default();
                 client.spawn_batch(home, Channel::QueryBlocks, batch);
             });

@@ -4,10 +4,16 @@
 mod client;
 mod server;
 
+use lantern_api::TenantName;
 use lantern_cache::{BlockRange, ObjectHandle};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{client::HomeClient, server::HomeServer};
+
+/// Returns the tenant that the key of a run's object belongs to.
+pub(crate) fn parse_run_tenant(key: &str) -> Option<TenantName> {
+    key.strip_prefix("runs/")?.split_once('/')?.0.parse().ok()
+}
 
 /// Names some blocks of one object.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -250,7 +250,7 @@ impl Ownership {
             self.record_takeover(previous_owner.id, takeover);
         }
         let started = recovery.and_then(|recovery| Tenant::start(log.clone(), recovery));
-        Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?, previous_owner))
+        Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?))
     }
 
     async fn create_tenant(
@@ -275,15 +275,10 @@ impl Ownership {
             Vec::new(),
         )?;
         let started = Tenant::start(log, recovery)?;
-        Ok(self.finish_opening(tenant.clone(), started, None))
+        Ok(self.finish_opening(tenant.clone(), started))
     }
 
-    fn finish_opening(
-        &self,
-        name: TenantName,
-        tenant: Tenant,
-        failed_owner: Option<Peer>,
-    ) -> Acquisition {
+    fn finish_opening(&self, name: TenantName, tenant: Tenant) -> Acquisition {
         self.routes.remove_value(&name);
         self.unavailable.remove_tenant(&name);
         let open_time = self.context.runtime.now();
@@ -292,8 +287,6 @@ impl Ownership {
             name,
             tenant,
             open_time,
-            failed_owner: failed_owner.map(|owner| owner.address),
-            query_permits: Default::default(),
             query_cancellation: Default::default(),
             use_tracker: Default::default(),
         }))

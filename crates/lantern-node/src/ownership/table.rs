@@ -19,16 +19,12 @@ use super::{
     activity::Activity,
     use_state::{RunningRequest, UseState, UseTracker},
 };
-use crate::admission::QueryPermits;
 
 /// A tenant that this node serves.
 pub(crate) struct OpenTenant {
     pub name: TenantName,
     pub tenant: Tenant,
     pub open_time: Duration,
-    /// The address of the node that it was taken over from, whose cache may still hold it.
-    pub failed_owner: Option<Arc<str>>,
-    pub query_permits: QueryPermits,
     /// Sends the unanswered queries of a tenant that is being released on to its next owner.
     pub query_cancellation: CancellationToken,
     pub activity: Mutex<Activity>,

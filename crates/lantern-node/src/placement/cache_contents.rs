@@ -11,19 +11,36 @@ use lantern_cluster::ClusterView;
 
 use super::{Placement, checkpoints::Checkpoint};
 
-/// Another node's tenant, whose queries this one does not see, counts as having had this many.
-const REMOTE_QUERY_COUNT: f64 = 1000.0;
+/// Why an extent is cached, in the order in which extents get space and are downloaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CacheUse {
+    /// Queries rank with it now. Without it, each takes tens of GETs.
+    QueriedIndex,
+    /// Of a reader or a cache home. Each query reads many such objects, so one that is missing
+    /// delays a large share of the tenant's queries.
+    SharedPayload,
+    OwnedPayload,
+    /// Of a tenant that is about to move here.
+    Announced,
+    /// It is read only after a takeover, so it never displaces what queries read now.
+    StandbyIndex,
+}
+
+impl CacheUse {
+    pub fn is_queried(self) -> bool {
+        self < Self::Announced
+    }
+}
 
 /// A range of an object that a role needs.
 pub(super) struct Extent {
     pub tenant: TenantName,
     pub object: ObjectHandle,
     pub range: Range<u64>,
-    pub is_index: bool,
-    /// Whether queries read it now, and not only after a takeover or a move.
-    pub is_queried: bool,
-    /// The tenant's recent queries for each of its bytes.
-    pub query_density: f64,
+    pub cache_use: CacheUse,
+    /// Orders the extents of one use, highest first: the tenant's recent queries for each of its
+    /// bytes on its owner, and elsewhere its size, since a small tenant is quickly downloaded.
+    pub weight: f64,
     pub missing_bytes: u64,
 }
 
@@ -32,11 +49,11 @@ impl Placement {
         &self,
         announcements: &BTreeMap<TenantName, Checkpoint>,
     ) -> Vec<Extent> {
-        let (view, local) = (self.context.cluster.get_view(), self.context.get_local());
+        let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
         let mut tenants: BTreeSet<_> = announcements.keys().cloned().collect();
         tenants.extend(self.ownership.list_open().iter().map(|open| open.name.clone()));
         let assignments = view.plan.iterate_assignments();
-        let assignments = assignments.filter(|(_, assignment)| assignment.has_cache_on(local.id));
+        let assignments = assignments.filter(|(_, assignment)| assignment.has_cache_on(host));
         tenants.extend(assignments.map(|(tenant, _)| tenant.clone()));
         let list_extents =
             |tenant| self.list_tenant_extents(tenant, announcements.get(tenant), &view);
@@ -57,41 +74,42 @@ impl Placement {
             None => announcement.cloned().or_else(|| self.checkpoints.find_checkpoint(tenant))?,
         };
         let assignment = view.plan.find_assignment(tenant);
-        let is_owner = open.is_some() || announcement.is_some();
-        let is_standby = assignment.is_some_and(|assignment| assignment.standby == Some(local.id));
-        let is_reader = assignment.is_some_and(|assignment| assignment.readers.contains(&local.id));
+        let host = self.context.get_host();
+        let is_standby = assignment.is_some_and(|assignment| assignment.standby == Some(host));
+        let is_reader = assignment.is_some_and(|assignment| assignment.readers.contains(&host));
         let has_homes = assignment.is_some_and(|assignment| !assignment.cache_homes.is_empty());
-        let query_count = match &open {
-            Some(open) => open.activity.lock().recent_query_count,
-            None => REMOTE_QUERY_COUNT,
+        let (index_use, payload_use) = match open {
+            Some(_) => (Some(CacheUse::QueriedIndex), Some(CacheUse::OwnedPayload)),
+            None if is_reader => (Some(CacheUse::QueriedIndex), Some(CacheUse::SharedPayload)),
+            None if announcement.is_some() => {
+                (Some(CacheUse::Announced), Some(CacheUse::Announced))
+            }
+            None => (is_standby.then_some(CacheUse::StandbyIndex), None),
         };
-        let query_density =
-            (query_count + 1.0) / checkpoint.count_bytes().iter().sum::<u64>() as f64;
+        let byte_count = checkpoint.count_bytes().iter().sum::<u64>() as f64;
+        let weight = open.map_or(byte_count, |open| {
+            (open.activity.lock().recent_query_count + 1.0) / byte_count
+        });
 
         let mut extents = Vec::new();
         for StoredObject { handle, index_range } in checkpoint.objects.iter() {
-            let mut add_extent = |range: Range<u64>, is_index, is_queried| {
-                extents.extend((!range.is_empty()).then(|| Extent {
+            let payload_use = match has_homes {
+                true => (view.choose_cache_home(tenant, handle.get_key()) == Some(local))
+                    .then_some(CacheUse::SharedPayload),
+                false => payload_use,
+            };
+            let payload_range = index_range.end..handle.get_size();
+            for (range, cache_use) in
+                [(index_range.clone(), index_use), (payload_range, payload_use)]
+            {
+                extents.extend(cache_use.filter(|_| !range.is_empty()).map(|cache_use| Extent {
                     tenant: tenant.clone(),
                     object: handle.clone(),
                     missing_bytes: self.context.cache.count_missing_bytes(handle, range.clone()),
                     range,
-                    is_index,
-                    is_queried,
-                    query_density,
+                    cache_use,
+                    weight,
                 }));
-            };
-            if is_owner || is_standby || is_reader {
-                add_extent(index_range.clone(), true, open.is_some() || is_reader);
-            }
-            let has_payload = match has_homes {
-                true => view.choose_cache_home(tenant, handle.get_key()) == Some(local),
-                false => is_owner || is_reader,
-            };
-            if has_payload {
-                for range in [0..index_range.start, index_range.end..handle.get_size()] {
-                    add_extent(range, false, open.is_some() || is_reader || has_homes);
-                }
             }
         }
         Some(extents)

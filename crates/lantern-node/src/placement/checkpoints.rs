@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lantern_api::TenantName;
 use lantern_cache::StoredObject;
-use lantern_cluster::{NodeId, Peer};
+use lantern_cluster::{HostId, Peer};
 use lantern_tenant::TenantContext;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -93,16 +93,16 @@ impl Checkpoints {
     /// Polls the owners of the tenants for which this node is a standby, a reader or a cache home.
     pub async fn run_polling(self: Arc<Self>) {
         loop {
-            let (view, id) = (self.context.cluster.get_view(), self.context.get_local().id);
-            let mut requests = BTreeMap::<NodeId, Vec<_>>::new();
+            let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
+            let mut requests = BTreeMap::<HostId, Vec<_>>::new();
             for (tenant, assignment) in view.plan.iterate_assignments() {
-                if assignment.owner != id && assignment.has_cache_on(id) {
+                if assignment.owner != host && assignment.has_cache_on(host) {
                     let checksum = self.find_checkpoint(tenant).map(|known| known.checksum);
                     requests.entry(assignment.owner).or_default().push((tenant.clone(), checksum));
                 }
             }
             let polls = requests.into_iter().filter_map(|(owner, checksums)| {
-                let poll = self.poll_owner(&view.find_member(owner)?.peer, checksums);
+                let poll = self.poll_owner(&view.find_host(owner)?.peer, checksums);
                 Some(timeout(POLL_INTERVAL, poll))
             });
             tokio::join!(join_all(polls.collect::<Vec<_>>()), sleep(POLL_INTERVAL));

@@ -55,7 +55,9 @@ impl Placement {
             let (now, view) = (self.context.runtime.now(), self.context.cluster.get_view());
             let is_active =
                 open.get_idle_time(now) < DRAIN_IDLE_TIME || open.tenant.get_statistics().is_busy;
-            let target = view.find_standby(&open.name).or(view.choose_home(open.name.as_str()));
+            let target = view
+                .find_index_host(&open.name, self.context.get_local().id)
+                .or(view.choose_home(open.name.as_str()));
             let mut target = target.filter(|_| is_active).cloned();
             let max_wait = warming_deadline.saturating_sub(now);
             if let Some(peer) = &target

@@ -1,7 +1,7 @@
 //! Measures the CPU capacity of this node, and the CPU time of each tenant that it works for.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -19,15 +19,6 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// is shorter so that readers are added soon.
 const WRITE_SAMPLE_COUNT: u32 = 60;
 const QUERY_SAMPLE_COUNT: u32 = 15;
-
-/// A node whose I/O threads always lack CPU time reports this much less capacity. That accounts
-/// for the work that no tenant is charged for, such as the kernel's or another process's.
-const MAX_STARVATION_LOSS: f64 = 0.5;
-
-/// The share of starved time rises and falls with these time constants. It falls slowly, so that a
-/// node which has shed tenants to end a shortage does not get them back at once.
-const STARVATION_RISE_TIME: Duration = Duration::from_secs(60);
-const STARVATION_FALL_TIME: Duration = Duration::from_secs(300);
 
 /// The speed of a core is measured on this many dependent hashes, which take about 0.1 ms.
 const CALIBRATION_HASH_COUNT: usize = 20_000;
@@ -50,18 +41,13 @@ impl MovingAverage {
         self.sample_count = (self.sample_count + 1).min(max_sample_count);
         self.value += (sample - self.value) / f64::from(self.sample_count);
     }
-
-    fn find_value(&self) -> Option<f64> {
-        (self.sample_count > 0).then_some(self.value)
-    }
 }
 
 #[derive(Default)]
 struct Measurements {
-    starved_share: f64,
     calibration_times: VecDeque<Duration>,
-    /// The cores used for writes and for queries, until `sample_time`.
-    tenants: BTreeMap<TenantName, [MovingAverage; 2]>,
+    /// The cores used for writes and for queries and the request rate, until `sample_time`.
+    tenants: BTreeMap<TenantName, [MovingAverage; 3]>,
     sample_time: Duration,
 }
 
@@ -73,13 +59,6 @@ pub(super) struct LoadMeter {
 impl LoadMeter {
     pub fn new(context: Arc<NodeContext>) -> Self {
         Self { context, measurements: Mutex::default() }
-    }
-
-    pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
-        let (sample, time_constant) =
-            if is_starved { (1.0, STARVATION_RISE_TIME) } else { (0.0, STARVATION_FALL_TIME) };
-        let share = &mut self.measurements.lock().starved_share;
-        *share += (sample - *share) * duration.div_duration_f64(time_constant).min(1.0);
     }
 
     /// Times a fixed computation. The planner needs that to predict a tenant's CPU time elsewhere.
@@ -96,37 +75,36 @@ impl LoadMeter {
         times.push_front(duration.max(MIN_CALIBRATION_TIME));
     }
 
-    /// Samples the CPU time of `tenants`, and forgets all others.
-    pub fn sample_tenants(&self, tenants: BTreeSet<TenantName>) {
+    /// Samples the CPU time of `tenants`, each with its request rate, and forgets all others.
+    pub fn sample_tenants(&self, tenants: BTreeMap<TenantName, f64>) {
         let now = self.context.runtime.now();
         let cpu_times = self.context.tenant_context.get_cpu_scheduler().take_cpu_times();
         let Measurements { tenants: averages, sample_time, .. } = &mut *self.measurements.lock();
         let interval = now.saturating_sub(std::mem::replace(sample_time, now)).max(SAMPLE_INTERVAL);
-        averages.retain(|tenant, _| tenants.contains(tenant));
-        for tenant in tenants {
+        averages.retain(|tenant, _| tenants.contains_key(tenant));
+        for (tenant, latest_rate) in tenants {
             let times = cpu_times.get(&TenantKey::from_name(tenant.as_str()));
             let get_cores = |class: Class| {
                 times.map_or(0.0, |times| times[class as usize].div_duration_f64(interval))
             };
-            let [write_cores, query_cores] = averages.entry(tenant).or_default();
-            // Warming and recovery follow a move, and so must not cause the next one.
+            let [write_cores, query_cores, request_rate] = averages.entry(tenant).or_default();
+            // Warming follows a move, and so must not cause the next one.
             write_cores.add_sample(
-                [Class::Commit, Class::Checkpoint, Class::Merge].map(get_cores).iter().sum(),
+                [Class::Log, Class::Commit, Class::Checkpoint, Class::Merge]
+                    .map(get_cores)
+                    .iter()
+                    .sum(),
                 WRITE_SAMPLE_COUNT,
             );
             query_cores.add_sample(get_cores(Class::Query), QUERY_SAMPLE_COUNT);
+            request_rate.add_sample(latest_rate, WRITE_SAMPLE_COUNT);
         }
     }
 
-    /// Returns the cores that `tenant` uses here for writes and for queries.
-    pub fn get_tenant_cores(&self, tenant: &TenantName) -> [f32; 2] {
+    /// Returns the cores that `tenant` uses here for writes and for queries, and its request rate.
+    pub fn get_tenant_load(&self, tenant: &TenantName) -> [f32; 3] {
         let averages = self.measurements.lock().tenants.get(tenant).copied().unwrap_or_default();
-        averages.map(|average| average.find_value().unwrap_or(0.0) as f32)
-    }
-
-    pub fn get_usable_cores(&self) -> f64 {
-        let loss = MAX_STARVATION_LOSS * self.measurements.lock().starved_share;
-        self.context.runtime.get_core_count() as f64 * (1.0 - loss)
+        averages.map(|average| average.value as f32)
     }
 
     /// Returns `None` before the first calibration.

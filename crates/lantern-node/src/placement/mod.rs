@@ -8,17 +8,15 @@
 mod cache_contents;
 mod checkpoints;
 mod drain;
+mod host_tracker;
 mod load_meter;
 mod moves;
+mod plan_store;
 mod planning;
 mod purging;
 mod warming;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::TenantName;
 use lantern_cluster::ClusterView;
@@ -36,7 +34,7 @@ use crate::{
     ownership::{OpenTenant, Ownership, QUERY_RETENTION},
 };
 
-/// A tenant stays at least this long, in which the average of its CPU time becomes reliable.
+/// A tenant is not moved for balance in this time, in which the average of its CPU time becomes reliable.
 /// A move that has failed is not tried again for as long.
 const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(20);
 
@@ -54,9 +52,14 @@ enum MoveState {
 /// The result of the latest pass of the warming task.
 #[derive(Default)]
 struct WarmingStatus {
+    /// What remains to be downloaded, and the part of it that queries read now.
     cold_bytes: u64,
-    /// The announced checkpoints that need no further download.
-    warm_checksums: BTreeSet<u64>,
+    queried_cold_bytes: u64,
+    /// What queries read, but the cache has no space for.
+    excess_bytes: u64,
+    /// By checksum, the announced checkpoints that get no further download, and whether each is
+    /// cached completely.
+    finished_announcements: BTreeMap<u64, bool>,
 }
 
 pub(crate) struct Placement {
@@ -87,17 +90,17 @@ impl Placement {
             warming_request: Notify::new(),
             warming_status: watch::Sender::default(),
         });
-        runtime.spawn_critical(Pool::Query, placement.clone().run_sampling());
-        runtime.spawn_critical(Pool::Query, placement.clone().run_planning());
-        runtime.spawn_critical(Pool::Query, placement.checkpoints.clone().run_polling());
-        runtime.spawn_critical(Pool::Query, placement.clone().run_warming());
-        runtime.spawn_critical(Pool::Background, placement.clone().run_cache_purges());
+        runtime.spawn_critical(Pool::Compute, placement.clone().run_sampling());
+        runtime.spawn_critical(Pool::Compute, placement.clone().run_planning());
+        runtime.spawn_critical(Pool::Compute, placement.checkpoints.clone().run_polling());
+        runtime.spawn_critical(Pool::Compute, placement.clone().run_warming());
+        runtime.spawn_critical(Pool::Compute, placement.clone().run_cache_purges());
         placement
     }
 
-    /// Records whether the I/O threads lacked CPU time in the last `duration`.
-    pub fn record_cpu_sample(&self, duration: Duration, is_starved: bool) {
-        self.load_meter.record_cpu_sample(duration, is_starved);
+    /// Returns the bytes that queries read on this node, and that do not fit its cache.
+    pub fn get_excess_bytes(&self) -> u64 {
+        self.warming_status.borrow().excess_bytes
     }
 
     /// Returns the bytes that remain to be downloaded for this node's roles.
@@ -118,14 +121,14 @@ impl Placement {
         checksums.into_iter().filter_map(find_state).collect()
     }
 
-    /// Returns whether `open` is queried, or was on the node that it has just come from.
+    /// Returns whether `open` is queried, or was on the node that it has just come from. A tenant
+    /// with cache homes takes minutes to warm, so it stays cached for its next queries.
     fn needs_cache(&self, open: &OpenTenant, view: &ClusterView) -> bool {
         open.activity.lock().has_queries
-            || (self.context.runtime.now() < open.open_time + QUERY_RETENTION
-                && view
-                    .plan
-                    .find_assignment(&open.name)
-                    .is_some_and(|assignment| assignment.has_queries))
+            || view.plan.find_assignment(&open.name).is_some_and(|assignment| {
+                let is_recent = self.context.runtime.now() < open.open_time + QUERY_RETENTION;
+                assignment.has_queries && (is_recent || !assignment.cache_homes.is_empty())
+            })
     }
 
     fn is_recently_opened(&self, open: &OpenTenant) -> bool {
@@ -137,7 +140,6 @@ impl Placement {
         let statistics = open.tenant.get_statistics();
         self.context.options.is_rebalancing_enabled
             && self.context.is_ready()
-            && !self.is_recently_opened(open)
             && open.get_idle_time(self.context.runtime.now()) < MAX_MOVED_IDLE_TIME
             && !statistics.has_cursors
             && statistics.failure.is_none()

@@ -45,9 +45,10 @@ impl Placement {
 
     fn find_move_target(&self, tenant: &TenantName) -> Option<Peer> {
         let view = self.context.cluster.get_view();
-        let assignment = (view.plan.find_assignment(tenant))
-            .filter(|assignment| assignment.owner == self.context.get_local().id)?;
-        view.find_available(assignment.move_target?).cloned()
+        let assignment = (view.plan.find_assignment(tenant)).filter(|assignment| {
+            assignment.is_moving && assignment.owner == self.context.get_host()
+        })?;
+        view.find_available(assignment.planned_owner).cloned()
     }
 
     async fn run_planned_move(self: Arc<Self>, open: Arc<OpenTenant>, target: Peer) {
@@ -58,11 +59,16 @@ impl Placement {
         let is_planned = || {
             self.is_movable(&open) && self.find_move_target(&open.name).as_ref() == Some(&target)
         };
-        let is_warm = is_planned()
-            && self.prepare_target(&open, &target, max_wait).await == MoveReadiness::Warm;
+        let is_prepared = is_planned()
+            && match self.prepare_target(&open, &target, max_wait).await {
+                MoveReadiness::Warm => true,
+                // When the data exceeds all caches, the plan spreads the excess evenly.
+                MoveReadiness::Cold => self.get_excess_bytes() > 0,
+                MoveReadiness::Declined => false,
+            };
         let _permit = self.handover_permits.acquire().await;
         let has_moved =
-            is_warm && is_planned() && self.move_tenant(open.clone(), Some(target)).await;
+            is_prepared && is_planned() && self.move_tenant(open.clone(), Some(target)).await;
         let retry_time = self.context.runtime.now() + MIN_RESIDENCE_TIME;
         match has_moved {
             true => self.moves.lock().remove(&open.name),
@@ -125,13 +131,16 @@ impl Placement {
         self.warming_request.notify_one();
         let (mut status, checksum) = (self.warming_status.subscribe(), checkpoint.checksum);
         let warm_cache = async move {
-            drop(status.wait_for(|status| status.warm_checksums.contains(&checksum)).await);
-            context.prefetch_checkpoint(&state).await
+            let is_complete = (status
+                .wait_for(|status| status.finished_announcements.contains_key(&checksum))
+                .await)
+                .is_ok_and(|status| status.finished_announcements[&checksum]);
+            context.prefetch_checkpoint(&state).await.is_ok() && is_complete
         };
         let result =
-            timeout(max_wait, runtime.spawn_on(Pool::Query, warm_cache).abort_on_drop()).await;
+            timeout(max_wait, runtime.spawn_on(Pool::Compute, warm_cache).abort_on_drop()).await;
         announce_tenant(Duration::ZERO);
-        if matches!(result, Ok(Ok(()))) { MoveReadiness::Warm } else { MoveReadiness::Cold }
+        if result == Ok(true) { MoveReadiness::Warm } else { MoveReadiness::Cold }
     }
 
     /// Returns the checkpoints of the tenants that are about to move here.

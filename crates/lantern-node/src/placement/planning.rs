@@ -1,19 +1,19 @@
 //! The planning round: every member reports its load to one node, and gets the plan back.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use futures::future::join_all;
 use lantern_cluster::{
-    ClusterView, Eligibility, Health, NodeId, NodeLoad, Peer, Plan, PlanUpdate, TenantLoad,
-    compute_plan,
+    ChangeReason, ClusterView, Health, NodeId, NodeLoad, Peer, Plan, PlanUpdate, Planner,
+    RoleChange, TenantLoad,
 };
+use lantern_runtime::Pool;
 use tokio::time::{sleep, timeout};
 
-use super::{Placement, load_meter::SAMPLE_INTERVAL};
+use super::{Placement, host_tracker::HostTracker, load_meter::SAMPLE_INTERVAL, plan_store};
 use crate::{
     message::{LoadReport, Message},
     ownership::OpenTenant,
@@ -21,40 +21,22 @@ use crate::{
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A member that does not answer in this time is planned with its previous report.
+/// A member that does not answer in this time counts as absent.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A member gets no new role for this long after it was unhealthy, since it may be flapping.
-const PROBATION_TIME: Duration = Duration::from_secs(120);
-
-/// The members that have recently been unhealthy or evicted.
-#[derive(Default)]
-struct Probations {
-    end_times: BTreeMap<NodeId, Duration>,
-    known_evictions: Vec<NodeId>,
-}
-
-impl Probations {
-    fn record_view(&mut self, view: &ClusterView, now: Duration) {
-        let unhealthy = view.members.iter().filter(|member| member.health != Health::Healthy);
-        let evicted = view.evicted_nodes.iter().filter(|id| !self.known_evictions.contains(id));
-        let ids = unhealthy.map(|member| &member.peer.id).chain(evicted);
-        self.end_times.extend(ids.map(|id| (*id, now + PROBATION_TIME)));
-        self.end_times.retain(|_, end_time| now < *end_time);
-        self.known_evictions.clone_from(&view.evicted_nodes);
-    }
-}
 
 impl Placement {
     pub async fn run_sampling(self: Arc<Self>) {
         loop {
             self.load_meter.calibrate_speed().await;
-            let (view, id) = (self.context.cluster.get_view(), self.context.get_local().id);
+            let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
             let read_tenants = (view.plan.iterate_assignments())
-                .filter(|(_, assignment)| assignment.readers.contains(&id))
-                .map(|(tenant, _)| tenant.clone());
-            let open_tenants = self.ownership.list_open().into_iter().map(|open| open.name.clone());
-            self.load_meter.sample_tenants(open_tenants.chain(read_tenants).collect());
+                .filter(|(_, assignment)| assignment.readers.contains(&host))
+                .map(|(tenant, _)| (tenant.clone(), 0.0));
+            let open_tenants = self.ownership.list_open().into_iter().map(|open| {
+                let activity = open.activity.lock();
+                (open.name.clone(), activity.latest_commit_rate + activity.latest_query_rate)
+            });
+            self.load_meter.sample_tenants(read_tenants.chain(open_tenants).collect());
             self.start_planned_moves();
             sleep(SAMPLE_INTERVAL).await;
         }
@@ -62,42 +44,49 @@ impl Placement {
 
     /// Runs on every node, so that any of them can continue when the planning node fails.
     pub(super) async fn run_planning(self: Arc<Self>) {
-        let (mut probations, mut loads) = (Probations::default(), Vec::new());
+        let context = &self.context;
+        plan_store::load_plan(context).await;
+        context
+            .runtime
+            .spawn_critical(Pool::Compute, plan_store::run_plan_uploads(context.clone()));
+        let (mut planner, mut hosts) = (Planner::default(), HostTracker::default());
+        let mut view = context.cluster.get_view();
         loop {
             sleep(ROUND_INTERVAL).await;
-            let view = self.context.cluster.get_view();
-            probations.record_view(&view, self.context.runtime.now());
-            loads = match view.choose_planner() == Some(self.context.get_local()) {
-                true => self.run_round(&view, loads, &probations).await,
-                false => Vec::new(),
-            };
+            let previous_view = std::mem::replace(&mut view, context.cluster.get_view());
+            hosts.record_failures(&view, &previous_view, context.runtime.now());
+            if view.choose_planner() == Some(context.get_local()) {
+                self.run_round(&view, &mut planner, &mut hosts).await;
+            } else {
+                planner = Planner::default();
+                hosts.clear_absences();
+            }
         }
     }
 
-    /// Returns the loads from which it has computed the plan.
     async fn run_round(
         self: &Arc<Self>,
         view: &ClusterView,
-        mut previous_loads: Vec<NodeLoad>,
-        probations: &Probations,
-    ) -> Vec<NodeLoad> {
+        planner: &mut Planner,
+        hosts: &mut HostTracker,
+    ) {
         let members = view.members.iter().filter(|member| member.health != Health::Failed);
         let peers: Vec<_> = members.map(|member| &member.peer).collect();
         let reports = join_all(peers.iter().map(|peer| self.fetch_load_report(peer))).await;
         let (mut loads, mut receivers) = (Vec::new(), Vec::new());
         for (peer, report) in peers.into_iter().zip(reports) {
-            let is_reliable = report.is_some() && !probations.end_times.contains_key(&peer.id);
-            receivers.extend(report.as_ref().map(|report| (peer, report.plan_checksum)));
-            let load = (report.map(|report| report.load))
-                .or_else(|| previous_loads.extract_if(.., |load| load.id == peer.id).next());
-            let Some(mut load) = load else { continue };
-            if !is_reliable {
-                load.eligibility = load.eligibility.min(Eligibility::PresentRoles);
-            }
-            loads.push(load);
+            let Some(LoadReport { load, plan_checksum }) = report else { continue };
+            receivers.push((peer, plan_checksum));
+            loads.push(NodeLoad { accepts_roles: !hosts.is_flapping(load.host), ..load });
+        }
+        if loads.is_empty() {
+            return;
         }
 
-        let plan = Arc::new(compute_plan(&view.plan, &loads));
+        let absent_hosts = hosts.list_absent_hosts(&view.plan, &loads, self.context.runtime.now());
+        let (plan, changes) = planner.compute_plan(&view.plan, &loads, &absent_hosts);
+        changes.iter().for_each(|change| self.record_change(change));
+        let plan = Arc::new(plan);
         self.context.cluster.set_plan(plan.clone());
         let local = self.context.get_local();
         receivers.retain(|(peer, checksum)| *peer != local && *checksum != plan.get_checksum());
@@ -114,7 +103,11 @@ impl Placement {
         // The next report of a member that has missed the update shows that.
         join_all(calls.collect::<Vec<_>>()).await;
         self.start_planned_moves();
-        loads
+    }
+
+    fn record_change(&self, (tenant, reason): &RoleChange) {
+        self.context.counters.role_changes[*reason as usize].increment();
+        tracing::info!(%tenant, reason = ChangeReason::NAMES[*reason as usize], "changed a role");
     }
 
     async fn fetch_load_report(&self, peer: &Peer) -> Option<LoadReport> {
@@ -137,21 +130,25 @@ impl Placement {
         }
     }
 
+    /// Returns `None` while the node is draining, which makes it absent, and just after its start.
     pub fn create_load_report(&self) -> Option<LoadReport> {
-        let (view, local) = (self.context.cluster.get_view(), self.context.get_local());
+        if self.context.is_draining() {
+            return None;
+        }
+        let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
         let tenants = self.ownership.list_open();
         let reader_cores = (view.plan.iterate_assignments())
             .filter(|(tenant, assignment)| {
-                assignment.readers.contains(&local.id) && !self.ownership.contains_tenant(tenant)
+                assignment.readers.contains(&host) && !self.ownership.contains_tenant(tenant)
             })
-            .map(|(tenant, _)| (tenant.clone(), self.load_meter.get_tenant_cores(tenant)[1]));
-        let is_draining = self.context.is_draining();
+            .map(|(tenant, _)| (tenant.clone(), self.load_meter.get_tenant_load(tenant)[1]));
         let load = NodeLoad {
-            id: local.id,
-            eligibility: if is_draining { Eligibility::NoRoles } else { Eligibility::AllRoles },
-            core_count: self.load_meter.get_usable_cores(),
+            host,
+            accepts_roles: true,
+            core_count: self.context.runtime.get_core_count() as f64,
             core_speed: self.load_meter.find_core_speed()?,
             cache_bytes: self.context.cache.get_capacity(),
+            queried_cold_bytes: self.warming_status.borrow().queried_cold_bytes,
             tenants: tenants.iter().map(|open| self.measure_tenant(open, &view)).collect(),
             reader_cores: reader_cores.collect(),
         };
@@ -161,21 +158,18 @@ impl Placement {
     fn measure_tenant(&self, open: &OpenTenant, view: &ClusterView) -> TenantLoad {
         let [index_bytes, payload_bytes] =
             self.checkpoints.read_local_checkpoint(open).count_bytes();
-        let [write_cores, query_cores] = self.load_meter.get_tenant_cores(&open.name);
-        let former_owner = open.failed_owner.as_ref().and_then(|address| {
-            view.iterate_available().find(|member| member.peer.address == *address)
-        });
+        let [write_cores, query_cores, request_rate] = self.load_meter.get_tenant_load(&open.name);
         TenantLoad {
             name: open.name.clone(),
             epoch: open.tenant.get_log().get_epoch(),
             write_cores,
             query_cores,
+            request_rate,
             index_bytes,
             payload_bytes,
             has_queries: self.needs_cache(open, view),
             is_recently_opened: self.is_recently_opened(open),
             is_movable: self.is_movable(open),
-            former_owner: former_owner.map(|member| member.peer.id),
         }
     }
 }

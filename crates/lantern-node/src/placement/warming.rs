@@ -1,7 +1,7 @@
 //! Keeps the extents that this node's roles need in its cache.
 //!
-//! Space goes to indexes first, and to payload while there is room. Downloads start with what
-//! queries are reading now, since each of their misses costs a bucket request.
+//! Space and downloads go first to what queries are reading now, since each of their misses costs a
+//! bucket request.
 
 use std::{
     cmp::Reverse,
@@ -27,12 +27,13 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_millis(20);
 /// queries read from other objects.
 const MAX_FILL_PERCENT: u64 = 92;
 
-/// A cached extent yields its space only to one with this many times its queries for each byte.
+/// A cached extent yields its space only to one with this many times its weight.
 const REPLACEMENT_FACTOR: f64 = 4.0;
 
-/// Downloads start until either bound is reached.
+/// Downloads start until either bound is reached. They are twice what the bucket's scheduler sends
+/// at once, so an urgent extent waits behind few others.
 const MAX_DOWNLOAD_COUNT: usize = 32;
-const MAX_DOWNLOAD_BYTES: u64 = 128 << 20;
+const MAX_DOWNLOAD_BYTES_PER_CORE: u64 = 6 << 20;
 
 /// An extent is downloaded at most this often, also if that fails or it does not stay in the cache.
 const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -41,6 +42,8 @@ impl Placement {
     pub(super) async fn run_warming(self: Arc<Self>) {
         let (mut downloads, mut download_bytes) = (FuturesUnordered::new(), 0);
         let mut retry_times = BTreeMap::<(u128, u64), Duration>::new();
+        let max_download_bytes =
+            MAX_DOWNLOAD_BYTES_PER_CORE * self.context.runtime.get_core_count() as u64;
         loop {
             let now = self.context.runtime.now();
             retry_times.retain(|_, time| now < *time);
@@ -51,7 +54,7 @@ impl Placement {
             }));
             loop {
                 while downloads.len() < MAX_DOWNLOAD_COUNT
-                    && download_bytes < MAX_DOWNLOAD_BYTES
+                    && download_bytes < max_download_bytes
                     && let Some(extent) = queue.next()
                 {
                     if let Entry::Vacant(entry) =
@@ -78,33 +81,44 @@ impl Placement {
     fn compare_cache(&self) -> Vec<Extent> {
         let (cache, announcements) = (&self.context.cache, self.list_announcements());
         let mut extents = self.list_extents(&announcements);
-        select_extents(&mut extents, cache.get_capacity() / 100 * MAX_FILL_PERCENT);
+        let excess = select_extents(&mut extents, cache.get_capacity() / 100 * MAX_FILL_PERCENT);
         cache.retain_prefixes(extents.iter().map(|extent| (&extent.object, extent.range.end)));
         extents.retain(|extent| extent.missing_bytes > 0);
-        extents.sort_by_key(|extent| !extent.is_queried);
 
-        let cold_tenants: BTreeSet<_> = extents.iter().map(|extent| &extent.tenant).collect();
-        let warm_tenants =
-            announcements.iter().filter(|(tenant, _)| !cold_tenants.contains(tenant));
+        let [pending_tenants, incomplete_tenants] = [&extents, &excess].map(|extents| {
+            let missing_extents = extents.iter().filter(|extent| extent.missing_bytes > 0);
+            BTreeSet::from_iter(missing_extents.map(|extent| &extent.tenant))
+        });
+        let [queried_cold_bytes, excess_bytes] = [&extents, &excess].map(|extents| {
+            let queried_extents = extents.iter().filter(|extent| extent.cache_use.is_queried());
+            queried_extents.map(|extent| extent.missing_bytes).sum()
+        });
+        let finished_announcements =
+            (announcements.iter()).filter(|(tenant, _)| !pending_tenants.contains(tenant)).map(
+                |(tenant, checkpoint)| (checkpoint.checksum, !incomplete_tenants.contains(tenant)),
+            );
         self.warming_status.send_replace(WarmingStatus {
             cold_bytes: extents.iter().map(|extent| extent.missing_bytes).sum(),
-            warm_checksums: warm_tenants.map(|(_, checkpoint)| checkpoint.checksum).collect(),
+            queried_cold_bytes,
+            excess_bytes,
+            finished_announcements: finished_announcements.collect(),
         });
         extents
     }
 }
 
-/// Keeps the most valuable `extents` that fit into `free_bytes`, in that order.
-fn select_extents(extents: &mut Vec<Extent>, mut free_bytes: u64) {
+/// Keeps the most valuable `extents` that fit into `free_bytes`, in that order. Returns the others.
+fn select_extents(extents: &mut Vec<Extent>, mut free_bytes: u64) -> Vec<Extent> {
     extents.sort_by_cached_key(|extent| {
         let factor = if extent.missing_bytes == 0 { REPLACEMENT_FACTOR } else { 1.0 };
         // The bits of positive numbers have the same order as the numbers.
-        Reverse((extent.is_index, extent.is_queried, (extent.query_density * factor).to_bits()))
+        (extent.cache_use, Reverse((extent.weight * factor).to_bits()))
     });
-    extents.retain(|extent| {
+    let is_excess = |extent: &mut Extent| {
         let remaining_bytes = free_bytes.checked_sub(extent.range.end - extent.range.start);
-        remaining_bytes.inspect(|bytes| free_bytes = *bytes).is_some()
-    });
+        remaining_bytes.inspect(|bytes| free_bytes = *bytes).is_none()
+    };
+    extents.extract_if(.., is_excess).collect()
 }
 
 /// Returns the `missing_bytes` of `extent`. After a failure, queries go on reading single blocks.
@@ -121,30 +135,30 @@ mod tests {
     use lantern_cache::ObjectHandle;
 
     use super::*;
+    use crate::placement::cache_contents::CacheUse::*;
 
     #[test]
-    fn space_goes_to_indexes_and_then_to_the_most_queried_payload() {
-        let create_extent = |(key, is_index, is_queried, query_density, missing_bytes)| Extent {
+    fn space_goes_to_indexes_then_to_the_most_queried_payload_and_last_to_standbys() {
+        let create_extent = |(key, cache_use, weight, missing_bytes)| Extent {
             tenant: TenantName::new("lab").unwrap(),
             object: ObjectHandle::new(key, 10),
             range: 0..10,
-            is_index,
-            is_queried,
-            query_density,
+            cache_use,
+            weight,
             missing_bytes,
         };
         let mut extents = Vec::from(
             [
-                ("slightly busier payload", false, true, 3.0, 10),
-                ("cached payload", false, true, 1.0, 0),
-                ("much busier payload", false, true, 5.0, 10),
-                ("standby index", true, false, 2.0, 10),
-                ("owner index", true, true, 1.0, 10),
+                ("slightly busier payload", OwnedPayload, 3.0, 10),
+                ("cached payload", OwnedPayload, 1.0, 0),
+                ("much busier payload", OwnedPayload, 5.0, 10),
+                ("standby index", StandbyIndex, 2.0, 10),
+                ("owner index", QueriedIndex, 1.0, 10),
             ]
             .map(create_extent),
         );
-        select_extents(&mut extents, 45);
+        select_extents(&mut extents, 35);
         let keys: Vec<_> = extents.iter().map(|extent| extent.object.get_key()).collect();
-        assert_eq!(keys, ["owner index", "standby index", "much busier payload", "cached payload"]);
+        assert_eq!(keys, ["owner index", "much busier payload", "cached payload"]);
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -20,8 +20,12 @@ use crate::{context::NodeContext, message::Message};
 /// Without records, an update is sent this often. It carries new checkpoints and polls the status.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A reader gets queries for this long after the start of an update that left it up to date.
-const STATUS_LIFETIME: Duration = Duration::from_millis(300);
+/// A reader gets queries for this long after the start of an update that left it up to date. One
+/// that lags for less only has more unanswered queries, and so gets fewer new ones.
+const STATUS_LIFETIME: Duration = Duration::from_secs(1);
+
+/// A reader that has refused a query as overloaded gets no more than it had then, for this long.
+const QUERY_LIMIT_LIFETIME: Duration = Duration::from_millis(300);
 
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -44,6 +48,8 @@ pub(super) struct ReaderLink {
     peer: Peer,
     availability: Mutex<Availability>,
     pending_query_count: AtomicUsize,
+    /// The confirmed records that the reader lacked after its last update.
+    lag_record_count: AtomicU64,
 }
 
 impl PartialEq for ReaderLink {
@@ -60,6 +66,7 @@ impl ReaderLink {
             peer,
             availability: Mutex::default(),
             pending_query_count: 0.into(),
+            lag_record_count: 0.into(),
         })
     }
 
@@ -70,6 +77,10 @@ impl ReaderLink {
         let is_full = now < availability.limit_end_time && query_count >= availability.query_limit;
         ((availability.start_time..availability.end_time).contains(&now) && !is_full)
             .then_some(query_count)
+    }
+
+    pub fn get_lag_record_count(&self) -> u64 {
+        self.lag_record_count.load(Relaxed)
     }
 
     pub fn suspend_queries(&self) {
@@ -89,6 +100,10 @@ impl ReaderLink {
             let (start_time, position) = (self.context.runtime.now(), feed.get_position());
             let status = self.send_update(&mut feed).await;
             let reader_position = status.map(|status| status.position);
+            if let Some(reader_position) = reader_position {
+                let record_count = feed.get_position().0.saturating_sub(reader_position.0);
+                self.lag_record_count.store(record_count, Relaxed);
+            }
             let is_serving = status.is_some_and(|status| status.is_serving());
             if !is_serving {
                 self.availability.lock().end_time = Duration::ZERO;
@@ -144,7 +159,7 @@ impl ReaderLink {
             ReaderRefusal::Overloaded => {
                 let mut availability = self.availability.lock();
                 availability.query_limit = self.pending_query_count.load(Relaxed) - 1;
-                availability.limit_end_time = self.context.runtime.now() + STATUS_LIFETIME;
+                availability.limit_end_time = self.context.runtime.now() + QUERY_LIMIT_LIFETIME;
             }
             ReaderRefusal::NeedsOwner => {}
         }

@@ -51,6 +51,16 @@ impl QueryDispatcher {
         }
     }
 
+    /// Returns the most confirmed records that any reader of this node's tenants lacks.
+    pub fn get_max_lag_record_count(&self) -> u64 {
+        self.sets
+            .lock()
+            .values()
+            .map(|set| set.lock().get_max_lag_record_count())
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Starts a link to each reader in the plan that has none. Returns `None` if the plan has no reader.
     fn connect_readers(self: &Arc<Self>, tenant: &Tenant) -> Option<Arc<Mutex<ReaderSet>>> {
         let view = self.context.cluster.get_view();

@@ -25,7 +25,7 @@ pub(super) enum Target {
 pub(super) struct ReaderSet {
     links: BTreeMap<NodeId, Arc<ReaderLink>>,
     mean_latency: Duration,
-    /// Rotates the choice among equally loaded nodes.
+    /// Rotates the choice among equally loaded readers.
     choice_count: usize,
 }
 
@@ -43,7 +43,12 @@ impl ReaderSet {
         self.links.remove(&reader);
     }
 
-    /// Returns the least loaded node that is available and not in `excluded`.
+    pub fn get_max_lag_record_count(&self) -> u64 {
+        self.links.values().map(|link| link.get_lag_record_count()).max().unwrap_or(0)
+    }
+
+    /// Returns the least loaded node that is available and not in `excluded`. The owner wins a
+    /// tie only if it is idle.
     pub fn choose_target(
         &mut self,
         owner_load: usize,
@@ -55,11 +60,13 @@ impl ReaderSet {
             .links
             .values()
             .filter_map(|link| Some((link.find_load(now)?, Target::Reader(link.clone()))));
-        let mut candidates: Vec<_> = readers.chain([(owner_load, Target::Owner)]).collect();
-        candidates.retain(|(_, target)| !excluded.contains(target));
-        let offset = self.choice_count.checked_rem(candidates.len())?;
-        candidates.rotate_left(offset);
-        candidates.into_iter().min_by_key(|(load, _)| *load).map(|(_, target)| target)
+        let mut readers: Vec<_> = readers.collect();
+        let offset = self.choice_count.checked_rem(readers.len()).unwrap_or(0);
+        readers.rotate_left(offset);
+        (readers.into_iter().chain([(owner_load, Target::Owner)]))
+            .filter(|(_, target)| !excluded.contains(target))
+            .min_by_key(|(load, target)| (*load, *load == 0 && *target != Target::Owner))
+            .map(|(_, target)| target)
     }
 
     pub fn record_latency(&mut self, latency: Duration) {

@@ -10,7 +10,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use lantern_api::{ApiError, Epoch, ErrorCode, TenantName, TenantOperation};
+use lantern_api::{ApiError, Epoch, ErrorCode, Gate, TenantName, TenantOperation};
 use lantern_cluster::NodeId;
 use lantern_scheduler::MemoryAccount;
 use parking_lot::Mutex;
@@ -117,11 +117,12 @@ impl Router {
         }
         let is_running = |entry: &&Arc<Entry>| entry.result.clone().now_or_never().is_none();
         if entries.iter().filter(is_running).count() >= MAX_RUNNING_COUNT {
-            self.context.counters.overloaded.increment();
             let message = format!(
                 "{MAX_RUNNING_COUNT} compactions, restores or copies of tenant {source} are running"
             );
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
+            let error = ApiError::overloaded(Gate::Operations, message);
+            self.context.counters.record_refusal(&error);
+            return Err(error);
         }
         let (sender, receiver) = oneshot::channel();
         let entry = Arc::new(Entry { key, result: receiver.shared() });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lantern_api::{ApiError, ErrorCode};
+use lantern_api::{ApiError, ErrorCode, Gate};
 use lantern_cluster::{Peer, TransportError};
 use lantern_scheduler::MemoryAccount;
 use tokio::time::timeout;
@@ -65,7 +65,7 @@ impl Router {
                 match is_processed && classify_operation(&request.operation).has_effect() {
                     true => AttemptResult::Interrupted { reason },
                     false => {
-                        AttemptResult::Reply(ApiError::new(ErrorCode::Overloaded, reason).into())
+                        AttemptResult::Reply(ApiError::overloaded(Gate::Memory, reason).into())
                     }
                 }
             }

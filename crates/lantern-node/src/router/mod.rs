@@ -38,7 +38,7 @@ pub(crate) struct Router {
     context: Arc<NodeContext>,
     admission: Arc<Admission>,
     ownership: Arc<Ownership>,
-    executor: Arc<Executor>,
+    pub executor: Arc<Executor>,
     /// The last known incarnations of other nodes' tenants, and when they were learned. A wrong entry
     /// costs one round trip, or an unknown outcome if the owner fails during it.
     incarnations: BoundedMap<(Epoch, Duration)>,

@@ -74,13 +74,17 @@ async fn tasks_of_a_tenant_finish_in_order_on_all_cores() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn merge_keeps_a_fifth_of_the_background_pool() {
-    let cpu = create_scheduler();
-    spawn_backlog(&cpu, Class::Commit, TaskSize::Bulk, 50).await;
-    spawn_backlog(&cpu, Class::Checkpoint, TaskSize::Unbounded, 50).await;
-    let latency =
-        spawn_polls(&cpu, create_context(Class::Merge, 0), TaskSize::Unbounded, 400).await;
-    assert!((950..1050).contains(&latency), "{latency}");
+async fn merge_keeps_a_fifth_of_the_pool_against_bulk_commits_and_against_queries() {
+    for (class, size) in [(Class::Commit, TaskSize::Bulk), (Class::Query, TaskSize::Unbounded)] {
+        let cpu = create_scheduler();
+        spawn_backlog(&cpu, class, size, 50).await;
+        spawn_backlog(&cpu, Class::Checkpoint, TaskSize::Unbounded, 50).await;
+        let latency =
+            spawn_polls(&cpu, create_context(Class::Merge, 0), TaskSize::Unbounded, 400).await;
+        // Queries also use the third thread, which adds to the pool.
+        let expected_range = if class == Class::Query { 630..1050 } else { 950..1050 };
+        assert!(expected_range.contains(&latency), "{latency}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,7 +113,7 @@ async fn cancelled_and_panicking_tasks_release_their_threads() {
         .for_each(Task::abort);
     cpu.spawn(context, TaskSize::Unbounded, async { panic!("expected by the test") });
     sleep(5 * POLL_TIME).await;
-    assert_eq!(cpu.count_waiting_tasks(TaskSize::Unbounded), 0);
+    assert_eq!(cpu.count_waiting_tasks(Class::Query, TaskSize::Unbounded), 0);
     let latencies = join_all((0..2).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
     assert_eq!(latencies.await, [10, 10]);
 }
@@ -156,13 +160,13 @@ async fn immediate_retries_of_refusals_do_not_lower_goodput() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn bulk_tasks_leave_a_thread_to_an_offloaded_commit() {
+async fn bulk_tasks_leave_a_thread_to_a_small_commit() {
     let cpu = create_scheduler();
     spawn_backlog(&cpu, Class::Commit, TaskSize::Bulk, 5).await;
-    let task = spawn_polls(&cpu, create_context(Class::Commit, 0), TaskSize::Offloaded, 1);
+    let task = spawn_polls(&cpu, create_context(Class::Commit, 0), TaskSize::Short, 1);
     assert_eq!(
-        [TaskSize::Bulk, TaskSize::Offloaded].map(|size| cpu.count_waiting_tasks(size)),
-        [99, 0]
+        [TaskSize::Bulk, TaskSize::Short].map(|size| cpu.count_waiting_tasks(Class::Commit, size)),
+        [98, 0]
     );
     assert_eq!(task.await, 1);
 }

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-use lantern_api::{ApiError, ErrorCode};
+use lantern_api::{ApiError, Gate};
 use tokio::task::futures::TaskLocalFuture;
 
 use super::{MemoryLedger, MemoryUse};
@@ -87,7 +87,7 @@ impl AccountState {
             }
             let message =
                 format!("{tenant_bytes} bytes exceed the tenant's share of the node's memory");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
+            return Err(ApiError::overloaded(Gate::Memory, message));
         }
         Ok(())
     }

@@ -86,7 +86,7 @@ impl Replicas {
             None => {
                 _ = scope
                     .get_runtime()
-                    .spawn_on(Pool::Background, self.clone().run_expiry(tenant.clone()))
+                    .spawn_on(Pool::Compute, self.clone().run_expiry(tenant.clone()))
             }
         }
         Some(reader)

@@ -18,7 +18,8 @@ use crate::{
 };
 
 /// A query can overtake the records up to its position, by the transfer time of a few updates.
-const RECORD_TIMEOUT: Duration = Duration::from_millis(100);
+/// The owner's hedge bounds its latency, and a refusal would suspend the reader.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Bounds the time for which a reader serves from runs that the manifest no longer names.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(60);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lantern_api::*;
-use lantern_tenant::{TenantError, TenantOptions};
+use lantern_tenant::TenantError;
 use serde_json::json;
 
 use crate::support::*;
@@ -48,7 +48,6 @@ async fn damaged_rows_stop_merges_of_their_run_but_no_checkpoint() {
     assert_eq!((error.code, error.outcome), (ErrorCode::Corruption, Outcome::Refused));
     assert_eq!(owner.tenant.get_request("patch").await.unwrap(), RequestStatus::NotSeen);
 
-    tokio::time::sleep(TenantOptions::default().initial_merge_delay).await;
     let deletions = (10..20).map(|index| json!({"op": "delete", "id": format!("{index:04}")}));
     let position = owner.commit(deletions.collect()).await.position;
     assert_eq!(owner.tenant.checkpoint().await.unwrap(), position);

@@ -187,7 +187,6 @@ async fn orphans_are_deleted_during_a_merge_and_its_output_is_not() {
         let options = TenantOptions {
             orphan_collection_delay,
             max_inline_merge_bytes: 0,
-            initial_merge_delay: Duration::ZERO,
             ..Default::default()
         };
         let owner = Owner::create_with(options).await;

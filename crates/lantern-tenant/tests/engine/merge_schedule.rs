@@ -1,6 +1,4 @@
-//! When merges start: after the initial delay, within the cache's capacity, and once idle.
-
-use std::time::Duration;
+//! When merges start: as soon as they are due, not in a release, and once idle.
 
 use lantern_tenant::{CompactionPolicy, TenantOptions};
 use serde_json::json;
@@ -46,15 +44,7 @@ async fn dead_rows_stay_while_commits_arrive_and_are_reclaimed_once_idle() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_cache_lowers_the_cleaning_threshold() {
-    let options = TenantOptions { cache_capacity_bytes: 1000, ..Default::default() };
-    let owner = create_owner_with_dead_rows(options).await;
-    owner.tenant.checkpoint().await.unwrap();
-    assert_eq!(owner.tenant.get_statistics().dead_bytes, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn release_and_first_checkpoint_of_a_successor_do_not_merge() {
+async fn release_does_not_merge_and_the_first_checkpoint_of_a_successor_does() {
     let owner = Owner::create().await;
     owner.write_rows(20, 1).await;
     owner.tenant.checkpoint().await.unwrap();
@@ -65,16 +55,29 @@ async fn release_and_first_checkpoint_of_a_successor_do_not_merge() {
 
     successor.write_rows(18, 3).await;
     successor.tenant.checkpoint().await.unwrap();
-    tokio::time::sleep(TenantOptions::default().initial_merge_delay - Duration::from_secs(5)).await;
-    assert_eq!(successor.tenant.get_statistics().run_count, 3);
-
-    sleep_seconds(60).await;
     let statistics = successor.tenant.get_statistics();
-    assert_eq!((statistics.run_count, statistics.dead_bytes, statistics.row_count), (2, 0, 20));
+    assert_eq!((statistics.run_count, statistics.dead_bytes, statistics.row_count), (1, 0, 20));
 }
 
 #[tokio::test(start_paused = true)]
-async fn run_count_is_bounded_if_every_epoch_is_shorter_than_the_initial_delay() {
+async fn successor_with_130_runs_refuses_no_commit_and_merges_them_without_a_checkpoint() {
+    let compaction = CompactionPolicy { max_run_bytes: 1, ..Default::default() };
+    let mut owner = Owner::create_with(TenantOptions { compaction, ..Default::default() }).await;
+    for index in 0..130 {
+        owner.commit(json!([upsert(&format!("row-{index}"), json!({}))])).await;
+        owner.tenant.checkpoint().await.unwrap();
+    }
+    assert_eq!(owner.tenant.get_statistics().run_count, 130);
+    owner.options = TenantOptions::default();
+    let successor = owner.take_over().await;
+    successor.commit(json!([upsert("last", json!({}))])).await;
+    sleep_seconds(5).await;
+    assert_eq!(successor.tenant.get_statistics().run_count, 1);
+    assert_eq!(successor.count_rows(json!({})).await, 131);
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_count_is_bounded_if_only_releases_write_checkpoints() {
     let mut owner = Owner::create().await;
     for revision in 0..40 {
         owner.write_rows(2, revision).await;

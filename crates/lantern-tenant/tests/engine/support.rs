@@ -22,7 +22,7 @@ pub struct Owner {
     pub context: TenantContext,
     pub process: SimulatedProcess,
     pub client: MemoryBucket,
-    options: TenantOptions,
+    pub options: TenantOptions,
     cache_bytes: u64,
     index: u64,
 }

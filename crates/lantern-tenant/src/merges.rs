@@ -1,0 +1,94 @@
+//! Counts a tenant's background merges, and lets a checkpoint wait for a short one.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use lantern_snapshot::PartId;
+use tokio::sync::{SemaphorePermit, watch};
+
+use crate::{policy::RunSize, scope::TenantScope, view::View};
+
+#[derive(Clone, Copy)]
+pub(crate) struct MergeSize {
+    output_bytes: u64,
+    /// Whether it takes seconds.
+    pub is_short: bool,
+}
+
+impl MergeSize {
+    pub fn estimate(scope: &TenantScope, view: &View, part_ids: &[PartId]) -> Self {
+        let parts = view.snapshot.get_part_statistics();
+        let inputs = parts.iter().filter(|part| part_ids.contains(&part.id));
+        let output_bytes = inputs.map(|part| RunSize::estimate(part, 0).live_bytes).sum();
+        let is_short = output_bytes <= scope.get_options().compaction.max_short_merge_bytes;
+        Self { output_bytes, is_short }
+    }
+}
+
+#[derive(Default)]
+struct MergeCounts {
+    pending_count: usize,
+    started_short_count: u64,
+    finished_short_count: u64,
+}
+
+/// The merges of one tenant that run or wait for a permit.
+#[derive(Clone, Default)]
+pub(crate) struct PendingMerges(watch::Sender<MergeCounts>);
+
+/// Counts as one of them until it is dropped.
+pub(crate) struct PendingMerge {
+    merges: PendingMerges,
+    scope: Arc<TenantScope>,
+    size: MergeSize,
+}
+
+impl PendingMerges {
+    pub fn get_count(&self) -> usize {
+        self.0.borrow().pending_count
+    }
+
+    pub fn add_merge(&self, scope: &Arc<TenantScope>, size: MergeSize) -> PendingMerge {
+        let counters = &scope.get_context().counters;
+        counters.pending_merge_count.fetch_add(1, Relaxed);
+        counters.pending_merge_bytes.fetch_add(size.output_bytes, Relaxed);
+        self.0.send_modify(|counts| {
+            counts.pending_count += 1;
+            counts.started_short_count += u64::from(size.is_short);
+        });
+        PendingMerge { merges: self.clone(), scope: scope.clone(), size }
+    }
+
+    /// Waits until one short merge has ended, if any is pending.
+    pub async fn wait_for_short_merge(&self) {
+        let mut receiver = self.0.subscribe();
+        let min_count = {
+            let counts = receiver.borrow();
+            counts.started_short_count.min(counts.finished_short_count + 1)
+        };
+        drop(receiver.wait_for(|counts| counts.finished_short_count >= min_count).await);
+    }
+}
+
+impl PendingMerge {
+    pub async fn acquire_permit(&self) -> SemaphorePermit<'_> {
+        let context = self.scope.get_context();
+        let permits = if self.size.is_short {
+            &context.short_merge_permits
+        } else {
+            &context.long_merge_permits
+        };
+        permits.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
+impl Drop for PendingMerge {
+    fn drop(&mut self) {
+        let counters = &self.scope.get_context().counters;
+        counters.pending_merge_count.fetch_sub(1, Relaxed);
+        counters.pending_merge_bytes.fetch_sub(self.size.output_bytes, Relaxed);
+        self.merges.0.send_modify(|counts| {
+            counts.pending_count -= 1;
+            counts.finished_short_count += u64::from(self.size.is_short);
+        });
+    }
+}
