@@ -268,6 +268,11 @@ No second reader has checked this yet.
 - `numbers_that_become_strings_give_a_warning` used `#DIV/0!`, which is now a missing value, and `$2`, which is now an error. The `files` tests
   assert both, and this test uses other stray cells.
 
+## Pages of the change feed
+
+`page_of_changes_is_reserved_and_limited_by_its_parsed_size` required a reservation for parsed values, which no longer exist. Its replacement requires that
+expanded bulk patches end a page, and that one to two times the page's length stays reserved. No second reader has checked this yet.
+
 ## Reused names
 
 - `deleted_tenant_is_restored_also_after_its_name_was_created_again` asserted that a new tenant restores its predecessor's rows, which was the

@@ -5,10 +5,14 @@ import os
 import re
 import subprocess
 import sys
+import time
+from datetime import UTC, datetime
 
+from lantern_client import Transaction
 from local_cluster import REPOSITORY
 
 MANUAL = (REPOSITORY / "docs/clients.md").read_text()
+RECOVERY_GUIDE = (REPOSITORY / "docs/recovery.md").read_text()
 
 
 def run_command(*command, cwd, **environment):
@@ -21,6 +25,36 @@ def extract_samples(language):
     expected_lines = re.findall(r"prints: (.*)", source)
     assert expected_lines
     return source, expected_lines
+
+
+def test_recipe_for_a_bad_deploy_keeps_later_revocations_and_deletions(tenant):
+    recipe = {}
+    exec(re.search(r"^```python\n(.*?)^```", RECOVERY_GUIDE, re.DOTALL | re.MULTILINE)[1], recipe)
+    tenant.put_schema()
+    tenant.put_settings({"retention_seconds": 3600})
+    for name in ("revoked", "deleted", "edited"):
+        tenant.commit(Transaction().upsert(name, {"document": name, "readers": ["everyone"], "draft": True}))
+    good_time = datetime.now(UTC)
+    time.sleep(0.01)
+
+    bad_commit = Transaction("bad").patch_where({"draft": True}, {"document": "damaged"}).upsert("extra", {})
+    tenant.commit(bad_commit)
+    tenant.commit(Transaction().patch_where({"document": "revoked"}, {"readers": ["staff"]}))
+    tenant.commit(Transaction().delete_where({"document": "deleted"}).upsert("new", {"document": "new"}))
+    tenant.commit(Transaction("dependent").patch("extra", {"note": "Extra"}))
+    tenant.put_schema({"text": {"title": {}}})
+    tenant.commit(Transaction().patch("edited", {"title": "Edited"}))
+    tenant.drop_field("draft")
+
+    [(change, error)] = recipe["undo_changes"](tenant, good_time, lambda change: change.get("request_id") == "bad")
+    assert (change["request_id"], error.code) == ("dependent", "precondition_failed")
+    rows = tenant.query({"type": "scan", "select": ["*"]})["results"][0]["rows"]
+    assert {row["id"]: row["fields"] for row in rows} == {
+        "edited": {"document": "edited", "readers": ["everyone"], "title": "Edited"},
+        "new": {"document": "new"},
+        "revoked": {"document": "revoked", "readers": ["staff"]},
+    }
+    assert list(tenant.describe()["schema"]["text"]) == ["title"]
 
 
 def test_wheel_runs_the_python_samples(cluster, tmp_path):

@@ -220,6 +220,13 @@ def test_settings_quotas_and_usage(notes):
     assert (usage["logical_bytes"], usage["commit_count"]) == (3, 1)
 
 
+def test_feed_encodes_vectors_in_base64(notes):
+    notes.put_settings({"retention_seconds": 3600})
+    position = notes.commit(Transaction("first").upsert("a", {"embedding": [1, 0, 0]}))["position"]
+    [change] = notes.get_changes(position - 1, vector_encoding="base64")["changes"]
+    assert (change["request_id"], change["operations"][0]["fields"]) == ("first", {"embedding": "AACAPwAAAAAAAAAA"})
+
+
 def test_history(create_client, cluster):
     client = create_client(cluster.urls)
     tenant, copy = (client.get_tenant(generate_request_id()) for _ in range(2))

@@ -87,9 +87,11 @@ export class Tenant {
   }
 
   /** Returns the changes after the position `after`. It waits up to `waitMs` if there are none. */
-  async getChanges(after: number, { limit = 1000, waitMs = 0 } = {}): Promise<api.ChangePage> {
+  async getChanges(after: number, options: api.ChangeOptions = {}): Promise<api.ChangePage> {
+    const { limit = 1000, waitMs = 0, vectorEncoding } = options;
     const timeoutMs = this.#client.timeoutMs + waitMs;
-    return this.#sendCall("GET", `/changes?after=${after}&limit=${limit}&wait_ms=${waitMs}`, { timeoutMs });
+    const encoding = vectorEncoding ? `&vector_encoding=${encodeURIComponent(vectorEncoding)}` : "";
+    return this.#sendCall("GET", `/changes?after=${after}&limit=${limit}&wait_ms=${waitMs}${encoding}`, { timeoutMs });
   }
 
   /** Returns the range of positions that can be read and restored. */

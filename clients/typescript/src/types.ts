@@ -204,9 +204,24 @@ export interface HistoryRange extends PositionResponse {
   earliest_time: string | null;
 }
 
+/** An operation as it was sent. It became `operations.slice(start, end)` of its change. */
+export interface Resolution {
+  operation: { op: string } & Record<string, unknown>;
+  start: number;
+  end: number;
+}
+
+export interface ChangeOptions {
+  limit?: number;
+  waitMs?: number;
+  vectorEncoding?: "array" | "base64";
+}
+
 export interface Change extends PositionResponse {
   time: string;
+  request_id?: string;
   operations: ({ op: string } & Record<string, unknown>)[];
+  resolutions?: Resolution[];
 }
 
 /** `position` is the `after` of the next page. */

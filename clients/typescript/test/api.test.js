@@ -194,7 +194,8 @@ test("history", async () => {
   await tenant.putSettings({ retention_seconds: 3600 });
   const { position } = await tenant.commit(new Transaction().upsert("a", {}));
   await tenant.commit(new Transaction().delete("a"));
-  const { changes } = await tenant.getChanges((await tenant.getHistory()).earliest_position, { limit: 1 });
+  const after = (await tenant.getHistory()).earliest_position;
+  const { changes } = await tenant.getChanges(after, { limit: 1, vectorEncoding: "base64" });
   assert.deepEqual(changes[0].operations, [{ op: "upsert", id: "a", fields: {} }]);
   assert.equal((await tenant.query([{ type: "count" }], { at_time: new Date("2999") })).position, position + 1);
   await tenant.copy("history-copy", { position });

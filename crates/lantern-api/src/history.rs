@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, Operation, Position, Schema, TenantName, Validate, abbreviate_text, check_limit,
-    check_request_id, limits::MAX_RESULT_COUNT,
+    ApiError, Operation, Position, Schema, TenantName, Validate, VectorEncoding, abbreviate_text,
+    check_limit, check_request_id, is_default, limits::MAX_RESULT_COUNT,
 };
 
 /// The largest `wait_ms` of the change feed, which is below the idle timeout of common proxies.
@@ -136,11 +136,19 @@ pub struct ChangesRequest {
     pub limit: usize,
     /// How long to wait while the tenant is at `after`.
     pub wait_ms: u64,
+    #[serde(skip_serializing_if = "is_default")]
+    #[schema(inline)]
+    pub vector_encoding: VectorEncoding,
 }
 
 impl Default for ChangesRequest {
     fn default() -> Self {
-        Self { after: Position(0), limit: crate::DEFAULT_LIMIT, wait_ms: 0 }
+        Self {
+            after: Position(0),
+            limit: crate::DEFAULT_LIMIT,
+            wait_ms: 0,
+            vector_encoding: VectorEncoding::Array,
+        }
     }
 }
 
@@ -168,14 +176,30 @@ pub struct CommittedChange {
     pub position: Position,
     /// An RFC 3339 timestamp.
     pub time: String,
+    /// Absent unless the change is a commit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
     pub operations: Vec<ChangeOperation>,
+    /// The commit's `patch`, `delete`, `patch_where` and `delete_where` operations, in order. Absent
+    /// for other changes, and for commits from before write version 3.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resolutions: Option<Vec<Resolution>>,
+}
+
+/// An operation as it was sent, and the range of its change's `operations` that it was resolved to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Resolution {
+    pub operation: Operation,
+    pub start: usize,
+    /// Exclusive.
+    pub end: usize,
 }
 
 /// One step of a change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum ChangeOperation {
-    /// An `upsert`, `delete`, `upsert_edge` or `delete_edges`.
+    /// An `upsert`, `patch`, `delete`, `upsert_edge` or `delete_edges`.
     Data(Operation),
     Schema(SchemaOperation),
 }

@@ -517,7 +517,9 @@ impl Sequencer {
         state.advance_head(record, request_key).expect("this process has encoded the record");
 
         let options = self.scope.get_options();
-        if state.get_memtable_bytes() >= options.checkpoint_bytes {
+        if state.get_memtable_bytes() >= options.checkpoint_bytes
+            || state.get_unarchived_records().needs_checkpoint()
+        {
             self.maintenance.start_checkpoint();
         }
         let applied_position = state.get_recent_records().get_applied_position();

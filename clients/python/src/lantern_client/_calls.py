@@ -209,9 +209,14 @@ class BaseTenant:
         return call
 
     @define_method
-    def get_changes(self, after: int, *, limit: int = 1000, wait_ms: int = 0) -> Call[ChangePage]:
+    def get_changes(
+        self, after: int, *, limit: int = 1000, wait_ms: int = 0, vector_encoding: Literal["array", "base64"] = "array"
+    ) -> Call[ChangePage]:
         """Returns the changes after the position `after`. It waits up to `wait_ms` if there are none."""
-        call = self._create_call("GET", f"/changes?after={after:d}&limit={limit:d}&wait_ms={wait_ms:d}")
+        path = f"/changes?after={after:d}&limit={limit:d}&wait_ms={wait_ms:d}"
+        if vector_encoding != "array":
+            path += f"&{urlencode({'vector_encoding': vector_encoding})}"
+        call = self._create_call("GET", path)
         call.timeout += wait_ms / 1000
         return call
 

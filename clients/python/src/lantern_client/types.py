@@ -259,9 +259,19 @@ class HistoryRange(PositionResponse):
     earliest_time: str | None
 
 
+class Resolution(TypedDict):
+    """An operation as it was sent. It became `operations[start:end]` of its change."""
+
+    operation: dict[str, Any]
+    start: int
+    end: int
+
+
 class Change(PositionResponse):
     time: str
+    request_id: NotRequired[str]
     operations: list[dict[str, Any]]
+    resolutions: NotRequired[list[Resolution]]
 
 
 class ChangePage(PositionResponse):

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lantern_api::{
     ChangePage, ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position,
-    RestoreRequest, TenantDescription,
+    RestoreRequest, TenantDescription, VectorEncoding,
 };
 use reqwest::Method;
 
@@ -30,6 +30,9 @@ impl TenantClient {
             ("limit", request.limit.to_string()),
             ("wait_ms", request.wait_ms.to_string()),
         ];
+        if request.vector_encoding == VectorEncoding::Base64 {
+            call.parameters.push(("vector_encoding", "base64".to_owned()));
+        }
         call.timeout += Duration::from_millis(request.wait_ms);
         self.client.send(call).await
     }

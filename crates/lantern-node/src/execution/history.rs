@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{ChangesRequest, ErrorCode, Position, PurgeOptions};
-use lantern_scheduler::{TaskSize, WorkContext};
+use lantern_api::{ApiError, ChangesRequest, ErrorCode, Position, PurgeOptions};
+use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
 use lantern_tenant::{RestorePlan, Tenant, TenantError};
 
 use super::{Executor, mark_outcome_unknown};
-use crate::{NodeRequest, encoding::encode_query_response, ownership::OpenTenant};
+use crate::{NodeRequest, ownership::OpenTenant};
 
 /// Returns whether a deletion also erases the history.
 pub(crate) fn is_purge(request: &NodeRequest) -> bool {
@@ -16,25 +16,27 @@ pub(crate) fn is_purge(request: &NodeRequest) -> bool {
 }
 
 impl Executor {
-    /// A change that no request may hold would block the feed for good. It is read outside the
-    /// memory ledger instead, alone in its page and one at a time on this node.
+    /// A change that no request may hold would block the feed for good. The ledger records it
+    /// without a check instead, alone in its page and one at a time on this node.
     pub(super) async fn read_changes(
         &self,
         tenant: &Tenant,
         request: ChangesRequest,
     ) -> Result<Bytes, TenantError> {
-        let read_page = |tenant: Tenant, request| async move {
-            encode_query_response(tenant.read_changes(request).await?)
-        };
-        match read_page(tenant.clone(), request).await {
+        tenant.charge_rate_quota(Class::Query)?;
+        match tenant.read_changes(request).await {
             Err(TenantError::Api(error)) if error.code == ErrorCode::LimitExceeded => {
-                let _guard = self.oversized_change_lock.lock().await;
-                let read =
-                    Box::pin(read_page(tenant.clone(), ChangesRequest { limit: 1, ..request }));
+                let _guard = (self.oversized_change_lock.try_lock())
+                    .map_err(|_| ApiError::new(ErrorCode::Overloaded, error.message))?;
+                let (tenant, request) = (tenant.clone(), ChangesRequest { limit: 1, ..request });
+                let read = Box::pin(async move { tenant.read_changes(request).await });
                 let cpu = self.context.tenant_context.get_cpu_scheduler();
-                cpu.spawn(WorkContext::get_current(), TaskSize::Unbounded, read)
-                    .abort_on_drop()
-                    .await
+                let task = cpu.spawn(WorkContext::get_current(), TaskSize::Unbounded, read);
+                let page = task.abort_on_drop().await?;
+                MemoryAccount::get_current()
+                    .record_bytes(page.len())
+                    .transfer_to_account(page.len());
+                Ok(page)
             }
             result => result,
         }

@@ -58,9 +58,7 @@ impl Checkpointer {
         if schema.get_retention_ms() == 0 {
             return Ok(None);
         }
-        let history = self
-            .get_history()
-            .filter(|history| history.get_start().0 >= checkpoint.min_history_position);
+        let (history, purge_position) = (self.get_history(), checkpoint.min_history_position);
         // Records are missing if the retention was 0 in between, and a new history starts then.
         let continuation = history.and_then(|history| {
             let mut head = self.head.lock_state();
@@ -76,6 +74,9 @@ impl Checkpointer {
                 return Ok(History::start(&scope, &root).await?);
             };
             let mut history = Arc::unwrap_or_clone(history);
+            if history.get_start().0 < purge_position {
+                return Ok(history.purge_before(&scope, purge_position, records, root).await?);
+            }
             history.advance(&scope, records, root, is_changed).await?;
             Ok(history)
         };

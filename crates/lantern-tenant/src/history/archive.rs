@@ -3,11 +3,24 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::Position;
-use lantern_run::TenantSchema;
+use lantern_api::{ApiError, Position};
+use lantern_run::{Row, TenantSchema};
+use lantern_scheduler::{MemoryAccount, Reservation};
+use lantern_snapshot::Change;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{RecordHeader, add_timestamp, decode_header, split_timestamp};
+use super::ROOT_REPLAY_COST;
+use crate::record::{
+    RecordHeader, add_timestamp, decode_header, decode_record, split_timestamp, visit_effect_fields,
+};
+
+/// A decoded row or edge, and its entries in a memory part.
+pub(super) const DECODED_EFFECT_BYTES: usize = size_of::<Row>() + 128;
+
+/// However small it is, an effect is sorted, looked up in every run, and built into a new one.
+const EFFECT_REPLAY_COST: u64 = 256;
+/// A bulk patch takes round trips of its own, and may rewrite every row since the root.
+const BULK_PATCHES_PER_ROOT: usize = 8;
 
 /// The record type of a [`Restoration`]. No record of the log has it.
 const RESTORATION_RECORD: u8 = 0;
@@ -33,6 +46,31 @@ impl Restoration {
 
 pub(super) fn get_record_time_ms(record: &[u8]) -> u64 {
     split_timestamp(record).0.unwrap_or(0)
+}
+
+/// Returns the size of a record of large rows whose replay takes as long as that of `record`.
+pub(super) fn estimate_replay_cost(record: &[u8]) -> u64 {
+    let (byte_count, mut effect_cost) = (record.len() as u64, 0);
+    match visit_effect_fields(record, |_| effect_cost += EFFECT_REPLAY_COST) {
+        // Each id of a bulk patch costs as much as an effect, and has about 16 bytes.
+        Ok(1..) => {
+            (ROOT_REPLAY_COST.get_value() / BULK_PATCHES_PER_ROOT) as u64
+                + byte_count * (EFFECT_REPLAY_COST / 16)
+        }
+        _ => byte_count.max(effect_cost),
+    }
+}
+
+/// Decodes `record` with memory of the current request.
+pub(super) fn decode_reserved_record(
+    position: Position,
+    record: &Bytes,
+) -> Result<(Change, Reservation), ApiError> {
+    let mut byte_count = 0;
+    // Decoding reports a corrupt record.
+    let _ = visit_effect_fields(record, |_| byte_count += DECODED_EFFECT_BYTES);
+    let reservation = MemoryAccount::get_current().reserve_bytes(byte_count)?;
+    Ok((decode_record(position, record)?, reservation))
 }
 
 /// Records with timestamps, which never descend.
@@ -98,6 +136,9 @@ impl Archive {
 pub(crate) struct UnarchivedRecords {
     last_position: Position,
     records: Vec<Bytes>,
+    /// One for each record, and their sum.
+    replay_costs: Vec<u64>,
+    replay_cost: u64,
     last_time_ms: u64,
 }
 
@@ -114,14 +155,24 @@ impl UnarchivedRecords {
             Some(time_ms) => {
                 self.advance_time(time_ms);
                 self.records.push(record.clone());
+                let cost = estimate_replay_cost(record);
+                self.replay_costs.push(cost);
+                self.replay_cost += cost;
             }
-            None => self.records.clear(),
+            None => self.remove_until(position),
         }
     }
 
     pub fn remove_until(&mut self, position: Position) {
         let kept_count = (self.last_position.0.saturating_sub(position.0)) as usize;
-        self.records.drain(..self.records.len().saturating_sub(kept_count));
+        let removed_count = self.records.len().saturating_sub(kept_count);
+        self.records.drain(..removed_count);
+        self.replay_cost -= self.replay_costs.drain(..removed_count).sum::<u64>();
+    }
+
+    /// Only a checkpoint can become a root, and the memtable's size does not bound the replay.
+    pub fn needs_checkpoint(&self) -> bool {
+        ROOT_REPLAY_COST.is_reached_by(self.replay_cost as usize / 2)
     }
 
     /// Returns the records after `start` up to `end`, or `None` if some were not kept.

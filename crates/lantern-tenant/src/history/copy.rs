@@ -1,29 +1,83 @@
 //! Builds the first checkpoint state of a copy. The two tenants share no object.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 
 use lantern_api::{ApiError, ErrorCode, Position, RestoreRequest, TenantName};
 use lantern_bucket::Priority;
 use lantern_log::Manifest;
-use lantern_run::RunError;
-use lantern_snapshot::Snapshot;
+use lantern_run::{RunError, TenantSchema};
+use lantern_snapshot::{PartStatistics, Snapshot};
 
 use super::{
     History, RootCandidate, ValueReader,
-    restore::{PreparedRestore, create_request_change, find_earlier_restore, store_snapshot},
+    restore::{
+        PreparedRestore, create_request_change, find_earlier_restore, rewrite_parts, store_snapshot,
+    },
     timeline::{Timeline, report_missing_history},
 };
 use crate::{
     TenantContext, checkpoint_state::CheckpointState, collection::format_object_prefix,
-    engine::Engine, error::Result,
+    engine::Engine, error::Result, scope::TenantScope,
 };
 
 /// Returns the key that a copy of the object `key` has in the epoch after `tombstone`.
 pub fn format_copied_key(tombstone: &Manifest, key: &str) -> String {
     let unique_suffix = key.rsplit('-').next().unwrap_or(key);
     format!("{}{}-{unique_suffix}", format_object_prefix(&tombstone.tenant), tombstone.epoch.next())
+}
+
+/// Returns the keys of the runs of `snapshot` that hold removed rows, edges or values.
+async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<BTreeSet<String>> {
+    let parts = snapshot.load_parts().await?;
+    let mut resolutions = Vec::new();
+    for part in parts {
+        resolutions.push(snapshot.resolve_edge_deletions(part.get_id(), Priority::Checkpoint));
+    }
+    try_join_all(resolutions).await?;
+    let dead_parts = parts.iter().zip(snapshot.get_part_statistics()).filter(|(_, part)| {
+        part.dead_row_count > 0
+            || part.dead_edge_count > 0
+            || part.overlay_size.row_count > 0
+            || part.has_masked_fields
+    });
+    let runs = dead_parts.filter_map(|(part, _)| part.get_data().get_run());
+    Ok(runs.map(|run| run.get_reference().key.clone()).collect())
+}
+
+/// Returns the rows and edges of `source` in objects of the scope's tenant. No erasure of the source
+/// reaches those, so runs with dead data are rewritten. The store copies the others.
+async fn copy_live_data(
+    scope: &TenantScope,
+    source: &Snapshot,
+    schema: Arc<TenantSchema>,
+    tombstone: &Manifest,
+) -> Result<Snapshot> {
+    let rewritten_keys = list_runs_with_dead_data(source).await?;
+    let empty_snapshot = Snapshot::new(source.get_store().clone(), source.get_position());
+    let snapshot = empty_snapshot.restore_data(source, schema).await?;
+    let (mut rewritten_ids, mut copied_keys) = (Vec::new(), Vec::new());
+    for part in snapshot.load_parts().await? {
+        match part.get_data().get_run().map(|run| run.get_reference()) {
+            Some(run) if rewritten_keys.contains(&run.key) => rewritten_ids.push(part.get_id()),
+            Some(run) => copied_keys.extend(run.get_object_keys()),
+            None => {}
+        }
+    }
+    // This leaves the key of a rewritten run as it is.
+    let format_key = |key: &str| format_copied_key(tombstone, key);
+    let key_pairs = copied_keys.into_iter().map(|key| (key.clone(), format_key(&key))).collect();
+    let copy = async {
+        let bucket = source.get_store().cache.get_bucket();
+        let result = bucket.copy_objects(key_pairs, Priority::Checkpoint).await;
+        let missing_key = result.map_err(RunError::from)?.pop();
+        missing_key.map_or(Ok(()), |key| Err(RunError::NotFound { key }.into()))
+    };
+    let is_rewritten = |part: &PartStatistics| rewritten_ids.contains(&part.id);
+    let rewrite = rewrite_parts(scope, snapshot, Priority::Background, is_rewritten);
+    Ok(futures::try_join!(rewrite, copy)?.0.rename_objects(format_key))
 }
 
 impl Engine {
@@ -78,27 +132,10 @@ impl TenantContext {
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
         let (settings, trailer) = self.inherit_name(&scope, Some(tombstone)).await?;
         let schema = Arc::new(settings.restore_fields(source_snapshot.get_schema(), true));
-        let empty_snapshot = Snapshot::new(self.store.clone(), source_snapshot.get_position());
-        let snapshot = empty_snapshot.restore_data(&source_snapshot, schema.clone()).await?;
-
-        let keys = snapshot.get_object_keys().into_iter();
-        let key_pairs = keys.map(|key| (key.clone(), format_copied_key(tombstone, &key))).collect();
-        if let Some(key) = self
-            .store
-            .cache
-            .get_bucket()
-            .copy_objects(key_pairs, Priority::Checkpoint)
-            .await
-            .map_err(RunError::from)?
-            .pop()
-        {
-            return Err(RunError::NotFound { key }.into());
-        }
-
+        let snapshot = copy_live_data(&scope, &source_snapshot, schema.clone(), tombstone).await?;
         let position = tombstone.checkpoint_position.next();
         let change =
             create_request_change(&scope, request, Some(&source.manifest.tenant), position)?;
-        let snapshot = snapshot.rename_objects(|key| format_copied_key(tombstone, key));
         let encoded_snapshot = store_snapshot(&scope, snapshot.apply(&[change]).await?).await?;
         let mut state =
             CheckpointState::new(encoded_snapshot.clone(), &schema.get_declarations(), trailer);

@@ -6,13 +6,14 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::Position;
 use lantern_run::RunError;
+use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
 use super::store::{ValueLocation, ValueReader, write_value};
 use crate::scope::TenantScope;
 
 /// Pages add one PUT to every 15 entries, and 65,000 entries have four levels.
-const PAGE_ENTRY_COUNT: usize = 16;
+const PAGE_ENTRY_COUNT: Threshold = Threshold::new(16, 2..=4);
 const READ_CONCURRENCY: usize = 32;
 
 /// A page has the `position` and `time_ms` of its first entry.
@@ -25,6 +26,9 @@ pub(crate) struct Entry {
     pub value: ValueLocation,
     /// The names of the runs and dead marks that the value of a leaf references.
     pub object_names: Vec<String>,
+    /// The cost of replaying a root from the one before it, if that is possible and known.
+    #[serde(skip)]
+    pub replay_cost: Option<u64>,
 }
 
 /// The first entry is always a leaf. Each predicate must hold for a prefix of the leaves.
@@ -42,15 +46,34 @@ impl PagedIndex {
         Self { entries: vec![leaf] }
     }
 
-    pub async fn push_leaf(&mut self, scope: &TenantScope, leaf: Entry) -> Result<(), RunError> {
+    pub fn prepend_leaf(&mut self, leaf: Entry) {
+        self.entries.insert(0, leaf);
+    }
+
+    /// Removes the entry at `index`, a leaf other than the last, and returns the next entry.
+    pub fn remove_leaf(&mut self, index: usize) -> &mut Entry {
+        self.entries.remove(index);
+        &mut self.entries[index]
+    }
+
+    /// The newest `unpaged_count` entries stay out of pages.
+    pub async fn push_leaf(
+        &mut self,
+        scope: &TenantScope,
+        leaf: Entry,
+        unpaged_count: usize,
+    ) -> Result<(), RunError> {
         self.entries.push(leaf);
-        while let Some(start @ 1..) = self.entries.len().checked_sub(PAGE_ENTRY_COUNT)
+        let newest = self.entries.split_off(self.entries.len().saturating_sub(unpaged_count));
+        let page_size = PAGE_ENTRY_COUNT.get_limit_for(self.entries.len());
+        while let Some(start @ 1..) = self.entries.len().checked_sub(page_size)
             && self.entries[start..].iter().all(|entry| entry.level == self.entries[start].level)
         {
             let page = self.entries.split_off(start);
             let (level, value) = (page[0].level + 1, write_value(scope, &page).await?);
             self.entries.push(Entry { level, value, object_names: Vec::new(), ..page[0] });
         }
+        self.entries.extend(newest);
         Ok(())
     }
 

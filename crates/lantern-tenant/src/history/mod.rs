@@ -12,10 +12,12 @@ mod changes;
 mod copy;
 mod index;
 mod predecessors;
+mod purge;
 mod reminders;
 mod restore;
 mod retention;
 mod store;
+mod thinning;
 mod timeline;
 mod tombstone;
 
@@ -27,6 +29,7 @@ use lantern_api::{Position, TenantName};
 use lantern_bucket::{Bucket, Priority};
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{list_state_objects, verify_new_objects};
+use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
@@ -34,7 +37,7 @@ pub(crate) use self::{
     retention::Retention, store::ValueReader, tombstone::encode_final_state,
 };
 use self::{
-    archive::{Archive, Restoration, get_record_time_ms},
+    archive::{Archive, Restoration, estimate_replay_cost, get_record_time_ms},
     index::{Entry, PagedIndex},
     store::{ValueLocation, write_value},
 };
@@ -47,13 +50,14 @@ pub use self::{
 use crate::{collection::get_object_name, scope::TenantScope};
 
 /// Fewer bytes of records wait in the manifest, so a small checkpoint needs no further PUT.
-const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
+const MAX_INLINE_RECORD_BYTES: Threshold = Threshold::new(64 << 10, 128..=2048);
 /// An archive ends with the record that reaches this size. It is always read whole.
-const MAX_ARCHIVE_BYTES: usize = 8 << 20;
+const MAX_ARCHIVE_BYTES: Threshold = Threshold::new(8 << 20, 256..=4096);
 const UPLOAD_CONCURRENCY: usize = 8;
 /// A checkpoint becomes a root once the replay since the last one has reached either bound.
-const MAX_REPLAY_BYTES: u64 = 32 << 20;
-const MAX_REPLAY_ARCHIVE_COUNT: u64 = 64;
+/// The unit of a cost is the time to replay one byte of large rows.
+const ROOT_REPLAY_COST: Threshold = Threshold::new(32 << 20, 2048..=32768);
+const MAX_REPLAY_ARCHIVE_COUNT: Threshold = Threshold::new(64, 2..=16);
 /// A change gets its root within this fraction of the retention, and expired roots are gathered for
 /// as long again. So history outlasts its retention by at most a quarter.
 const EXPIRY_STEP_DIVISOR: u64 = 8;
@@ -71,8 +75,26 @@ impl RootCandidate {
         let objects = list_state_objects(&self.encoded_snapshot)?;
         let names = objects.iter().map(|object| get_object_name(object.handle.get_key()));
         let object_names = BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect();
-        Ok(Entry { position: self.position, time_ms: self.time_ms, level: 0, value, object_names })
+        Ok(Entry {
+            position: self.position,
+            time_ms: self.time_ms,
+            level: 0,
+            value,
+            object_names,
+            replay_cost: None,
+        })
     }
+}
+
+async fn write_archive(scope: &TenantScope, archive: Archive) -> Result<Entry, RunError> {
+    Ok(Entry {
+        position: archive.base_position.next(),
+        time_ms: get_record_time_ms(&archive.records[0]),
+        level: 0,
+        value: write_value(scope, &archive).await?,
+        object_names: Vec::new(),
+        replay_cost: None,
+    })
 }
 
 /// Everything up to the checkpoint position.
@@ -81,7 +103,8 @@ pub(crate) struct History {
     retention_ms: u64,
     /// Encoded snapshots, with the ascending times at which they became roots. There is always one.
     roots: PagedIndex,
-    /// Each has the position and time of its first record. None spans a root.
+    /// Each has the position and time of its first record. None spans a root. After a purge, some precede
+    /// the first root.
     archives: PagedIndex,
     /// The records after the last archive.
     tail: Archive,
@@ -89,11 +112,14 @@ pub(crate) struct History {
     last_time_ms: u64,
     /// When the checkpoint first differed from the last root.
     change_time_ms: Option<u64>,
-    /// The archives since the last root.
-    replay_bytes: u64,
+    /// The records and the archives since the last root.
+    replay_cost: u64,
     replay_archive_count: u64,
     /// The time of the last reminder that was stored.
     reminder_time_ms: u64,
+    /// Since the tenant was opened.
+    #[serde(skip)]
+    thinned_root_count: u64,
 }
 
 impl History {
@@ -110,9 +136,10 @@ impl History {
             tail: Archive::new(root.position, root.schema.clone()),
             last_time_ms: root.time_ms,
             change_time_ms: None,
-            replay_bytes: 0,
+            replay_cost: 0,
             replay_archive_count: 0,
             reminder_time_ms: 0,
+            thinned_root_count: 0,
         })
     }
 
@@ -126,9 +153,9 @@ impl History {
         self.tail.get_last_position()
     }
 
-    /// Returns whether this holds anything but the present checkpoint.
+    /// Returns whether this holds any state but the present checkpoint.
     pub fn has_past(&self) -> bool {
-        self.get_due_time_ms().is_some()
+        self.roots.get_entries().len() > 1 || !self.ends_with_root()
     }
 
     /// Returns whether the checkpoint is the last root.
@@ -145,8 +172,10 @@ impl History {
     }
 
     fn get_expiry_due_time_ms(&self) -> Option<u64> {
-        let second_root = self.roots.get_entries().get(1)?;
-        Some(second_root.time_ms + self.retention_ms + self.retention_ms / EXPIRY_STEP_DIVISOR)
+        // Whatever precedes this root expires next.
+        let index = usize::from(self.get_feed_start() == self.get_start().0);
+        let root = self.roots.get_entries().get(index)?;
+        Some(root.time_ms + self.retention_ms + self.retention_ms / EXPIRY_STEP_DIVISOR)
     }
 
     /// Returns when [`Self::advance`] has work to do even if the checkpoint stays the same.
@@ -168,15 +197,18 @@ impl History {
         self.last_time_ms = self.last_time_ms.max(record_time_ms);
         let first_time_ms = records.first().map_or(now_ms, |record| get_record_time_ms(record));
         self.change_time_ms = self.change_time_ms.or(is_changed.then_some(first_time_ms));
+        self.replay_cost += records.iter().map(|record| estimate_replay_cost(record)).sum::<u64>();
         self.tail.records.extend(records);
 
         let tail_bytes = self.tail.count_bytes();
-        if self.replay_bytes + tail_bytes as u64 >= MAX_REPLAY_BYTES
-            || self.replay_archive_count >= MAX_REPLAY_ARCHIVE_COUNT
+        if ROOT_REPLAY_COST.is_reached_by(self.replay_cost as usize)
+            || MAX_REPLAY_ARCHIVE_COUNT.is_reached_by(self.replay_archive_count as usize)
             || self.get_root_due_time_ms().is_some_and(|time_ms| time_ms <= now_ms)
         {
-            self.add_root(scope, checkpoint).await?;
-        } else if tail_bytes > MAX_INLINE_RECORD_BYTES {
+            let archive_cost = self.replay_archive_count
+                * (ROOT_REPLAY_COST.get_value() / MAX_REPLAY_ARCHIVE_COUNT.get_value()) as u64;
+            self.add_root(scope, checkpoint, Some(self.replay_cost.max(archive_cost))).await?;
+        } else if MAX_INLINE_RECORD_BYTES.is_exceeded_by(tail_bytes) {
             self.archive_tail(scope).await?;
         }
         if self.get_expiry_due_time_ms().is_some_and(|time_ms| time_ms <= now_ms) {
@@ -199,45 +231,39 @@ impl History {
     ) -> Result<(), RunError> {
         let time_ms = self.last_time_ms.max(root.time_ms);
         self.tail.records.push(Restoration { source_position }.encode_record(time_ms));
-        self.add_root(scope, root).await
+        self.add_root(scope, root, None).await
     }
 
     async fn add_root(
         &mut self,
         scope: &TenantScope,
         mut root: RootCandidate,
+        replay_cost: Option<u64>,
     ) -> Result<(), RunError> {
         root.time_ms = root.time_ms.max(self.last_time_ms + 1);
         let (value, ()) = futures::try_join!(
             write_value(scope, &root.encoded_snapshot),
             self.archive_tail(scope)
         )?;
-        self.roots.push_leaf(scope, root.create_leaf(value)?).await?;
+        self.thin_roots();
+        let leaf = Entry { replay_cost, ..root.create_leaf(value)? };
+        self.roots.push_leaf(scope, leaf, thinning::RECENT_ROOT_COUNT).await?;
         self.tail = Archive::new(root.position, root.schema);
         (self.last_time_ms, self.change_time_ms) = (root.time_ms, None);
-        (self.replay_bytes, self.replay_archive_count) = (0, 0);
+        (self.replay_cost, self.replay_archive_count) = (0, 0);
         Ok(())
     }
 
     async fn archive_tail(&mut self, scope: &TenantScope) -> Result<(), RunError> {
+        let max_bytes = MAX_ARCHIVE_BYTES.get_limit_for(self.tail.count_bytes());
         let mut archives = Vec::new();
         while !self.tail.records.is_empty() {
-            archives.push(self.tail.split_by_size(MAX_ARCHIVE_BYTES));
+            archives.push(self.tail.split_by_size(max_bytes));
         }
-        let write_archive = |archive: Archive| async move {
-            Ok::<_, RunError>(Entry {
-                position: archive.base_position.next(),
-                time_ms: get_record_time_ms(&archive.records[0]),
-                level: 0,
-                value: write_value(scope, &archive).await?,
-                object_names: Vec::new(),
-            })
-        };
-        let uploads = stream::iter(archives).map(write_archive).buffered(UPLOAD_CONCURRENCY);
-        for leaf in uploads.try_collect::<Vec<_>>().await? {
-            self.replay_bytes += leaf.value.get_size();
+        let uploads = stream::iter(archives).map(|archive| write_archive(scope, archive));
+        for leaf in uploads.buffered(UPLOAD_CONCURRENCY).try_collect::<Vec<_>>().await? {
             self.replay_archive_count += 1;
-            self.archives.push_leaf(scope, leaf).await?;
+            self.archives.push_leaf(scope, leaf, 0).await?;
         }
         Ok(())
     }

@@ -12,13 +12,13 @@ use lantern_api::{ApiError, Epoch, ErrorCode, Position, RestoreRequest, Schema, 
 use lantern_bucket::Priority;
 use lantern_log::Manifest;
 use lantern_run::{Destination, RequestKey, RequestRecord};
-use lantern_snapshot::{Change, PartKind, Snapshot, encode_empty_state};
+use lantern_snapshot::{Change, PartKind, PartStatistics, Snapshot, encode_empty_state};
+use lantern_threshold::Threshold;
 use tokio_util::sync::DropGuard;
 use twox_hash::XxHash3_128;
 
 use super::{
     History, RootCandidate,
-    index::Entry,
     store::ValueLocation,
     timeline::{Timeline, report_missing_history},
 };
@@ -39,7 +39,7 @@ use crate::{
 };
 
 /// Commits wait for a restore, so its replayed records are built in parallel runs of this size.
-const RESTORE_RUN_BYTES: u64 = 8 << 20;
+const RESTORE_RUN_BYTES: Threshold = Threshold::new(8 << 20, 256..=4096);
 
 /// What is left to do for a restore request.
 pub enum RestorePlan<T> {
@@ -52,19 +52,33 @@ pub enum RestorePlan<T> {
 pub struct PreparedRestore {
     request: RestoreRequest,
     pub(super) source: View,
-    root: Entry,
+    base: RestoreBase,
+}
+
+/// What names the objects of the state to restore. None is collected while the manifest has it.
+enum RestoreBase {
+    Root(ValueLocation),
+    /// The encoded snapshot of a pin or of the checkpoint.
+    Snapshot(Bytes),
 }
 
 impl PreparedRestore {
+    pub(super) fn from_snapshot(request: RestoreRequest, source: View, encoding: Bytes) -> Self {
+        Self { request, source, base: RestoreBase::Snapshot(encoding) }
+    }
+
     pub(super) async fn load(timeline: &Timeline<'_>, request: RestoreRequest) -> Result<Self> {
         let position = match request.parse_time()? {
-            Some(time_ms) => timeline.find_position(time_ms).await?,
+            Some(time_ms) => {
+                timeline.check_past_time(time_ms)?;
+                timeline.find_position(time_ms).await?
+            }
             None => request.position.unwrap_or(timeline.get_last_position()),
         };
         timeline.check_position(position).await?;
         let (root, source) =
             futures::try_join!(timeline.find_root(position), timeline.load_view(position))?;
-        Ok(Self { request, source, root })
+        Ok(Self { request, source, base: RestoreBase::Root(root.value) })
     }
 
     /// Returns the state that follows `state`, which is at `last_position`.
@@ -81,14 +95,18 @@ impl PreparedRestore {
             return Ok(RestorePlan::Replayed(position));
         }
         let (source_position, position) = (self.source.get_position(), last_position.next());
-        let history = state.history.as_mut().ok_or_else(report_missing_history)?;
-        // Only while the history has this root can none of its objects have been collected.
-        if Timeline::new(scope, history.clone()).find_root(source_position).await? != self.root {
-            return Err(ApiError::new(
-                ErrorCode::Unavailable,
-                "the history changed during the restore",
-            )
-            .into());
+        let has_base = match &self.base {
+            RestoreBase::Root(value) => {
+                let history = state.history.clone().ok_or_else(report_missing_history)?;
+                Timeline::new(scope, history).find_root(source_position).await?.value == *value
+            }
+            RestoreBase::Snapshot(snapshot) => {
+                state.snapshot == snapshot || state.pins.iter().any(|pin| pin.2 == snapshot)
+            }
+        };
+        if !has_base {
+            let message = "the history or the pins changed during the restore";
+            return Err(ApiError::new(ErrorCode::Unavailable, message).into());
         }
 
         let schema = view
@@ -103,23 +121,38 @@ impl PreparedRestore {
         state.vector_history.record_schema(position, &schema.get_declarations());
         let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
         let root = RootCandidate { position, schema, encoded_snapshot, time_ms };
-        history.add_restoration(scope, Some(source_position), root).await?;
+        if let Some(history) = &mut state.history {
+            history.add_restoration(scope, Some(source_position), root).await?;
+        }
         Ok(RestorePlan::Pending(state))
     }
 }
 
 /// Writes the memory parts of `snapshot` as runs, and returns its encoding.
 pub(super) async fn store_snapshot(scope: &TenantScope, snapshot: Snapshot) -> Result<Bytes> {
+    let is_in_memory = |part: &PartStatistics| part.kind != PartKind::Stored;
+    let snapshot = rewrite_parts(scope, snapshot, Priority::Checkpoint, is_in_memory).await?;
+    Ok(snapshot.encode_state(&create_object_key(scope), Priority::Checkpoint).await?.bytes)
+}
+
+/// Returns `snapshot` with new runs of the scope's tenant in place of the selected parts.
+pub(super) async fn rewrite_parts(
+    scope: &TenantScope,
+    snapshot: Snapshot,
+    priority: Priority,
+    is_selected: impl Fn(&PartStatistics) -> bool,
+) -> Result<Snapshot> {
     let view = View::from_snapshot(scope.get_objects(), snapshot);
     let parts = view.snapshot.get_part_statistics();
-    let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
-    let builds = group_parts(memory_parts, RESTORE_RUN_BYTES).into_iter().map(|part_ids| {
-        let (key, priority) = (create_object_key(scope), Priority::Checkpoint);
-        merge_parts(scope, &view, part_ids, Destination::Bucket { key, priority })
+    let selected_parts: Vec<_> = parts.iter().filter(|part| is_selected(part)).collect();
+    let total_bytes = selected_parts.iter().map(|part| part.summary.byte_count as usize).sum();
+    let run_bytes = RESTORE_RUN_BYTES.get_limit_for(total_bytes) as u64;
+    let builds = group_parts(selected_parts, run_bytes).into_iter().map(|part_ids| {
+        let destination = Destination::Bucket { key: create_object_key(scope), priority };
+        merge_parts(scope, &view, part_ids, destination)
     });
     let merges = try_join_all(builds).await?;
-    let view = view.replace_parts(scope.get_objects(), &merges)?;
-    Ok(view.snapshot.encode_state(&create_object_key(scope), Priority::Checkpoint).await?.bytes)
+    Ok(view.replace_parts(scope.get_objects(), &merges)?.snapshot)
 }
 
 /// Returns the change that commits the id of `request`. A copy has a `source_tenant`.
@@ -190,6 +223,11 @@ impl Engine {
         }
         // This leaves less to flush while commits wait.
         self.maintenance.start_checkpoint();
+        let mut pins = self.checkpointer.get_unexpired_pins();
+        if let Some(pin) = request.position.and_then(|position| pins.remove(&position)) {
+            let restore = PreparedRestore::from_snapshot(request, pin.view, pin.encoded_snapshot);
+            return Ok(RestorePlan::Pending(restore));
+        }
         let load = async { PreparedRestore::load(&self.retention.get_timeline()?, request).await };
         self.retention.detect_expiry(load).await.map(RestorePlan::Pending)
     }
@@ -210,8 +248,9 @@ impl Engine {
             Err(error) => (old_state, last_position, Err(error)),
         };
         // The next epoch collects the objects that this one has replaced.
-        if let Some(history) = &mut state.history {
-            history.schedule_reminder(&self.scope, 0).await?;
+        match &mut state.history {
+            Some(history) => history.schedule_reminder(&self.scope, 0).await?,
+            None => super::store_reminder(&self.scope, self.scope.get_unix_time_ms()).await?,
         }
         self.log.release(position, state.encode()).await.map_err(report_unknown_outcome)?;
         Ok(result)
@@ -251,7 +290,12 @@ impl TenantContext {
         state.trailer.get_or_insert_default().age_ms = 0;
         let timeline =
             Timeline::new(&scope, state.history.clone().ok_or_else(report_missing_history)?);
-        let restore = PreparedRestore::load(&timeline, request).await?;
+        let restore = if request.position.is_none() && request.time.is_none() {
+            let source = View::from_snapshot(scope.get_objects(), snapshot);
+            PreparedRestore::from_snapshot(request, source, state.snapshot.clone())
+        } else {
+            PreparedRestore::load(&timeline, request).await?
+        };
         Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
             RestorePlan::Replayed(position) => RestorePlan::Replayed(position),
             RestorePlan::Pending(state) => RestorePlan::Pending(state.encode()),

@@ -2,13 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_api::{
-    ApiError, ChangePage, ChangesRequest, ErrorCode, HistoryRange, Position, format_time_ms,
-};
+use bytes::Bytes;
+use lantern_api::{ApiError, ChangesRequest, ErrorCode, HistoryRange, Position, format_time_ms};
 use lantern_log::TenantLog;
 use tokio::sync::{Mutex, MutexGuard};
 
-use super::timeline::{Timeline, report_missing_history};
+use super::{
+    archive::Archive,
+    timeline::{Timeline, report_missing_history},
+};
 use crate::{
     checkpointer::Checkpointer, cursors::Cursors, error::Result, head::Head, job::Job,
     scope::TenantScope, view::View,
@@ -43,16 +45,26 @@ impl Retention {
 
     /// Returns the history up to at least the confirmed position.
     pub(super) fn get_timeline(&self) -> Result<Timeline<'_>, ApiError> {
+        self.get_timeline_after(Position(0))
+    }
+
+    /// Like [`Self::get_timeline`], but the result may lack the records up to `position`.
+    fn get_timeline_after(&self, position: Position) -> Result<Timeline<'_>, ApiError> {
         // A checkpoint publishes its history before it removes records under this lock.
         let mut head = self.head.lock_state();
-        let history =
-            self.checkpointer.get_history().filter(|_| head.get_schema().get_retention_ms() > 0);
+        let (schema, end) = (head.get_schema().clone(), self.log.get_confirmed_position());
+        let history = self.checkpointer.get_history().filter(|_| schema.get_retention_ms() > 0);
         let history = history.ok_or_else(report_missing_history)?;
-        let records = (head.get_unarchived_records())
-            .get_range(history.get_last_position(), self.log.get_confirmed_position());
-        let records = records.ok_or_else(report_missing_history)?.to_vec();
+        let start = history.get_last_position();
+        let is_recent = (start.next().max(head.get_schema_position())..=end).contains(&position);
+        let skipped_count = if is_recent { (position.0 - start.0) as usize } else { 0 };
+        let records = head.get_unarchived_records().get_range(start, end);
+        let records = records.ok_or_else(report_missing_history)?[skipped_count..].to_vec();
         drop(head);
         let mut history = Arc::unwrap_or_clone(history);
+        if is_recent {
+            history.tail = Archive::new(position, schema);
+        }
         history.tail.records.extend(records);
         Ok(Timeline::new(&self.scope, history))
     }
@@ -114,8 +126,9 @@ impl Retention {
         .await
     }
 
-    pub async fn read_changes(&self, request: ChangesRequest) -> Result<ChangePage> {
-        self.detect_expiry(async { self.get_timeline()?.read_changes(request).await }).await
+    pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
+        let read = async { self.get_timeline_after(request.after)?.read_changes(request).await };
+        self.detect_expiry(read).await
     }
 
     /// Returns whether the history already is what a retention of `seconds` requires.
@@ -143,6 +156,7 @@ impl Retention {
         // A record that no checkpoint covers, and when it was first seen. A tenant that is written
         // slowly may have no other reason to checkpoint.
         let mut oldest_record = None;
+        let (mut collected_root_count, mut collection_time_ms) = (0, 0);
         while self.is_enabled() {
             let now_ms = self.scope.get_unix_time_ms();
             oldest_record = (oldest_record.or(Some((self.log.get_confirmed_position(), now_ms))))
@@ -161,7 +175,15 @@ impl Retention {
             {
                 self.scope.report_failure("HistoryExpiry", &error);
             }
-
+            // A collection reads every page, so thinned roots get one only as often as expired ones.
+            let root_count =
+                self.checkpointer.get_history().map_or(0, |history| history.thinned_root_count);
+            if root_count != collected_root_count
+                && collection_time_ms + max_record_age_ms <= now_ms
+            {
+                (collected_root_count, collection_time_ms) = (root_count, now_ms);
+                self.checkpointer.start_orphan_collection();
+            }
             tokio::time::sleep(EXPIRY_INTERVAL).await;
         }
         Ok(())

@@ -3,17 +3,19 @@
 use futures::future::try_join_all;
 use lantern_api::{ApiError, ErrorCode, Position, format_time_ms};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
+use lantern_snapshot::{Change, Effect};
+use lantern_threshold::Threshold;
 
 use super::{
     History,
-    archive::{Archive, get_record_time_ms},
+    archive::{Archive, DECODED_EFFECT_BYTES, decode_reserved_record, get_record_time_ms},
     index::Entry,
     store::ValueReader,
 };
-use crate::{error::Result, record::decode_record, scope::TenantScope, view::View};
+use crate::{error::Result, scope::TenantScope, view::View};
 
-/// A decoded row or edge, and its entries in a memory part.
-const REPLAYED_EFFECT_BYTES: usize = size_of::<lantern_run::Row>() + 128;
+/// Decoded effects are applied once they take this much memory, which frees all but their rows.
+const REPLAY_BATCH_BYTES: Threshold = Threshold::new(32 << 20, 256..=4096);
 
 pub(super) fn report_missing_history() -> ApiError {
     let message =
@@ -42,6 +44,20 @@ impl<'a> Timeline<'a> {
 
     pub fn get_earliest_time_ms(&self) -> u64 {
         self.cutoff_ms.max(self.history.get_start().1)
+    }
+
+    /// Fails if `time_ms` is in the future.
+    pub fn check_past_time(&self, time_ms: u64) -> Result<(), ApiError> {
+        let History { tail, last_time_ms, .. } = &self.history;
+        // An earlier owner's clock may have been ahead of this one.
+        let record_time_ms = tail.records.last().map_or(0, |record| get_record_time_ms(record));
+        let now_ms = self.scope.get_unix_time_ms().max(*last_time_ms).max(record_time_ms);
+        if time_ms > now_ms {
+            let [time, now] = [time_ms, now_ms].map(format_time_ms);
+            let message = format!("time {time} is in the future; the node's clock shows {now}");
+            return Err(ApiError::invalid_request(message));
+        }
+        Ok(())
     }
 
     /// Returns the position that the tenant had at `time_ms`.
@@ -80,7 +96,7 @@ impl<'a> Timeline<'a> {
         end: Position,
     ) -> Result<(Vec<Archive>, Reservation)> {
         let History { tail, archives, .. } = &self.history;
-        if start < self.history.get_start().0 {
+        if start < self.history.get_feed_start() {
             return Err(self.report_expiry(start).into());
         }
         let mut leaves = Vec::new();
@@ -115,6 +131,9 @@ impl<'a> Timeline<'a> {
 
     /// Fails if `position` is outside the retention. Only one near its start needs an archive.
     pub async fn check_position(&self, position: Position) -> Result<()> {
+        if position < self.history.get_start().0 {
+            return Err(self.report_expiry(position).into());
+        }
         if position > self.get_last_position()
             || (self.history.archives.get_entries().iter())
                 .all(|entry| entry.position > position || entry.time_ms < self.cutoff_ms)
@@ -140,26 +159,43 @@ impl<'a> Timeline<'a> {
             futures::try_join!(read_root, self.read_archives(root.position, position))?;
         let mut view =
             View::open(self.scope.get_context(), self.scope.get_objects(), root.position, &state)?;
-        let mut changes = Vec::new();
-        for (record_position, record) in archives.iter().flat_map(Archive::iterate_records) {
-            if record_position <= position {
-                let change = decode_record(record_position, record)?;
-                reservation.grow(REPLAYED_EFFECT_BYTES * change.effects.len())?;
-                changes.push(lantern_snapshot::Change { request: None, ..change });
-                yield_if_due().await;
-            }
-        }
-        if changes.len() as u64 != position.0 - root.position.0 {
+        let records = archives.iter().flat_map(Archive::iterate_records);
+        let records = Vec::from_iter(records.take_while(|record| record.0 <= position));
+        if records.len() as u64 != position.0 - root.position.0 {
             let message = format!(
                 "the history lacks records between positions {} and {position}",
                 root.position
             );
             return Err(ApiError::new(ErrorCode::Corruption, message).into());
         }
-        view.snapshot = view.snapshot.apply(&changes).await?;
+        let (mut changes, mut batch_memory, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+        for (record_position, record) in records {
+            let (change, memory) = decode_reserved_record(record_position, record)?;
+            batch_bytes += memory.get_bytes();
+            batch_memory.push(memory);
+            changes.push(Change { request: None, ..change });
+            if REPLAY_BATCH_BYTES.is_reached_by(batch_bytes as usize) || record_position == position
+            {
+                view.snapshot = view.snapshot.apply(&changes).await?;
+                let applied_bytes = changes.drain(..).map(estimate_applied_bytes).sum();
+                (batch_memory, batch_bytes) = (Vec::new(), 0);
+                reservation.grow(applied_bytes)?;
+            }
+            yield_if_due().await;
+        }
         reservation.transfer_to_account(usize::MAX);
         Ok(view)
     }
+}
+
+/// Returns the memory that a snapshot keeps for `change`, apart from its record.
+fn estimate_applied_bytes(change: Change) -> usize {
+    let sizes = change.effects.iter().map(|effect| match effect {
+        Effect::PutRow(_) => DECODED_EFFECT_BYTES,
+        Effect::DeleteRow(_) => 0,
+        _ => size_of::<Effect>(),
+    });
+    sizes.sum()
 }
 
 /// An archive takes its size twice while it is decoded.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use lantern_api::{
-    ChangePage, ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position, PurgeOptions,
+    ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position, PurgeOptions,
     RestoreRequest, TenantDescription, TenantName,
 };
 use lantern_log::LogError;
@@ -16,9 +17,6 @@ use crate::{
     error::{Result, verify_corruption},
     history::encode_final_state,
 };
-
-/// How often a waiting consumer of the feed compares positions. Commits then notify nobody.
-const FEED_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Tenant {
     /// Returns the outcome of the request id, or else loads the state to restore. It changes nothing.
@@ -92,15 +90,20 @@ impl Tenant {
         Ok(self.describe_view(&view, owner))
     }
 
-    /// Returns a page of the change feed, after waiting up to `wait_ms` for a record.
-    pub async fn read_changes(&self, request: ChangesRequest) -> Result<ChangePage> {
-        let (log, runtime) = (&self.engine.log, self.engine.scope.get_runtime());
-        let deadline = runtime.now() + Duration::from_millis(request.wait_ms);
-        while log.get_confirmed_position() == request.after
-            && !log.is_deposed()
-            && runtime.now() < deadline
-        {
-            tokio::time::sleep(FEED_POLL_INTERVAL).await;
+    /// Returns the JSON of a page of the change feed, after waiting up to `wait_ms` for a record.
+    pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
+        let Engine { log, head, .. } = &*self.engine;
+        if request.wait_ms > 0 && log.get_confirmed_position() == request.after {
+            let wait_for_record = async {
+                head.wait_for_append(request.after).await;
+                log.wait_confirmed(request.after.next()).await
+            };
+            let max_wait = Duration::from_millis(request.wait_ms);
+            tokio::select! {
+                biased;
+                () = log.wait_deposed() => {}
+                _ = tokio::time::timeout(max_wait, wait_for_record) => {}
+            }
         }
         let retention = self.engine.retention.clone();
         self.run_read(async move { retention.read_changes(request).await }).await

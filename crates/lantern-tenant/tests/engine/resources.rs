@@ -227,17 +227,20 @@ async fn replayed_rows_of_a_past_position_stay_reserved_until_the_request_ends()
 }
 
 #[tokio::test(start_paused = true)]
-async fn page_of_changes_is_reserved_and_limited_by_its_parsed_size() {
+async fn page_of_changes_is_reserved_and_limited_by_its_expanded_size() {
     let (owner, ledger) = (Owner::create().await, MemoryLedger::new(200 << 20));
     let settings = crate::support::parse(json!({"retention_seconds": 3600}));
     owner.tenant.update_settings(settings, u64::MAX).await.unwrap();
-    let position = owner.write_rows(1, 1).await;
+    let position = owner.write_rows(1000, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
     for _ in 0..3 {
-        owner.commit(json!([upsert("a", json!({"items": vec![json!({"": 0}); 30_000]}))])).await;
+        // These 400,000 objects would take 240 MB if they were parsed.
+        let set = json!({"items": vec![json!({"": 0}); 400]});
+        owner.commit(json!([{"op": "patch_where", "filter": {"revision": 1}, "set": set}])).await;
     }
     let account = open_account(&ledger);
     let read = owner.tenant.read_changes(crate::support::parse(json!({"after": position})));
-    assert_eq!(account.clone().attach_to(read).await.unwrap().changes.len(), 2);
-    // Each parsed object has a B-tree node of over 600 bytes.
-    assert!(ledger.get_total_bytes() > 2 * 30_000 * 600);
+    let page = account.clone().attach_to(read).await.unwrap();
+    assert!(page.ends_with(format!(r#""position":{}}}"#, position.0 + 2).as_bytes()));
+    assert!((page.len()..2 * page.len()).contains(&(ledger.get_total_bytes() as usize)));
 }

@@ -2,7 +2,10 @@
 
 mod backups;
 mod erasure;
+mod feed;
+mod leaks;
 mod long_requests;
+mod replay;
 mod restores;
 mod reused_names;
 
@@ -63,6 +66,24 @@ impl TestTenant {
         let reply =
             self.call_operation(Commit, json!({"request_id": id, "operations": [upsert]})).await;
         reply["position"].as_u64().unwrap()
+    }
+
+    /// Commits `operations` under a new request id, and returns the position.
+    async fn commit_operations(&self, operations: impl IntoIterator<Item = Value>) -> u64 {
+        let request_id = self.cluster.runtime.random_u64().to_string();
+        let commit = json!({"request_id": request_id, "operations": Value::from_iter(operations)});
+        self.call_operation(Commit, commit).await["position"].as_u64().unwrap()
+    }
+
+    async fn restore_position(&self, position: u64) -> u64 {
+        let request_id = self.cluster.runtime.random_u64().to_string();
+        let request = json!({"request_id": request_id, "position": position});
+        self.call_operation(Restore, request).await["position"].as_u64().unwrap()
+    }
+
+    async fn restart_with_memory_limit(&mut self, memory_limit: u64) {
+        self.cluster.options.memory_limit = memory_limit;
+        self.crash_node().await;
     }
 
     /// Returns the rows that a query with the keys of `request` finds, or its error code.

@@ -1,0 +1,190 @@
+//! The contents of the change feed, and what reading it costs.
+
+use lantern_api::{TenantGeneration, TenantOperation::*};
+use lantern_cluster::VersionRange;
+use lantern_node::Layout;
+use serde_json::{Value, json};
+
+use super::{DAY_SECONDS, TestTenant};
+use crate::harness::{TestCluster, create_options, sleep_seconds};
+
+async fn read_change(tenant: &TestTenant, position: u64) -> Value {
+    let request = json!({"after": position - 1, "limit": 1});
+    tenant.call_operation(GetChanges, request).await["changes"][0].take()
+}
+
+/// Applies the whole feed of `tenant` to a new tenant, and compares the two.
+async fn assert_feed_reproduces(tenant: &TestTenant) {
+    let replica = tenant.with_name("replica");
+    let mut start =
+        tenant.call_operation(DescribeAt { position: Default::default() }, json!({})).await;
+    replica.call_operation(PutSchema, start["schema"].take()).await;
+    let page = tenant.call_operation(GetChanges, json!({})).await;
+    let changes = page["changes"].as_array().unwrap();
+    for operation in changes.iter().flat_map(|change| change["operations"].as_array().unwrap()) {
+        match operation["op"].as_str().unwrap() {
+            "put_schema" => {
+                _ = replica.call_operation(PutSchema, operation["schema"].clone()).await
+            }
+            "drop_field" => {
+                let name = operation["name"].as_str().unwrap().into();
+                replica.call_operation(DropField { name }, json!({})).await;
+            }
+            _ => _ = replica.commit_operations([operation.clone()]).await,
+        }
+    }
+    let read_contents = async |tenant: &TestTenant| {
+        let mut rows = tenant.scan_rows(json!({})).await;
+        rows.as_array_mut().unwrap().iter_mut().for_each(|row| row["version"] = Value::Null);
+        let edges = tenant.call_operation(Query, json!({"queries": [{"type": "edges"}]})).await;
+        json!([rows, edges["results"], tenant.call_operation(Describe, json!({})).await["schema"]])
+    };
+    assert_eq!(read_contents(&replica).await, read_contents(tenant).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_has_its_request_id_and_the_operations_that_were_resolved() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let upsert = |id: usize| json!({"op": "upsert", "id": id.to_string(), "fields": {"n": 1}});
+    tenant.commit_operations((0..200).map(upsert)).await;
+    let operations = json!([
+        {"op": "patch_where", "filter": {"n": {"$eq": 1}}, "max_rows": 200, "set": {"m": 2}, "unset": ["n"]},
+        upsert(7),
+        {"op": "delete_where", "filter": {"n": {"$eq": 5}}, "max_rows": 9},
+        {"op": "patch", "id": "8", "set": {"vector": [1, 2]}},
+        {"op": "delete", "id": "9"},
+    ]);
+    tenant.call_operation(Commit, json!({"request_id": "mixed", "operations": operations})).await;
+    let expected = Value::from_iter([(0, 0, 200), (2, 201, 201), (3, 201, 202), (4, 202, 205)].map(
+        |(index, start, end)| json!({"operation": operations[index], "start": start, "end": end}),
+    ));
+    for operation in [Describe, Checkpoint] {
+        tenant.call_operation(operation, json!({})).await;
+        tenant.crash_node().await;
+        let change = read_change(&tenant, 2).await;
+        assert_eq!((&change["request_id"], &change["resolutions"]), (&json!("mixed"), &expected));
+        assert_eq!(change["operations"][200], upsert(7));
+    }
+    assert_eq!(read_change(&tenant, 1).await["resolutions"], json!([]));
+    assert_feed_reproduces(&tenant).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_have_no_resolutions_before_write_version_3() {
+    let mut options = create_options(Layout::Shared);
+    options.cluster.versions = VersionRange { min: 2, max: 2 };
+    let tenant = TestTenant { cluster: TestCluster::start(1, options).await, name: "tenant" };
+    tenant.call_operation(PutSchema, json!({})).await;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 60})).await;
+    let position = tenant.commit_operations([json!({"op": "delete", "id": "a"})]).await;
+    let change = read_change(&tenant, position).await;
+    assert_eq!((&change["operations"][0]["id"], change.get("resolutions")), (&json!("a"), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_applies_across_restores_between_conflicting_uses_of_a_field() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let start_position = tenant.upsert_row("a", "kept").await;
+    let mut positions = Vec::new();
+    for (schema, value) in [
+        (json!({"vectors": {"field": {"dimensions": 2}}}), json!([1, 2])),
+        (json!({"vectors": {"field": {"dimensions": 3}}}), json!([1, 2, 3])),
+        (json!({"text": {"field": {}}}), json!("words")),
+        (json!({}), json!(7)),
+    ] {
+        tenant.restore_position(start_position).await;
+        tenant.call_operation(PutSchema, schema).await;
+        let upsert = json!({"op": "upsert", "id": value.to_string(), "fields": {"field": value}});
+        positions.push(tenant.commit_operations([upsert]).await);
+    }
+    for index in [1, 0, 2, 3] {
+        tenant.restore_position(positions[index]).await;
+    }
+    assert_feed_reproduces(&tenant).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_of_two_edges_of_a_hub_is_a_change_of_those_edges() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let create_operation = |name, target: usize| json!({"op": name, "source": "hub", "label": "x", "target": target.to_string()});
+    for start in (0..100_000).step_by(10_000) {
+        let edges = (start..start + 10_000).map(|target| create_operation("upsert_edge", target));
+        tenant.commit_operations(edges).await;
+    }
+    let changes = [create_operation("delete_edges", 9), create_operation("upsert_edge", 100_000)];
+    let position = tenant.commit_operations(changes).await;
+    let change = read_change(&tenant, tenant.restore_position(position - 1).await).await;
+    let expected = [("delete_edges", 100_000), ("delete_edges", 9), ("upsert_edge", 9)];
+    assert_eq!(change["operations"], json!(expected.map(|(name, id)| create_operation(name, id))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_encodes_vectors_in_base64_on_request() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.upsert_row("a", "").await;
+    let page = tenant.call_operation(GetChanges, json!({"vector_encoding": "base64"})).await;
+    assert_eq!(page["changes"][0]["operations"][0]["fields"]["vector"], "AACAPwAAAEA=");
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_pages_count_towards_the_query_quota() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.call_operation(PutSettings, json!({"quotas": {"queries_per_second": 1}})).await;
+    let reads = (0..20).map(|_| tenant.get_error_code(GetChanges, json!({})));
+    let codes = futures::future::join_all(reads).await;
+    assert!(codes.contains(&Value::Null) && codes.contains(&json!("overloaded")), "{codes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_of_one_archive_download_it_once() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    for id in ["a", "b"] {
+        tenant.upsert_row(id, &"x".repeat(100_000)).await;
+    }
+    tenant.call_operation(Checkpoint, json!({})).await;
+    read_change(&tenant, 1).await;
+    for key in tenant.cluster.store.inspect_keys("runs/") {
+        tenant.cluster.store.overwrite_object(&key, None);
+    }
+    assert_eq!(read_change(&tenant, 2).await["operations"][0]["id"], "b");
+}
+
+#[tokio::test(start_paused = true)]
+async fn caught_up_consumer_continues_after_a_purge_and_what_it_read_expires() {
+    const TEXTS: [&str; 2] = ["b4Xr7Tq2Mz9Lc1Vf", "k8Gd3Pw6Ys0Hn5Ja"];
+    for padding_bytes in [0, 70_000] {
+        let tenant = TestTenant::start(4000).await;
+        let write_and_delete = async |id| {
+            let text = "x".repeat(padding_bytes);
+            let upsert = json!({"op": "upsert", "id": id, "fields": {"text": text}});
+            tenant.commit_operations([upsert, json!({"op": "delete", "id": id})]).await
+        };
+        let after = write_and_delete(TEXTS[0]).await;
+        let write_during_purge = async {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            write_and_delete(TEXTS[1]).await;
+            tenant.call_operation(Checkpoint, json!({})).await
+        };
+        let (body, reply) = (json!({}), tenant.call_operation(GetGeneration, json!({})).await);
+        let conditions = serde_json::from_value::<TenantGeneration>(reply).unwrap().into();
+        let purge = tenant.cluster.send_conditional_request(0, "tenant", Purge, &body, conditions);
+        assert_eq!(tokio::join!(purge, write_during_purge).0.unwrap().status, 200);
+        sleep_seconds(900).await;
+        assert!(!tenant.is_stored(TEXTS[0]));
+        assert_eq!(read_change(&tenant, after + 1).await["operations"][0]["id"], TEXTS[1]);
+        let code = tenant.get_error_code(GetChanges, json!({"after": after - 1})).await;
+        assert_eq!(code, "snapshot_expired");
+        assert_eq!(tenant.list_ids(json!({"at_position": after})).await, "snapshot_expired");
+        sleep_seconds(5000).await;
+        assert!(!tenant.is_stored(TEXTS[1]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_consumer_follows_a_restore() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let after = tenant.upsert_row("a", "undone").await;
+    let poll = tenant.call_operation(GetChanges, json!({"after": after, "wait_ms": 30_000}));
+    let (page, position) = tokio::join!(poll, tenant.restore_position(0));
+    assert_eq!(page["changes"][0]["position"], position);
+}
