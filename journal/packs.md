@@ -64,7 +64,7 @@ index are enough, because a match only makes the commit wait. On 100 Mbit/s link
 | Fragments in a lower class, and shorter ranges for few successors | 2.1 s, 2.4 s, 0 | 1.7 s, 0 |
 | The same with UUIDv7 ids, which need no run | 1.5 s, 1.7 s, 0 | 1.8 s, 0 |
 
-Over one commit in a thousand still takes about 8 s, and the longest with two successors 10.1 to 11.5 s. The cause is not traced.
+Over one commit in a thousand still takes about 8 s, and the longest with two successors 10.1 to 11.5 s. [The cause](#two-successors-on-100-mbits) was traced later.
 
 On a link of 2.7 Mbit/s, 18 ranges in flight added 0.9 s to each round trip. Reads now start four at a time and double.
 
@@ -77,3 +77,39 @@ pack, so the tenant reused its positions.
 - The outage after a lost bucket was dated from a poll up to a second late.
 - Eight concurrent handovers from a saturated node held requests for 2.6 to 3.4 s. Three run at once now.
 - Fourteen successors' probes are about 1,000 reads a second. They stop while reads are throttled.
+
+## Two successors on 100 Mbit/s
+
+One run each. The untraced slow commits were the retries of those in flight at the crash: their ids matched a hash, so they waited
+for the whole download, although their records were in the segments after the last pack. The head now gets those records at once.
+With `nodes=3 commits=5000 takeover_link_mbit=100` the longest commit fell from 14.9 s to 2.2 s, together with the changes below.
+
+Deferral does nothing for a commit that reads, or for a tenant with a retention. So the uncovered bytes are now also bounded by what
+the successors download in 3 s. With `nodes=3 commits=1200 retention_seconds=604800` and 100 Mbit/s throughout:
+
+| | Uncovered | Longest commit | $ a million |
+|---|---|---|---|
+| 256 MiB | 219 MiB | 1,030 failed | 0.68 |
+| Bounded by bandwidth | 79 MiB | 7.1 s | 0.79 |
+| Also, gaps are read only above 400 ranges | 70 MiB | 6.4 s | 0.80 |
+
+The bill on 15 nodes stays at $0.184. At `commits=3000` the load saturates the link, checkpoints lag, and 523 MiB are uncovered with
+either bound; the takeover then takes 48 to 50 s. Only refusing commits earlier would bound that, which was not built.
+
+## Where the reads go
+
+GETs in the first second after a crash, with 14 successors and 700 reads a second. Retries after a 503 are included.
+
+| Member list | Headers, trims, indexes | Segments | Ranges | Manifests | Runs | Sum |
+|---|---|---|---|---|---|---|
+| 159 | 226 | 324 | 494 | 243 | 54 | 1,500 |
+
+The member list took 225 before a node fetched a newer one by a probe. This crash came 23 slots after a pack. The next half second has
+927 reads of runs, half of them retries, so 2,245 are made until all tenants are open. The longest commit took 1.6 s.
+
+## Memory of a takeover
+
+Three real nodes had 3,000 equal tenants and a limit of 1.5 GiB, and one was killed. A successor's resident memory doubled within two
+seconds: it kept the downloaded ranges for 10 s beside the records copied from them, and started 500 checkpoints at once. Ranges are now
+decoded on arrival, and 64 checkpoints run for memory at a time. The peak of a development build fell from 1.61 to 1.17 GB. That is one
+run each on a loaded machine, with other commits in between, and the two changes were not measured apart.
