@@ -69,3 +69,7 @@ groups:
         expr: increase(lantern_cache_disk_errors_total[15m]) > 100
         labels: { severity: ticket }
         annotations: { summary: "The cache disk of {{ $labels.instance }} is full or failing" }
+      - alert: LanternBackupStale
+        expr: time() - max by (job) (lantern_last_backup_time_seconds > 0) > 36 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "The last complete backup is over 36 hours old" }

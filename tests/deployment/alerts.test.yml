@@ -72,3 +72,12 @@ tests:
           - { labels: '{alertname="LanternTailGrowing"}', value: 1 }
           - { labels: '{alertname="LanternTakeoversRepeating"}', value: 1 }
           - { labels: '{alertname="LanternCacheDiskFailing"}', value: 1 }
+  - name: one of two databases has a backup, which has stopped
+    interval: 1m
+    input_series:
+      - { series: 'lantern_last_backup_time_seconds{job="db"}', values: 1+0x2200 }
+      - { series: 'lantern_last_backup_time_seconds{job="other"}', values: 0+0x2200 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="LanternBackupStale"})
+        eval_time: 2200m
+        exp_samples: [{ labels: '{job="db"}', value: 1 }]

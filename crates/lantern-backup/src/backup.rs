@@ -13,18 +13,20 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lantern_api::{Position, TenantName};
-use lantern_bucket::ListRequest;
-use lantern_cluster::MEMBER_LIST_KEY;
+use lantern_bucket::Etag;
+use lantern_cluster::read_database_id;
 use lantern_log::{Manifest, ManifestState, StoredManifest};
 use lantern_tenant::format_object_prefix;
 
 use crate::{
-    CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary,
+    Database, TENANT_CONCURRENCY, TransferSummary,
     database::{PRIORITY, list_object_keys},
+    record::{ADOPTION_ADVICE, BackupRecord},
     tail::Tails,
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
+const RUN_PREFIX: &str = "runs/";
 
 struct TenantBackup {
     name: TenantName,
@@ -39,53 +41,77 @@ struct TenantBackup {
     is_written: bool,
 }
 
+/// The parameters of [`back_up_database`].
+#[derive(Clone, Default)]
+pub struct BackupOptions {
+    /// The tenants to copy, or all if this is empty.
+    pub tenants: Vec<TenantName>,
+    /// The source is listed again after this time, in which its listings must come to show a new tenant.
+    pub listing_lag: Duration,
+    /// Whether a backup of another database becomes that of the source.
+    pub adopts_target: bool,
+    /// How long a replaced generation is kept. `None` leaves that as it is.
+    pub retention: Option<Duration>,
+}
+
 struct Backup<'a> {
     source: &'a Database,
     target: &'a Database,
+    record: BackupRecord,
+    record_etag: Etag,
+    adopts_target: bool,
+    /// The target's objects at the start, with those that an interrupted run has left.
+    listed_keys: BTreeSet<String>,
+    /// The objects of the generations.
+    retained_keys: BTreeSet<String>,
 }
 
-/// Copies `tenants`, or all if that is empty, from `source` to the backup `target`. Each is at one
-/// position, which includes every commit that was acknowledged before this call. The source
-/// is listed again after `listing_lag`, in which its listings must come to show a new tenant.
+/// Copies tenants from `source` to the backup `target`. Each is at one position, which includes
+/// every commit that was acknowledged before this call.
 pub async fn back_up_database(
     source: &Database,
     target: &Database,
-    tenants: &[TenantName],
-    listing_lag: Duration,
+    options: &BackupOptions,
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
-    let listing_deadline = tokio::time::sleep(listing_lag);
-    if !target.contains_key(CATALOG_KEY).await? {
-        let page = target.bucket.list_page(&ListRequest::new(""), PRIORITY).await?;
-        ensure!(
-            page.objects.is_empty() && !target.contains_key(MEMBER_LIST_KEY).await?,
-            "the target is neither empty nor a backup"
-        );
+    let listing_deadline = tokio::time::sleep(options.listing_lag);
+    let (record, record_etag) = BackupRecord::start_run(source, target, options).await?;
+    let backup = Backup {
+        listed_keys: target.list_keys(RUN_PREFIX).await?,
+        retained_keys: target.list_retained_keys(&record.generations).await?,
+        adopts_target: options.adopts_target,
+        source,
+        target,
+        record,
+        record_etag,
+    };
+    let start_bytes = target.bucket.get_metrics().uploaded_bytes;
+    let mut results;
+    if options.tenants.is_empty() {
+        let names = source.list_tenants().await?;
+        results = back_up_tenants(&backup, names.clone(), progress).await?;
+        listing_deadline.await;
+        let new_names = &source.list_tenants().await? - &names;
+        results.extend(back_up_tenants(&backup, new_names, progress).await?);
+        ensure!(!results.is_empty(), "the source has no tenants under this prefix");
+    } else {
+        results =
+            back_up_tenants(&backup, options.tenants.iter().cloned().collect(), progress).await?;
     }
-    if !tenants.is_empty() {
-        return target.summarize_results(
-            back_up_tenants(source, target, tenants.iter().cloned().collect(), progress).await?,
-        );
-    }
-    let names = source.list_tenants().await?;
-    let mut results = back_up_tenants(source, target, names.clone(), progress).await?;
-    listing_deadline.await;
-    results.extend(
-        back_up_tenants(source, target, &source.list_tenants().await? - &names, progress).await?,
-    );
-    ensure!(!results.is_empty(), "the source has no tenants under this prefix");
-    target.summarize_results(results)
+    let summary = target.summarize_results(results, start_bytes);
+    // A tenant that has failed stays at its old state, and must not cost the others a generation.
+    let completion = backup.record.finish_run(target, &backup.record_etag).await;
+    summary.and_then(|summary| completion.map(|()| summary))
 }
 
 /// Returns whether each tenant was written.
 async fn back_up_tenants(
-    source: &Database,
-    target: &Database,
+    backup: &Backup<'_>,
     names: BTreeSet<TenantName>,
     progress: &ProgressBar,
 ) -> Result<Vec<(TenantName, Result<bool>)>> {
     progress.set_length(progress.position() + names.len() as u64);
-    let (backup, mut results) = (Backup { source, target }, Vec::new());
+    let mut results = Vec::new();
     let mut groups = BTreeMap::<_, Vec<TenantBackup>>::new();
     let mut starts = stream::iter(&names)
         .map(|name| backup.start_tenant(name))
@@ -104,7 +130,8 @@ async fn back_up_tenants(
         }
     }
     // If this run is interrupted, a restore then reports the tenants that it has not reached.
-    target
+    backup
+        .target
         .extend_catalog(groups.values().flatten().map(|tenant| tenant.name.clone()).collect())
         .await?;
     // The tenants of one shared stream go together, so that it is read once and alone in memory.
@@ -134,6 +161,16 @@ async fn run_step(group: &mut [TenantBackup], step: impl AsyncFn(&mut TenantBack
 }
 
 impl Backup<'_> {
+    /// Reads the tails of `manifests`, and then checks that the source is still the same database.
+    async fn read_tails(&self, manifests: impl Iterator<Item = &Manifest>) -> Result<Tails> {
+        let tails = Tails::read_streams(&self.source.bucket, manifests).await?;
+        ensure!(
+            read_database_id(&self.source.bucket).await? == self.record.database_id,
+            "the source's database id has changed during the backup"
+        );
+        Ok(tails)
+    }
+
     async fn read_source_manifest(&self, name: &TenantName) -> Result<StoredManifest> {
         self.source.log.read_manifest(name).await?.context("the source has no such tenant")
     }
@@ -167,7 +204,7 @@ impl Backup<'_> {
         }
         let manifests =
             group.iter().flat_map(|tenant| &tenant.attempt).map(|(manifest, _)| &**manifest);
-        let tails = Tails::read_streams(&self.source.bucket, manifests).await;
+        let tails = self.read_tails(manifests).await;
         run_step(group, async |tenant| {
             self.read_records(tenant, tails.as_ref().map_err(|error| anyhow!("{error:#}"))?).await
         })
@@ -202,14 +239,15 @@ impl Backup<'_> {
         Ok(())
     }
 
-    async fn write_tenant(&self, tenant: &mut TenantBackup) -> Result<()> {
-        let Ok((source, records)) = &tenant.attempt else { return Ok(()) };
+    /// Returns the backup's next manifest, or `None` if its present one is up to date.
+    async fn build_manifest(&self, tenant: &TenantBackup) -> Result<Option<Manifest>> {
+        let Ok((source, records)) = &tenant.attempt else { return Ok(None) };
         let position = Position(source.checkpoint_position.0 + records.len() as u64);
         let is_deleted = source.state == ManifestState::Deleted;
-        if let Some(old) = &tenant.old_manifest {
+        if let Some(old) = tenant.old_manifest.as_ref().filter(|_| !self.adopts_target) {
             ensure!(
                 old.checkpoint_position <= position,
-                "the backup is at position {}, and the source only at {position}; is it another database?",
+                "the backup is at position {}, and the source only at {position}; {ADOPTION_ADVICE}",
                 old.checkpoint_position
             );
             if (old.checkpoint_position, old.state == ManifestState::Deleted)
@@ -218,7 +256,7 @@ impl Backup<'_> {
                 && (!records.is_empty()
                     || list_object_keys(old)?.is_subset(&list_object_keys(source)?))
             {
-                return Ok(());
+                return Ok(None);
             }
         }
         let checkpoint_state = match is_deleted {
@@ -226,17 +264,34 @@ impl Backup<'_> {
             false => self.target.context.encode_backup_state(source, records).await?,
         };
         let (epoch, source) = (source.epoch.next(), Manifest::clone(source));
-        let manifest =
-            Manifest { epoch, checkpoint_position: position, checkpoint_state, ..source };
-        let listing =
-            self.target.bucket.list(&format_object_prefix(&tenant.name), PRIORITY).await?;
-        let manifest =
-            self.target.log.write_unowned_manifest(tenant.old_manifest.as_ref(), manifest).await?;
+        Ok(Some(Manifest { epoch, checkpoint_position: position, checkpoint_state, ..source }))
+    }
 
-        let mut old_keys = std::mem::replace(&mut tenant.copied_keys, list_object_keys(&manifest)?);
-        (tenant.old_manifest, tenant.is_written) = (Some(manifest), true);
-        old_keys.extend(listing.into_iter().map(|object| object.key));
-        let unused_keys = Vec::from_iter(&old_keys - &tenant.copied_keys);
-        Ok(self.target.bucket.delete_many(&unused_keys, PRIORITY).await?)
+    /// Stores the tenant's manifest, and deletes the objects that it does not need.
+    async fn write_tenant(&self, tenant: &mut TenantBackup) -> Result<()> {
+        let new_manifest = self.build_manifest(tenant).await?;
+        let (is_changed, old_manifest) = (new_manifest.is_some(), tenant.old_manifest.as_ref());
+        let Some(manifest) = new_manifest.or(tenant.old_manifest.as_deref().cloned()) else {
+            return Ok(());
+        };
+        let (keys, prefix) = (list_object_keys(&manifest)?, format_object_prefix(&tenant.name));
+        let listed_keys =
+            self.listed_keys.range(prefix.clone()..).take_while(|key| key.starts_with(&prefix));
+        let stored_keys = BTreeSet::from_iter(listed_keys.chain(&tenant.copied_keys).cloned());
+        let unused_keys = Vec::from_iter(&(&stored_keys - &keys) - &self.retained_keys);
+        if !is_changed && unused_keys.is_empty() {
+            return Ok(());
+        }
+        // Even an unchanged manifest is written, which fails a concurrent run that has copied those objects.
+        let manifest = self.target.log.write_unowned_manifest(old_manifest, manifest).await?;
+        (tenant.old_manifest, tenant.copied_keys) = (Some(manifest), keys);
+        tenant.is_written |= is_changed;
+        // If a later run has started, the one after it deletes them.
+        if !unused_keys.is_empty()
+            && self.target.read_record().await?.1.as_ref() == Some(&self.record_etag)
+        {
+            self.target.bucket.delete_many(&unused_keys, PRIORITY).await?;
+        }
+        Ok(())
     }
 }

@@ -1,12 +1,13 @@
 //! One side of a transfer, and the copying of objects to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, Etag, Priority};
 use lantern_cache::{Cache, CacheOptions};
+use lantern_cluster::{BACKUP_TIME_KEY, read_database_id};
 use lantern_log::{
     Log, LogOptions, MANIFEST_PREFIX, Manifest, ManifestState, NodeIdentity, parse_manifest_key,
 };
@@ -27,6 +28,7 @@ pub struct Database {
     pub(crate) bucket: Bucket,
     pub(crate) log: Log,
     pub(crate) context: TenantContext,
+    pub(crate) runtime: Runtime,
     copy_permits: Semaphore,
 }
 
@@ -48,8 +50,39 @@ impl Database {
             log: Log::new(bucket.clone(), runtime.clone(), identity, LogOptions::default()),
             context: TenantContext::new(runtime.clone(), cache, TenantOptions::default()),
             bucket,
+            runtime: runtime.clone(),
             copy_permits: Semaphore::new(OBJECT_CONCURRENCY),
         }
+    }
+
+    /// Returns the time on this host's clock.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.runtime.get_unix_time().as_millis() as u64
+    }
+
+    /// Tells this database's nodes that a backup has every commit from before `time_ms`.
+    pub async fn write_backup_time(&self, time_ms: u64) -> Result<()> {
+        if read_database_id(&self.bucket).await?.is_some() {
+            let etag = self.bucket.get(BACKUP_TIME_KEY, PRIORITY).await?.map(|object| object.etag);
+            self.replace_object(BACKUP_TIME_KEY, etag.as_ref(), time_ms.to_string().into()).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn replace_object(
+        &self,
+        key: &str,
+        expected: Option<&Etag>,
+        bytes: Vec<u8>,
+    ) -> Result<Etag> {
+        match self.bucket.compare_and_swap(key, expected, bytes.into(), PRIORITY).await? {
+            CasOutcome::Won(etag) => Ok(etag),
+            _ => bail!("a concurrent backup has written object {key}"),
+        }
+    }
+
+    pub(crate) async fn list_keys(&self, prefix: &str) -> Result<BTreeSet<String>> {
+        Ok(self.bucket.list(prefix, PRIORITY).await?.into_iter().map(|object| object.key).collect())
     }
 
     pub(crate) async fn list_tenants(&self) -> Result<BTreeSet<TenantName>> {
@@ -73,14 +106,7 @@ impl Database {
         let names = &old_names.clone().unwrap_or_default() | &new_names;
         if Some(&names) != old_names.as_ref() {
             let text = String::from_iter(names.iter().map(|name| format!("{name}\n")));
-            let outcome = self
-                .bucket
-                .compare_and_swap(CATALOG_KEY, etag.as_ref(), text.into(), PRIORITY)
-                .await?;
-            ensure!(
-                matches!(outcome, CasOutcome::Won(_)),
-                "another backup is writing to the target"
-            );
+            self.replace_object(CATALOG_KEY, etag.as_ref(), text.into()).await?;
         }
         Ok(())
     }
@@ -97,25 +123,36 @@ impl Database {
         copied_keys: &mut BTreeSet<String>,
         get_new_key: impl Fn(&str) -> String,
     ) -> Result<()> {
+        let missing_keys = &list_object_keys(manifest)? - copied_keys;
+        if missing_keys.is_empty() {
+            return Ok(());
+        }
+        let runs = source.context.load_run_references(manifest).await?;
+        let run_objects = BTreeMap::from_iter(runs.iter().flat_map(|run| {
+            run.get_object_keys().enumerate().map(move |(index, key)| (key, (run, index)))
+        }));
         let copy_object = async |key: String| {
             let _permit = self.copy_permits.acquire().await?;
             let object = source.bucket.get(&key, PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
+            if let Some((run, object_index)) = run_objects.get(&key) {
+                run.verify_object(*object_index, &bytes)?;
+            }
             self.bucket.create_unique(&get_new_key(&key), bytes, PRIORITY).await?;
             anyhow::Ok(key)
         };
-        let missing_keys = &list_object_keys(manifest)? - copied_keys;
         let results = join_all(missing_keys.into_iter().map(&copy_object)).await;
         copied_keys.extend(results.iter().flatten().cloned());
         results.into_iter().try_for_each(|result| result.map(drop))
     }
 
-    /// Takes whether each tenant was written. Fails if any of them failed.
+    /// Takes whether each tenant was written, and the bytes uploaded before. Fails if any of them failed.
     pub(crate) fn summarize_results(
         &self,
         results: Vec<(TenantName, Result<bool>)>,
+        start_bytes: u64,
     ) -> Result<TransferSummary> {
-        let uploaded_bytes = self.bucket.get_metrics().uploaded_bytes;
+        let uploaded_bytes = self.bucket.get_metrics().uploaded_bytes - start_bytes;
         let (mut summary, mut failures) =
             (TransferSummary { uploaded_bytes, ..Default::default() }, Vec::new());
         for (tenant, result) in &results {

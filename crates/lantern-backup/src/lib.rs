@@ -6,16 +6,16 @@
 
 mod backup;
 mod database;
+mod generations;
+mod lineage;
+mod record;
 mod restore;
 mod tail;
 
-pub use backup::back_up_database;
+pub use backup::{BackupOptions, back_up_database};
 pub use database::{Database, TransferSummary};
-pub use restore::restore_database;
-
-/// Holds the names of a backup's tenants, one on each line, so a restore depends on no listing. It
-/// also keeps either command from taking a database for a backup.
-pub const CATALOG_KEY: &str = "backup";
+pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
+pub use restore::{RestoreOptions, restore_database};
 
 /// How many tenants are transferred at once.
 const TENANT_CONCURRENCY: usize = 32;

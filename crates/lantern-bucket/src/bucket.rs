@@ -1,6 +1,10 @@
 //! The bucket handle, with its reads, listings and deletes.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
@@ -40,6 +44,7 @@ pub(crate) struct BucketState {
     pub(crate) options: BucketOptions,
     pub(crate) scheduler: Mutex<Scheduler>,
     pub(crate) monitor: Mutex<Monitor>,
+    close_error: OnceLock<BackendError>,
 }
 
 impl Bucket {
@@ -61,6 +66,7 @@ impl Bucket {
             options,
             scheduler: Mutex::default(),
             monitor,
+            close_error: OnceLock::new(),
         }))
     }
 
@@ -156,6 +162,11 @@ impl Bucket {
         Ok(())
     }
 
+    /// Makes every later attempt, of any clone, fail with [`ErrorKind::Rejected`] without being sent.
+    pub fn close(&self, reason: String) {
+        self.0.close_error.get_or_init(|| BackendError::new(ErrorKind::Rejected, reason));
+    }
+
     /// Returns the request counters.
     pub fn get_metrics(&self) -> BucketMetrics {
         self.0.monitor.lock().metrics
@@ -186,6 +197,9 @@ impl Bucket {
         kind: RequestKind,
         request: impl Future<Output = Result<T, BackendError>>,
     ) -> Result<T, BackendError> {
+        if let Some(error) = self.0.close_error.get() {
+            return Err(error.clone());
+        }
         self.0.monitor.lock().record_start(kind);
         let start_time = self.0.runtime.now();
         let result = request.await;

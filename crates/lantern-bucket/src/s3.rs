@@ -43,7 +43,11 @@ pub enum S3Credentials {
     Static { access_key_id: String, secret_access_key: String },
     /// The `AWS_*` variables, which also set the region: static keys, web identity or container
     /// credentials. The instance metadata service is used only if it is explicitly allowed.
-    Environment { allows_instance_metadata: bool },
+    Environment {
+        allows_instance_metadata: bool,
+        /// Variables that take precedence. If they have credentials, those of the environment are ignored.
+        overrides: Vec<(String, String)>,
+    },
 }
 
 /// The location of a database and the way to authenticate to it.
@@ -89,8 +93,8 @@ impl S3Backend {
             S3Credentials::Static { access_key_id, secret_access_key } => AmazonS3Builder::new()
                 .with_access_key_id(access_key_id)
                 .with_secret_access_key(secret_access_key),
-            S3Credentials::Environment { allows_instance_metadata } => {
-                let builder = AmazonS3Builder::from_env();
+            S3Credentials::Environment { allows_instance_metadata, overrides } => {
+                let builder = apply_overrides(S3Credentials::read_variables(""), overrides);
                 if !allows_instance_metadata && !has_explicit_credentials(&builder) {
                     return Err(S3ConfigurationError::MissingCredentials);
                 }
@@ -293,6 +297,43 @@ fn parse_uri(uri: &str) -> Option<(&str, String)> {
     let prefix = String::from(Path::parse(prefix).ok()?);
     let prefix = if prefix.is_empty() { prefix } else { prefix + "/" };
     (!name.is_empty() && name.bytes().all(is_name_byte)).then_some((name, prefix))
+}
+
+impl S3Credentials {
+    /// Returns the environment variables `{prefix}AWS_*`, without `prefix`.
+    pub fn read_variables(prefix: &str) -> Vec<(String, String)> {
+        let variables = std::env::vars_os().filter_map(|(name, value)| {
+            let name =
+                name.to_str()?.strip_prefix(prefix).filter(|name| name.starts_with("AWS_"))?;
+            Some((name.to_owned(), value.into_string().ok()?))
+        });
+        variables.collect()
+    }
+}
+
+fn apply_overrides(
+    variables: Vec<(String, String)>,
+    overrides: Vec<(String, String)>,
+) -> AmazonS3Builder {
+    use AmazonS3ConfigKey::*;
+    const CREDENTIAL_KEYS: [AmazonS3ConfigKey; 6] = [
+        AccessKeyId,
+        SecretAccessKey,
+        Token,
+        WebIdentityTokenFile,
+        ContainerCredentialsRelativeUri,
+        ContainerCredentialsFullUri,
+    ];
+    let [mut settings, overrides] = [variables, overrides].map(|variables| {
+        let parse =
+            |(name, value): (String, String)| Some((name.to_lowercase().parse().ok()?, value));
+        Vec::from_iter(variables.into_iter().filter_map(parse))
+    });
+    if overrides.iter().any(|(key, _)| CREDENTIAL_KEYS.contains(key)) {
+        settings.retain(|(key, _)| !CREDENTIAL_KEYS.contains(key));
+    }
+    (settings.into_iter().chain(overrides))
+        .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
 }
 
 /// Mirrors the order in which `AmazonS3Builder::build` selects a credential provider; without any

@@ -14,8 +14,8 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, Plan, TransportError,
-    VersionRange, bucket_health::BucketState, member_list::MemberList, partition::Outage,
-    view::Observation,
+    VersionRange, bucket_health::BucketState, identity::load_or_create_database_id,
+    member_list::MemberList, partition::Outage, view::Observation,
 };
 
 /// A majority that has deposed this node evicts it within this time.
@@ -71,6 +71,14 @@ pub enum ClusterError {
     Contention { attempt_count: u32 },
     #[error("this node has been evicted from cluster/members")]
     Evicted,
+    #[error(
+        "the prefix holds a backup; run `lantern restore` into an empty prefix, and serve that"
+    )]
+    Backup,
+    #[error(
+        "the database has been deleted or replaced: cluster/id is {found:?} instead of {expected:?}; restore it, and restart this node"
+    )]
+    DatabaseLost { expected: String, found: Option<String> },
 }
 
 /// This process's membership. Its tasks run for the life of the process.
@@ -79,6 +87,7 @@ pub struct Cluster(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub local: Peer,
+    pub database_id: String,
     pub options: ClusterOptions,
     pub runtime: Runtime,
     pub bucket: Bucket,
@@ -136,10 +145,12 @@ impl Cluster {
         bucket: Bucket,
         transport: Arc<dyn PeerTransport>,
     ) -> Result<Self, ClusterError> {
+        let database_id = load_or_create_database_id(&bucket, &runtime).await?;
         let mut state = State::default();
         state.bucket.last_trouble_time = runtime.now();
         let cluster = Self(Arc::new(Shared {
             local,
+            database_id,
             options,
             runtime,
             bucket,

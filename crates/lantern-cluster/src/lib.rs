@@ -19,6 +19,7 @@
 
 mod bucket_health;
 mod cluster;
+mod identity;
 mod lease;
 mod member_list;
 mod membership;
@@ -34,6 +35,7 @@ mod view;
 
 pub use bucket_health::TransferTest;
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
+pub use identity::{BACKUP_CATALOG_KEY, BACKUP_TIME_KEY, read_database_id, refuse_backup};
 pub use lease::MEMBERSHIP_LEASE_WAIT;
 pub use member_list::{MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};

@@ -119,7 +119,12 @@ impl Cluster {
             Some(object) => (self.load_list(&object.bytes)?, Some(object.etag)),
             None => (self.0.state.lock().list.clone(), None),
         };
-        if list.find_member(self.0.local.id).is_some() {
+        let is_member = list.find_member(self.0.local.id).is_some();
+        // Only the list of this node's database can name it, so a member needs no other request.
+        if etag.is_none() || !is_member {
+            self.verify_database_id(etag.is_some()).await?;
+        }
+        if is_member {
             self.renew_lease(start_times_ms);
         }
         Ok((list, etag))

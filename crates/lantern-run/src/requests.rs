@@ -18,7 +18,7 @@ use lantern_index::table::BlockBuilder;
 use smallvec::SmallVec;
 use uuid::Uuid;
 
-use crate::table::{Probe, TableMerger, TableWriter};
+use crate::table::{Probe, TableMerger, TableScan, TableWriter};
 use crate::{BuildInput, BuildOptions, FilterUse, PartData, PartSummary, RunError, SectionId};
 
 const TIMESTAMPED_TAG: u8 = 0;
@@ -106,6 +106,32 @@ impl PartData {
             .await?;
         Ok(record)
     }
+
+    /// Returns this part's request with the highest position. It reads the whole table.
+    pub async fn find_last_request(
+        &self,
+        options: ReadOptions,
+    ) -> Result<Option<RequestRecord>, RunError> {
+        let mut scan =
+            TableScan::start_full(self.open_table(SectionId::Requests, options).await?).await?;
+        let mut last_record = None;
+        while let Some(entry) = scan.get_entry() {
+            let record = decode_id(entry.key).and_then(|id| decode_record(&id, entry.value));
+            let record = record.map_err(|cause| scan.table.report_corruption(cause))?;
+            last_record = last_record.into_iter().chain([record]).max_by_key(|last| last.position);
+            scan.advance().await?;
+        }
+        Ok(last_record)
+    }
+}
+
+fn decode_id(key: &[u8]) -> Result<String, DecodeError> {
+    let mut reader = Reader::new(key);
+    let is_uuid = reader.read_array()? == [TIMESTAMPED_TAG];
+    Ok(match (is_uuid.then(|| reader.read_array()).transpose()?, reader.get_remaining()) {
+        (Some(uuid), []) => Uuid::from_bytes(uuid).to_string(),
+        (_, text) => String::from_utf8_lossy(text).into_owned(),
+    })
 }
 
 fn decode_record(id: &str, value: &[u8]) -> Result<RequestRecord, DecodeError> {

@@ -5,6 +5,7 @@
 #![recursion_limit = "256"]
 
 mod access;
+mod backup_time;
 mod body;
 mod console;
 mod credentials;
@@ -123,10 +124,12 @@ impl Server {
             })?;
 
         bucket.probe_listing().await?;
+        lantern_node::refuse_backup(&bucket).await?;
         let peer_secret = PeerSecret::load_or_create(&bucket).await?;
         let transport = peer::HttpTransport::new(&peer_secret, &credentials)?;
         let node_options = NodeOptions { advertise_url, ..options.node_options };
-        let node = Node::start(node_options, runtime.clone(), bucket, Arc::new(transport)).await?;
+        let node =
+            Node::start(node_options, runtime.clone(), bucket.clone(), Arc::new(transport)).await?;
         let state = Arc::new(ServerState {
             node,
             credentials: credentials.clone(),
@@ -136,6 +139,7 @@ impl Server {
             is_on_loopback,
             is_stopping: AtomicBool::new(false),
         });
+        runtime.spawn(backup_time::poll_backup_time(bucket, Arc::downgrade(&state)));
         let listener =
             Listener::start(&runtime, socket, routes::create_router(state.clone()), credentials);
         Ok(Self { state, listener, listen_url })

@@ -47,6 +47,7 @@ struct StatusLabels {
 }
 
 pub(crate) struct HttpMetrics {
+    pub backup_time_ms: AtomicU64,
     request_counts: Family<StatusLabels, Counter>,
     durations: Family<RouteLabels, Histogram, fn() -> Histogram>,
     /// The Unix second times `MAX_LOG_LINES_PER_SECOND`, plus the lines logged in that second.
@@ -58,6 +59,7 @@ impl Default for HttpMetrics {
         let metrics = Self {
             request_counts: Family::default(),
             durations: Family::new_with_constructor(|| Histogram::new(DURATION_BOUNDS_SECONDS)),
+            backup_time_ms: AtomicU64::new(0),
             log_line_counter: AtomicU64::new(0),
         };
         // Prometheus sees no increase in a series whose first sample already counts the errors.
@@ -96,6 +98,8 @@ impl HttpMetrics {
         registry.register("http_requests", "Requests from clients", self.request_counts.clone());
         let help = "Time from a request's headers to its reply";
         registry.register("http_request_duration_seconds", help, self.durations.clone());
+        let backup_time = ConstGauge::new(self.backup_time_ms.load(Relaxed) / 1000);
+        registry.register("last_backup_time_seconds", "Unix time of the last backup", backup_time);
         register_node_metrics(registry, node);
         register_labelled_metrics(registry, node);
         let mut text = String::new();

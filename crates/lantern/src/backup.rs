@@ -6,13 +6,18 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
-use lantern_api::TenantName;
-use lantern_backup::{Database, TransferSummary, back_up_database, restore_database};
+use lantern_api::{TenantName, parse_time_ms};
+use lantern_backup::{
+    BackupOptions, Database, RestoreOptions, TransferSummary, back_up_database, restore_database,
+};
 use lantern_runtime::Runtime;
 
 use crate::serve::BucketArguments;
 
+const CREDENTIALS_HELP: &str = "Both sides use the AWS_* variables. For the backup's side, one such as LANTERN_BACKUP_AWS_ACCESS_KEY_ID overrides them.";
+
 #[derive(Args)]
+#[command(after_help = CREDENTIALS_HELP)]
 pub struct BackupArguments {
     #[command(flatten)]
     database: BucketArguments,
@@ -22,15 +27,25 @@ pub struct BackupArguments {
     /// The URL of the backup's store [default: that of the database]
     #[arg(long, value_name = "URL")]
     to_endpoint: Option<String>,
+    /// The region of the backup's bucket [default: that of the database]
+    #[arg(long, value_name = "REGION")]
+    to_region: Option<String>,
+    /// How long each run's state stays restorable after the next run, such as 7d [default: the last value given, or 0]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    keep: Option<Duration>,
     /// How long the store's listings may lack a new tenant, which a full backup waits for; 0 on Amazon S3
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     listing_lag: Duration,
     /// Back up only this tenant; may be repeated
     #[arg(long = "tenant", value_name = "NAME")]
     tenants: Vec<TenantName>,
+    /// Overwrite a backup of another database; never put this in a schedule
+    #[arg(long)]
+    adopt: bool,
 }
 
 #[derive(Args)]
+#[command(after_help = CREDENTIALS_HELP)]
 pub struct RestoreArguments {
     #[command(flatten)]
     database: BucketArguments,
@@ -40,39 +55,53 @@ pub struct RestoreArguments {
     /// The URL of the backup's store [default: that of the database]
     #[arg(long, value_name = "URL")]
     from_endpoint: Option<String>,
+    /// The region of the backup's bucket [default: that of the database]
+    #[arg(long, value_name = "REGION")]
+    from_region: Option<String>,
+    /// Restore the last generation that was complete at this RFC 3339 time [default: the newest state]
+    #[arg(long, value_name = "TIME")]
+    at: Option<String>,
+    /// Restore the one --tenant under this name
+    #[arg(long = "as", value_name = "NAME")]
+    new_name: Option<TenantName>,
     /// Restore only this tenant, also into a running cluster; may be repeated
     #[arg(long = "tenant", value_name = "NAME")]
     tenants: Vec<TenantName>,
 }
 
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
-    let backup = arguments.database.with_location(arguments.to, arguments.to_endpoint);
-    run_transfer(
-        arguments.database,
-        backup,
-        &arguments.tenants,
-        async |source, target, tenants, progress| {
-            back_up_database(source, target, tenants, arguments.listing_lag, progress).await
-        },
-    )
+    let BackupArguments { database, tenants, listing_lag, keep, adopt, .. } = arguments;
+    let backup = database.locate_backup(arguments.to, arguments.to_endpoint, arguments.to_region);
+    let options = BackupOptions { tenants, listing_lag, adopts_target: adopt, retention: keep };
+    run_transfer(database, backup, async |source, target, progress| {
+        let start_time_ms = source.get_unix_time_ms();
+        let summary = back_up_database(source, target, &options, progress).await?;
+        if options.tenants.is_empty()
+            && let Err(error) = source.write_backup_time(start_time_ms).await
+        {
+            eprintln!("warning: lantern_last_backup_time_seconds is not updated: {error:#}");
+        }
+        Ok(summary)
+    })
     .await
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let backup = arguments.database.with_location(arguments.from, arguments.from_endpoint);
-    run_transfer(backup, arguments.database, &arguments.tenants, restore_database).await
+    let RestoreArguments { database, tenants, new_name, at, .. } = arguments;
+    let backup =
+        database.locate_backup(arguments.from, arguments.from_endpoint, arguments.from_region);
+    let time_ms = at.map(|time| parse_time_ms("--at", &time)).transpose()?;
+    let options = RestoreOptions { tenants, new_name, time_ms };
+    run_transfer(backup, database, async |source, target, progress| {
+        restore_database(source, target, &options, progress).await
+    })
+    .await
 }
 
 async fn run_transfer(
     source: BucketArguments,
     target: BucketArguments,
-    tenants: &[TenantName],
-    transfer: impl AsyncFnOnce(
-        &Database,
-        &Database,
-        &[TenantName],
-        &ProgressBar,
-    ) -> Result<TransferSummary>,
+    transfer: impl AsyncFnOnce(&Database, &Database, &ProgressBar) -> Result<TransferSummary>,
 ) -> Result<()> {
     let runtime = Runtime::from_current();
     let (source, bucket) = (source.create_bucket(&runtime)?, target.create_bucket(&runtime)?);
@@ -83,7 +112,7 @@ async fn run_transfer(
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} tenants, {uploaded} copied")?;
     let progress = ProgressBar::no_length().with_style(style.with_key("uploaded", write_size));
     progress.enable_steady_tick(Duration::from_millis(500));
-    let result = transfer(&source, &target, tenants, &progress).await;
+    let result = transfer(&source, &target, &progress).await;
     progress.finish_and_clear();
     let TransferSummary { written_tenant_count, unchanged_tenant_count, uploaded_bytes } = result?;
     let size = ByteSize(uploaded_bytes);

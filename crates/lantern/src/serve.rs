@@ -90,12 +90,24 @@ pub struct BucketArguments {
     /// Take credentials from the EC2 instance metadata service if the AWS_* variables have none
     #[arg(long, env = "LANTERN_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     instance_credentials: bool,
+    #[arg(skip)]
+    overrides: Vec<(String, String)>,
 }
 
 impl BucketArguments {
-    /// Returns another bucket with the same credentials, by default on the same store.
-    pub fn with_location(&self, bucket: String, endpoint: Option<String>) -> Self {
-        Self { bucket, endpoint: endpoint.or_else(|| self.endpoint.clone()), ..*self }
+    /// Returns the bucket of a backup, by default with the same store, region and credentials.
+    pub fn locate_backup(
+        &self,
+        bucket: String,
+        endpoint: Option<String>,
+        region: Option<String>,
+    ) -> Self {
+        let mut overrides = S3Credentials::read_variables("LANTERN_BACKUP_");
+        overrides.extend(region.map(|region| ("AWS_REGION".to_owned(), region)));
+        let own_endpoint = overrides.iter().find(|(name, _)| name == "AWS_ENDPOINT_URL");
+        let endpoint =
+            endpoint.or(own_endpoint.map(|(_, url)| url.clone())).or(self.endpoint.clone());
+        Self { bucket, endpoint, overrides, ..*self }
     }
 
     pub fn create_bucket(self, runtime: &Runtime) -> Result<Bucket> {
@@ -110,8 +122,10 @@ impl BucketArguments {
     }
 
     pub fn create_backend(self, runtime: &Runtime) -> Result<Arc<dyn Backend>> {
-        let credentials =
-            S3Credentials::Environment { allows_instance_metadata: self.instance_credentials };
+        let credentials = S3Credentials::Environment {
+            allows_instance_metadata: self.instance_credentials,
+            overrides: self.overrides,
+        };
         let options = S3Options { uri: self.bucket, endpoint: self.endpoint, credentials };
         Ok(Arc::new(S3Backend::new(options, runtime.clone())?))
     }

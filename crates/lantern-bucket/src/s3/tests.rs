@@ -139,3 +139,23 @@ async fn failed_refresh_of_a_credential_fails_no_request() {
         create_container_backend(&store_url, &serve_responses(responses).await);
     assert_eq!(send_requests(&backend).await, (Ok(false), ErrorKind::PreconditionFailed));
 }
+
+#[test]
+fn overriding_credentials_do_not_inherit_a_session_token() {
+    let create_variables = |names: &[&str], value: &str| {
+        names.iter().map(|name| (format!("AWS_{name}"), value.to_owned())).collect()
+    };
+    for (name, expected) in [
+        ("REGION", [Some("base"), Some("base"), Some("override")]),
+        ("ACCESS_KEY_ID", [Some("override"), None, Some("base")]),
+    ] {
+        let variables = create_variables(&["ACCESS_KEY_ID", "SESSION_TOKEN", "REGION"], "base");
+        let builder = apply_overrides(variables, create_variables(&[name], "override"));
+        let keys =
+            [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::Token, AmazonS3ConfigKey::Region];
+        assert_eq!(
+            keys.map(|key| builder.get_config_value(&key)),
+            expected.map(|value| value.map(String::from))
+        );
+    }
+}

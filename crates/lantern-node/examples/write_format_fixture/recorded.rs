@@ -156,7 +156,7 @@ pub async fn write_fixture(name: &str, output: &MemoryBucket) -> Vec<Value> {
         let runtime = &Runtime::new_simulated(2);
         let [source, target] =
             &[store, output].map(|store| Database::new(store.open_bucket(runtime), runtime));
-        back_up_database(source, target, &[], Duration::ZERO, &ProgressBar::hidden())
+        back_up_database(source, target, &Default::default(), &ProgressBar::hidden())
             .await
             .unwrap();
         // A backup has only the present state, and a restore gives it a new position.

@@ -30,7 +30,9 @@ fn load_objects(store: &MemoryBucket, root: &Path, directory: &Path) {
 
 async fn send_request(node: &Node, tenant: &str, operation: TenantOperation, body: Value) -> Value {
     let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
-    let reply = node.handle_request(NodeRequest::new(tenant, operation, body)).await;
+    let mut request = NodeRequest::new(tenant, operation, body);
+    request.conditions.is_operator = true;
+    let reply = node.handle_request(request).await;
     serde_json::from_slice(&reply.body).unwrap()
 }
 
@@ -98,7 +100,7 @@ async fn open_fixture(name: &str) -> Node {
 
 #[tokio::test(start_paused = true)]
 async fn released_buckets_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1", "0.2"] {
+    for fixture in ["0.1", "format-2"] {
         let node = open_fixture(fixture).await;
         check_library(&node).await;
         let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
@@ -153,7 +155,7 @@ async fn check_archive(node: &Node) {
 
 #[tokio::test(start_paused = true)]
 async fn released_large_layouts_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1-archive", "0.2-archive"] {
+    for fixture in ["0.1-archive", "format-2-archive"] {
         let node = open_fixture(fixture).await;
         check_archive(&node).await;
         let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
@@ -164,7 +166,7 @@ async fn released_large_layouts_are_readable_before_and_after_compaction() {
 
 #[tokio::test(start_paused = true)]
 async fn released_runs_accept_a_bulk_patch() {
-    for fixture in ["0.1-archive", "0.2-archive"] {
+    for fixture in ["0.1-archive", "format-2-archive"] {
         let node = open_fixture(fixture).await;
         let send = async |operation, body| send_request(&node, "archive", operation, body).await;
         let patch = json!({"op": "patch_where", "filter": {"is_even": true}, "set": {"n": 1}});
@@ -183,7 +185,7 @@ async fn released_runs_accept_a_bulk_patch() {
 
 #[tokio::test(start_paused = true)]
 async fn released_runs_compare_instants_and_row_versions() {
-    for fixture in ["0.1-times", "0.2-times"] {
+    for fixture in ["0.1-times", "format-2-times"] {
         let node = open_fixture(fixture).await;
         let send = async |operation, body| send_request(&node, "times", operation, body).await;
         let find = async |key: &str, value| {
@@ -218,8 +220,8 @@ async fn released_runs_compare_instants_and_row_versions() {
 
 /// These runs do not store the size of each row.
 #[tokio::test(start_paused = true)]
-async fn deleted_rows_of_version_0_2_count_with_their_own_size() {
-    let node = open_fixture("0.2-times").await;
+async fn deleted_rows_of_format_2_count_with_their_own_size() {
+    let node = open_fixture("format-2-times").await;
     let send = async |operation, body| send_request(&node, "times", operation, body).await;
     let operations = json!([{"op": "delete", "id": "chunk:4"}]);
     send(TenantOperation::Commit, json!({"request_id": "new", "operations": operations})).await;

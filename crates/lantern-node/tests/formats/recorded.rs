@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::{self, *};
-use lantern_backup::{Database, restore_database};
+use lantern_backup::{Database, back_up_database, restore_database};
 use lantern_bucket::MemoryBucket;
 use lantern_node::Node;
 use lantern_runtime::Runtime;
@@ -46,32 +46,35 @@ async fn check_replies(node: &Node, file_name: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn inline_overlays_of_version_0_2_are_readable() {
-    check_replies(&open_fixture("0.2-overlays").await, "0.2-overlays.jsonl").await;
+async fn inline_overlays_of_format_2_are_readable() {
+    check_replies(&open_fixture("format-2-overlays").await, "format-2-overlays.jsonl").await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn lazily_loaded_overlays_of_version_0_2_are_readable() {
-    check_replies(&open_fixture("0.2-lazy-overlays").await, "0.2-overlays.jsonl").await;
+async fn lazily_loaded_overlays_of_format_2_are_readable() {
+    check_replies(&open_fixture("format-2-lazy-overlays").await, "format-2-overlays.jsonl").await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn packs_of_version_0_2_are_readable() {
+async fn packs_of_format_2_are_readable() {
     // A successor replaces an unreadable pack by its segments, so one segment of each is damaged.
-    let store = load_fixture("0.2-packs");
+    let store = load_fixture("format-2-packs");
     let segment_keys = store.inspect_keys("streams/");
     for slot in [10, 30] {
         let mut bytes = store.inspect_object(&segment_keys[slot]).unwrap().to_vec();
         *bytes.last_mut().unwrap() ^= 1;
         store.overwrite_object(&segment_keys[slot], Some(bytes.into()));
     }
-    check_replies(&start_node(&store, Duration::ZERO).await, "0.2-packs.jsonl").await;
+    check_replies(&start_node(&store, Duration::ZERO).await, "format-2-packs.jsonl").await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn history_of_version_0_2_is_readable_and_restorable() {
-    let node = &open_fixture("0.2-history").await;
-    check_replies(node, "0.2-history.jsonl").await;
+async fn history_of_format_2_is_readable_and_restorable() {
+    let node = &open_fixture("format-2-history").await;
+    check_replies(node, "format-2-history.jsonl").await;
+    let past_read = json!({"at_position": 4, "queries": [{"type": "scan"}]});
+    let reply = send_request(node, "recreated", Query, past_read).await;
+    assert_eq!(reply["error"]["code"], "snapshot_expired");
     let copy = CopyFrom { source: "recreated".parse().unwrap() };
     for (tenant, operation, request, expected) in [
         ("restored", Restore, json!({"request_id": "restore-3", "position": 4}), &[0, 2, 21][..]),
@@ -86,8 +89,8 @@ async fn history_of_version_0_2_is_readable_and_restorable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reminders_of_version_0_2_erase_a_deleted_tenant() {
-    let store = load_fixture("0.2-history");
+async fn reminders_of_format_2_erase_a_deleted_tenant() {
+    let store = load_fixture("format-2-history");
     assert_eq!(store.inspect_keys("runs/deleted/").len(), 1);
     let _node = start_node(&store, Duration::from_hours(24)).await;
     tokio::time::sleep(Duration::from_mins(15)).await;
@@ -95,13 +98,29 @@ async fn reminders_of_version_0_2_erase_a_deleted_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn backup_of_version_0_2_is_restorable() {
+async fn backup_of_format_2_is_restorable() {
     let (store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(1));
-    let [backup, target] = &[&load_fixture("0.2-backup"), &store]
+    let [backup, target] = &[&load_fixture("format-2-backup"), &store]
         .map(|store| Database::new(store.open_bucket(runtime), runtime));
-    restore_database(backup, target, &[], &ProgressBar::hidden()).await.unwrap();
+    restore_database(backup, target, &Default::default(), &ProgressBar::hidden()).await.unwrap();
     let node = start_node(&store, Duration::ZERO).await;
-    check_replies(&node, "0.2-backup.jsonl").await;
+    check_replies(&node, "format-2-backup.jsonl").await;
     let reply = send_request(&node, "deleted", Describe, json!({})).await;
     assert_eq!(reply["error"]["code"], "tenant_not_found");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_of_format_2_is_continued_only_by_its_own_database() {
+    for (fixture, is_own) in [("format-2-history", true), ("format-2", false), ("0.1", false)] {
+        let (store, runtime) = (load_fixture(fixture), &Runtime::new_simulated(1));
+        let _node = start_node(&store, Duration::ZERO).await;
+        let [source, old_backup, new_backup] =
+            &[store, load_fixture("format-2-backup"), MemoryBucket::default()]
+                .map(|store| Database::new(store.open_bucket(runtime), runtime));
+        for (target, is_accepted) in [(old_backup, is_own), (new_backup, true)] {
+            let result =
+                back_up_database(source, target, &Default::default(), &ProgressBar::hidden()).await;
+            assert_eq!(result.is_ok(), is_accepted, "{fixture}: {result:?}");
+        }
+    }
 }

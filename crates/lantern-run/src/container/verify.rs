@@ -6,6 +6,7 @@ use lantern_bucket::{Bucket, Priority};
 use lantern_index::codec::DecodeError;
 
 use super::reference::ObjectDescriptor;
+use super::reference::format_object_key;
 use super::{OBJECT_PREFIX, RunReference};
 use crate::RunError;
 
@@ -30,12 +31,31 @@ async fn verify_object(
     let Some(object) = bucket.get(&key, Priority::Background).await? else {
         return Err(RunError::NotFound { key });
     };
-    let cause = if object.bytes.len() as u64 != descriptor.get_length() {
+    verify_content(key, descriptor, &object.bytes)
+}
+
+impl RunReference {
+    /// Checks the `content` of the object at `object_index` of [`Self::get_object_keys`].
+    pub fn verify_object(&self, object_index: usize, content: &[u8]) -> Result<(), RunError> {
+        verify_content(
+            format_object_key(&self.key, object_index),
+            self.objects[object_index],
+            content,
+        )
+    }
+}
+
+fn verify_content(
+    key: String,
+    descriptor: ObjectDescriptor,
+    content: &[u8],
+) -> Result<(), RunError> {
+    let cause = if content.len() as u64 != descriptor.get_length() {
         "size differs from the size in the manifest"
-    } else if twox_hash::XxHash3_64::oneshot(&object.bytes) != descriptor.checksum {
+    } else if twox_hash::XxHash3_64::oneshot(content) != descriptor.checksum {
         "checksum differs from the checksum in the manifest"
     } else {
-        return strip_object_prefix("run", OBJECT_PREFIX, &key, &object.bytes).map(drop);
+        return strip_object_prefix("run", OBJECT_PREFIX, &key, content).map(drop);
     };
     Err(RunError::Corrupt { key, cause: DecodeError(cause) })
 }

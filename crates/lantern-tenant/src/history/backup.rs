@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use lantern_api::Position;
+use lantern_bucket::Priority;
+use lantern_cache::ReadOptions;
 use lantern_log::Manifest;
+use lantern_run::RunReference;
 use lantern_snapshot::Snapshot;
 
 use super::{History, RootCandidate, copy::format_copied_key, restore::store_snapshot};
@@ -15,6 +18,45 @@ use crate::{
 };
 
 impl TenantContext {
+    fn open_manifest(&self, manifest: &Manifest) -> Result<Snapshot> {
+        let state = CheckpointState::decode(&manifest.checkpoint_state)?;
+        Ok(Snapshot::open(self.store.clone(), manifest.checkpoint_position, &state.snapshot)?)
+    }
+
+    /// Returns the runs of the checkpoint of `manifest`. It reads the dead marks, which verifies them.
+    pub async fn load_run_references(&self, manifest: &Manifest) -> Result<Vec<RunReference>> {
+        let snapshot = self.open_manifest(manifest)?;
+        let runs = snapshot.load_parts().await?.iter().filter_map(|part| part.get_data().get_run());
+        Ok(runs.map(|run| run.get_reference().clone()).collect())
+    }
+
+    /// Returns whether `manifest` or its `records` have the last request of `backup`, with the same
+    /// content and position.
+    pub async fn contains_last_request(
+        &self,
+        manifest: &Manifest,
+        records: &[(Position, Bytes)],
+        backup_context: &Self,
+        backup: &Manifest,
+    ) -> Result<bool> {
+        let options = ReadOptions { priority: Priority::Background, retain_in_memory: false };
+        let mut requests = Vec::new();
+        for part in backup_context.open_manifest(backup)?.load_parts().await? {
+            requests.extend(part.get_data().find_last_request(options).await?);
+        }
+        let Some(expected) = requests.iter().max_by_key(|request| request.position) else {
+            return Ok(false);
+        };
+        let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
+        let mut view = View::from_snapshot(scope.get_objects(), self.open_manifest(manifest)?);
+        if !records.is_empty() {
+            view = view.apply_records(records).await?;
+        }
+        Ok(view.snapshot.find_request(&expected.id).await?.is_some_and(|request| {
+            (request.position, request.fingerprint) == (expected.position, expected.fingerprint)
+        }))
+    }
+
     /// Returns the state after the checkpoint of `manifest` and `records`, without pins or history.
     /// This context's bucket must have the checkpoint's objects, and gets runs of the next epoch.
     pub async fn encode_backup_state(

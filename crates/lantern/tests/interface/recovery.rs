@@ -100,3 +100,56 @@ async fn backup_is_verified_and_brings_a_deleted_tenant_back() {
     run_on_bucket("restore --from s3://backups/daily --tenant a").await;
     assert_eq!(cluster.run_lantern("export --tenant a").await.unwrap().lines().count(), 5);
 }
+
+#[tokio::test]
+async fn generation_in_a_store_with_other_credentials_is_restored_beside_its_tenant() {
+    let mut cluster = TestCluster::start().await;
+    let flags = "s3sim --listen 127.0.0.1:0 --in-memory --profile none --secret-key other";
+    let arguments = clap::Parser::parse_from(flags.split(' '));
+    let store = lantern_s3sim::Server::start(arguments).await.unwrap();
+    let (bucket, url) = (cluster.processes.get_bucket(), store.get_url());
+    let run_on_buckets = async |arguments: &str| {
+        let mut command = cluster.create_command(arguments);
+        command.envs([
+            ("LANTERN_BUCKET", bucket.uri.as_str()),
+            ("LANTERN_ENDPOINT", &bucket.url),
+            ("AWS_ACCESS_KEY_ID", "backup"),
+            ("AWS_SECRET_ACCESS_KEY", &bucket.secret_access_key),
+            ("LANTERN_BACKUP_AWS_ACCESS_KEY_ID", "backup"),
+            ("LANTERN_BACKUP_AWS_SECRET_ACCESS_KEY", "other"),
+        ]);
+        run_command(&mut command).await.unwrap()
+    };
+    let mut end_times = Vec::new();
+    for row_count in [3, 7] {
+        cluster.write_file("rows.jsonl", create_rows(row_count));
+        cluster.run_lantern("import --tenant a rows.jsonl").await.unwrap();
+        let location = format!("--to s3://backups --to-endpoint {url} --to-region eu-west-1");
+        run_on_buckets(&format!("backup {location} --keep 7d --listing-lag 0")).await;
+        end_times.push(lantern_runtime::Runtime::from_current().get_unix_time());
+    }
+    let time = lantern_api::format_time_ms(end_times[0].as_millis() as u64);
+    let location = format!("--from s3://backups --from-endpoint {url} --from-region eu-west-1");
+    run_on_buckets(&format!("restore {location} --at {time} --tenant a --as old")).await;
+    for (tenant, row_count) in [("old", 3), ("a", 7)] {
+        let reply = cluster.call_route(&format!("GET /v1/tenants/{tenant}"), Value::Null).await;
+        assert_eq!(reply.1["row_count"], row_count);
+    }
+
+    // A new node reads the backup's time at once.
+    cluster.processes.add_nodes(1).await.unwrap();
+    for attempt in 0.. {
+        let response =
+            cluster.create_request(1, "GET /metrics", &Value::Null).send().await.unwrap();
+        let metrics = response.text().await.unwrap();
+        let value =
+            metrics.lines().find_map(|line| line.strip_prefix("lantern_last_backup_time_seconds "));
+        if (end_times[0].as_secs()..=end_times[1].as_secs())
+            .contains(&value.unwrap().parse().unwrap())
+        {
+            break;
+        }
+        assert!(attempt < 200, "the metric stays at {value:?}");
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}

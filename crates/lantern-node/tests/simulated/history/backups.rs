@@ -1,15 +1,26 @@
 //! Backups of a running database, and restores from them.
 
+mod generations;
+mod identity;
+
 use std::{cell::Cell, time::Duration};
 
+use bytes::Bytes;
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::*;
-use lantern_backup::{Database, TransferSummary, back_up_database, restore_database};
+use lantern_backup::{
+    BackupOptions, Database, RestoreOptions, TransferSummary, back_up_database, restore_database,
+};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use serde_json::json;
 
 use super::{DAY_SECONDS, TestTenant};
 use crate::harness::sleep_seconds;
+
+fn read_objects(store: &MemoryBucket, prefix: &str) -> Vec<(String, Option<Bytes>)> {
+    let keys = store.inspect_keys(prefix);
+    keys.iter().map(|key| (key.clone(), store.inspect_object(key))).collect()
+}
 
 impl TestTenant {
     fn open_databases(&self, backup: &MemoryBucket) -> [Database; 2] {
@@ -19,8 +30,17 @@ impl TestTenant {
     }
 
     async fn write_backup(&self, backup: &MemoryBucket) -> Result<TransferSummary, String> {
+        let options = BackupOptions { listing_lag: Duration::from_secs(30), ..Default::default() };
+        self.write_backup_with(backup, &options).await
+    }
+
+    async fn write_backup_with(
+        &self,
+        backup: &MemoryBucket,
+        options: &BackupOptions,
+    ) -> Result<TransferSummary, String> {
         let [database, backup] = &self.open_databases(backup);
-        back_up_database(database, backup, &[], Duration::from_secs(30), &ProgressBar::hidden())
+        back_up_database(database, backup, options, &ProgressBar::hidden())
             .await
             .map_err(|error| error.to_string())
     }
@@ -30,9 +50,17 @@ impl TestTenant {
         backup: &MemoryBucket,
         names: &[&str],
     ) -> Result<TransferSummary, String> {
+        let tenants = names.iter().map(|name| name.parse().unwrap()).collect();
+        self.restore_backup_with(backup, &RestoreOptions { tenants, ..Default::default() }).await
+    }
+
+    async fn restore_backup_with(
+        &self,
+        backup: &MemoryBucket,
+        options: &RestoreOptions,
+    ) -> Result<TransferSummary, String> {
         let [database, backup] = &self.open_databases(backup);
-        let names = Vec::from_iter(names.iter().map(|name| name.parse().unwrap()));
-        restore_database(backup, database, &names, &ProgressBar::hidden())
+        restore_database(backup, database, options, &ProgressBar::hidden())
             .await
             .map_err(|error| error.to_string())
     }
@@ -166,4 +194,41 @@ async fn verification_names_each_missing_object_of_a_deleted_tenants_history() {
         );
         store.overwrite_object(&key, content);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_backup_deletes_the_objects_that_a_killed_one_has_left() {
+    for operation in [Delete, Purge] {
+        let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+        tenant.upsert_row("a", "erased").await;
+        tenant.write_backup(&backup).await.unwrap();
+        let old_objects = read_objects(&backup, "runs/");
+        let deletion = json!({"request_id": "b", "operations": [{"op": "delete", "id": "a"}]});
+        tenant.call_operation(Commit, deletion).await;
+        tenant.call_operation(operation, json!({})).await;
+        tenant.write_backup(&backup).await.unwrap();
+        // This is the state after the manifest's PUT, and before the DELETE.
+        for (key, bytes) in &old_objects {
+            backup.overwrite_object(key, bytes.clone());
+        }
+        tenant.write_backup(&backup).await.unwrap();
+        assert_eq!(backup.inspect_object(&old_objects[0].0), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_object_does_not_replace_an_intact_backup() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.upsert_row("b", "x").await;
+    tenant.call_operation(Compact, json!({})).await;
+    for (key, bytes) in read_objects(&tenant.cluster.store, "runs/") {
+        let mut bytes = bytes.unwrap().to_vec();
+        bytes[20] ^= 1;
+        tenant.cluster.store.overwrite_object(&key, Some(bytes.into()));
+    }
+    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("checksum"));
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }

@@ -1,0 +1,99 @@
+//! Earlier states of a backup. Each is one object with all manifests, and shares the tenants' runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lantern_api::TenantName;
+use lantern_log::{Manifest, format::decode_manifest, get_manifest_key};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Database, TENANT_CONCURRENCY,
+    database::{PRIORITY, list_object_keys},
+};
+
+pub(crate) const GENERATION_PREFIX: &str = "generations/";
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Generation {
+    /// When its run ended. It has no later commit.
+    pub time_ms: u64,
+    /// The XXH3-64 of its object.
+    checksum: u64,
+}
+
+impl Generation {
+    pub fn format_key(&self) -> String {
+        format!("{GENERATION_PREFIX}{}-{:016x}", self.time_ms, self.checksum)
+    }
+}
+
+/// The tenants of a backup. One that no run has finished has no manifest.
+pub(crate) struct ManifestObjects(BTreeMap<TenantName, Option<Bytes>>);
+
+impl ManifestObjects {
+    pub fn list_names(&self) -> BTreeSet<TenantName> {
+        self.0.keys().cloned().collect()
+    }
+
+    pub fn decode_manifest(&self, name: &TenantName) -> Result<Manifest> {
+        let object = self.0.get(name).and_then(Option::as_ref);
+        let object = object.context("the backup has no such tenant")?;
+        decode_manifest(name, object).with_context(|| get_manifest_key(name))
+    }
+}
+
+impl Database {
+    /// Reads the present manifests of `tenants` in this backup, or of all if that is empty.
+    pub(crate) async fn read_manifests(&self, tenants: &[TenantName]) -> Result<ManifestObjects> {
+        let (all_names, _) = self.read_catalog().await?.context("the source is not a backup")?;
+        let names = if tenants.is_empty() { all_names } else { tenants.iter().cloned().collect() };
+        let reads = stream::iter(names).map(async |name| {
+            let object = self.bucket.get(&get_manifest_key(&name), PRIORITY).await?;
+            anyhow::Ok((name, object.map(|object| object.bytes)))
+        });
+        reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await.map(ManifestObjects)
+    }
+
+    /// Stores the present manifests of this backup.
+    pub(crate) async fn write_generation(&self) -> Result<Generation> {
+        let bytes = postcard::to_extend(&self.read_manifests(&[]).await?.0, Vec::new())?;
+        let checksum = twox_hash::XxHash3_64::oneshot(&bytes);
+        let generation = Generation { time_ms: self.get_unix_time_ms(), checksum };
+        self.bucket.create_unique(&generation.format_key(), bytes, PRIORITY).await?;
+        Ok(generation)
+    }
+
+    pub(crate) async fn read_generation(&self, generation: &Generation) -> Result<ManifestObjects> {
+        let key = generation.format_key();
+        let object = self.bucket.get(&key, PRIORITY).await?;
+        let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
+        ensure!(
+            twox_hash::XxHash3_64::oneshot(&bytes) == generation.checksum,
+            "object {key} is damaged"
+        );
+        Ok(ManifestObjects(postcard::from_bytes(&bytes).context(key)?))
+    }
+
+    /// Returns the objects that `generations` need.
+    pub(crate) async fn list_retained_keys(
+        &self,
+        generations: &[Generation],
+    ) -> Result<BTreeSet<String>> {
+        let mut keys = BTreeSet::new();
+        for generation in generations {
+            let objects = self
+                .read_generation(generation)
+                .await
+                .context("cannot read a generation; a shorter --keep removes it")?;
+            // A missing or damaged manifest cannot be restored, so it needs no objects.
+            for manifest in objects.0.keys().flat_map(|name| objects.decode_manifest(name)) {
+                keys.extend(list_object_keys(&manifest)?);
+            }
+        }
+        Ok(keys)
+    }
+}

@@ -1,0 +1,125 @@
+//! The object that names a backup's database and its generations.
+//!
+//! Each run replaces it first. Only the run that has done so last deletes objects or adds a
+//! generation, so no run deletes the objects of a generation that it has not seen.
+
+use anyhow::{Context, Result, ensure};
+use lantern_api::format_time_ms;
+use lantern_bucket::{Etag, ListRequest};
+use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BackupOptions, CATALOG_KEY, Database,
+    database::PRIORITY,
+    generations::{GENERATION_PREFIX, Generation},
+    lineage::continues_backup,
+};
+
+pub(crate) const ADOPTION_ADVICE: &str = "restore it if the source has lost data, back up to a new prefix, or pass --adopt to overwrite it";
+const RECORD_KEY: &str = "backup.json";
+
+/// An unknown field is an error, so that no release drops what a later one has added.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct BackupRecord {
+    /// `None` until a run has found a source with an id.
+    pub database_id: Option<String>,
+    /// A random number and the start of the last run.
+    nonce: u64,
+    pub start_time_ms: u64,
+    retention_ms: u64,
+    /// From the oldest to the newest.
+    pub generations: Vec<Generation>,
+}
+
+impl BackupRecord {
+    /// Stores the record of a new run. It fails, without a write, unless `target` is empty or a
+    /// backup of `source`.
+    pub async fn start_run(
+        source: &Database,
+        target: &Database,
+        options: &BackupOptions,
+    ) -> Result<(Self, Etag)> {
+        let request = ListRequest { max_keys: 1, ..ListRequest::new("") };
+        ensure!(
+            (target.contains_key(CATALOG_KEY).await?
+                || target.bucket.list_page(&request, PRIORITY).await?.objects.is_empty())
+                && !target.contains_key(MEMBER_LIST_KEY).await?,
+            "the target is neither empty nor a backup, or a node has started on it"
+        );
+        let (mut record, etag) = target.read_record().await?;
+        let database_id = read_database_id(&source.bucket).await?;
+        match &record.database_id {
+            _ if options.adopts_target => {}
+            Some(id) => ensure!(
+                Some(id) == database_id.as_ref(),
+                "the backup is of database {id:?}, and the source's id is {:?}; {ADOPTION_ADVICE}",
+                database_id.as_deref().unwrap_or("missing")
+            ),
+            None => ensure!(
+                continues_backup(source, target).await?,
+                "the backup has commits that the source lacks, so it may be of another database; {ADOPTION_ADVICE}"
+            ),
+        }
+        target.extend_catalog(Default::default()).await?;
+        let mut expired_keys = target.list_keys(GENERATION_PREFIX).await?;
+        (record.database_id, record.nonce) = (database_id, target.runtime.random_u64());
+        record.start_time_ms = target.get_unix_time_ms();
+        if let Some(retention) = options.retention {
+            record.retention_ms = retention.as_millis().try_into()?;
+        }
+        record.remove_expired_generations();
+        let etag = target.write_record(&record, etag.as_ref()).await?;
+        for generation in &record.generations {
+            expired_keys.remove(&generation.format_key());
+        }
+        target.bucket.delete_many(&Vec::from_iter(expired_keys), PRIORITY).await?;
+        Ok((record, etag))
+    }
+
+    /// Adds the present state of `target` as a generation, if it keeps any.
+    pub async fn finish_run(mut self, target: &Database, etag: &Etag) -> Result<()> {
+        if self.retention_ms > 0 {
+            self.generations.push(target.write_generation().await?);
+            target.write_record(&self, Some(etag)).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps every generation that has been the newest at some time within the retention.
+    fn remove_expired_generations(&mut self) {
+        let cutoff_ms = self.start_time_ms.saturating_sub(self.retention_ms);
+        let expired_count = match self.retention_ms {
+            0 => self.generations.len(),
+            _ => self.generations.iter().rposition(|old| old.time_ms <= cutoff_ms).unwrap_or(0),
+        };
+        self.generations.drain(..expired_count);
+    }
+
+    /// Returns the generation that was the newest at `time_ms`.
+    pub fn find_generation(&self, time_ms: u64) -> Result<&Generation> {
+        let oldest = self
+            .generations
+            .first()
+            .context("the backup has no generations; see --keep of `lantern backup`")?;
+        self.generations.iter().rfind(|generation| generation.time_ms <= time_ms).with_context(
+            || format!("--at precedes the oldest generation, {}", format_time_ms(oldest.time_ms)),
+        )
+    }
+}
+
+impl Database {
+    pub(crate) async fn read_record(&self) -> Result<(BackupRecord, Option<Etag>)> {
+        let Some(object) = self.bucket.get(RECORD_KEY, PRIORITY).await? else {
+            return Ok(Default::default());
+        };
+        let record = serde_json::from_slice(&object.bytes)
+            .with_context(|| format!("object {RECORD_KEY} is damaged or needs a newer Lantern"))?;
+        Ok((record, Some(object.etag)))
+    }
+
+    async fn write_record(&self, record: &BackupRecord, expected: Option<&Etag>) -> Result<Etag> {
+        self.replace_object(RECORD_KEY, expected, serde_json::to_vec(record)?).await
+    }
+}

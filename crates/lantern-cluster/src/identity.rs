@@ -1,0 +1,81 @@
+//! The id of a database, which tells it from another one that later takes its prefix.
+
+use lantern_bucket::{Bucket, BucketError, CreateOutcome, Priority};
+use lantern_runtime::Runtime;
+
+use crate::{Cluster, ClusterError};
+
+/// Holds 32 random hex digits and 8 of their checksum. It sorts before the member list, so a
+/// recursive delete takes it first.
+const DATABASE_ID_KEY: &str = "cluster/id";
+
+/// Holds the names of a backup's tenants, one on each line, so a restore depends on no listing. It
+/// also tells a backup from a database.
+pub const BACKUP_CATALOG_KEY: &str = "backup";
+
+/// Holds the Unix time in milliseconds, in decimal, at which the last complete backup started.
+pub const BACKUP_TIME_KEY: &str = "cluster/backup-time";
+
+/// Returns `None` until the first node of Lantern 0.2 or later has started on the database.
+pub async fn read_database_id(bucket: &Bucket) -> Result<Option<String>, BucketError> {
+    let object = bucket.get(DATABASE_ID_KEY, Priority::Log).await?;
+    Ok(object.map(|object| String::from_utf8_lossy(&object.bytes).into_owned()))
+}
+
+/// Fails if `bucket` holds a backup, to which a node must not write.
+pub async fn refuse_backup(bucket: &Bucket) -> Result<(), ClusterError> {
+    match bucket.get(BACKUP_CATALOG_KEY, Priority::Log).await? {
+        Some(_) => Err(ClusterError::Backup),
+        None => Ok(()),
+    }
+}
+
+fn append_checksum(digits: &str) -> String {
+    format!("{digits}{:08x}", twox_hash::XxHash3_64::oneshot(digits.as_bytes()) as u32)
+}
+
+fn is_intact(id: &str) -> bool {
+    id.get(..32).is_some_and(|digits| append_checksum(digits) == id)
+}
+
+pub(crate) async fn load_or_create_database_id(
+    bucket: &Bucket,
+    runtime: &Runtime,
+) -> Result<String, ClusterError> {
+    loop {
+        let (refusal, stored_id) = futures::join!(refuse_backup(bucket), read_database_id(bucket));
+        refusal?;
+        if let Some(id) = stored_id? {
+            return Ok(id);
+        }
+        let id = append_checksum(&format!("{:032x}", runtime.random_u128()));
+        let outcome =
+            bucket.create(DATABASE_ID_KEY, id.clone().into_bytes(), Priority::Log).await?;
+        if outcome != CreateOutcome::Exists {
+            return Ok(id);
+        }
+    }
+}
+
+impl Cluster {
+    /// Makes this node fail for good unless the prefix still holds its database. Its bucket handle
+    /// is closed too, so it confirms no segment and deletes no object of another database.
+    pub(crate) async fn verify_database_id(
+        &self,
+        has_member_list: bool,
+    ) -> Result<(), ClusterError> {
+        let (expected, found) = (&self.0.database_id, read_database_id(&self.0.bucket).await?);
+        // Damage to this one object, or its loss, stops no node.
+        let is_lost = found
+            .as_ref()
+            .map_or(!has_member_list, |id| id != expected && is_intact(id) && is_intact(expected));
+        if !is_lost {
+            return Ok(());
+        }
+        let error = ClusterError::DatabaseLost { expected: expected.clone(), found };
+        tracing::error!(%error, "this node has stopped serving");
+        self.0.bucket.close(error.to_string());
+        self.discard_list();
+        Err(error)
+    }
+}

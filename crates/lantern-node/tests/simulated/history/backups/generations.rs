@@ -1,0 +1,87 @@
+//! Earlier states of a backup, restored beside the live tenant.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lantern_api::TenantOperation::*;
+use lantern_backup::{BackupOptions, RestoreOptions};
+use lantern_bucket::{FaultProfile, MemoryBucket};
+use serde_json::{Value, json};
+
+use super::TestTenant;
+use crate::harness::sleep_seconds;
+
+impl TestTenant {
+    /// Returns the time at which the run has ended.
+    async fn write_generation(
+        &self,
+        backup: &MemoryBucket,
+        keep_seconds: Option<u64>,
+    ) -> Result<u64, String> {
+        let (tenants, retention) =
+            (vec![self.name.parse().unwrap()], keep_seconds.map(Duration::from_secs));
+        self.write_backup_with(backup, &BackupOptions { tenants, retention, ..Default::default() })
+            .await?;
+        Ok(self.cluster.runtime.get_unix_time().as_millis() as u64)
+    }
+
+    /// Restores the generation at `time_ms` under a new name, and returns its row ids.
+    async fn restore_generation(
+        &self,
+        backup: &MemoryBucket,
+        time_ms: u64,
+    ) -> Result<Value, String> {
+        let copy = self.with_name(format!("copy-{}", self.cluster.runtime.random_u64()).leak());
+        let options = RestoreOptions {
+            tenants: vec![self.name.parse().unwrap()],
+            new_name: copy.name.parse().ok(),
+            time_ms: Some(time_ms),
+        };
+        self.restore_backup_with(backup, &options).await?;
+        Ok(copy.list_ids(json!({})).await)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    let (ids, mut times_ms, mut first_keys) = (["a", "b", "c"], Vec::new(), None);
+    for (id, keep_seconds) in ids.iter().zip([Some(100), None, None]) {
+        tenant.upsert_row(id, "x").await;
+        tenant.call_operation(Compact, json!({})).await;
+        times_ms.push(tenant.write_generation(&backup, keep_seconds).await.unwrap());
+        first_keys.get_or_insert(backup.inspect_keys("runs/"));
+        sleep_seconds(60).await;
+    }
+    for (index, time_ms) in times_ms.iter().enumerate() {
+        assert_eq!(tenant.restore_generation(&backup, *time_ms).await, Ok(json!(ids[..=index])));
+    }
+    assert_eq!(tenant.list_ids(json!({})).await, json!(ids));
+
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.write_generation(&backup, None).await.unwrap();
+    assert!(tenant.restore_generation(&backup, times_ms[0]).await.unwrap_err().contains("oldest"));
+    assert_eq!(backup.inspect_object(&first_keys.unwrap()[0]), None);
+    assert_eq!(tenant.restore_generation(&backup, times_ms[1]).await, Ok(json!(["a", "b"])));
+    tenant.write_generation(&backup, Some(0)).await.unwrap();
+    assert_eq!(backup.inspect_keys(""), ["backup", "backup.json", "tenants/tenant/manifest"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_runs_leave_every_acknowledged_generation_restorable() {
+    let tenant = TestTenant::start(0).await;
+    let backup = MemoryBucket::new(FaultProfile::HOSTILE, 2);
+    let write_generation = async |index: u64| {
+        tokio::time::sleep(Duration::from_millis(40 * index * index)).await;
+        let row_count = tenant.upsert_row(&index.to_string(), "x").await;
+        tenant.call_operation(Compact, json!({})).await;
+        tenant.write_generation(&backup, Some(3600)).await.map(|time_ms| (time_ms, row_count))
+    };
+    let results = join_all((0..30).map(write_generation)).await;
+    assert!(results.iter().any(Result::is_ok) && results.iter().any(Result::is_err));
+    sleep_seconds(61).await;
+    for (time_ms, min_row_count) in results.into_iter().flatten() {
+        let ids = tenant.restore_generation(&backup, time_ms).await.unwrap();
+        assert!(ids.as_array().unwrap().len() as u64 >= min_row_count);
+    }
+}

@@ -1,0 +1,118 @@
+//! Neither a backup nor a node takes another database for its own.
+
+use lantern_api::TenantOperation::*;
+use lantern_backup::BackupOptions;
+use lantern_bucket::MemoryBucket;
+use lantern_node::Node;
+use serde_json::json;
+
+use super::{TestTenant, read_objects};
+use crate::harness::{create_commit, sleep_seconds};
+
+fn delete_objects(store: &MemoryBucket, prefix: &str) {
+    store.inspect_keys(prefix).iter().for_each(|key| store.overwrite_object(key, None));
+}
+
+/// Leaves what a release without database ids has written.
+fn remove_backup_identity(backup: &MemoryBucket) {
+    delete_objects(backup, "backup.");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_refuses_a_new_database_in_the_prefix_of_its_own() {
+    for has_identity in [true, false] {
+        let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+        let schema = tenant.call_operation(Describe, json!({})).await["schema"].take();
+        tenant.upsert_row("seed", "x").await;
+        tenant.upsert_row("user", "x").await;
+        tenant.write_backup(&backup).await.unwrap();
+        if !has_identity {
+            remove_backup_identity(&backup);
+        }
+        tenant.cluster.kill_node(0);
+        sleep_seconds(1).await;
+        delete_objects(&tenant.cluster.store, "");
+        tenant.cluster.start_nodes([0]).await;
+        tenant.call_operation(PutSchema, schema).await;
+        for id in ["seed", "b", "c"] {
+            tenant.upsert_row(id, "x").await;
+        }
+        let objects = read_objects(&backup, "");
+        assert!(tenant.write_backup(&backup).await.unwrap_err().contains("--adopt"));
+        assert_eq!(read_objects(&backup, ""), objects);
+        tenant.lose_bucket(&backup).await;
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["seed", "user"]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_without_an_identity_gets_that_of_the_database_which_continues_it() {
+    // The evidence is in the log, in a new run's request ids, or a common run.
+    for (before, after) in [(Describe, Describe), (Describe, Compact), (Compact, Describe)] {
+        let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+        tenant.upsert_row("01a2ce8b-d400-7000-8000-000000000001", "x").await;
+        tenant.call_operation(before, json!({})).await;
+        tenant.write_backup(&backup).await.unwrap();
+        remove_backup_identity(&backup);
+        tenant.upsert_row("b", "x").await;
+        tenant.call_operation(after, json!({})).await;
+        assert_eq!(tenant.write_backup(&backup).await.unwrap().written_tenant_count, 1);
+        delete_objects(&tenant.cluster.store, "cluster/id");
+        assert!(tenant.write_backup(&backup).await.unwrap_err().contains("--adopt"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_refuses_a_backup() {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.write_backup(&backup).await.unwrap();
+    let (cluster, objects) = (tenant.cluster, read_objects(&backup, ""));
+    let (bucket, transport) =
+        (backup.open_bucket(&cluster.runtime), cluster.network.get_transport("node1"));
+    let result = Node::start(cluster.options, cluster.runtime, bucket, transport).await;
+    assert!(result.err().unwrap().to_string().contains("holds a backup"));
+    sleep_seconds(1).await;
+    assert_eq!(read_objects(&backup, ""), objects);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_database_has_vanished_acknowledges_and_writes_nothing() {
+    for is_replaced in [false, true] {
+        let (tenant, other) = (TestTenant::start(0).await, MemoryBucket::default());
+        tenant.upsert_row("a", "x").await;
+        let store = &tenant.cluster.store;
+        if is_replaced {
+            let mut cluster = tenant.cluster.clone();
+            cluster.store = other.clone();
+            cluster.start_nodes([1]).await;
+            cluster.drain_and_stop_node(1).await;
+        }
+        sleep_seconds(1).await;
+        delete_objects(store, "");
+        let objects = read_objects(&other, "");
+        objects.iter().for_each(|(key, bytes)| store.overwrite_object(key, bytes.clone()));
+        for delay_seconds in [2, 900] {
+            sleep_seconds(delay_seconds).await;
+            assert!(!tenant.cluster.get_node(0).node.is_ready());
+            assert_eq!(tenant.get_error_code(Commit, create_commit("b")).await, "unavailable");
+            assert_eq!(tenant.list_ids(json!({"min_position": 0})).await, "unavailable");
+            assert_eq!(read_objects(store, ""), objects);
+        }
+        tenant.cluster.drain_and_stop_node(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_database_writes_to_its_old_backup_only_after_adopting_it() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.lose_bucket(&backup).await;
+    tenant.upsert_row("a", "x").await;
+    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("--adopt"));
+    sleep_seconds(30).await;
+    let options = BackupOptions { adopts_target: true, ..Default::default() };
+    tenant.write_backup_with(&backup, &options).await.unwrap();
+    assert_eq!(tenant.write_backup(&backup).await.unwrap().unchanged_tenant_count, 1);
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}

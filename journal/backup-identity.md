@@ -1,0 +1,36 @@
+# The identity of a database, and the generations of its backup
+
+## Problem
+
+A prefix was emptied, the application created its tenant again, and the scheduled backup replaced the only copy. Its one guard was
+that positions must not fall, which a few commits defeat. Nothing here was timed; the figures are request counts.
+
+## Where the id lives
+
+| Option | Result |
+|---|---|
+| In the member list | A new format that waits for the write version, and the list may be lost and rebuilt |
+| A hash of `cluster/peer-secret` | Every old database has one, but rotating the secret would change the identity |
+| **`cluster/id`, created by the first node** | Old nodes ignore it, so a rolling upgrade needs no gate |
+
+A node reads the id only when the member list is missing or does not name it. A poll of its own would double an idle node's GETs,
+and would stop the whole cluster after the loss of that one object. A restore creates a new id: otherwise a staging copy could overwrite
+production's backup.
+
+## Backups without an id
+
+| Evidence that the source is the same database | Result |
+|---|---|
+| Higher positions or epochs | None; that was the fault |
+| A common object key | Proof, but a small tenant rewrites its one run at every checkpoint |
+| Any common request | An application that seeds its tenants with fixed request ids passes |
+| **A common object, or every tenant's last request at the same position with the same fingerprint** | Chosen. It fails for a small database with a deleted tenant or expired request ids, which then needs `--adopt` |
+
+## Generations
+
+Rotating over N prefixes needs almost no code, but stores and uploads each run N times. A generation is instead one object with all
+manifests. Each run reads all generations to find the objects that they need, and lists `runs/` once, where it listed once for each changed tenant.
+That listing also finds what a killed run has left, which an unchanged tenant used to keep for good.
+
+A lock against overlapping runs would need a timeout after a crash. The newest run replaces `backup.json` instead, and older runs then neither
+delete nor add a generation. They still finish copying, so a first backup that outlasts the schedule's interval completes.
