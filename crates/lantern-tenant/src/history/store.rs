@@ -12,6 +12,7 @@ use lantern_run::{DecodeError, RunError, strip_object_prefix};
 use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::archive::Archive;
 use crate::{
     collection::{create_object_key, format_object_prefix, get_object_name},
     scope::TenantScope,
@@ -103,6 +104,24 @@ impl ValueReader {
         &self,
         location: &ValueLocation,
     ) -> Result<T, RunError> {
+        self.decode_value(location, |bytes| postcard::from_bytes(bytes)).await
+    }
+
+    /// Like [`Self::read_value`], but the records are slices of one buffer instead of copies.
+    pub async fn read_archive(&self, location: &ValueLocation) -> Result<Archive, RunError> {
+        let decode = |bytes: &Bytes| {
+            let (base_position, schema, records): (_, _, Vec<&[u8]>) = postcard::from_bytes(bytes)?;
+            let records = records.into_iter().map(|record| bytes.slice_ref(record)).collect();
+            Ok(Archive { base_position, schema, records })
+        };
+        self.decode_value(location, decode).await
+    }
+
+    async fn decode_value<T>(
+        &self,
+        location: &ValueLocation,
+        decode: impl FnOnce(&Bytes) -> postcard::Result<T>,
+    ) -> Result<T, RunError> {
         let (key, bytes) = match location {
             ValueLocation::Inline(bytes) => ("(checkpoint state)".to_owned(), bytes.clone()),
             ValueLocation::Object { name, size } => {
@@ -117,7 +136,7 @@ impl ValueReader {
                 (key, bytes)
             }
         };
-        postcard::from_bytes(&bytes).map_err(|_| report_corruption(&key, "invalid encoding"))
+        decode(&bytes).map_err(|_| report_corruption(&key, "invalid encoding"))
     }
 }
 

@@ -75,7 +75,7 @@ impl<'a> Timeline<'a> {
         match archives.find_last_leaf(&self.reader, |leaf| leaf.time_ms <= time_ms).await? {
             Some(leaf) => {
                 let _reservation = reserve_archives(std::slice::from_ref(&leaf))?;
-                Ok(self.reader.read_value::<Archive>(&leaf.value).await?.find_position(time_ms))
+                Ok(self.reader.read_archive(&leaf.value).await?.find_position(time_ms))
             }
             None => Ok(self.history.get_start().0),
         }
@@ -104,7 +104,8 @@ impl<'a> Timeline<'a> {
             leaves = archives.list_range(&self.reader, Some(start.next()), end).await?.0;
         }
         let reservation = reserve_archives(&leaves)?;
-        let reads: Vec<_> = leaves.iter().map(|leaf| self.reader.read_value(&leaf.value)).collect();
+        let reads: Vec<_> =
+            leaves.iter().map(|leaf| self.reader.read_archive(&leaf.value)).collect();
         let mut archives: Vec<Archive> = try_join_all(reads).await?;
         archives.extend((end > tail.base_position || archives.is_empty()).then(|| tail.clone()));
         archives[0].split_until(start);
@@ -170,7 +171,9 @@ impl<'a> Timeline<'a> {
         }
         let (mut changes, mut batch_memory, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
         for (record_position, record) in records {
-            let (change, memory) = decode_reserved_record(record_position, record)?;
+            // A row of the view must not keep its whole archive in memory.
+            let record = bytes::Bytes::copy_from_slice(record);
+            let (change, memory) = decode_reserved_record(record_position, &record)?;
             batch_bytes += memory.get_bytes();
             batch_memory.push(memory);
             changes.push(Change { request: None, ..change });
@@ -198,7 +201,7 @@ fn estimate_applied_bytes(change: Change) -> usize {
     sizes.sum()
 }
 
-/// An archive takes its size twice while it is decoded.
+/// An archive takes its size twice while it is replayed.
 fn reserve_archives(leaves: &[Entry]) -> Result<Reservation, ApiError> {
     let byte_count: u64 = leaves.iter().map(|leaf| leaf.value.get_size()).sum();
     MemoryAccount::get_current().reserve_bytes(2 * byte_count as usize)
