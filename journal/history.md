@@ -24,8 +24,7 @@ Reference counts would have to be stored, and a restore brings old runs back, so
 marks and sweeps instead. It costs one LIST for 1,000 objects and one GET for 15 entries, after each opening and each expiry. Expiry therefore
 runs eight times in a retention, and history stays up to a quarter longer.
 
-Roots are not thinned. A tenant that writes 32 MiB between checkpoints keeps every run that it writes, merges included, for the retention. Thinning would trade
-that storage for the time of a restore.
+The spacing and thinning of roots are [a later decision](history-faults.md#spacing-of-roots).
 
 ## Time
 
