@@ -1,6 +1,7 @@
 """Calls whose request arrives twice, through a proxy in front of a real cluster."""
 
 import contextlib
+import functools
 import http.client
 import socket
 import threading
@@ -112,17 +113,63 @@ def test_retry_does_not_reach_a_recreated_tenant(proxy, tenant, other, name):
 
 @pytest.mark.parametrize("name", ["delete", "commit"])
 def test_copy_from_a_load_balancer_does_not_reach_a_recreated_tenant(proxy, tenant, other, name):
-    # The load balancer's timeout passes first.
-    proxy.interrupt, proxy.resends = lambda: time.sleep(1.1) or recreate_tenant(other), True
+    proxy.interrupt, proxy.resends = lambda: recreate_tenant(other), True
     with pytest.raises(UnknownOutcomeError, match="has been deleted"):
         CHANGES[name](tenant)
     assert read_rows(other) == {"new": {"body": "kept"}}
 
 
 def test_copy_from_a_load_balancer_is_not_refused_after_a_deletion(proxy, tenant, other):
-    proxy.interrupt, proxy.resends = lambda: time.sleep(1.1) or other.delete(), True
+    proxy.interrupt, proxy.resends = other.delete, True
     with pytest.raises(UnknownOutcomeError, match="tenant_not_found"):
         CHANGES["commit"](tenant)
+
+
+def test_commit_after_the_clients_own_deletion_is_refused(tenant):
+    tenant.delete()
+    with pytest.raises(RefusedError, match="tenant_not_found"):
+        CHANGES["commit"](tenant)
+
+
+@pytest.mark.parametrize("name", ["restore", "copy"])
+def test_unknown_restore_or_copy_stays_with_its_incarnation(create_client, proxy, other, name):
+    client = create_client(proxy.url)
+    tenant, source = client.get_tenant(other.name), client.get_tenant(f"{other.name}-source")
+    if name == "restore":
+        other.put_settings({"retention_seconds": 3600})
+        send_call = functools.partial(tenant.restore, position=other.describe()["position"], request_id="x")
+    else:
+        other.delete()
+        source.put_schema()
+        send_call = functools.partial(source.copy, other.name, request_id="x")
+    proxy.interrupt = lambda: setattr(proxy, "refuses", True)
+    for _ in range(2):
+        with pytest.raises(UnknownOutcomeError):
+            send_call()
+    proxy.refuses = False
+    other.delete(purge=True)
+    with pytest.raises(UnknownOutcomeError, match="tenant_not_found"):
+        send_call()
+    with pytest.raises(RefusedError, match="tenant_not_found"):
+        other.describe()
+
+
+def test_each_pin_snapshot_call_has_one_pin_of_its_own(cluster, proxy, tenant, other):
+    kept = other.pin_snapshot()
+    proxy.interrupt = lambda: CHANGES["commit"](other)
+    assert tenant.pin_snapshot()["position"] == kept["position"]
+    for _ in range(2):
+        tenant.unpin_snapshot(kept["position"])
+        assert other.list_snapshots()["snapshots"] == [kept]
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        client.get_tenant(other.name).unpin_snapshot(kept["position"])
+    assert other.list_snapshots()["snapshots"] == []
+
+
+@pytest.mark.parametrize("purge", [False, True])
+def test_retried_compaction_gets_the_first_reply(proxy, tenant, other, purge):
+    proxy.interrupt = lambda: CHANGES["commit"](other)
+    assert tenant.compact(purge=purge)["position"] < other.position
 
 
 def test_retried_delete_succeeds(proxy, tenant, other):

@@ -87,8 +87,7 @@ for (const [name, changeTenant] of Object.entries(CHANGES)) {
 for (const name of ["delete", "commit"]) {
   test(`a load balancer's copy of ${name} does not reach a recreated tenant`, async (context) => {
     const { proxy, tenant, other } = await createHandles(context);
-    // The load balancer's timeout passes first.
-    Object.assign(proxy, { interrupt: () => sleep(1100).then(() => recreateTenant(other)), resends: true });
+    Object.assign(proxy, { interrupt: () => recreateTenant(other), resends: true });
     await assert.rejects(CHANGES[name](tenant), DELETED);
     assert.deepEqual(await readRows(other), { new: { body: "kept" } });
   });
@@ -96,8 +95,52 @@ for (const name of ["delete", "commit"]) {
 
 test("a load balancer's copy of a commit is not refused after a deletion", async (context) => {
   const { proxy, tenant, other } = await createHandles(context);
-  Object.assign(proxy, { interrupt: () => sleep(1100).then(() => other.delete()), resends: true });
+  Object.assign(proxy, { interrupt: () => other.delete(), resends: true });
   await assert.rejects(CHANGES.commit(tenant), { code: "tenant_not_found", outcome: "unknown" });
+});
+
+test("a commit after the client's own deletion is refused", async (context) => {
+  const { tenant } = await createHandles(context);
+  await tenant.delete();
+  await assert.rejects(CHANGES.commit(tenant), RefusedError);
+});
+
+for (const name of ["restore", "copy"]) {
+  test(`an unknown ${name} stays with its incarnation`, async (context) => {
+    const { proxy, tenant, other } = await createHandles(context);
+    const source = new Client(proxy.url, { timeoutMs }).getTenant(randomUUID());
+    await Promise.all([source.putSchema(), other.putSettings({ retention_seconds: 3600 })]);
+    const { position } = await (name === "copy" ? other.delete({ purge: true }) : other.describe());
+    const sendCall = () =>
+      name === "copy" ? source.copy(other.name, { requestId: "x" }) : tenant.restore({ position, requestId: "x" });
+    proxy.interrupt = () => (proxy.refuses = true);
+    await assert.rejects(sendCall, UnknownOutcomeError);
+    await assert.rejects(sendCall, UnknownOutcomeError);
+    proxy.refuses = false;
+    await other.delete({ purge: true });
+    await assert.rejects(sendCall, { code: "tenant_not_found", outcome: "unknown" });
+    await assert.rejects(other.describe(), { code: "tenant_not_found" });
+  });
+}
+
+test("each pinSnapshot call has one pin of its own", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  const kept = await other.pinSnapshot();
+  proxy.interrupt = () => CHANGES.commit(other);
+  assert.equal((await tenant.pinSnapshot()).position, kept.position);
+  await tenant.unpinSnapshot(kept.position);
+  await tenant.unpinSnapshot(kept.position);
+  assert.deepEqual((await other.listSnapshots()).snapshots, [kept]);
+  await new Client(cluster.urls, { timeoutMs }).getTenant(other.name).unpinSnapshot(kept.position);
+  assert.deepEqual((await other.listSnapshots()).snapshots, []);
+});
+
+test("a retried compaction gets the first reply", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  for (const purge of [false, true]) {
+    proxy.interrupt = () => CHANGES.commit(other);
+    assert.ok((await tenant.compact({ purge })).position < other.position);
+  }
 });
 
 test("a retried drop keeps later values, and a retried delete succeeds", async (context) => {

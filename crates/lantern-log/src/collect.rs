@@ -240,11 +240,14 @@ impl Log {
     /// covered but not deleted. Takeovers and deletes do this by themselves; any node may.
     pub fn schedule_blob_sweep(&self, tenant: &TenantName) {
         let tenant = tenant.clone();
-        self.run_in_background(SWEEP_DELAY, move |log| {
+        self.run_in_background(Duration::ZERO, move |log| {
             let tenant = tenant.clone();
             async move {
                 let store = &log.0.store;
-                let mut keys = store.list_keys(&get_blob_prefix(&tenant)).await?;
+                sleep(SWEEP_DELAY).await;
+                let max_delay = SWEEP_DELAY.mul_f64(log.0.runtime.random_fraction() / 2.0);
+                let mut keys =
+                    log.0.blob_listing.list_keys(&get_blob_prefix(&tenant), max_delay).await?;
                 if !keys.is_empty()
                     && let Some(manifest) =
                         store.read_manifest(&tenant, Priority::Background).await?

@@ -56,6 +56,7 @@ mod policy;
 mod queue;
 mod replay;
 mod seal;
+mod shared_listing;
 mod store;
 mod stream;
 mod tail;
@@ -80,6 +81,7 @@ pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, Store
 pub use mutation::is_mutation_active;
 pub use policy::{FlushPolicy, READ_COST};
 pub use queue::{StreamTail, TenantTail};
+pub use shared_listing::SharedListing;
 pub use stream::Stream;
 pub use takeover::{Claim, Recovered, RecoveryTimes};
 pub use tenant_log::TenantLog;

@@ -8,8 +8,8 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    FlushPolicy, KeyHasher, LogError, NodeIdentity, StoredManifest, Stream, StreamId, store::Store,
-    tail::TailCache,
+    FlushPolicy, KeyHasher, LogError, NodeIdentity, SharedListing, StoredManifest, Stream,
+    StreamId, store::Store, tail::TailCache,
 };
 
 /// The flush policies and limits of a process.
@@ -81,6 +81,7 @@ pub(crate) struct LogContext {
     pub(crate) counters: Mutex<LogCounters>,
     pub(crate) max_request_rate: Mutex<f64>,
     pub(crate) tails: TailCache,
+    pub(crate) blob_listing: SharedListing,
 }
 
 /// Creates streams and tenants, and takes tenants over. A process has one; clones share it.
@@ -99,6 +100,7 @@ impl Log {
         let tails = TailCache::new(store.clone(), runtime.clone());
         let (counters, max_request_rate) = (Mutex::default(), Mutex::new(f64::INFINITY));
         Self(Arc::new(LogContext {
+            blob_listing: SharedListing::new(store.bucket.clone(), "blobs/"),
             store,
             runtime,
             identity,

@@ -57,17 +57,18 @@ pub(crate) async fn list_retained_names(
 }
 
 impl TenantContext {
-    /// Lists the objects of `tenant` whose epoch is at most `max_epoch`.
+    /// Lists the objects of `tenant` whose epoch is at most `max_epoch`, after up to `max_delay`.
     async fn list_objects(
         &self,
         tenant: &TenantName,
         max_epoch: Epoch,
+        max_delay: Duration,
     ) -> Result<Vec<String>, BucketError> {
         let prefix = format_object_prefix(tenant);
-        let objects = self.store.cache.get_bucket().list(&prefix, Priority::Background).await?;
-        let objects = objects.into_iter().filter_map(|object| {
-            let (epoch, _) = object.key.strip_prefix(&prefix)?.split_once('-')?;
-            Some((Epoch(epoch.parse().ok()?), object.key))
+        let keys = self.object_listing.list_keys(&prefix, max_delay).await?;
+        let objects = keys.into_iter().filter_map(|key| {
+            let (epoch, _) = key.strip_prefix(&prefix)?.split_once('-')?;
+            Some((Epoch(epoch.parse().ok()?), key))
         });
         Ok(objects.filter(|(epoch, _)| *epoch <= max_epoch).map(|(_, key)| key).collect())
     }
@@ -86,7 +87,7 @@ impl TenantContext {
         for object in list_state_objects(&state.snapshot)? {
             names.insert(get_object_name(object.handle.get_key()).to_owned());
         }
-        let mut keys = self.list_objects(tenant, epoch).await?;
+        let mut keys = self.list_objects(tenant, epoch, Duration::ZERO).await?;
         keys.retain(|key| !names.contains(get_object_name(key)));
         Ok(keys)
     }
@@ -130,10 +131,11 @@ pub(crate) fn create_object_key(scope: &TenantScope) -> String {
 pub(crate) async fn list_orphan_candidates(scope: &TenantScope) -> Vec<String> {
     let tenant = scope.get_tenant();
     // The jitter spreads the listings of tenants that were taken over together.
-    let factor = 1.0 + scope.get_runtime().random_fraction() / 2.0;
+    let delay = scope.get_options().orphan_collection_delay;
+    let jitter = delay.mul_f64(scope.get_runtime().random_fraction() / 2.0);
     loop {
-        tokio::time::sleep(scope.get_options().orphan_collection_delay.mul_f64(factor)).await;
-        match scope.get_context().list_objects(tenant, scope.get_epoch()).await {
+        tokio::time::sleep(delay).await;
+        match scope.get_context().list_objects(tenant, scope.get_epoch(), jitter).await {
             Ok(keys) => return keys,
             Err(error) => tracing::warn!(%tenant, %error, "listing objects failed"),
         }

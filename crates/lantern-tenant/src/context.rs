@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use lantern_api::{ApiError, Position};
 use lantern_cache::{Cache, StoredObject};
+use lantern_log::SharedListing;
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse};
@@ -51,6 +52,7 @@ pub struct TenantContext {
     pub(crate) counters: Arc<Counters>,
     pub(crate) cursors: Arc<CursorRegistry>,
     pub(crate) deletion_queue: DeletionQueue,
+    pub(crate) object_listing: Arc<SharedListing>,
     /// One for each background merge that may run on this node. A short merge never waits for a long one.
     pub(crate) short_merge_permits: Arc<Semaphore>,
     pub(crate) long_merge_permits: Arc<Semaphore>,
@@ -80,6 +82,7 @@ impl TenantContext {
         let ledger = MemoryLedger::new(options.ledger_capacity_bytes);
         Self {
             cpu: CpuScheduler::new(store.runtime.clone()),
+            object_listing: Arc::new(SharedListing::new(store.cache.get_bucket().clone(), "runs/")),
             store,
             cursors: CursorRegistry::start(&ledger),
             ledger,

@@ -9,11 +9,32 @@ use lantern_log::{
     format::{HEADER_BYTES, SlotObject},
     parse_manifest_key, parse_pack_key,
 };
+use lantern_node::NodeRequest;
 use tokio::time::{sleep, timeout};
 
-use crate::{Simulation, invariants::parse_slot_key, trap::is_data_key, verdict::MAX_SWEPT_HOLD};
+use crate::{
+    SimulatedCluster, Simulation,
+    clients::{LONG_TIMEOUT, RETRY_DELAY},
+    invariants::parse_slot_key,
+    trap::is_data_key,
+    verdict::MAX_SWEPT_HOLD,
+};
 
 const DELETION_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl SimulatedCluster {
+    /// Deletes `tenant` with its history, and with the histories of its predecessors.
+    pub(crate) async fn purge_name(&self, tenant: &TenantName) {
+        let body = r#"{"purge": true}"#.into();
+        let mut request = NodeRequest::new(tenant.clone(), TenantOperation::Delete, body);
+        request.conditions.is_operator = true;
+        let send_request =
+            || self.send_node_request(self.choose_node(), request.clone(), LONG_TIMEOUT);
+        while !send_request().await.is_ok_and(|reply| reply.status < 429) {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
 
 impl Simulation {
     pub(crate) async fn check_erasure(&mut self) {
@@ -34,7 +55,7 @@ impl Simulation {
                     "erasure: {tenant} had {old_position:?}, then {reply:?}"
                 ));
             }
-            cluster.repeat_request(tenant, &TenantOperation::Delete, b"").await;
+            cluster.purge_name(tenant).await;
             recorder.add_count("erasures after damage", 1);
         };
         if timeout(DELETION_TIMEOUT, join_all(tenants.iter().map(erase_tenant))).await.is_err() {

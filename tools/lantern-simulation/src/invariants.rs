@@ -14,7 +14,7 @@ use lantern_log::{
 };
 use parking_lot::Mutex;
 
-use crate::{SimulatedCluster, mirrored_history::HISTORY_TENANT};
+use crate::{SimulatedCluster, lifecycle::RECREATED_TENANT, mirrored_history::HISTORY_TENANT};
 
 /// The highest position of each tenant that the bucket has ever been able to recover.
 pub(crate) type DurablePositions = Mutex<BTreeMap<TenantName, Position>>;
@@ -58,7 +58,7 @@ impl SimulatedCluster {
         let is_absent = current.is_none_or(|current| current.state == ManifestState::Deleted);
         let is_own_record = is_absent
             || (manifest.state == ManifestState::Released
-                && manifest.tenant.as_str() == HISTORY_TENANT);
+                && [HISTORY_TENANT, RECREATED_TENANT].contains(&manifest.tenant.as_str()));
         let position =
             Position(manifest.checkpoint_position.0.saturating_sub(is_own_record.into()));
         if manifest.incarnation > Epoch(0) {

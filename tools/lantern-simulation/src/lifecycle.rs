@@ -2,11 +2,11 @@
 //!
 //! Positions continue across incarnations, and a delete reports the last position of the
 //! incarnation that it ends. So a row belongs to a deleted incarnation exactly when its version is
-//! at most the position of some delete.
+//! at most the position of some delete. Such a position must not be readable, whatever the retention.
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_api::{ErrorCode, TenantName, TenantOperation};
+use lantern_api::{ErrorCode, Position, TenantName, TenantOperation};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -17,6 +17,11 @@ use crate::{
     clients::{RETRY_DELAY, draw_client_timeout, parse_error_code},
     cluster::SendError,
 };
+
+pub(crate) const RECREATED_TENANT: &str = "recreated";
+
+/// Longer than any run and any clock jump.
+pub(crate) const RETENTION_SECONDS: u64 = 3650 * 86_400;
 
 #[derive(Clone, Debug)]
 enum Outcome {
@@ -54,23 +59,35 @@ pub(crate) struct LifecycleClient {
 
 impl LifecycleClient {
     pub(crate) fn new(cluster: &SimulatedCluster) -> Self {
-        let name = TenantName::new("recreated").expect("the name is valid");
+        let name = TenantName::new(RECREATED_TENANT).expect("the name is valid");
         Self { cluster: cluster.clone(), name, events: Arc::default() }
     }
 
     pub(crate) async fn run_calls(self, stop: CancellationToken) {
         let random = &self.cluster.recorder;
         while !stop.is_cancelled() {
-            let operation = match random.draw(0..20) {
+            let operation = match random.draw(0..23) {
                 0..2 => TenantOperation::Delete,
                 2..6 => TenantOperation::PutSchema,
                 6 => TenantOperation::Checkpoint,
                 7..12 => TenantOperation::Query,
+                20..22 => TenantOperation::PutSettings,
+                22 => self.create_predecessor_read(),
                 _ => TenantOperation::Commit,
             };
             stop.run_until_cancelled(self.send_operation(operation)).await;
             sleep(random.draw_duration(20..1000)).await;
         }
+    }
+
+    fn create_predecessor_read(&self) -> TenantOperation {
+        let last_read = self.events.lock().iter().rev().find_map(|event| match event.outcome {
+            Outcome::Deleted { position } => {
+                Some(TenantOperation::DescribeAt { position: Position(position) })
+            }
+            _ => None,
+        });
+        last_read.unwrap_or(TenantOperation::Query)
     }
 
     /// Repeats an operation until it has a definite outcome.
@@ -105,6 +122,7 @@ impl LifecycleClient {
                 json!({"request_id": row_id, "operations": [{"op": "upsert", "id": row_id, "fields": {}}]})
             }
             TenantOperation::Query => json!({"queries": [{"type": "scan"}]}),
+            TenantOperation::PutSettings => json!({"retention_seconds": RETENTION_SECONDS}),
             _ => json!({}),
         };
         if operation == TenantOperation::Delete {
@@ -131,6 +149,18 @@ impl LifecycleClient {
             }
             (Ok(None), TenantOperation::Commit) => {
                 Some(Outcome::Written { position, row_id: Some(row_id) })
+            }
+            (Ok(None), TenantOperation::PutSettings) => return true,
+            (Ok(Some(ErrorCode::SnapshotExpired)), TenantOperation::DescribeAt { .. }) => {
+                recorder.add_count("hidden predecessors", 1);
+                return true;
+            }
+            (Ok(None), TenantOperation::DescribeAt { .. }) => {
+                recorder.record_failure(format!(
+                    "history of {}: a predecessor was read: {reply}",
+                    self.name
+                ));
+                return true;
             }
             (Ok(None), _) => Some(Outcome::Written { position, row_id: None }),
             // A delete can end the incarnation, lose its reply, be repeated and then find nothing.

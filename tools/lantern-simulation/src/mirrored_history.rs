@@ -22,7 +22,6 @@ use crate::{
     mirrored::{create_schema, draw_operation},
 };
 
-/// The only tenant that is restored.
 pub(crate) const HISTORY_TENANT: &str = "history";
 const CLIENT_COUNT: usize = 3;
 /// With the first, history expires during the faults. The second outlasts the run and any clock jump.

@@ -1,11 +1,14 @@
 //! One client behind a load balancer that abandons and resends requests.
 //!
-//! It deletes, recreates and changes one tenant, and starts a call only when the one before has a
-//! final reply. So it knows the tenant's exact state, and any effect of a late copy is a failure.
+//! It deletes, recreates, restores and changes one tenant, and starts a call only when the one
+//! before has a final reply. So it knows the tenant's exact state, and any effect of a late copy is
+//! a failure.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_api::{ClockEcho, ErrorResponse, RequestConditions, TenantGeneration, TenantOperation};
+use lantern_api::{
+    ClockEcho, ErrorResponse, Position, RequestConditions, TenantGeneration, TenantOperation,
+};
 use lantern_node::{NodeReply, NodeRequest};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -15,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     SimulatedCluster,
     clients::{LONG_TIMEOUT, RETRY_DELAY},
-    lifecycle::LifecycleClient,
+    lifecycle::{LifecycleClient, RETENTION_SECONDS},
 };
 
 /// What the client and its load balancer do.
@@ -67,9 +70,11 @@ impl ResendingClient {
         let random = &self.cluster.recorder;
         // The fields of each row, or `None` while the tenant is deleted.
         let mut expected_rows: Option<BTreeMap<String, Value>> = None;
-        let mut incarnation = None;
+        // A state in the history of this incarnation, and the last position of the one before.
+        let mut restore_point: Option<(u64, BTreeMap<String, Value>)> = None;
+        let (mut incarnation, mut deleted_position) = (None, None);
         for call_index in 0.. {
-            let (operation, body) = match (&mut expected_rows, random.draw(0..8)) {
+            let (operation, body) = match (&mut expected_rows, random.draw(0..9)) {
                 (None, _) => {
                     expected_rows = Some(BTreeMap::new());
                     (PutSchema, json!({}))
@@ -81,6 +86,10 @@ impl ResendingClient {
                 (Some(rows), 1) => {
                     rows.values_mut().for_each(|fields| *fields = json!({}));
                     (DropField { name: "value".into() }, json!({}))
+                }
+                (Some(rows), 8) if let Some((position, old_rows)) = &restore_point => {
+                    *rows = old_rows.clone();
+                    (Restore, json!({"request_id": call_index.to_string(), "position": position}))
                 }
                 (Some(rows), _) => {
                     let (id, fields) = (format!("row{call_index}"), json!({"value": call_index}));
@@ -107,6 +116,24 @@ impl ResendingClient {
             };
             for node in self.cluster.list_nodes() {
                 self.spawn_task(self.clone().check_leased_read(node, position));
+            }
+            match change.operation {
+                Delete => (restore_point, deleted_position) = (None, Some(Position(position))),
+                PutSchema if random.draw_flag(0.5) => {
+                    let settings = json!({"retention_seconds": RETENTION_SECONDS});
+                    self.complete_request(&self.create_request(PutSettings, &settings)).await;
+                    let range =
+                        self.complete_request(&self.create_request(GetHistory, &body)).await;
+                    restore_point =
+                        parse_body(&range)["position"].as_u64().zip(expected_rows.clone());
+                }
+                PutSchema if let Some(position) = deleted_position => {
+                    self.auditor.repeat_operation(DescribeAt { position }).await;
+                }
+                Commit if restore_point.is_some() && random.draw_flag(0.3) => {
+                    restore_point = Some(position).zip(expected_rows.clone());
+                }
+                _ => {}
             }
             sleep(random.draw_duration(20..500)).await;
             let rows = self.read_rows().await;

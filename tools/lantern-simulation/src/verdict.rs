@@ -153,6 +153,7 @@ impl Simulation {
         .await;
         if let Some(client) = &self.lifecycle_client {
             client.repeat_operation(TenantOperation::Delete).await;
+            self.cluster.purge_name(&client.name).await;
         }
         // What the owner still has to delete must not depend on its memory.
         let (cluster, random) = (&self.cluster, &self.cluster.recorder);

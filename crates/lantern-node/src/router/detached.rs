@@ -22,12 +22,13 @@ use crate::{
     NodeRequest,
     admission::MAX_INLINE_BODY_BYTES,
     message::{AttemptResult, RoutingContext},
+    operation::classify_operation,
 };
 
 /// The operations that may read one tenant's data at once on this node.
 const MAX_RUNNING_COUNT: usize = 16;
 
-/// A success is kept for the retry that was in its backoff when the operation ended.
+/// The reply of a compaction is kept for the retry that was in its backoff when it ended.
 const REPLY_RETENTION: Duration = Duration::from_secs(60);
 
 /// What all attempts of one call have in common.
@@ -130,7 +131,10 @@ impl Router {
         drop(tenants);
 
         let router = self.handle.upgrade().expect("the caller holds the router");
-        let (request, has_key) = (request.clone(), entry.key.is_some());
+        // The tenant itself has the outcome of a restore or a copy.
+        let is_reply_kept =
+            entry.key.is_some() && !classify_operation(&request.operation).may_create_tenant();
+        let request = request.clone();
         let removal = scopeguard::guard((router.clone(), entry.clone()), move |(router, entry)| {
             router.detached_attempts.remove_entry(&source, &entry)
         });
@@ -138,7 +142,7 @@ impl Router {
             let result = Box::pin(router.make_attempt(&request, routing)).await;
             let is_success = matches!(&result, AttemptResult::Reply(reply) if reply.status == 200);
             // The attempt that follows a failure must not find it.
-            let removal = (is_success && has_key).then_some(removal);
+            let removal = (is_success && is_reply_kept).then_some(removal);
             let _ = sender.send(result);
             if removal.is_some() {
                 tokio::time::sleep(REPLY_RETENTION).await;

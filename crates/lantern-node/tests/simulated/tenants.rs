@@ -199,3 +199,24 @@ async fn idle_tenants_are_released_and_cost_no_requests() {
     assert!((cluster.runtime.now() - start_time).as_millis() < 500);
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_tenants_share_their_listings_after_a_takeover() {
+    const TENANT_COUNT: u64 = 300;
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    let fill_tenant = async |index| {
+        let name = format!("tenant{index}");
+        cluster.create_tenant(0, &name).await;
+        cluster.commit_row(0, &name, "a").await;
+        cluster.store.overwrite_object(&format!("runs/{name}/1-orphan"), Some("".into()));
+    };
+    futures::future::join_all((0..TENANT_COUNT).map(&fill_tenant)).await;
+    let initial_list_count = cluster.store.get_statistics().requests.list;
+    cluster.kill_node(0);
+    cluster.start_nodes([0]).await;
+    sleep_seconds(600).await;
+    let list_count = cluster.store.get_statistics().requests.list - initial_list_count;
+    println!("{list_count} LIST requests");
+    assert!(list_count < TENANT_COUNT / 5);
+    assert!(!cluster.store.inspect_keys("runs/").iter().any(|key| key.ends_with("orphan")));
+}

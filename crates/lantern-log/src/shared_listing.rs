@@ -1,0 +1,112 @@
+//! Lists many small prefixes with few requests.
+//!
+//! Each tenant that is opened has its objects listed a while later. One page of 1,000 keys covers
+//! hundreds of small tenants, so a listing that is due also answers those that are still waiting.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lantern_bucket::{Bucket, BucketError, ListRequest, Priority};
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::timeout};
+
+#[derive(Default)]
+struct Waiters {
+    next_id: u64,
+    senders: BTreeMap<(String, u64), oneshot::Sender<Vec<String>>>,
+}
+
+/// Combines the background listings of prefixes under `root`.
+pub struct SharedListing {
+    bucket: Bucket,
+    root: &'static str,
+    waiters: Mutex<Waiters>,
+}
+
+impl SharedListing {
+    pub fn new(bucket: Bucket, root: &'static str) -> Self {
+        Self { bucket, root, waiters: Mutex::default() }
+    }
+
+    /// Returns the keys under `prefix`, from a listing that starts within `max_delay` after the call.
+    pub async fn list_keys(
+        &self,
+        prefix: &str,
+        max_delay: Duration,
+    ) -> Result<Vec<String>, BucketError> {
+        let (sender, mut receiver) = oneshot::channel();
+        let key = {
+            let mut waiters = self.waiters.lock();
+            let key = (prefix.to_owned(), waiters.next_id);
+            waiters.next_id += 1;
+            waiters.senders.insert(key.clone(), sender);
+            key
+        };
+        if let Ok(Ok(keys)) = timeout(max_delay, &mut receiver).await {
+            return Ok(keys);
+        }
+        self.waiters.lock().senders.retain(|_, sender| !sender.is_closed());
+        let has_followers = self.waiters.lock().senders.range(&key..).nth(1).is_some();
+        if has_followers {
+            self.distribute_page(prefix).await?;
+        }
+        if let Ok(keys) = receiver.try_recv() {
+            return Ok(keys);
+        }
+        self.waiters.lock().senders.remove(&key);
+        let objects = self.bucket.list(prefix, Priority::Background).await?;
+        Ok(objects.into_iter().map(|object| object.key).collect())
+    }
+
+    /// Lists one page from `first_prefix` on, and answers the earlier calls whose keys are all in it.
+    async fn distribute_page(&self, first_prefix: &str) -> Result<(), BucketError> {
+        let first_later_id = self.waiters.lock().next_id;
+        let start_after = Some(first_prefix.to_owned());
+        let request = ListRequest { start_after, ..ListRequest::new(self.root) };
+        let page = self.bucket.list_page(&request, Priority::Background).await?;
+        let keys = Vec::from_iter(page.objects.into_iter().map(|object| object.key));
+        let is_complete = |prefix: &String| {
+            page.next_page_token.is_none()
+                || keys.last().is_some_and(|last| last > prefix && !last.starts_with(prefix))
+        };
+        let mut waiters = self.waiters.lock();
+        let answered =
+            waiters.senders.extract_if((first_prefix.to_owned(), 0).., |(prefix, id), _| {
+                *id < first_later_id && is_complete(prefix)
+            });
+        for ((prefix, _), sender) in answered {
+            let keys = keys[keys.partition_point(|key| *key < prefix)..].iter();
+            let _ = sender.send(keys.take_while(|key| key.starts_with(&prefix)).cloned().collect());
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_bucket::MemoryBucket;
+    use lantern_runtime::Runtime;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_prefix_gets_exactly_its_keys_across_page_boundaries() {
+        let store = MemoryBucket::default();
+        let listing = SharedListing::new(store.open_bucket(&Runtime::new_simulated(1)), "runs/");
+        let format_prefix = |index: u64| format!("runs/t{index}/");
+        for index in 0..300 {
+            for key_index in 0..if index == 150 { 1500 } else { index % 13 } {
+                let key = format!("{}{key_index}", format_prefix(index));
+                store.overwrite_object(&key, Some("".into()));
+            }
+        }
+        let check_prefix = async |index: u64| {
+            let (prefix, max_delay) =
+                (format_prefix(index), Duration::from_secs(1 + index * 7 % 300));
+            let keys = listing.list_keys(&prefix, max_delay).await.unwrap();
+            assert_eq!(keys, store.inspect_keys(&prefix));
+        };
+        futures::future::join_all((0..300).map(&check_prefix)).await;
+        let list_count = store.get_statistics().requests.list;
+        assert!(list_count < 30, "{list_count} requests");
+    }
+}
