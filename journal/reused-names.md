@@ -34,3 +34,12 @@ changes now queue for the entry.
 
 A retry joins a running compaction only by its request id. Joining any running one would be wrong for a new request that follows a
 deletion, and a disconnected first caller is no proof of a retry. Requests without an id share the next compaction that covers them.
+
+## Listings
+
+An idle cluster of many small tenants sent 26 LISTs a second. Nothing lists periodically: each opening is followed by one listing after
+2 to 3 minutes, and each takeover by two. Skipping them after a clean release would miss a paused writer's late uploads, and would not help
+a takeover. So the tenants that wait on a node share pages. A simulated takeover of 300 tenants now takes 25 LISTs.
+
+With a retention on its tenant, the simulation's lifecycle client found that one with a missing run could not be deleted, because the
+deletion begins with a checkpoint. It now loses its history instead.

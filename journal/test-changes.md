@@ -282,6 +282,8 @@ expanded bulk patches end a page, and that one to two times the page's length st
 - The SDKs' tests of a load balancer's copy no longer wait 1.1 s before it, which is stricter.
 - The simulation's lifecycle and resending clients also set a retention, restore, and read a predecessor, which changes their draws. So a
   release of their tenant may be one position past its log, as for the history tenant, and the final deletions purge.
+- `clock_echoes_keep_an_owner_with_a_stopped_clock_from_serving_stale_reads` paused nine nodes in rotation. Since the membership lease, a running wall
+  clock protects too, so its control without echoes found no stale read. Each pause now hits the tenant's owner, and stops both clocks.
 
 No second reader has checked these yet.
 

@@ -174,6 +174,13 @@ impl SimulatedCluster {
         self.apply_conditions();
     }
 
+    /// Sets the wall clock of `node` to `lag` before the true time.
+    pub fn set_wall_clock_lag(&self, node: usize, lag: Duration) {
+        if let Some(instance) = self.get_instance(node) {
+            instance.process.set_unix_time(self.runtime.get_unix_time() - lag);
+        }
+    }
+
     async fn run_drain(&self, index: usize, end: impl Future<Output = ()>) {
         let Some(instance) = self.get_instance(index) else { return };
         let Some(node) = instance.get_node() else { return };

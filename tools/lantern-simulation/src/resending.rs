@@ -112,7 +112,8 @@ impl ResendingClient {
             let reply = self.complete_request(&change).await;
             self.auditor.finish_pending_deletes();
             let Some(position) = parse_body(&reply)["position"].as_u64() else {
-                return self.record_failure(format!("{:?} failed: {reply:?}", change.operation));
+                let cause = if reply.status == 404 { "a copy took effect" } else { "it failed" };
+                return self.record_failure(format!("{:?}: {cause}: {reply:?}", change.operation));
             };
             for node in self.cluster.list_nodes() {
                 self.spawn_task(self.clone().check_leased_read(node, position));

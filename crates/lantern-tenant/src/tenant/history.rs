@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_api::{
-    ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position, PurgeOptions,
+    ChangesRequest, CompactResponse, CopyRequest, ErrorCode, HistoryRange, Position, PurgeOptions,
     RestoreRequest, TenantDescription, TenantName,
 };
 use lantern_log::LogError;
@@ -142,15 +142,24 @@ async fn write_tombstone(engine: &Engine, options: PurgeOptions) -> Result<Posit
     let (position, context) = (engine.log.close_admission(), engine.scope.get_context());
     let (tenant, epoch) = (engine.log.get_tenant(), engine.log.get_epoch());
     let schema = engine.head.lock_state().get_schema().clone();
-    let (_checkpoint, state) = if options.purge || schema.get_retention_ms() == 0 {
-        (None, encode_final_state(&schema, engine.checkpointer.list_unexpired_predecessors()))
-    } else {
-        let (checkpoint, mut state) = engine.checkpointer.close_log().await?;
-        state.pins.clear();
-        if let Some(history) = &mut state.history {
-            history.schedule_erasure(&engine.scope).await?;
+    let checkpoint = match options.purge || schema.get_retention_ms() == 0 {
+        true => None,
+        false => match engine.checkpointer.close_log().await {
+            // Like a tenant that cannot be opened, one without a last checkpoint loses its history.
+            Err(TenantError::Api(error)) if error.code == ErrorCode::Corruption => None,
+            result => Some(result?),
+        },
+    };
+    let (_checkpoint, state) = checkpoint.unzip();
+    let state = match state {
+        None => encode_final_state(&schema, engine.checkpointer.list_unexpired_predecessors()),
+        Some(mut state) => {
+            state.pins.clear();
+            if let Some(history) = &mut state.history {
+                history.schedule_erasure(&engine.scope).await?;
+            }
+            state.encode()
         }
-        (Some(checkpoint), state.encode())
     };
     let result = engine.log.delete_with_state(state.clone()).await;
     let result = result.inspect(|()| context.collect_deleted_tenant(tenant, epoch, state));

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use lantern_log::ManifestState;
 use lantern_node::Layout;
 use lantern_simulation::{
     Configuration, Fault, ResendingOptions, Simulation, run_resending_scenario,
@@ -26,6 +27,24 @@ fn check_protection(
     remove_protection(&mut configuration, &mut options);
     let failures = run_resending_scenario(1, configuration, Some(options), &scenario).failures;
     assert!(failures.iter().any(|failure| failure.contains(expected_failure)), "{failures:?}");
+}
+
+/// Returns a node that has served the resending client's tenant for a second, and so has a read lease.
+async fn wait_for_owner(simulation: &Simulation) -> usize {
+    let (cluster, tenant) = (&simulation.cluster, "recreated".parse().unwrap());
+    let find_open_epoch = || {
+        let manifest = cluster.inspect_manifest(&tenant)?;
+        (manifest.state == ManifestState::Open).then_some(manifest.epoch)
+    };
+    // The client stops at its first failure, and may leave the tenant deleted.
+    for _ in 0..30 {
+        let epoch = find_open_epoch();
+        sleep_seconds(1).await;
+        if epoch.is_some() && epoch == find_open_epoch() {
+            break;
+        }
+    }
+    cluster.find_owner(&tenant).unwrap_or(0)
 }
 
 #[test]
@@ -61,13 +80,19 @@ fn clock_echoes_keep_an_owner_with_a_stopped_clock_from_serving_stale_reads() {
         |_, options| options.echoes_clocks = false,
         "a stale read",
         async |simulation| {
-            for node in (0..3).cycle().take(9) {
+            for _ in 0..9 {
+                let node = wait_for_owner(simulation).await;
                 let pause = Fault::Pause { node, poll_count: 0, stops_clock: true };
                 simulation.cluster.inject_fault(pause, Duration::from_secs(15));
                 // No peer tells it of the takeover when it resumes.
                 let partition = Fault::partition(&[node], &[(node + 1) % 3, (node + 2) % 3], true);
                 simulation.cluster.inject_fault(partition, Duration::from_secs(16));
-                sleep_seconds(30).await;
+                sleep_seconds(1).await;
+                // A wall clock that went on would show that the membership lease has ended.
+                simulation.cluster.set_wall_clock_lag(node, Duration::from_secs(15));
+                sleep_seconds(16).await;
+                simulation.cluster.set_wall_clock_lag(node, Duration::ZERO);
+                sleep_seconds(13).await;
             }
         },
     );

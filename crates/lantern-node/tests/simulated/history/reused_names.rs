@@ -241,6 +241,18 @@ async fn erasure_of_a_damaged_manifest_in_a_restored_database_raises_the_positio
 }
 
 #[tokio::test(start_paused = true)]
+async fn tenant_with_a_retention_and_a_missing_run_can_be_deleted() {
+    let (tenant, _) = TestTenant::start_with_old_row(DAY_SECONDS).await;
+    tenant.upsert_row(NEW_ID, "in the log").await;
+    for key in tenant.cluster.store.inspect_keys("runs/") {
+        tenant.cluster.store.overwrite_object(&key, None);
+    }
+    tenant.crash_node().await;
+    tenant.recreate().await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!([]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeated_restore_and_copy_have_one_effect_after_a_deletion() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let restore = json!({"request_id": "x", "position": tenant.upsert_row(OLD_ID, "old").await});
