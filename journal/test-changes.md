@@ -305,3 +305,12 @@ No second reader has checked these yet.
 | `failure_lists_every_tenant_with_the_outage_that_its_client_saw` | It failed in 12 of 120 seeds. The status reports the longest possible wait, but the clients pause for up to 1 s between commits, so all of them could miss the outage's start | Each tenant also gets a request at the moment of the fault. The limit of 500 ms is the same, and 120 of 120 seeds pass |
 | `owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoes_it` | It requires a stale answer without the header, which the membership lease now prevents by the wall clock | The wall clock stops too. The assertions are the same |
 | `old_timeouts_do_not_delay_a_takeover`, `stream_is_collected_after_a_delete_with_an_unknown_outcome` | Their seeds no longer led to their bugs | Each builds its case, and fails with its fix reverted |
+
+## The contract suite on MinIO, and a reused name in a fixture
+
+No second reader has checked these yet.
+
+| Test | Why it changed | Replacement |
+|---|---|---|
+| The contract suite's `put` and `read` | MinIO closes a connection after each 412 without saying so, which failed the next request in 7 of 20 runs | A request whose connection closes without a response is sent again, up to 8 times. Any response counts as before, and each race still needs exactly one winner. 20 of 20 runs passed |
+| `history_of_format_2_is_readable_and_restorable` | Only an operator can now copy a deleted tenant whose name was reused | The fixtures' requests are an operator's. The test also expects that the new tenant cannot read the old position |
