@@ -40,12 +40,24 @@ fn tenant_with_shrunk_thresholds_matches_the_reference_model_on_both_sides_of_ea
         let thresholds = ShrunkThresholds::new(Shrinking::Random { seed });
         let mut comparison = Comparison::create(seed, 60).await;
         comparison.insert_data(200).await;
+        let (step_count, mut logical_bytes) = (seed as usize % 5, 0);
         for _ in 0..15 {
             let patch = comparison.generator.generate_bulk_patch();
             comparison.compare_commit(json!([patch]), Vec::new()).await;
             comparison.run_maintenance().await;
             comparison.check_approximate_search().await;
-            comparison.run_steps(seed as usize % 5).await;
+            comparison.run_steps(step_count).await;
+            logical_bytes = comparison.owner.tenant.read_usage().await.unwrap().logical_bytes;
+        }
+        // The steps may drop a field, which counts until a merge.
+        if step_count == 0 {
+            let tenant = &comparison.owner.tenant;
+            tenant.compact().await.unwrap();
+            assert_eq!(
+                logical_bytes,
+                tenant.read_usage().await.unwrap().logical_bytes,
+                "seed {seed}"
+            );
         }
         counts.borrow_mut().add_counts(thresholds.into_counts());
     });
