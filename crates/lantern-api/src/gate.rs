@@ -17,12 +17,22 @@ pub enum Gate {
     /// Too many of the tenant's compactions, restores or copies are running.
     Operations,
     Quota,
+    /// The tenant's transactions that are evaluated one at a time have a persistent backlog.
+    Transactions,
 }
 
 impl Gate {
     /// The values of `gate` in errors and metrics, in the order of the variants.
-    pub const NAMES: [&str; 7] =
-        ["cpu", "bucket_reads", "memory", "checkpoints", "log", "operations", "quota"];
+    pub const NAMES: [&str; 8] = [
+        "cpu",
+        "bucket_reads",
+        "memory",
+        "checkpoints",
+        "log",
+        "operations",
+        "quota",
+        "transactions",
+    ];
 }
 
 impl ApiError {

@@ -226,6 +226,7 @@ impl Maintenance {
         let sizes: Vec<RunSize> =
             parts.iter().map(|part| RunSize::estimate(part, cutoff_ms)).collect();
         let is_compact = sizes.iter().all(|size| size.dead_bytes == 0)
+            && parts.iter().all(|part| !part.has_old_format)
             && match sizes[..] {
                 [] | [_] => true,
                 [first, second] => first.has_only_requests != second.has_only_requests,

@@ -142,7 +142,7 @@ impl Sequencer {
         maintenance: Arc<Maintenance>,
     ) -> Arc<Self> {
         let (apply_job, max_size_offset) = (Job::new("Apply", &scope), i64::MAX.into());
-        let append_gate = AppendGate::default();
+        let append_gate = AppendGate::new(scope.get_runtime().clone());
         Arc::new(Self {
             scope,
             log,
@@ -285,6 +285,9 @@ impl Sequencer {
         if let Some(decision) = decision {
             return Ok(decision);
         }
+        if request.is_some_and(has_filter) {
+            self.append_gate.admit_transaction()?;
+        }
         let mut exclusive_guard = None;
         let (mut conflict_count, mut is_after_checkpoint) = (0, false);
         loop {
@@ -356,6 +359,9 @@ impl Sequencer {
             conflict_count += 1;
             // Any write overtakes a filter, so a second optimistic attempt would not help it.
             if conflict_count >= if request.is_some_and(has_filter) { 1 } else { 3 } {
+                if !request.is_some_and(has_filter) {
+                    self.append_gate.admit_transaction()?;
+                }
                 // Catching up may read the bucket, which is better done while the gate is open.
                 self.fork_head().boxed().await?;
                 exclusive_guard = Some(self.append_gate.lock_exclusive().await);

@@ -152,7 +152,9 @@ pub(crate) async fn build_section(
     };
     let mut inputs: Vec<_> = (0..context.inputs.len()).map(create_input).collect();
     let (mut groups, mut size, mut end) = (GroupWriter::default(), LogicalSize::default(), 0);
-    while end < context.row_sources.len() {
+    let mut rows = Vec::new();
+    // Each step reads one batch while it writes the one before.
+    while end < context.row_sources.len() || !rows.is_empty() {
         let (start, mut batch_bytes) = (end, 0);
         inputs.iter_mut().for_each(|input| input.ordinals.clear());
         while let Some(source) =
@@ -176,26 +178,28 @@ pub(crate) async fn build_section(
         for input in &inputs {
             reads.push(input.read_batch(&vector_fields));
         }
-        let mut input_rows: Vec<_> =
-            try_join_all(reads).await?.into_iter().map(Vec::into_iter).collect();
-        let mut rows = Vec::with_capacity(end - start);
+        let write_rows = async {
+            for builder in &mut *vector_builders {
+                builder.add_rows(start - rows.len(), &rows, writer).await?;
+            }
+            for mut row in rows.drain(..) {
+                let vector_bytes: usize = row.vectors.iter().map(|(_, vector)| vector.length).sum();
+                let row_bytes = (row.id.len() + row.fields.length + vector_bytes) as u64;
+                write_varint(entry_sizes, row_bytes);
+                size.row_bytes += row_bytes;
+                size.max_row_bytes = size.max_row_bytes.max(row_bytes);
+                if !context.is_in_memory {
+                    row.compress_values();
+                }
+                groups.add_row(&row, writer).await?;
+                yield_if_due().await;
+            }
+            Ok(())
+        };
+        let (input_rows, ()) = futures::try_join!(try_join_all(reads), write_rows)?;
+        let mut input_rows: Vec<_> = input_rows.into_iter().map(Vec::into_iter).collect();
         for source in &context.row_sources[start..end] {
             rows.extend(input_rows[source.input_index as usize].next());
-        }
-        for builder in &mut *vector_builders {
-            builder.add_rows(start, &rows, writer).await?;
-        }
-        for mut row in rows {
-            let vector_bytes: usize = row.vectors.iter().map(|(_, vector)| vector.length).sum();
-            let row_bytes = (row.id.len() + row.fields.length + vector_bytes) as u64;
-            write_varint(entry_sizes, row_bytes);
-            size.row_bytes += row_bytes;
-            size.max_row_bytes = size.max_row_bytes.max(row_bytes);
-            if !context.is_in_memory {
-                row.compress_values();
-            }
-            groups.add_row(&row, writer).await?;
-            yield_if_due().await;
         }
     }
     groups.write_group(writer).await?;

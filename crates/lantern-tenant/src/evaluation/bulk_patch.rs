@@ -8,7 +8,7 @@
 //! layout is evaluated again after a checkpoint, and then ignores the entries of other transactions.
 
 use lantern_api::limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES};
-use lantern_api::{ApiError, ErrorCode, PatchWhere, check_limit};
+use lantern_api::{ApiError, ErrorCode, Gate, PatchWhere, check_limit};
 use lantern_run::{Row, RowPatch, RunError};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, PartKind, Snapshot};
@@ -45,7 +45,7 @@ pub(crate) struct PatchPlanner {
 /// Clients get this only if the rows were written again during the checkpoint.
 pub(crate) fn report_checkpoint_needed() -> ApiError {
     let message = format!("over {MAX_EFFECT_BYTES} bytes of the patched rows await a checkpoint");
-    ApiError::new(ErrorCode::Overloaded, message)
+    ApiError::overloaded(Gate::Checkpoints, message)
 }
 
 impl PatchPlanner {
