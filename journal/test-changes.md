@@ -248,6 +248,11 @@ Seed 1781 reported a lost tenant. The load had ended during a delete of the rese
 reads, and only the other client's deletes were recorded. Now its delete excuses a missing tenant from when it is sent until it is answered.
 A second reader accepts this, by reading: a late copy of an answered delete still fails the check, and no random draw or timing changed.
 
+## Shrunk thresholds
+
+The simulation's seeds that end in 00 to 49 now run with [shrunk thresholds](size-thresholds.md), which changes their events. No check or
+limit changed. No second reader has checked this yet.
+
 ## The size of a dead edge
 
 `usage_counts_live_data_and_commits_through_a_compaction_and_a_crash` expected a dead edge to count as the mean size until a merge. It now

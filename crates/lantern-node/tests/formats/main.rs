@@ -218,6 +218,16 @@ async fn released_runs_compare_instants_and_row_versions() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn compaction_rewrites_a_single_run_of_version_0_1() {
+    let store = load_fixture("0.1-times");
+    let node = start_node(&store, Duration::ZERO).await;
+    send_request(&node, "times", TenantOperation::Compact, json!({})).await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let [key] = &store.inspect_keys("runs/times/")[..] else { panic!("expected one run") };
+    assert_eq!(&store.inspect_object(key).unwrap()[..5], b"LRUN\x02");
+}
+
 /// These runs do not store the size of each row.
 #[tokio::test(start_paused = true)]
 async fn deleted_rows_of_format_2_count_with_their_own_size() {

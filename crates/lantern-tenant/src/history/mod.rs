@@ -247,7 +247,7 @@ impl History {
         )?;
         self.thin_roots();
         let leaf = Entry { replay_cost, ..root.create_leaf(value)? };
-        self.roots.push_leaf(scope, leaf, thinning::RECENT_ROOT_COUNT).await?;
+        self.roots.push_leaf(scope, leaf, thinning::RECENT_ROOT_COUNT.get_value()).await?;
         self.tail = Archive::new(root.position, root.schema);
         (self.last_time_ms, self.change_time_ms) = (root.time_ms, None);
         (self.replay_cost, self.replay_archive_count) = (0, 0);

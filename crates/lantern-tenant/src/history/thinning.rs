@@ -5,22 +5,23 @@ use lantern_threshold::Threshold;
 use super::{EXPIRY_STEP_DIVISOR, History};
 
 /// Most restores go to a recent position, so this many of the newest roots all stay.
-pub(super) const RECENT_ROOT_COUNT: usize = 8;
+pub(super) const RECENT_ROOT_COUNT: Threshold = Threshold::new(8, 2..=3);
 /// Four times the cost between recent roots. Every retained position must still open in about 2 s.
-const MAX_THINNED_REPLAY_COST: Threshold = Threshold::new(128 << 20, 16384..=65536);
+const MAX_THINNED_REPLAY_COST: Threshold = Threshold::new(128 << 20, 2048..=65536);
 
 impl History {
     /// Call before adding a root. Removes the root that then stops being recent, unless that makes a
     /// replay too costly or delays an expiry.
     pub(super) fn thin_roots(&mut self) {
         let entries = self.roots.get_entries();
-        if let Some([previous, root, next, ..]) = entries.last_chunk::<{ RECENT_ROOT_COUNT + 1 }>()
+        let index = entries.len().saturating_sub(RECENT_ROOT_COUNT.get_limit_for(entries.len()));
+        if index > 0
+            && let [previous, root, next, ..] = &entries[index - 1..]
             && let (0, Some(cost), Some(next_cost)) =
                 (root.level, root.replay_cost, next.replay_cost)
             && !MAX_THINNED_REPLAY_COST.is_exceeded_by((cost + next_cost) as usize)
             && next.time_ms - previous.time_ms <= self.retention_ms / EXPIRY_STEP_DIVISOR
         {
-            let index = entries.len() - RECENT_ROOT_COUNT;
             self.roots.remove_leaf(index).replay_cost = Some(cost + next_cost);
             self.thinned_root_count += 1;
         }
