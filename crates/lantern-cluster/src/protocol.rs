@@ -61,9 +61,11 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn encode_message(self, header: &impl Serialize, body: &[u8]) -> Bytes {
-        let bytes = Vec::with_capacity(256 + body.len());
-        let mut bytes =
-            postcard::to_extend(&(self, header), bytes).expect("a Vec accepts every write");
+        // The header of a reader's update has all its records, so the buffer must not grow by doubling.
+        let header = &(self, header);
+        let size = postcard::serialize_with_flavor(header, postcard::ser_flavors::Size::default());
+        let bytes = Vec::with_capacity(size.unwrap_or(0) + body.len());
+        let mut bytes = postcard::to_io(header, bytes).expect("a Vec accepts every write");
         bytes.extend_from_slice(body);
         bytes.into()
     }

@@ -201,10 +201,8 @@ impl Ownership {
             return;
         }
         let ages: BTreeMap<_, _> = tail.tenants.iter().map(|pin| (&pin.tenant, pin.age)).collect();
-        let mut sizes: Vec<_> = tenants
-            .iter()
-            .map(|open| (open.tenant.get_statistics().memtable_bytes, open))
-            .collect();
+        let mut sizes: Vec<_> =
+            tenants.iter().map(|open| (open.tenant.get_memtable_bytes(), open)).collect();
         // The records of the other tenants are in dedicated streams, or pin those of failed nodes.
         sizes.sort_by_cached_key(|(size, open)| {
             Reverse(u128::from(*size) * ages.get(&open.name).unwrap_or(&MAX_TAIL_AGE).as_millis())

@@ -14,6 +14,7 @@ mod version_1;
 
 use std::borrow::Cow;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -76,6 +77,8 @@ struct Directory {
     /// The rows of each group of consecutive blocks, kept once a range has covered the group. A
     /// wide range over unique values then decodes only the blocks at its ends.
     summaries: OnceLock<Vec<OnceLock<FixedBitSet>>>,
+    /// The bytes of the elements of `separators` and `summaries`.
+    element_bytes: AtomicUsize,
 }
 
 impl Directory {
@@ -109,24 +112,21 @@ impl Section for Directory {
         };
         let blocks = BlockList::decode(&mut reader)?;
         let separators = blocks.iter().map(|_| reader.read_bytes().map(<[u8]>::to_vec));
-        let separators = separators.collect::<Result<_, _>>()?;
+        let separators: Vec<_> = separators.collect::<Result<_, _>>()?;
         Ok(Self {
             has_dotted_names,
             converted_paths,
             blocks,
+            element_bytes: separators.iter().map(Vec::len).sum::<usize>().into(),
             separators,
             summaries: OnceLock::new(),
         })
     }
 
     fn get_memory_bytes(&self) -> usize {
-        let separator_bytes: usize = self.separators.iter().map(Vec::len).sum();
-        let summaries = self.summaries.get().into_iter().flatten().filter_map(OnceLock::get);
-        let summary_bytes: usize = summaries.map(|rows| rows.len() / 8).sum();
-        summary_bytes
+        self.element_bytes.load(Relaxed)
             + self.converted_paths.as_ref().map_or(0, |paths| paths.get_memory_bytes())
             + size_of_val(&*self.blocks)
             + size_of_val(&*self.separators)
-            + separator_bytes
     }
 }

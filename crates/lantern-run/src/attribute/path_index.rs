@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -199,7 +200,10 @@ impl<'a> PathIndex<'a> {
                     result.map_err(|cause| self.report_corruption(cause))?;
                 }
                 if let Some((slot, summary)) = summary {
-                    rows.union_with(slot.get_or_init(|| summary));
+                    rows.union_with(slot.get_or_init(|| {
+                        self.directory.element_bytes.fetch_add(summary.len() / 8, Relaxed);
+                        summary
+                    }));
                 }
             }
         }
