@@ -7,6 +7,7 @@
 mod access;
 mod backup_time;
 mod body;
+mod connection;
 mod console;
 mod credentials;
 mod history;

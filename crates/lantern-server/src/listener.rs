@@ -4,7 +4,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::{
         conn::auto::Builder,
         graceful::{GracefulShutdown, Watcher},
@@ -21,7 +21,7 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-use crate::{body::STALL_TIMEOUT, credentials::Credentials, tls};
+use crate::{body::STALL_TIMEOUT, connection::StreamExecutor, credentials::Credentials, tls};
 
 /// One connection can carry 20,000 commits/s that each wait for up to 0.8 s.
 const MAX_CONCURRENT_STREAM_COUNT: u32 = 16_384;
@@ -130,7 +130,8 @@ async fn serve_connection(
     router: Router,
     watcher: Watcher,
 ) -> Result<(), axum::BoxError> {
-    let mut builder = Builder::new(TokioExecutor::new());
+    let executor = StreamExecutor::default();
+    let mut builder = Builder::new(executor.clone());
     builder
         .http1()
         .timer(TokioTimer::new())
@@ -150,5 +151,6 @@ async fn serve_connection(
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));
     let service = TowerToHyperService::new(router);
-    watcher.watch(builder.serve_connection(TokioIo::new(Box::pin(stream)), service)).await
+    let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
+    executor.run_connection(watcher.watch(connection)).await
 }
