@@ -25,5 +25,8 @@ tests with production thresholds still pass.
 With the fix, 598 simulation seeds, half of them shrunk, and over 1,200 model seeds found no other wrong answer. The model did find that a
 `patch_where` without matches counted as a write, but only under the tests' minimum of 0 rows for a bulk patch.
 
+One shrunk seed found a panic that needs no large data: removing a pin while a takeover still downloads the tail wrote a manifest, whose
+accounting expected a size for each of those records.
+
 The counters found three gaps. The model test ran no approximate vector search. No seed thinned a history's roots. And shrinking the even
 seeds, the first choice, missed readers entirely, since only the overloading seeds have them and those are odd.

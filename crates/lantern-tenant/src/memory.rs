@@ -72,9 +72,11 @@ impl MemtableSize {
         self.reservation.set_bytes(self.reservation.get_bytes() + size * MEMTABLE_MEMORY_FACTOR);
     }
 
+    /// `record_count` may include deferred records, which are the oldest and have no size yet.
     pub fn retain_newest_records(&mut self, record_count: u64) {
-        self.record_sizes =
-            self.record_sizes.split_off(self.record_sizes.len() - record_count as usize);
+        self.record_sizes = self
+            .record_sizes
+            .split_off(self.record_sizes.len().saturating_sub(record_count as usize));
         self.reservation.set_bytes(self.record_sizes.iter().sum::<u64>() * MEMTABLE_MEMORY_FACTOR);
     }
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lantern_api::TenantOperation::{Commit, Describe};
+use lantern_api::Position;
+use lantern_api::TenantOperation::{Commit, Describe, PinSnapshot, UnpinSnapshot};
 use lantern_bucket::FaultProfile;
 use lantern_node::Layout;
 use serde_json::{Value, json};
@@ -25,8 +26,15 @@ async fn send_commit(cluster: &TestCluster, node: usize, commit: Value) -> Reply
 
 /// Crashes the owner of a tail that node 1 needs 12 s to download.
 async fn crash_owner_of_long_tail() -> TestCluster {
+    crash_owner_of_tail(false).await
+}
+
+async fn crash_owner_of_tail(has_pin: bool) -> TestCluster {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "tenant").await;
+    if has_pin {
+        assert_eq!(cluster.call_operation(0, "tenant", PinSnapshot).await.body["position"], 0);
+    }
     cluster.start_nodes([1]).await;
     let commit_row = async |index: u64| {
         sleep(Duration::from_millis(50 * index)).await;
@@ -74,6 +82,16 @@ async fn retry_of_the_last_commit_before_the_crash_passes_the_download() {
         (&json!(true), &json!(ROW_COUNT))
     );
     assert_eq!(cluster.get_metrics(1).tenant.memtable_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn manifest_is_written_during_the_download() {
+    let cluster = crash_owner_of_tail(true).await;
+    let reply = cluster.call_operation(1, "tenant", UnpinSnapshot { position: Position(0) }).await;
+    assert_eq!(reply.status, 200, "{reply:?}");
+    assert_eq!(cluster.get_metrics(1).tenant.memtable_bytes, 0);
+    let description = cluster.call_operation(1, "tenant", Describe).await;
+    assert_eq!(description.body["row_count"], ROW_COUNT, "{description:?}");
 }
 
 #[tokio::test(start_paused = true)]

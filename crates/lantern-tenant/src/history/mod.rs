@@ -56,8 +56,8 @@ const MAX_ARCHIVE_BYTES: Threshold = Threshold::new(8 << 20, 256..=4096);
 const UPLOAD_CONCURRENCY: usize = 8;
 /// A checkpoint becomes a root once the replay since the last one has reached either bound.
 /// The unit of a cost is the time to replay one byte of large rows.
-const ROOT_REPLAY_COST: Threshold = Threshold::new(32 << 20, 2048..=32768);
-const MAX_REPLAY_ARCHIVE_COUNT: Threshold = Threshold::new(64, 2..=16);
+const ROOT_REPLAY_COST: Threshold = Threshold::new(32 << 20, 128..=2048);
+const MAX_REPLAY_ARCHIVE_COUNT: Threshold = Threshold::new(64, 1..=3);
 /// A change gets its root within this fraction of the retention, and expired roots are gathered for
 /// as long again. So history outlasts its retention by at most a quarter.
 const EXPIRY_STEP_DIVISOR: u64 = 8;
