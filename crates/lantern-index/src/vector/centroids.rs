@@ -3,8 +3,11 @@
 //! A centroid *is* its 8-bit form, and residuals are taken from exactly that. So the header that a
 //! cold query reads is a quarter of the size, and assignment uses integer dot products.
 
-use super::simd::{BYTE_BIAS, InstructionSet, dispatch, multiply_tile, quantize_to_bytes};
+use super::simd::{
+    BYTE_BIAS, InstructionSet, compute_dot, dispatch, multiply_tile, quantize_to_bytes,
+};
 use crate::codec::{DecodeError, Reader};
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// The number of centroids, and of vectors, in one tile of the multiplication.
 pub(super) const TILE_SIZE: usize = 4;
@@ -71,6 +74,19 @@ impl Centroids {
         self.values.len() + self.steps.len() * 12
     }
 
+    #[inline(always)]
+    pub fn get_values(&self, index: usize) -> &[i8] {
+        &self.values[index * self.length..][..self.length]
+    }
+
+    #[inline(always)]
+    pub fn prefetch_centroid(&self, index: usize) {
+        prefetch(self.get_values(index));
+        prefetch_line(&self.steps[index]);
+        prefetch_line(&self.bias_terms[index]);
+        prefetch_line(&self.squared_norms[index]);
+    }
+
     /// Adds `weight` times the centroid `index`, if there is one, to `output`.
     #[inline(always)]
     pub fn add_centroid(&self, index: usize, weight: f32, output: &mut [f32]) {
@@ -82,13 +98,12 @@ impl Centroids {
     }
 
     /// Calls `visit` for each tile of centroids with its first index and, for each vector, the
-    /// values of `norm_weight * |centroid|^2 - 2 <vector, centroid>`.
+    /// values of `|centroid|^2 - 2 <vector, centroid>`.
     #[inline(always)]
     fn visit_costs<const N: usize>(
         &self,
         vectors: &ByteVectors,
         indexes: [usize; N],
-        norm_weight: f32,
         mut visit: impl FnMut(usize, [[f32; TILE_SIZE]; N]),
     ) {
         let instruction_set = InstructionSet::select();
@@ -96,8 +111,7 @@ impl Centroids {
         let row_steps = indexes.map(|index| 2.0 * vectors.steps[index]);
         for tile in 0..self.get_count() / TILE_SIZE {
             let start = tile * TILE_SIZE;
-            let centroids =
-                std::array::from_fn(|i| &self.values[(start + i) * self.length..][..self.length]);
+            let centroids = std::array::from_fn(|i| self.get_values(start + i));
             let dots = multiply_tile(instruction_set, rows, centroids);
             let steps: [f32; TILE_SIZE] = self.steps.as_chunks().0[tile];
             let bias_terms: [i32; TILE_SIZE] = self.bias_terms.as_chunks().0[tile];
@@ -106,7 +120,7 @@ impl Centroids {
             for row in 0..N {
                 for i in 0..TILE_SIZE {
                     let dot = dots[row][i].wrapping_sub(bias_terms[i]) as f32 * steps[i];
-                    costs[row][i] = norm_weight * squared_norms[i] - row_steps[row] * dot;
+                    costs[row][i] = squared_norms[i] - row_steps[row] * dot;
                 }
             }
             visit(start, costs);
@@ -130,7 +144,6 @@ impl Centroids {
                     self.visit_costs(
                         vectors,
                         tile,
-                        1.0,
                         #[inline(always)]
                         |first_index, costs| {
                             for (nearest, costs) in nearest.iter_mut().zip(costs) {
@@ -150,22 +163,24 @@ impl Centroids {
         }
     }
 
-    /// Returns the indexes of all centroids by ascending distance from `query` or, for a
-    /// `norm_weight` of zero, by descending dot product.
+    /// Returns `norm_weight * |centroid|^2 - 2 <query, centroid>` for the only vector of `query`.
     #[inline(always)]
-    pub fn rank_centroids(&self, query: &[f32], norm_weight: f32) -> Vec<u32> {
-        let mut vectors = ByteVectors::new(query.len());
-        vectors.push_vector(query);
-        let mut costs = Vec::with_capacity(self.get_count());
-        self.visit_costs(&vectors, [0], norm_weight, |_, [tile]| costs.extend(tile));
-        // Integer keys, ordered like the costs, sort faster than pairs.
-        let create_key = |(cost, index): (f32, u64)| {
-            let bits = cost.to_bits();
-            u64::from(bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)) << 32 | index
-        };
-        let mut keys: Vec<u64> = costs.into_iter().zip(0..).map(create_key).collect();
-        keys.sort_unstable();
-        keys.into_iter().map(|key| key as u32).collect()
+    pub fn compute_cost(&self, index: usize, query: &ByteVectors, norm_weight: f32) -> f32 {
+        let mut dot = -self.bias_terms[index];
+        for (&left, &right) in query.values.iter().zip(self.get_values(index)) {
+            dot = dot.wrapping_add(i32::from(left).wrapping_mul(right.into()));
+        }
+        norm_weight * self.squared_norms[index]
+            - 2.0 * query.steps[0] * (dot as f32 * self.steps[index])
+    }
+
+    /// Returns the distance between the centroids `left` and `right`.
+    #[inline(always)]
+    pub fn compute_distance(&self, left: usize, right: usize) -> f32 {
+        let mut difference = vec![0.0; self.length];
+        self.add_centroid(left, 1.0, &mut difference);
+        self.add_centroid(right, -1.0, &mut difference);
+        compute_dot(&difference, &difference).sqrt()
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

@@ -11,7 +11,7 @@
 use lantern_api::Metric;
 
 use super::Quantizer;
-use super::centroids::ByteVectors;
+use super::centroids::{ByteVectors, Centroids};
 use super::distance::decode_values;
 use super::simd::{
     DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
@@ -164,6 +164,26 @@ impl ListBuffer {
         (&mut group[2..], lane)
     }
 
+    /// Adds the sign code of `residual` to the coarse block, and writes its 4-bit `levels`. Returns
+    /// its squared norm.
+    #[inline(always)]
+    fn push_signs(
+        &mut self,
+        ordinal: u32,
+        residual: &[f32],
+        offset: Option<f32>,
+        levels: &mut [u8],
+    ) -> f32 {
+        let squared_norm = quantize_residual(residual, levels);
+        let (offset, scale) =
+            (offset.unwrap_or(squared_norm), compute_sign_scale(residual, squared_norm));
+        let (words, lane) = self.push_lane(ordinal, offset, scale, levels.len() / 32);
+        for (words, levels) in words.iter_mut().zip(levels.as_chunks().0) {
+            words[lane] = extract_bit_plane(levels, 3).to_le_bytes();
+        }
+        squared_norm
+    }
+
     /// `levels` is scratch space.
     #[inline(always)]
     fn push_residual(
@@ -173,21 +193,33 @@ impl ListBuffer {
         offset: Option<f32>,
         levels: &mut [u8],
     ) {
-        let squared_norm = quantize_residual(residual, levels);
-        let (offset, scale) =
-            (offset.unwrap_or(squared_norm), compute_sign_scale(residual, squared_norm));
-        let (words, lane) = self.push_lane(ordinal, offset, scale, levels.len() / 32);
-        for (words, levels) in words.iter_mut().zip(levels.as_chunks().0) {
-            words[lane] = extract_bit_plane(levels, 3).to_le_bytes();
-        }
-        if lane == 0 {
+        if self.ordinals.len().is_multiple_of(GROUP_SIZE) {
             self.fine.reserve(GROUP_SIZE * (4 + levels.len() / 2));
         }
+        let squared_norm = self.push_signs(ordinal, residual, offset, levels);
         append_fine_code(residual, squared_norm, levels, &mut self.fine);
         if self.ordinals.len() == CHUNK_VECTOR_COUNT {
             self.finish_chunk();
         }
     }
+}
+
+/// Returns the sign codes of `centroids`, which have `length` values each, as coarse groups.
+pub(super) fn encode_centroid_groups(centroids: &Centroids, length: usize) -> Vec<Lanes> {
+    let mut list = ListBuffer::default();
+    list.groups.reserve_exact(centroids.get_count().div_ceil(GROUP_SIZE) * (2 + length / 32));
+    let (mut centroid, mut levels) = (vec![0.0; length], vec![0; length]);
+    dispatch(
+        #[inline(always)]
+        || {
+            for index in 0..centroids.get_count() {
+                centroid.fill(0.0);
+                centroids.add_centroid(index, 1.0, &mut centroid);
+                list.push_signs(index as u32, &centroid, None, &mut levels);
+            }
+        },
+    );
+    list.groups
 }
 
 /// Assigns vectors to lists and buffers their codes.

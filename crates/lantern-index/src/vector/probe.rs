@@ -7,6 +7,9 @@
 //! The runs that have several lists take this decision together, so that all are scanned to a
 //! similar depth. Rows of parts that are scanned whole are left out of it: they would crowd out the
 //! late rows and end the scan early.
+//!
+//! Within a round, a list that [`super::ListRanking`] finds too far is skipped. That ends the scan at
+//! the edge of a cluster, which is often well inside the first round.
 
 use std::ops::Range;
 
@@ -43,23 +46,29 @@ pub fn count_common_rows(left: &FixedBitSet, right: &FixedBitSet) -> usize {
 pub struct ProbePlan {
     list_count: usize,
     allowed_count: usize,
-    /// The number of allowed rows in the scanned lists up to and including each rank.
-    cumulative_counts: Vec<usize>,
+    /// The number of allowed rows in each scanned list, by rank.
+    seen_counts: Vec<usize>,
 }
 
 impl ProbePlan {
     /// `allowed_count` is the number of rows in all lists that the query may return.
     pub fn new(list_count: usize, allowed_count: usize) -> Self {
-        Self { list_count, allowed_count, cumulative_counts: Vec::new() }
+        Self { list_count, allowed_count, seen_counts: Vec::new() }
     }
 
-    /// Records that the next list was scanned and had `allowed_count` allowed rows.
-    pub fn record_list(&mut self, allowed_count: usize) {
-        self.cumulative_counts.push(self.get_seen_count() + allowed_count);
+    /// Records that the list at `rank` is scanned, and has `allowed_count` more allowed rows.
+    pub fn record_rows(&mut self, rank: usize, allowed_count: usize) {
+        self.seen_counts.resize(self.seen_counts.len().max(rank + 1), 0);
+        self.seen_counts[rank] += allowed_count;
+    }
+
+    /// Records that the list at `rank` is too far to scan. Its rows count as seen and rejected.
+    pub fn record_skipped_list(&mut self, rank: usize) {
+        self.record_rows(rank, self.allowed_count / self.list_count);
     }
 
     fn get_seen_count(&self) -> usize {
-        self.cumulative_counts.last().copied().unwrap_or(0)
+        self.seen_counts.iter().sum()
     }
 
     /// Returns the ranks of the lists to scan first, to find `row_count` rows. `run_share` is this
@@ -75,9 +84,13 @@ impl ProbePlan {
     /// Counts the rows of `nearest`, all of this run, that come from the later half of the scan:
     /// by lists or by allowed rows, whichever starts first.
     pub fn count_late_rows<'a>(&self, nearest: impl Iterator<Item = &'a Candidate>) -> usize {
-        let seen_count = self.get_seen_count();
-        let median_rank = self.cumulative_counts.partition_point(|&count| count * 2 < seen_count);
-        let first_late_rank = (self.cumulative_counts.len() / 2).min(median_rank + 1) as u32;
+        let (seen_count, mut cumulative_count) = (self.get_seen_count(), 0);
+        let is_before_median = |count: &&usize| {
+            cumulative_count += **count;
+            cumulative_count * 2 < seen_count
+        };
+        let median_rank = self.seen_counts.iter().take_while(is_before_median).count();
+        let first_late_rank = (self.seen_counts.len() / 2).min(median_rank + 1) as u32;
         nearest.filter(|candidate| candidate.list_rank >= first_late_rank).count()
     }
 
@@ -90,7 +103,7 @@ impl ProbePlan {
         row_count: usize,
         run_share: f64,
     ) -> Range<usize> {
-        let (scanned_count, seen_count) = (self.cumulative_counts.len(), self.get_seen_count());
+        let (scanned_count, seen_count) = (self.seen_counts.len(), self.get_seen_count());
         let has_converged = seen_count as f64 >= get_min_seen_count(row_count, run_share)
             && late_count as f64 <= MAX_LATE_SHARE * row_count as f64;
         let is_complete = has_converged || seen_count >= self.allowed_count;

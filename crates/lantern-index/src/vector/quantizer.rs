@@ -3,6 +3,7 @@
 use lantern_api::Metric;
 
 use super::centroids::Centroids;
+use super::codes::{Lanes, encode_centroid_groups};
 use super::transform::Transform;
 use crate::codec::{DecodeError, Reader};
 
@@ -11,6 +12,8 @@ use crate::codec::{DecodeError, Reader};
 pub struct Quantizer {
     pub(super) transform: Transform,
     pub(super) centroids: Centroids,
+    /// The sign codes of the centroids, as the groups of a coarse block. They are not stored.
+    pub(super) centroid_groups: Vec<Lanes>,
     /// Empty unless the metric is the dot product, which is not invariant under translation.
     pub(super) rotated_origin: Vec<f32>,
 }
@@ -19,7 +22,8 @@ impl Quantizer {
     pub(super) fn new(transform: Transform, centroids: Centroids) -> Self {
         let is_dot = transform.metric == Metric::Dot;
         let rotated_origin = if is_dot { transform.rotate_origin() } else { Vec::new() };
-        Self { transform, centroids, rotated_origin }
+        let centroid_groups = encode_centroid_groups(&centroids, transform.get_padded_length());
+        Self { transform, centroids, centroid_groups, rotated_origin }
     }
 
     /// Returns the quantizer that only rotates. Its single list interprets [`super::RowCode`]s.
@@ -46,6 +50,7 @@ impl Quantizer {
     pub fn get_memory_bytes(&self) -> usize {
         (self.get_dimension_count() + self.rotated_origin.len()) * 4
             + self.centroids.get_memory_bytes()
+            + size_of_val(&*self.centroid_groups)
     }
 
     /// For the dot product: writes the centroid of a list, rotated and scaled but not centred.

@@ -1,6 +1,5 @@
 //! Estimates distances from codes: sign bits reject most vectors, and 4-bit codes rank the rest.
 
-use fixedbitset::FixedBitSet;
 use lantern_api::Metric;
 
 use super::codes::{GROUP_SIZE, LEVEL_CENTER, Lanes, RowCode};
@@ -11,7 +10,6 @@ use super::simd::{
 };
 use super::transform::RotationBuffer;
 use super::{Candidate, Quantizer, QueryVector, Shortlist};
-use crate::codec::DecodeError;
 use crate::prefetch::{prefetch, prefetch_line};
 
 /// The standard deviation of an estimated dot product, in units of the code's scale times the
@@ -25,17 +23,15 @@ const ROUNDING_ERROR: f32 = 1e-6;
 /// The absolute error of an estimate for a vector whose squared norm underflows.
 const UNDERFLOW_ERROR: f32 = 1e-16;
 /// The number of fine codes that are being loaded ahead of the one in use.
-const PREFETCH_DISTANCE: usize = 8;
-/// The same for groups of coarse codes.
-const GROUP_PREFETCH_DISTANCE: usize = 2;
+pub(super) const PREFETCH_DISTANCE: usize = 8;
 
 /// A query in the space of one run.
 pub struct RunQuery<'a> {
-    quantizer: &'a Quantizer,
-    rotated: Vec<f32>,
+    pub(super) quantizer: &'a Quantizer,
+    pub(super) rotated: Vec<f32>,
     /// A sort key is `key_base + key_unit *` the distance in this space.
     key_base: f64,
-    key_unit: f64,
+    pub(super) key_unit: f64,
 }
 
 impl<'a> RunQuery<'a> {
@@ -59,19 +55,6 @@ impl<'a> RunQuery<'a> {
             },
         );
         Self { quantizer, rotated: buffer.values, key_base, key_unit }
-    }
-
-    /// Returns the indexes of all lists, the most promising first.
-    pub fn rank_lists(&self) -> Vec<u32> {
-        let centroids = &self.quantizer.centroids;
-        if centroids.get_count() == 0 {
-            return vec![0];
-        }
-        let norm_weight = if self.quantizer.get_metric() == Metric::Dot { 0.0 } else { 1.0 };
-        dispatch(
-            #[inline(always)]
-            || centroids.rank_centroids(&self.rotated, norm_weight),
-        )
     }
 
     /// Prepares the scan of one list. The query is taken relative to the list's centroid, because
@@ -107,7 +90,7 @@ impl<'a> RunQuery<'a> {
     }
 
     #[inline(always)]
-    fn quantize_query(
+    pub(super) fn quantize_query(
         &self,
         query: &[f32],
         constant: f32,
@@ -161,114 +144,23 @@ pub struct ListQuery {
     key_unit: f64,
 }
 
-/// A decoded view of a coarse block, with the vectors that a query may return.
-pub struct CoarseChunk<'a> {
-    ordinals: &'a [Lanes],
-    groups: &'a [Lanes],
-    /// For each group, a bit for each allowed vector.
-    masks: Vec<u16>,
-}
-
-impl<'a> CoarseChunk<'a> {
-    pub fn decode(
-        block: &'a [u8],
-        quantizer: &Quantizer,
-        allowed: &FixedBitSet,
-    ) -> Result<Self, DecodeError> {
-        let group_bytes = (3 + quantizer.transform.get_padded_length() / 32) * size_of::<Lanes>();
-        if !block.len().is_multiple_of(group_bytes) {
-            return Err(DecodeError("vector code block has the wrong size"));
-        }
-        let (ordinals, groups) =
-            block.as_chunks().0.as_chunks().0.split_at(block.len() / group_bytes);
-        prefetch(ordinals);
-        prefetch(
-            &groups[..groups.len().min(GROUP_PREFETCH_DISTANCE * group_bytes / size_of::<Lanes>())],
-        );
-        let create_mask = |ordinals: &Lanes| {
-            let is_allowed = |ordinal| allowed.contains(u32::from_le_bytes(ordinal) as usize);
-            ordinals
-                .iter()
-                .rev()
-                .fold(0, |mask, &ordinal| mask << 1 | u16::from(is_allowed(ordinal)))
-        };
-        Ok(Self { ordinals, groups, masks: ordinals.iter().map(create_mask).collect() })
-    }
-
-    pub fn count_allowed(&self) -> usize {
-        self.masks.iter().map(|mask| mask.count_ones() as usize).sum()
-    }
-}
-
-/// A vector that its sign code could not reject.
-#[derive(Clone, Copy)]
-pub struct CoarseMatch {
-    index: u32,
-    ordinal: u32,
-    offset: f32,
-    lower_bound: f32,
-}
-
-impl CoarseMatch {
-    pub fn get_ordinal(&self) -> u32 {
-        self.ordinal
-    }
-}
-
 impl ListQuery {
-    fn convert_threshold(&self, shortlist: &Shortlist) -> f32 {
+    pub(super) fn convert_threshold(&self, shortlist: &Shortlist) -> f32 {
         (((shortlist.get_threshold() - self.key_base) / self.key_unit) as f32).next_up()
     }
 
-    /// Replaces `matches` with the allowed vectors of `chunk` that may belong in `shortlist`.
-    pub fn scan_chunk(
-        &self,
-        chunk: &CoarseChunk,
-        shortlist: &Shortlist,
-        matches: &mut Vec<CoarseMatch>,
-    ) {
-        let threshold = self.convert_threshold(shortlist);
-        matches.clear();
-        let groups = chunk.groups.chunks_exact(2 + self.planes.len()).zip(chunk.ordinals);
-        dispatch(
-            #[inline(always)]
-            || {
-                for (group_index, ((group, ordinals), &mask)) in
-                    groups.zip(&chunk.masks).enumerate()
-                {
-                    if mask == 0 {
-                        continue;
-                    }
-                    let upcoming_index = group_index + GROUP_PREFETCH_DISTANCE;
-                    let upcoming = match chunk.masks.get(upcoming_index) {
-                        Some(1..) => &chunk.groups[upcoming_index * group.len()..][..group.len()],
-                        _ => group,
-                    };
-                    let lower_bounds = self.compute_lower_bounds(group, upcoming);
-                    // A bound that overflowed to NaN rejects nothing.
-                    let mut rejected = 0;
-                    for (lane, &lower_bound) in lower_bounds.iter().enumerate() {
-                        rejected |= u16::from(lower_bound > threshold) << lane;
-                    }
-                    let mut remaining = mask & !rejected;
-                    while remaining != 0 {
-                        let lane = remaining.trailing_zeros() as usize;
-                        matches.push(CoarseMatch {
-                            index: (group_index * GROUP_SIZE + lane) as u32,
-                            ordinal: u32::from_le_bytes(ordinals[lane]),
-                            offset: f32::from_le_bytes(group[0][lane]),
-                            lower_bound: lower_bounds[lane],
-                        });
-                        remaining &= remaining - 1;
-                    }
-                }
-            },
-        );
+    #[inline(always)]
+    pub(super) fn get_fine_code_bytes(&self) -> usize {
+        4 + self.fine_values.len() / 2
     }
 
     /// Prefetches `upcoming` one line in each step, since a burst would stall the arithmetic.
     #[inline(always)]
-    fn compute_lower_bounds(&self, group: &[Lanes], upcoming: &[Lanes]) -> [f32; GROUP_SIZE] {
+    pub(super) fn compute_lower_bounds(
+        &self,
+        group: &[Lanes],
+        upcoming: &[Lanes],
+    ) -> [f32; GROUP_SIZE] {
         let mut distances = [0u32; GROUP_SIZE];
         upcoming[..2].iter().for_each(prefetch_line);
         for ((words, planes), upcoming) in group[2..].iter().zip(&self.planes).zip(&upcoming[2..]) {
@@ -296,42 +188,6 @@ impl ListQuery {
         bounds
     }
 
-    /// Offers `matches` to `shortlist` with the estimates from their `fine` block. The candidates
-    /// take their other fields from `template`.
-    pub fn refine_matches(
-        &self,
-        matches: &[CoarseMatch],
-        fine: &[u8],
-        template: Candidate,
-        shortlist: &mut Shortlist,
-    ) -> Result<(), DecodeError> {
-        let code_bytes = 4 + self.fine_values.len() / 2;
-        dispatch(
-            #[inline(always)]
-            || {
-                let mut threshold = self.convert_threshold(shortlist);
-                let get_code = |vector: &CoarseMatch| {
-                    fine.get(vector.index as usize * code_bytes..)?.get(..code_bytes)
-                };
-                let mut upcoming = matches.iter().filter_map(get_code);
-                upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch);
-                for vector in matches {
-                    prefetch(upcoming.next().unwrap_or_default());
-                    if vector.lower_bound > threshold {
-                        continue;
-                    }
-                    let code =
-                        get_code(vector).ok_or(DecodeError("fine vector codes are truncated"))?;
-                    let template = Candidate { ordinal: vector.ordinal, ..template };
-                    if shortlist.offer_candidate(self.estimate_key(code, vector.offset, template)) {
-                        threshold = self.convert_threshold(shortlist);
-                    }
-                }
-                Ok(())
-            },
-        )
-    }
-
     /// Offers rows that are in no run to `shortlist`, given their ordinals and codes.
     pub fn scan_row_codes(
         &self,
@@ -354,7 +210,7 @@ impl ListQuery {
 
     /// Returns `template` with the key and the deviation that a fine `code` gives.
     #[inline(always)]
-    fn estimate_key(&self, code: &[u8], offset: f32, template: Candidate) -> Candidate {
+    pub(super) fn estimate_key(&self, code: &[u8], offset: f32, template: Candidate) -> Candidate {
         let (scale, levels) = code.split_first_chunk().unwrap_or((&[0; 4], &[]));
         let (low_values, high_values) = self.fine_values.split_at(self.fine_values.len() / 2);
         let (mut low_dot, mut high_dot) = (0i32, 0i32);

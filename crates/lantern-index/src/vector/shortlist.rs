@@ -48,6 +48,10 @@ impl Shortlist {
         }
     }
 
+    pub(super) fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
     /// Returns the candidates in no particular order, including some that are too far by now.
     pub fn get_candidates(&self) -> &[Candidate] {
         &self.candidates
@@ -84,7 +88,8 @@ impl Shortlist {
         self.threshold = self.threshold.min(other.threshold);
     }
 
-    fn lower_threshold(&mut self) {
+    /// Brings the threshold up to date with all candidates.
+    pub(super) fn lower_threshold(&mut self) {
         if self.upper_bounds.len() >= self.capacity {
             let (_, last, _) =
                 self.upper_bounds.select_nth_unstable_by(self.capacity - 1, f64::total_cmp);

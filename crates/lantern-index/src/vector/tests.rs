@@ -47,19 +47,19 @@ fn find_candidates(
 ) -> Result<Vec<Candidate>, DecodeError> {
     let mut allowed = FixedBitSet::with_capacity(20_000);
     allowed.insert_range(..);
-    let (mut shortlist, mut matches) = (Shortlist::new(capacity), Vec::new());
+    let mut shortlist = Shortlist::new(capacity);
     let run_query = RunQuery::new(quantizer, query);
-    for list_index in run_query.rank_lists() {
+    let mut ranking = ListRanking::new(&run_query);
+    ranking.rank_lists(lists.len());
+    for &list_index in ranking.get_lists() {
         let list_query = run_query.prepare_list(list_index);
-        for chunk in &lists[list_index as usize] {
-            let coarse = CoarseChunk::decode(&chunk.coarse, quantizer, &allowed)?;
-            list_query.scan_chunk(&coarse, &shortlist, &mut matches);
-            list_query.refine_matches(
-                &matches,
-                &chunk.fine,
-                Candidate::default(),
-                &mut shortlist,
-            )?;
+        let chunks = lists[list_index as usize].iter();
+        let (coarse, fine): (Vec<_>, Vec<_>) =
+            chunks.map(|chunk| (&chunk.coarse, (&*chunk.fine, Candidate::default()))).unzip();
+        let batch = CoarseBatch::decode(&coarse, quantizer, &allowed)?;
+        let mut queue = batch.find_matches(&|_| &list_query, &shortlist);
+        while let Some(matches) = queue.take_best_matches(&mut shortlist) {
+            refine_matches(&matches, &fine, &mut shortlist)?;
         }
     }
     Ok(std::mem::take(shortlist.sort_candidates()))
@@ -125,6 +125,63 @@ fn shortlist_holds_the_nearest_vectors_and_few_others() {
 }
 
 #[test]
+fn lists_are_ranked_by_the_distance_of_their_centroids() {
+    for dimension_count in [3, 200] {
+        let vectors = generate_vectors(17_000, dimension_count, 0.5, 1.0);
+        let (quantizer, lists) = build_index(Metric::Euclidean, &vectors);
+        let mut found_count = 0;
+        for bytes in generate_vectors(50, dimension_count, 0.5, 1.0) {
+            let query = RunQuery::new(&quantizer, &QueryVector::new(Metric::Euclidean, bytes));
+            let mut expected: Vec<u32> = (0..lists.len() as u32).collect();
+            let mut ranking = ListRanking::new(&query);
+            ranking.rank_lists(usize::MAX);
+            let mut all_lists = ranking.get_lists().to_vec();
+            all_lists.sort_unstable();
+            assert_eq!(all_lists, expected);
+            expected.sort_by_cached_key(|&index| {
+                let mut residual = query.rotated.clone();
+                quantizer.centroids.add_centroid(index as usize, -1.0, &mut residual);
+                simd::compute_dot(&residual, &residual).to_bits()
+            });
+            let first_lists = ranking.get_lists()[..8].iter();
+            found_count += first_lists.filter(|index| expected[..8].contains(index)).count();
+        }
+        assert!(found_count >= 390, "dimension_count {dimension_count}: {found_count} of 400");
+    }
+}
+
+#[test]
+fn only_lists_of_other_clusters_are_too_far() {
+    let cluster_size = 2000;
+    let vectors: Vec<_> = (0..5)
+        .flat_map(|cluster| generate_vectors(cluster_size, 48, 3.0 * cluster as f32, 1.0))
+        .collect();
+    let (quantizer, lists) = build_index(Metric::Euclidean, &vectors);
+    let query = QueryVector::new(Metric::Euclidean, vectors[0].clone());
+    let mut ranking = ListRanking::new(&RunQuery::new(&quantizer, &query));
+    ranking.rank_lists(usize::MAX);
+    // A filter allows only the query's own cluster, or only the farthest one.
+    for cluster in [0, 4] {
+        let mut allowed = FixedBitSet::with_capacity(vectors.len());
+        allowed.insert_range(cluster * cluster_size..(cluster + 1) * cluster_size);
+        let mut shortlist = Shortlist::new(10);
+        for key in allowed.ones().map(|ordinal| query.compute_key(&vectors[ordinal])) {
+            shortlist.offer_candidate(Candidate { key, ..Candidate::default() });
+        }
+        for (rank, &index) in ranking.get_lists().iter().enumerate() {
+            let blocks: Vec<_> = lists[index as usize].iter().map(|chunk| &chunk.coarse).collect();
+            let batch = CoarseBatch::decode(&blocks, &quantizer, &allowed).unwrap();
+            let has_allowed_rows = batch.get_allowed_counts().iter().any(|&count| count > 0);
+            assert_eq!(
+                ranking.is_list_too_far(rank, &shortlist),
+                cluster == 0 && !has_allowed_rows,
+                "cluster {cluster}, rank {rank}"
+            );
+        }
+    }
+}
+
+#[test]
 fn identical_vectors_all_stay_candidates() {
     for (metric, value) in [(Metric::Cosine, 1.0), (Metric::Dot, 0.0), (Metric::Euclidean, 0.0)] {
         let vectors = vec![encode_values([value; 4]); 17_000];
@@ -158,16 +215,18 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
             let list_query = RunQuery::new(&quantizer, &query).prepare_list(0);
             let mut allowed = FixedBitSet::with_capacity(300);
             allowed.insert_range(..);
-            let (mut matches, mut refined_count) = (Vec::new(), 0);
+            let mut refined_count = 0;
             for rows in (0..).zip(&codes).collect::<Vec<_>>().chunks(50) {
-                let block = RowCode::encode_coarse_block(rows).unwrap();
-                let chunk = CoarseChunk::decode(&block, &quantizer, &allowed).unwrap();
-                list_query.scan_chunk(&chunk, &shortlist, &mut matches);
-                let ordinals = matches.iter().map(CoarseMatch::get_ordinal);
-                let rows: Vec<_> =
-                    ordinals.map(|ordinal| (ordinal, &codes[ordinal as usize])).collect();
-                list_query.scan_row_codes(&rows, Candidate::default(), &mut shortlist);
-                refined_count += rows.len();
+                let blocks = [RowCode::encode_coarse_block(rows).unwrap()];
+                let batch = CoarseBatch::decode(&blocks, &quantizer, &allowed).unwrap();
+                let mut queue = batch.find_matches(&|_| &list_query, &shortlist);
+                while let Some(matches) = queue.take_best_matches(&mut shortlist) {
+                    let ordinals = matches.iter().map(|vector| vector.ordinal);
+                    let rows: Vec<_> =
+                        ordinals.map(|ordinal| (ordinal, &codes[ordinal as usize])).collect();
+                    list_query.scan_row_codes(&rows, Candidate::default(), &mut shortlist);
+                    refined_count += rows.len();
+                }
             }
             assert!(scale != 1.0 || refined_count < 250, "{metric:?}: {refined_count} refined");
             let found: Vec<u32> = shortlist.sort_candidates().iter().map(|c| c.ordinal).collect();

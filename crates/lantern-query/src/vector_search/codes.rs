@@ -7,9 +7,9 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{
-    Candidate, CoarseChunk, MIN_OBSERVED_ROW_COUNT, ProbePlan, QueryVector, RunQuery, Shortlist,
+    Candidate, CoarseBatch, ListRanking, MIN_OBSERVED_ROW_COUNT, ProbePlan, QueryVector, RunQuery,
+    Shortlist, refine_matches,
 };
 use lantern_run::vector::{ChunkAddress, VectorIndex};
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
@@ -18,10 +18,10 @@ use lantern_threshold::Threshold;
 
 use crate::prefetch::overlap_prefetch;
 
-/// The codes that one step downloads from one run, which it holds until they are scanned.
+/// The codes of one run that one step covers. It holds those that it downloads until they are scanned.
 const MAX_DOWNLOAD_BYTES: Threshold = Threshold::new(48 << 20, 1..=1024);
-/// The ordinals of a full chunk and, at 768 dimensions, most of its first group of codes.
-const PREFETCHED_COARSE_BYTES: usize = 2 << 10;
+/// The chunks that are scanned together, in about 30 µs at 768 dimensions.
+pub(super) const BATCH_CHUNK_COUNT: Threshold = Threshold::new(16, 1..=4);
 
 /// The scan of one run.
 pub(super) struct RunScan<'a> {
@@ -31,8 +31,7 @@ pub(super) struct RunScan<'a> {
     allowed: &'a FixedBitSet,
     allowed_count: usize,
     query: RunQuery<'a>,
-    /// List indexes by rank.
-    lists: Vec<u32>,
+    ranking: ListRanking<'a>,
     plan: ProbePlan,
     /// The ranks that the current round has yet to scan.
     pending_ranks: Range<usize>,
@@ -60,15 +59,21 @@ pub(super) async fn scan_codes(
         scan.pending_ranks = scan.plan.plan_first_round(row_count, get_share(scan));
     }
     while scans.iter().any(|scan| !scan.pending_ranks.is_empty()) {
-        let downloads = try_join_all(scans.iter().map(RunScan::download_lists)).await?;
+        let downloads = try_join_all(scans.iter_mut().map(RunScan::download_lists)).await?;
+        // The first lists hold most of the nearest rows, and so lower the threshold for the rest.
+        for (scan, downloads) in scans.iter_mut().zip(&downloads) {
+            if scan.has_several_lists() && scan.pending_ranks.start == 0 {
+                scan.scan_lists(1, downloads, &mut observed).await?;
+            }
+        }
         for (scan, downloads) in scans.iter_mut().zip(downloads) {
             nearest.share_threshold(&observed);
             let shortlist = if scan.has_several_lists() { &mut observed } else { &mut nearest };
-            scan.scan_lists(&downloads, shortlist).await?;
+            scan.scan_lists(downloads.end_rank, &downloads, shortlist).await?;
             // Thresholds depend on the order of the scan, so what is cached must not change it.
             while !scan.pending_ranks.is_empty() {
                 let downloads = Box::pin(scan.download_lists()).await?;
-                scan.scan_lists(&downloads, shortlist).await?;
+                scan.scan_lists(downloads.end_rank, &downloads, shortlist).await?;
             }
         }
         let best = observed.sort_candidates().iter().take(row_count);
@@ -93,10 +98,10 @@ pub(super) fn prefetch_nearest_lists(
     query: &QueryVector,
     limit: usize,
 ) {
-    let lists = RunQuery::new(index.get_quantizer(), query).rank_lists();
-    let ranks =
-        ProbePlan::new(lists.len(), run.get_row_count() as usize).plan_first_round(limit, 1.0);
-    start_downloads(run, index, &lists[ranks]);
+    let plan = ProbePlan::new(index.get_quantizer().get_list_count(), run.get_row_count() as usize);
+    let mut ranking = ListRanking::new(&RunQuery::new(index.get_quantizer(), query));
+    ranking.rank_lists(plan.plan_first_round(limit, 1.0).end);
+    start_downloads(run, index, ranking.get_lists());
 }
 
 /// Starts to download `lists` into the cache, without waiting for them.
@@ -115,13 +120,12 @@ fn find_missing_blocks(
 ) -> (Vec<BlockAddress>, usize) {
     let (mut addresses, mut byte_count, mut list_count) = (Vec::new(), 0, 0);
     while list_count < lists.len() && !MAX_DOWNLOAD_BYTES.is_reached_by(byte_count) {
-        for chunk in index
-            .get_chunks(lists[list_count])
-            .iter()
-            .filter(|chunk| !run.is_block_cached(chunk.fine))
-        {
-            addresses.extend([chunk.coarse, chunk.fine]);
-            byte_count += chunk.coarse.length as usize + chunk.fine.length as usize;
+        let chunks = index.get_chunks(lists[list_count]);
+        let blocks = chunks.iter().flat_map(|chunk| [chunk.coarse, chunk.fine]);
+        byte_count += blocks.clone().map(|block| block.length as usize).sum::<usize>();
+        if !BlockAddress::join_adjacent(blocks).is_some_and(|span| run.is_block_cached(span)) {
+            let missing_chunks = chunks.iter().filter(|chunk| !run.is_block_cached(chunk.fine));
+            addresses.extend(missing_chunks.flat_map(|chunk| [chunk.coarse, chunk.fine]));
         }
         list_count += 1;
     }
@@ -138,8 +142,8 @@ impl<'a> RunScan<'a> {
         allowed_count: usize,
     ) -> Self {
         let query = RunQuery::new(index.get_quantizer(), query);
-        let lists = query.rank_lists();
-        let plan = ProbePlan::new(lists.len(), allowed_count);
+        let ranking = ListRanking::new(&query);
+        let plan = ProbePlan::new(index.get_quantizer().get_list_count(), allowed_count);
         let part_index = part_index as u32;
         Self {
             part_index,
@@ -148,103 +152,132 @@ impl<'a> RunScan<'a> {
             allowed,
             allowed_count,
             query,
-            lists,
+            ranking,
             plan,
             pending_ranks: 0..0,
         }
     }
 
     fn has_several_lists(&self) -> bool {
-        self.lists.len() > 1
+        self.index.get_quantizer().get_list_count() > 1
     }
 
     /// Downloads the pending lists that are not cached. If there are any, it also starts on the
     /// lists of a possible next round, which would otherwise cost another round trip.
-    async fn download_lists(&self) -> Result<Downloads, RunError> {
+    async fn download_lists(&mut self) -> Result<Downloads, RunError> {
         let Range { start, end } = self.pending_ranks;
+        self.ranking.rank_lists(end);
         let (addresses, list_count) =
-            find_missing_blocks(self.run, self.index, &self.lists[start..end]);
-        let speculative_end = if start == 0 { 2 * end } else { 4 * end };
-        let later_lists = &self.lists[start + list_count..speculative_end.min(self.lists.len())];
-        let prefetch = || async {
-            if !self.run.has_download_backlog() {
-                start_downloads(self.run, self.index, later_lists);
+            find_missing_blocks(self.run, self.index, &self.ranking.get_lists()[start..end]);
+        let (run, index, ranking) = (self.run, self.index, &mut self.ranking);
+        let prefetch = move || async move {
+            if !run.has_download_backlog() {
+                ranking.rank_lists(if start == 0 { 2 * end } else { 4 * end });
+                start_downloads(run, index, &ranking.get_lists()[start + list_count..]);
             }
         };
         let payloads =
-            overlap_prefetch(self.run.read_blocks(&addresses, QUERY_READ_OPTIONS), prefetch)
-                .await?;
+            overlap_prefetch(run.read_blocks(&addresses, QUERY_READ_OPTIONS), prefetch).await?;
         Ok(Downloads {
             end_rank: start + list_count,
             blocks: addresses.into_iter().zip(payloads).collect(),
         })
     }
 
-    async fn read_block(
+    /// Returns the payloads of `addresses`, from `downloads` or else from the cache.
+    async fn read_blocks(
         &self,
-        address: BlockAddress,
+        addresses: &[BlockAddress],
         downloads: &Downloads,
-    ) -> Result<Bytes, RunError> {
-        match downloads.blocks.get(&address) {
-            Some(payload) => Ok(payload.clone()),
-            None => self.run.read_block(address, QUERY_READ_OPTIONS).await,
+    ) -> Result<Vec<Bytes>, RunError> {
+        let mut cached_addresses = addresses.to_vec();
+        cached_addresses.retain(|address| !downloads.blocks.contains_key(address));
+        let mut payloads = self.run.read_blocks(&cached_addresses, QUERY_READ_OPTIONS).await?;
+        for (index, address) in addresses.iter().enumerate() {
+            if let Some(payload) = downloads.blocks.get(address) {
+                payloads.insert(index, payload.clone());
+            }
         }
+        Ok(payloads)
     }
 
-    /// Starts loading the start of the block into the CPU cache. Returns no bytes for `None`.
-    async fn read_coarse_block(
-        &self,
-        chunk: Option<&ChunkAddress>,
-        downloads: &Downloads,
-    ) -> Result<Bytes, RunError> {
-        let Some(chunk) = chunk else { return Ok(Bytes::new()) };
-        let block = self.read_block(chunk.coarse, downloads).await?;
-        prefetch(&block[..block.len().min(PREFETCHED_COARSE_BYTES)]);
-        Ok(block)
-    }
-
+    /// Scans the pending lists before `end_rank`, except those that are too far.
     async fn scan_lists(
         &mut self,
+        end_rank: usize,
         downloads: &Downloads,
         shortlist: &mut Shortlist,
     ) -> Result<(), RunError> {
-        let report = |cause| self.run.report_corruption(cause);
-        let mut matches = Vec::new();
-        let ranks = self.pending_ranks.start..downloads.end_rank;
-        // Each coarse block is looked up one step early, and loads while its predecessor is scanned.
-        let get_chunks = |rank: usize| self.index.get_chunks(self.lists[rank]);
-        let mut chunks = ranks.clone().flat_map(get_chunks);
-        let mut next_coarse = self.read_coarse_block(chunks.next(), downloads).await?;
-        for rank in ranks {
-            let template = Candidate {
-                part_index: self.part_index,
-                list_rank: rank as u32,
-                ..Candidate::default()
-            };
-            let (mut list_query, mut allowed_count) = (None, 0);
-            for address in get_chunks(rank) {
-                yield_if_due().await;
-                let coarse = next_coarse;
-                next_coarse = self.read_coarse_block(chunks.next(), downloads).await?;
-                let chunk = CoarseChunk::decode(&coarse, self.index.get_quantizer(), self.allowed)
-                    .map_err(report)?;
-                if chunk.count_allowed() == 0 {
-                    continue;
-                }
-                allowed_count += chunk.count_allowed();
-                let list_query =
-                    list_query.get_or_insert_with(|| self.query.prepare_list(self.lists[rank]));
-                list_query.scan_chunk(&chunk, shortlist, &mut matches);
-                if !matches.is_empty() {
-                    let fine = self.read_block(address.fine, downloads).await?;
-                    list_query
-                        .refine_matches(&matches, &fine, template, shortlist)
-                        .map_err(report)?;
+        let mut batch = Vec::new();
+        for rank in self.pending_ranks.start..end_rank {
+            if self.ranking.is_list_too_far(rank, shortlist) {
+                self.plan.record_skipped_list(rank);
+                continue;
+            }
+            self.plan.record_rows(rank, 0);
+            for &chunk in self.index.get_chunks(self.ranking.get_lists()[rank]) {
+                batch.push((rank, chunk));
+                if BATCH_CHUNK_COUNT.is_reached_by(batch.len()) {
+                    self.scan_chunks(&batch, downloads, shortlist).await?;
+                    batch.clear();
                 }
             }
-            self.plan.record_list(allowed_count);
         }
-        self.pending_ranks.start = downloads.end_rank;
+        if !batch.is_empty() {
+            self.scan_chunks(&batch, downloads, shortlist).await?;
+        }
+        self.pending_ranks.start = end_rank;
+        Ok(())
+    }
+
+    /// Scans `chunks`, each of which comes with the rank of its list, in ascending order.
+    async fn scan_chunks(
+        &mut self,
+        chunks: &[(usize, ChunkAddress)],
+        downloads: &Downloads,
+        shortlist: &mut Shortlist,
+    ) -> Result<(), RunError> {
+        yield_if_due().await;
+        let report = |cause| self.run.report_corruption(cause);
+        let addresses: Vec<_> = chunks.iter().map(|(_, chunk)| chunk.coarse).collect();
+        let coarse_blocks = self.read_blocks(&addresses, downloads).await?;
+        let batch = CoarseBatch::decode(&coarse_blocks, self.index.get_quantizer(), self.allowed)
+            .map_err(report)?;
+        let mut queries = BTreeMap::new();
+        for (&(rank, _), &allowed_count) in chunks.iter().zip(batch.get_allowed_counts()) {
+            if allowed_count > 0 {
+                self.plan.record_rows(rank, allowed_count);
+                let list_index = self.ranking.get_lists()[rank];
+                queries.entry(rank).or_insert_with(|| self.query.prepare_list(list_index));
+            }
+        }
+        let mut queue = batch.find_matches(&|index| &queries[&chunks[index].0], shortlist);
+        let mut fine_blocks = vec![None; chunks.len()];
+        while let Some(matches) = queue.take_best_matches(shortlist) {
+            let (mut indexes, mut addresses) = (Vec::new(), Vec::new());
+            for index in matches.iter().map(|vector| usize::from(vector.chunk_index)) {
+                if fine_blocks[index].is_none() {
+                    fine_blocks[index] = Some(Bytes::new());
+                    indexes.push(index);
+                    addresses.push(chunks[index].1.fine);
+                }
+            }
+            for (index, block) in
+                indexes.into_iter().zip(self.read_blocks(&addresses, downloads).await?)
+            {
+                fine_blocks[index] = Some(block);
+            }
+            let template = Candidate { part_index: self.part_index, ..Candidate::default() };
+            let fine_chunks: Vec<_> = (fine_blocks.iter().zip(chunks))
+                .map(|(block, &(rank, _))| {
+                    (
+                        block.as_deref().unwrap_or_default(),
+                        Candidate { list_rank: rank as u32, ..template },
+                    )
+                })
+                .collect();
+            refine_matches(&matches, &fine_chunks, shortlist).map_err(report)?;
+        }
         Ok(())
     }
 }

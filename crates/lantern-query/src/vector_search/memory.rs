@@ -3,11 +3,13 @@
 use fixedbitset::FixedBitSet;
 use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{
-    Candidate, CoarseChunk, CoarseMatch, ListQuery, Quantizer, QueryVector, RunQuery, Shortlist,
+    Candidate, CoarseBatch, ListQuery, Quantizer, QueryVector, RunQuery, Shortlist,
 };
 use lantern_run::{FieldId, MemoryPart, RunError, TenantSchema, VectorField};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
+
+use super::codes::BATCH_CHUNK_COUNT;
 
 /// A smaller part is merged too soon to repay the building of its coarse blocks.
 const MIN_COARSE_SCAN_ROW_COUNT: Threshold = Threshold::new(32, 1..=4);
@@ -41,13 +43,14 @@ impl<'a> MemoryScan<'a> {
             return Ok(());
         }
         let blocks = part.load_coarse_blocks(self.schema, self.field_id).await;
-        let mut matches = Vec::new();
-        for block in blocks.iter() {
-            let chunk = CoarseChunk::decode(block, &self.quantizer, allowed)
+        for blocks in blocks.chunks(BATCH_CHUNK_COUNT.get_limit_for(blocks.len())) {
+            let batch = CoarseBatch::decode(blocks, &self.quantizer, allowed)
                 .map_err(RunError::from_memory_corruption)?;
-            self.query.scan_chunk(&chunk, shortlist, &mut matches);
-            let ordinals: Vec<u32> = matches.iter().map(CoarseMatch::get_ordinal).collect();
-            self.refine_rows(part, &ordinals, template, shortlist);
+            let mut queue = batch.find_matches(&|_| &self.query, shortlist);
+            while let Some(matches) = queue.take_best_matches(shortlist) {
+                let ordinals: Vec<u32> = matches.iter().map(|vector| vector.ordinal).collect();
+                self.refine_rows(part, &ordinals, template, shortlist);
+            }
             yield_if_due().await;
         }
         Ok(())

@@ -21,6 +21,15 @@ impl BlockAddress {
         self.offset.saturating_add(self.length.into())
     }
 
+    /// Returns the range that `blocks` cover, if there are any and each follows the one before it.
+    pub fn join_adjacent(mut blocks: impl Iterator<Item = Self>) -> Option<Self> {
+        let first = blocks.next()?;
+        blocks.try_fold(first, |span, block| {
+            let length = span.length.checked_add(block.length)?;
+            (span.get_end() == block.offset).then_some(Self { length, ..span })
+        })
+    }
+
     pub fn encode(&self, output: &mut Vec<u8>) {
         write_varint(output, self.offset);
         write_varint(output, self.length.into());

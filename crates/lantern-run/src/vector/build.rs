@@ -146,7 +146,7 @@ pub(crate) async fn finish_section(
         builder.write_chunks(writer).await?;
         let TrainedField { field, rows, quantizer } = builder.trained;
         let values = ValueDirectory::new(rows.clone(), field.dimensions);
-        let index = VectorIndex { quantizer: quantizer.clone(), values, lists: builder.lists };
+        let index = VectorIndex::new(quantizer.clone(), values, builder.lists);
         append_field_index(&mut header, field.id, &index);
     }
     Ok(header)

@@ -38,11 +38,21 @@ pub struct ChunkAddress {
 pub struct VectorIndex {
     quantizer: Quantizer,
     values: ValueDirectory,
-    /// The chunks of each list.
-    lists: Vec<Vec<ChunkAddress>>,
+    /// The chunks of all lists.
+    chunks: Vec<ChunkAddress>,
+    /// The index of the first chunk of each list, and finally the number of chunks.
+    list_starts: Vec<usize>,
 }
 
 impl VectorIndex {
+    fn new(quantizer: Quantizer, values: ValueDirectory, lists: Vec<Vec<ChunkAddress>>) -> Self {
+        let mut list_starts = vec![0];
+        for (index, chunks) in lists.iter().enumerate() {
+            list_starts.push(list_starts[index] + chunks.len());
+        }
+        Self { quantizer, values, chunks: lists.concat(), list_starts }
+    }
+
     /// Returns `None` if no row of `run` has the field.
     pub async fn load(
         run: &Run,
@@ -72,12 +82,13 @@ impl VectorIndex {
 
     /// Returns the number of chunks in all lists.
     pub fn get_chunk_count(&self) -> usize {
-        self.lists.iter().map(Vec::len).sum()
+        self.chunks.len()
     }
 
     /// `list_index` must be below the quantizer's list count.
     pub fn get_chunks(&self, list_index: u32) -> &[ChunkAddress] {
-        &self.lists[list_index as usize]
+        let index = list_index as usize;
+        &self.chunks[self.list_starts[index]..self.list_starts[index + 1]]
     }
 
     /// Returns the vector of each row in `ordinals`, in any order, after at most one round trip.
@@ -110,8 +121,10 @@ impl FieldIndex for VectorIndex {
     fn encode(&self, output: &mut Vec<u8>) {
         self.quantizer.encode(output);
         self.values.encode(output);
-        self.lists.iter().for_each(|chunks| write_varint(output, chunks.len() as u64));
-        let chunks = self.lists.iter().flatten();
+        for [start, end] in self.list_starts.array_windows() {
+            write_varint(output, (end - start) as u64);
+        }
+        let chunks = self.chunks.iter();
         BlockList(chunks.flat_map(|chunk| [chunk.coarse, chunk.fine]).collect()).encode(output);
     }
 
@@ -128,13 +141,11 @@ impl FieldIndex for VectorIndex {
             blocks.as_chunks().0.iter().map(|&[coarse, fine]| ChunkAddress { coarse, fine });
         let lists =
             chunk_counts.iter().map(|&count| chunks.by_ref().take(count).collect()).collect();
-        Ok(Self { quantizer, values, lists })
+        Ok(Self::new(quantizer, values, lists))
     }
 
     fn get_memory_bytes(&self) -> usize {
-        let get_list_bytes =
-            |chunks: &Vec<ChunkAddress>| size_of_val(chunks) + size_of_val(&**chunks);
-        let list_bytes: usize = self.lists.iter().map(get_list_bytes).sum();
+        let list_bytes = size_of_val(&*self.chunks) + size_of_val(&*self.list_starts);
         self.quantizer.get_memory_bytes() + self.values.get_memory_bytes() + list_bytes
     }
 }

@@ -1,0 +1,160 @@
+//! Orders the lists of a run for one query, and tells which of them are too far to matter.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
+
+use lantern_api::Metric;
+
+use super::centroids::ByteVectors;
+use super::codes::GROUP_SIZE;
+use super::simd::{compute_dot, dispatch};
+use super::{Quantizer, RunQuery, Shortlist};
+
+/// A list is too far if its boundary is at more than this fraction of the distance of the last row
+/// needed, and [`MAX_CENTROID_KEY_RATIO`] is exceeded too. At 1 no row is lost, but the part of a ball
+/// beyond a plane shrinks quickly. `journal/vector-search-cpu.md` has the recall for other values.
+const MAX_BOUNDARY_FRACTION: f32 = 0.5;
+/// The same for the squared distance of its centroid, relative to that of the last row needed. Under
+/// a filter that allows only distant rows, the nearest of them lie beyond distant boundaries.
+const MAX_CENTROID_KEY_RATIO: f32 = 2.0;
+/// The centroids that are loaded from memory at once.
+const CENTROID_BATCH_SIZE: usize = 8;
+/// Set in a queue key whose cost comes from the centroid and not from its sign code.
+const EXACT_FLAG: u32 = 1 << 31;
+
+/// Returns an integer that is ordered like `cost`, with `entry` in its low half.
+fn create_key(cost: f32, entry: u32) -> Reverse<u64> {
+    let bits = cost.to_bits();
+    Reverse(u64::from(bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)) << 32 | u64::from(entry))
+}
+
+/// The lists of a run by ascending *cost*: the squared distance of the centroid from the query or,
+/// for the dot product, their negated product, up to a constant.
+///
+/// The sign codes of the centroids, a seventh of their size, give a lower bound on each cost. A
+/// centroid is read only once its bound is the least in the queue.
+pub struct ListRanking<'a> {
+    quantizer: &'a Quantizer,
+    query: ByteVectors,
+    /// See [`RunQuery::key_unit`].
+    key_unit: f64,
+    /// The indexes of the lists that have been ranked.
+    lists: Vec<u32>,
+    /// For each of `lists`, a key that hardly any of its rows falls below. Empty for the dot
+    /// product and for a run without centroids.
+    min_keys: Vec<f64>,
+    first_cost: f32,
+    query_squared_norm: f32,
+    queue: BinaryHeap<Reverse<u64>>,
+}
+
+impl<'a> ListRanking<'a> {
+    pub fn new(run_query: &RunQuery<'a>) -> Self {
+        let quantizer = run_query.quantizer;
+        let mut query = ByteVectors::new(run_query.rotated.len());
+        let (mut keys, mut lists) = (Vec::new(), Vec::new());
+        if quantizer.centroids.get_count() == 0 {
+            lists.push(0);
+        } else {
+            keys.reserve(quantizer.get_list_count() + GROUP_SIZE);
+            dispatch(
+                #[inline(always)]
+                || {
+                    query.push_vector(&run_query.rotated);
+                    let norm_weight = get_norm_weight(quantizer);
+                    let signs = run_query.quantize_query(&run_query.rotated, 0.0, norm_weight, 2.0);
+                    let mut groups = quantizer.centroid_groups.chunks_exact(2 + query.length / 32);
+                    while let Some(group) = groups.next() {
+                        let upcoming = groups.clone().nth(1).unwrap_or(group);
+                        let bounds = signs.compute_lower_bounds(group, upcoming);
+                        let create_lane_key =
+                            |lane| create_key(bounds[lane], (keys.len() + lane) as u32);
+                        keys.extend(std::array::from_fn::<_, GROUP_SIZE, _>(create_lane_key));
+                    }
+                },
+            );
+            keys.truncate(quantizer.get_list_count());
+        }
+        Self {
+            quantizer,
+            query,
+            key_unit: run_query.key_unit,
+            lists,
+            min_keys: Vec::new(),
+            first_cost: 0.0,
+            query_squared_norm: compute_dot(&run_query.rotated, &run_query.rotated),
+            queue: keys.into(),
+        }
+    }
+
+    /// Returns the indexes of the lists that have been ranked, the most promising first.
+    pub fn get_lists(&self) -> &[u32] {
+        &self.lists
+    }
+
+    /// Ranks lists until there are `list_count`, or all.
+    pub fn rank_lists(&mut self, list_count: usize) {
+        let (centroids, norm_weight) = (&self.quantizer.centroids, get_norm_weight(self.quantizer));
+        dispatch(
+            #[inline(always)]
+            || {
+                let mut indexes = Vec::with_capacity(CENTROID_BATCH_SIZE);
+                while self.lists.len() < list_count && !self.queue.is_empty() {
+                    while indexes.len() < CENTROID_BATCH_SIZE
+                        && let Some(key) = self.queue.peek_mut()
+                        && key.0 as u32 & EXACT_FLAG == 0
+                    {
+                        let index = PeekMut::pop(key).0 as u32;
+                        centroids.prefetch_centroid(index as usize);
+                        indexes.push(index);
+                    }
+                    if indexes.is_empty()
+                        && let Some(Reverse(key)) = self.queue.pop()
+                    {
+                        let index = key as u32 & !EXACT_FLAG;
+                        let cost = centroids.compute_cost(index as usize, &self.query, norm_weight);
+                        self.push_list(index, cost);
+                        continue;
+                    }
+                    for index in indexes.drain(..) {
+                        let cost = centroids.compute_cost(index as usize, &self.query, norm_weight);
+                        self.queue.push(create_key(cost, index | EXACT_FLAG));
+                    }
+                }
+            },
+        );
+    }
+
+    /// A row is in the list of its nearest centroid. So all rows of a list lie beyond its *boundary*:
+    /// the plane halfway between its centroid and that of the first list.
+    #[inline(always)]
+    fn push_list(&mut self, index: u32, cost: f32) {
+        if self.lists.is_empty() {
+            self.first_cost = cost;
+        }
+        self.lists.push(index);
+        // A boundary limits distances, but not dot products.
+        if self.quantizer.get_metric() == Metric::Dot {
+            return;
+        }
+        let centroid_distance =
+            self.quantizer.centroids.compute_distance(index as usize, self.lists[0] as usize);
+        // Costs and the assignment of rows both come from vectors that are rounded to about `step`.
+        let step = self.query.steps[0];
+        let boundary_distance =
+            (cost - self.first_cost) / (2.0 * (centroid_distance + step)) - step;
+        let boundary_key = (boundary_distance.max(0.0) / MAX_BOUNDARY_FRACTION).powi(2);
+        let centroid_key = (cost + self.query_squared_norm) / MAX_CENTROID_KEY_RATIO;
+        self.min_keys.push(self.key_unit * f64::from(boundary_key.min(centroid_key)));
+    }
+
+    /// Whether the list at `rank` is unlikely to hold a row that belongs in `shortlist`.
+    pub fn is_list_too_far(&self, rank: usize, shortlist: &Shortlist) -> bool {
+        self.min_keys.get(rank).is_some_and(|&min_key| min_key > shortlist.get_threshold())
+    }
+}
+
+/// Returns the weight of a centroid's squared norm in its cost.
+fn get_norm_weight(quantizer: &Quantizer) -> f32 {
+    if quantizer.get_metric() == Metric::Dot { 0.0 } else { 1.0 }
+}

@@ -1,0 +1,58 @@
+# CPU time of a vector search
+
+## Problem
+
+In `customer`, a query of the largest tenant takes 12 CPU ms, and one of a typical tenant about 4. Vector kernels and the
+lookups of their blocks were the largest items in a reader's profile.
+
+A throwaway harness sent hybrid queries, whose text matches nothing, to stored snapshots with a fifth of the rows deleted. The vectors
+have the distribution of `lantern bench`. Builds ran at the same time on one core, three times, on a machine with a load of 40 to 90.
+
+| | Rows | Runs |
+|---|---|---|
+| *large* | 2 million | 13, of 2,500 to 600,000 rows |
+| *typical* | Eight tenants of 3,800 to 320,000, queried in turn | 6 to 9 each |
+
+## Roofline
+
+These are estimates. A query of *large* read about 45,000 coarse codes (4.9 MB) and 3,600 centroids (2.8 MB), in 328 cache lookups.
+Its topic has 10,000 rows (1.1 MB in 45 chunks), and it must refine about 500 (0.2 MB). The coarse kernel reaches about 17 GB/s, so
+with 0.7 MB for choosing lists and 100 lookups the floor is 0.15 ms. It took 1.7 ms, of which that kernel had only a fifth. The rest
+is dependent cache misses, spread over dozens of functions.
+
+## Each change
+
+Thread CPU time on *large* in µs, for each of the three runs, sorted.
+
+| Variant | No filter | Filter of 1/8 | Gain by itself |
+|---|---|---|---|
+| Before | 1,600, 1,739, 1,852 | 1,669, 1,900, 1,983 | |
+| 1. Lists ranked on demand | 1,437, 1,576, 1,721 | 1,627, 1,843, 1,866 | 9%; 3% |
+| 2. As 1, with batches | 1,361, 1,547, 1,668 | 1,473, 1,524, 1,601 | 2%; 17% |
+| 3. As 2, skipping lists with the bounds 0.42 and 2 | 1,002, 1,205, 1,295 | 1,367, 1,420, 1,437 | 22%; 7% |
+
+On *typical*, all three together went from 505, 526, 557 to 464, 496, 547 µs, and with the filter from 788, 885, 885 to 701, 810, 827.
+
+**Lists ranked on demand.** Every query read and sorted all centroids. Their sign codes, computed when a header is decoded, now bound
+each distance, and a heap asks for a centroid only when its bound comes first.
+
+**Batches.** Sixteen chunks share one clock read, one pass of the coarse kernel and one selection, after which the best matches are
+refined first. I expected the lookups of a batch to overlap. They did not.
+
+**Skipping lists.** Centroid distances of different runs cannot be compared: a centroid of a small run is the mean of several topics.
+So there is no global order of lists. Each list is instead compared with the distance of the last row needed, which all runs share,
+and the first list of every run is scanned before any second one. My first rule used only the distance to the list's boundary. It looked
+safe on clustered data, and failed on data of few dimensions, worst under a filter on another region. The second bound, on the
+centroid's distance, repairs that.
+
+| Boundary, centroid bound | Lookups on *large*: no filter, 1/8 | Recall@10 on *large*, other region | 3 dimensions, other region | 8 dimensions, no filter |
+|---|---|---|---|---|
+| No skipping | 328, 353 | 0.991 | 1.0 | 0.998 |
+| 0.3, none | 182, 221 | 0.764 | 0.608 | 0.913 |
+| 0.5, none | 257, 319 | 0.989 | 0.846 | 0.989 |
+| 0.35, 1.5 | 209, 275 | 0.991 | 0.988 | 0.949 |
+| 0.42, 2 | 240, 333 | 0.991 | 0.998 | 0.977 |
+| **0.5, 2** | 262, 336 | 0.991 | 0.999 | 0.990 |
+
+The largest loss is recall@100 in 8 dimensions, from 0.997 to 0.969. On real embeddings, recall@10 did not change in any of three
+layouts (0.984, 0.986 and 0.988 without a filter, 300 queries each).
