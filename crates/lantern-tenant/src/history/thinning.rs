@@ -7,7 +7,7 @@ use super::{EXPIRY_STEP_DIVISOR, History};
 /// Most restores go to a recent position, so this many of the newest roots all stay.
 pub(super) const RECENT_ROOT_COUNT: Threshold = Threshold::new(8, 2..=3);
 /// Four times the cost between recent roots. Every retained position must still open in about 2 s.
-const MAX_THINNED_REPLAY_COST: Threshold = Threshold::new(128 << 20, 256..=4096);
+const MAX_THINNED_REPLAY_COST: Threshold = Threshold::new(128 << 20, 16..=1024);
 
 impl History {
     /// Call before adding a root. Removes the root that then stops being recent, unless that makes a
