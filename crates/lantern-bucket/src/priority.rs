@@ -61,14 +61,14 @@ impl Priority {
             Self::Blob => ([16, 256], [0, 10, 500]),
             Self::Query => ([4, 256], [0, 10, 500]),
             Self::Checkpoint => ([4, 48], [1000, 50, 1000]),
-            // Warming and merges end an overload, so 503 responses leave each about 170 MB/s.
+            // Warming and merges end an overload, so a node raises their floors with its cores.
             Self::Warming => ([4, 48], [1000, 50, 1000]),
             Self::Background => ([4, 24], [2000, 200, 4000]),
         };
         let max_bytes_per_core = match self {
             Self::Log | Self::Segment | Self::Blob | Self::Checkpoint => None,
             Self::Query => Some(4 << 20),
-            Self::Warming => Some(3 << 20),
+            Self::Warming => Some(5 << 20),
             Self::Background => Some(4 << 20),
         };
         let [min_hedge_delay, min_backoff, max_backoff] = delays_ms.map(Duration::from_millis);

@@ -40,6 +40,9 @@ const MAX_TAIL_READ_BYTES: u64 = 25 << 20;
 /// The assumed size of a segment before any has been read.
 const TYPICAL_SEGMENT_BYTES: u64 = 320 << 10;
 
+/// The requests in flight that 503 responses never take from warming, or from merges.
+const RESERVED_REQUESTS_PER_CORE: usize = 2;
+
 /// The wait of a query's GET under overload. A cold search waits three to five times.
 const QUERY_TARGET_DELAY: Duration = Duration::from_millis(250);
 
@@ -153,10 +156,16 @@ impl Budget {
         };
         let max_own_bytes = (policy.max_bytes_per_core.zip(self.core_count))
             .map_or(u64::MAX, |(byte_count, core_count)| byte_count * core_count);
+        let reserved_count = match self.core_count {
+            Some(core_count) if priority >= Priority::Warming => {
+                RESERVED_REQUESTS_PER_CORE * core_count as usize
+            }
+            _ => 0,
+        };
         own_count < policy.max_concurrency
             && self.charged_bytes[priority as usize] < max_own_bytes
             && (own_count == 0 || bytes <= self.window.get_byte_limit().min(max_bytes))
-            && (own_count < policy.min_concurrency
+            && (own_count < policy.min_concurrency.max(reserved_count)
                 || self.request_counts.iter().sum::<usize>() < self.request_limit.get_count())
     }
 

@@ -1,7 +1,7 @@
 //! Clock, randomness and executors, real and simulated.
 //!
 //! Everything from `lantern-node` down receives a [`Runtime`] instead of using the ambient clock,
-//! generator or executor. In production it is backed by two Tokio thread pools. In a simulation
+//! generator or executor. In production it is backed by three Tokio thread pools. In a simulation
 //! it is a [`SimulatedProcess`] on one paused Tokio thread, which a test can pause, kill or skew.
 
 // This crate is the one that wraps the ambient clock, generator and executor.
@@ -23,7 +23,9 @@ pub use task::{AbortOnDrop, Task, yield_to_woken_task};
 pub enum Pool {
     /// Sockets, timers and the commit path. A poll should take well under a millisecond.
     Io,
-    /// Queries, builds and all other CPU-bound work, at a lower scheduling priority.
+    /// What keeps up with the log: small commits, applies and builds, at a lower scheduling priority.
+    Write,
+    /// Queries and all other CPU-bound work, at the lowest.
     Compute,
 }
 
@@ -104,7 +106,7 @@ impl Runtime {
     pub fn get_thread_count(&self, pool: Pool) -> usize {
         match &self.0 {
             Backend::Real(handles) => handles.get_handle(pool).metrics().num_workers(),
-            Backend::Simulated(_) if pool == Pool::Compute => real::count_compute_threads(2),
+            Backend::Simulated(_) if pool != Pool::Io => real::count_compute_threads(2),
             Backend::Simulated(_) => 2,
         }
     }

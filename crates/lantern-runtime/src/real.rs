@@ -11,13 +11,16 @@ use crate::{Backend, Pool, Runtime};
 /// of the bucket. More threads only add work stealing and wake-ups.
 const MAX_IO_THREAD_COUNT: usize = 8;
 
-/// When cores are contended, a compute thread gets a sixth of the CPU weight of an I/O thread.
-/// Starved I/O threads would refuse commits, whose retries then cost more than the queries gained.
-const COMPUTE_NICE_INCREMENT: i32 = 8;
+/// When cores are contended, a write thread gets half the CPU weight of an I/O thread, and four times
+/// that of a compute thread. A build is one thread, so with equal weights it would get a sixth of
+/// what the I/O threads leave, whatever the fair queue grants it (journal/overload.md).
+const WRITE_NICE_INCREMENT: i32 = 3;
+const COMPUTE_NICE_INCREMENT: i32 = 9;
 
-/// Owns the two thread pools of a node. Dropping it cancels their tasks.
+/// Owns the three thread pools of a node. Dropping it cancels their tasks.
 pub struct ThreadPools {
     io: tokio::runtime::Runtime,
+    write: tokio::runtime::Runtime,
     compute: tokio::runtime::Runtime,
     core_count: usize,
 }
@@ -34,6 +37,9 @@ impl ThreadPools {
         let io_thread_count = core_count.div_ceil(2).clamp(core_count.min(2), MAX_IO_THREAD_COUNT);
         Ok(Self {
             io: create_builder("io", io_thread_count).build()?,
+            write: create_builder("write", count_compute_threads(core_count))
+                .on_thread_start(|| lower_thread_priority(WRITE_NICE_INCREMENT))
+                .build()?,
             compute: create_builder("compute", count_compute_threads(core_count))
                 .on_thread_start(|| lower_thread_priority(COMPUTE_NICE_INCREMENT))
                 .build()?,
@@ -45,6 +51,7 @@ impl ThreadPools {
     pub fn get_runtime(&self) -> Runtime {
         Runtime(Backend::Real(Arc::new(PoolHandles {
             io: self.io.handle().clone(),
+            write: self.write.handle().clone(),
             compute: self.compute.handle().clone(),
             core_count: self.core_count,
         })))
@@ -53,7 +60,7 @@ impl ThreadPools {
     /// Runs `future` to completion, then stops the pools without waiting for their other tasks.
     pub fn run_to_completion<F: Future>(self, future: F) -> F::Output {
         let output = self.io.block_on(future);
-        for pool in [self.compute, self.io] {
+        for pool in [self.compute, self.write, self.io] {
             pool.shutdown_background();
         }
         output
@@ -75,6 +82,7 @@ fn lower_thread_priority(nice_increment: i32) {
 
 pub(crate) struct PoolHandles {
     io: Handle,
+    write: Handle,
     compute: Handle,
     pub(crate) core_count: usize,
 }
@@ -82,12 +90,18 @@ pub(crate) struct PoolHandles {
 impl PoolHandles {
     pub(crate) fn from_current() -> Self {
         let core_count = Handle::current().metrics().num_workers();
-        Self { io: Handle::current(), compute: Handle::current(), core_count }
+        Self {
+            io: Handle::current(),
+            write: Handle::current(),
+            compute: Handle::current(),
+            core_count,
+        }
     }
 
     pub(crate) fn get_handle(&self, pool: Pool) -> &Handle {
         match pool {
             Pool::Io => &self.io,
+            Pool::Write => &self.write,
             Pool::Compute => &self.compute,
         }
     }

@@ -1,8 +1,8 @@
-//! Runs tasks on the compute pool, and charges them the CPU time of their polls.
+//! Runs tasks on the write and compute pools, through one queue, and charges them the CPU time of their polls.
 
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
-use lantern_runtime::{Pool, Runtime, Task, yield_to_woken_task};
+use lantern_runtime::{Runtime, Task, yield_to_woken_task};
 
 use crate::{
     Class, WorkContext,
@@ -22,7 +22,7 @@ pub enum TaskSize {
     Bulk,
 }
 
-/// What one class uses of the compute pool.
+/// What one class uses of the CPU.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuUsage {
     /// Since the start of the process.
@@ -73,7 +73,7 @@ impl CpuScheduler {
         let group = GroupKey::new(context, size);
         let mut registration = Registration::new(self.threads.clone(), group);
         let runtime = self.runtime.clone();
-        self.runtime.spawn_on(Pool::Compute, async move {
+        self.runtime.spawn_on(group.select_pool(), async move {
             let mut future = pin!(context.attach_to(future));
             loop {
                 registration.acquire_thread().await;

@@ -1,4 +1,4 @@
-//! Grants the threads of the compute pool to tasks, one poll at a time.
+//! Grants threads to tasks, one poll at a time.
 
 use std::{
     collections::BTreeMap,
@@ -38,6 +38,15 @@ pub(crate) struct GroupKey {
 impl GroupKey {
     pub fn new(WorkContext { tenant, class, .. }: WorkContext, size: TaskSize) -> Self {
         Self { tenant, class, size }
+    }
+
+    pub fn select_pool(self) -> Pool {
+        match (self.class, self.size) {
+            (Class::Query, _) | (Class::Commit, TaskSize::Unbounded | TaskSize::Bulk) => {
+                Pool::Compute
+            }
+            _ => Pool::Write,
+        }
     }
 
     /// Returns whether a poll may take many time slices.

@@ -13,7 +13,7 @@ use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
 use lantern_run::Destination;
 use lantern_runtime::{AbortOnDrop, yield_to_woken_task};
 use lantern_scheduler::{Class, CriticalSection, MemoryUse, Reservation, TaskSize, yield_if_due};
-use lantern_snapshot::{MergeOutput, PartId, PartKind};
+use lantern_snapshot::{Change, MergeOutput, PartId, PartKind};
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 
@@ -41,6 +41,10 @@ pub(crate) trait RecordSource: Send + Sync {
 
     /// Returns every confirmed record after `applied_position`.
     fn get_confirmed_records(&self, applied_position: Position) -> Vec<(Position, Bytes)>;
+
+    fn decode_record(&self, position: Position, record: &Bytes) -> Result<Change> {
+        Ok(crate::record::decode_record(position, record)?)
+    }
 
     /// Is called after each replacement of the view, with its position.
     fn set_applied_position(&self, position: Position);
@@ -137,7 +141,11 @@ impl Replica {
             return Ok((guard, view));
         }
         let records = self.source.get_confirmed_records(view.get_position());
-        let view = view.apply_records(&records).await?;
+        let view = view
+            .apply_records_with(&records, |position, record| {
+                self.source.decode_record(position, record)
+            })
+            .await?;
         self.replace_view(view.clone());
         Ok((guard, view))
     }
@@ -187,7 +195,7 @@ impl Replica {
     }
 
     /// Indexes the memtable in memory, because queries have to scan too much of it.
-    async fn freeze_memtable(self: Arc<Self>) -> Result<()> {
+    pub async fn freeze_memtable(self: Arc<Self>) -> Result<()> {
         let _freeze_guard = self.freeze_lock.lock().await;
         let view_guard = self.view_lock.lock().await;
         let view = self.get_view();

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position};
-use lantern_snapshot::{MergeOutput, PartId, Reservation, Snapshot};
+use lantern_snapshot::{Change, MergeOutput, PartId, Reservation, Snapshot};
 
 use crate::{
     TenantContext,
@@ -50,7 +50,16 @@ impl View {
     }
 
     /// Returns the view after `records`, which follow its position.
-    pub async fn apply_records(mut self, records: &[(Position, Bytes)]) -> Result<Self> {
+    pub async fn apply_records(self, records: &[(Position, Bytes)]) -> Result<Self> {
+        self.apply_records_with(records, |position, record| Ok(decode_record(position, record)?))
+            .await
+    }
+
+    pub async fn apply_records_with(
+        mut self,
+        records: &[(Position, Bytes)],
+        decode_record: impl Fn(Position, &Bytes) -> Result<Change>,
+    ) -> Result<Self> {
         let mut changes = Vec::with_capacity(records.len());
         for (position, record) in records {
             let change = decode_record(*position, record)?;

@@ -193,7 +193,9 @@ async fn tail_reads_do_not_saturate_a_fast_link() {
 /// A simulated node has two cores.
 #[tokio::test(start_paused = true)]
 async fn bulk_transfers_of_a_node_have_a_steady_pace_from_the_first_second() {
-    for priority in [Priority::Query, Priority::Warming, Priority::Background] {
+    for (priority, expected_rate) in
+        [(Priority::Query, 85e6), (Priority::Warming, 128e6), (Priority::Background, 85e6)]
+    {
         let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
         bucket.limit_bulk_transfers();
         let measure_first_second = async {
@@ -202,8 +204,8 @@ async fn bulk_transfers_of_a_node_have_a_steady_pace_from_the_first_second() {
         };
         let (initial_bytes, rates) =
             tokio::join!(measure_first_second, run_readers(&bucket, priority, "t", 200, 4 << 20));
-        assert!(initial_bytes < 100_000_000, "{initial_bytes}");
-        assert!((70e6..100e6).contains(&rates.bytes_per_second));
+        assert!((initial_bytes as f64) < 1.18 * expected_rate, "{initial_bytes}");
+        assert!((0.82..1.18).contains(&(rates.bytes_per_second / expected_rate)));
     }
 }
 

@@ -29,7 +29,7 @@ pub struct TenantLoad {
     pub name: TenantName,
     /// Decides between two nodes that report the same tenant.
     pub epoch: Epoch,
-    /// CPU seconds a second on the compute pool for commits, applies, checkpoints and merges.
+    /// CPU seconds a second for commits, applies, checkpoints and merges.
     pub write_cores: f32,
     pub query_cores: f32,
     /// Commits and answered queries a second, which also take time on the I/O threads.

@@ -3,8 +3,8 @@
 //! Every change of a role costs a download, which is what an overloaded cluster is short of. So:
 //!
 //! - An **absent** host keeps its roles, and gets its tenants back when it returns.
-//! - Only a tenant's first standby and cache homes, and the replacements of lost roles, are
-//!   unconditional. Every other change spends from one **download budget**, which is empty while a
+//! - Only a tenant's first standby and cache homes, the replacements of lost roles and the moves
+//!   off an overloaded node are unconditional. Every other change spends from one **download budget**, which is empty while a
 //!   host is absent or caches are cold.
 //! - Bytes are a constraint: a tenant or a further reader goes only where it fits.
 //!
@@ -19,7 +19,10 @@ mod tenant;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use lantern_api::TenantName;
 pub use load::{NodeLoad, TenantLoad};
@@ -34,6 +37,10 @@ const RETENTION_ROUND_COUNT: u32 = 15 * 60 / 2;
 /// A tenant with cache homes takes minutes to warm, so it keeps the roles that it does not need,
 /// readers included, until after the next day's peak.
 const DIVIDED_RETENTION_ROUND_COUNT: u32 = 36 * 3600 / 2;
+
+/// Such a tenant gets another reader only after it has needed one for this many rounds. A shorter
+/// surge would end before the reader is warm.
+const DIVIDED_SURGE_ROUND_COUNT: u32 = 90 / 2;
 
 /// Why a plan differs from the previous one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,11 +76,33 @@ impl ChangeReason {
 
 pub type RoleChange = (TenantName, ChangeReason);
 
-/// The state between rounds. A new planner only keeps unneeded roles for longer.
+/// The state between rounds. A new planner only makes its changes later.
 #[derive(Default)]
 pub struct Planner {
-    /// For how many consecutive rounds each tenant has had roles that it does not need.
-    surplus_round_counts: BTreeMap<TenantName, u32>,
+    /// Of the tenants that have roles which they do not need.
+    surpluses: RoundCounts,
+    /// Of those that need more readers.
+    shortages: RoundCounts,
+}
+
+/// For how many consecutive rounds a condition has held for each tenant.
+#[derive(Default)]
+struct RoundCounts {
+    previous: BTreeMap<TenantName, u32>,
+    current: BTreeMap<TenantName, u32>,
+}
+
+impl RoundCounts {
+    fn start_round(&mut self) {
+        self.previous = std::mem::take(&mut self.current);
+    }
+
+    /// Records that the condition holds in this round, and returns the count.
+    fn count_round(&mut self, tenant: &TenantName) -> u32 {
+        let round_count = self.previous.get(tenant).map_or(1, |count| count + 1);
+        self.current.insert(tenant.clone(), round_count);
+        round_count
+    }
 }
 
 impl Planner {
@@ -85,10 +114,10 @@ impl Planner {
         loads: &[NodeLoad],
         absent_hosts: &BTreeSet<HostId>,
     ) -> (Plan, Vec<RoleChange>) {
-        let previous_counts = std::mem::take(&mut self.surplus_round_counts);
+        self.surpluses.start_round();
+        self.shortages.start_round();
         let mut retains_surplus = |name: &TenantName, assignment: &Assignment| {
-            let round_count = previous_counts.get(name).map_or(1, |count| count + 1);
-            self.surplus_round_counts.insert(name.clone(), round_count);
+            let round_count = self.surpluses.count_round(name);
             match assignment.cache_homes.is_empty() {
                 true => round_count <= RETENTION_ROUND_COUNT,
                 false => round_count <= DIVIDED_RETENTION_ROUND_COUNT,
@@ -105,14 +134,19 @@ impl Planner {
             .map(|(name, assignment)| (name.clone(), assignment.clone()))
             .collect();
         for tenant in &mut tenants {
-            let present_count = tenant.previous.readers.len();
-            tenant.reader_count = roles::count_readers(tenant);
-            if tenant.reader_count < present_count
-                && (tenant.load.is_recently_opened
-                    || tenant.is_divided() && retains_surplus(&tenant.load.name, &tenant.previous))
-            {
-                tenant.reader_count = present_count;
-            }
+            let (name, present_count) = (&tenant.load.name, tenant.previous.readers.len());
+            let min_count = roles::count_min_readers(tenant);
+            let count = roles::count_readers(tenant).max(min_count);
+            let is_deferred = match count.cmp(&present_count) {
+                Ordering::Less if tenant.load.is_recently_opened => true,
+                Ordering::Less => tenant.is_divided() && retains_surplus(name, &tenant.previous),
+                Ordering::Equal => false,
+                Ordering::Greater => {
+                    tenant.is_divided()
+                        && self.shortages.count_round(name) <= DIVIDED_SURGE_ROUND_COUNT
+                }
+            };
+            tenant.reader_count = if is_deferred { present_count.max(min_count) } else { count };
             tenant.charge_nodes(&mut cluster.nodes, 1.0);
             if tenant.owner != tenant.planned_owner {
                 cluster.record_download(tenant.planned_owner, tenant.get_owner_demand().cache);
@@ -120,6 +154,7 @@ impl Planner {
         }
 
         roles::assign_roles(&mut tenants, &mut cluster);
+        tenants.iter().for_each(|tenant| tenant.charge_successor(&mut cluster.nodes));
         moves::plan_moves(&mut tenants, &mut cluster);
 
         let mut changes = Vec::new();

@@ -1,11 +1,11 @@
 //! Decides which tenants change their owner.
 //!
 //! Moves start at one imbalance and go on to a much smaller one, so that the noise of a steady load
-//! starts no further move.
+//! starts no further move. Only an overloaded node sheds tenants without the download budget.
 
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_PLANNED_FILL, Resources},
+    model::{ClusterModel, MAX_PLANNED_FILL},
     tenant::TenantModel,
 };
 
@@ -16,10 +16,17 @@ struct Tolerance {
     cpu: f64,
     /// The fill of the source's cache.
     fill: f64,
+    needs_budget: bool,
 }
 
-const START_TOLERANCE: Tolerance = Tolerance { cpu: 0.2, fill: 0.89 };
-const STOP_TOLERANCE: Tolerance = Tolerance { cpu: 0.08, fill: MAX_PLANNED_FILL };
+const OVERLOAD_TOLERANCE: Tolerance =
+    Tolerance { cpu: 0.35, fill: f64::INFINITY, needs_budget: false };
+const START_TOLERANCE: Tolerance = Tolerance { cpu: 0.2, fill: 0.89, needs_budget: true };
+const STOP_TOLERANCE: Tolerance =
+    Tolerance { cpu: 0.1, fill: MAX_PLANNED_FILL, needs_budget: true };
+
+/// A node with less planned CPU utilization is not overloaded, however idle another one is.
+const MIN_OVERLOAD_UTILIZATION: f64 = 0.6;
 
 /// If the data exceeds this fill of all caches, they count as correspondingly larger. The excess
 /// is then spread evenly, with the usual tolerance.
@@ -43,7 +50,9 @@ pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel
         .filter(|tenant| tenant.load.is_movable && !tenant.load.is_recently_opened)
         .filter(|tenant| tenant.owner == tenant.planned_owner)
         .collect();
-    if !candidates.iter().any(|tenant| planner.find_move(tenant, START_TOLERANCE).is_some()) {
+    let has_move =
+        |tolerance| candidates.iter().any(|tenant| planner.find_move(tenant, tolerance).is_some());
+    if !has_move(OVERLOAD_TOLERANCE) && !has_move(START_TOLERANCE) {
         return;
     }
     candidates.sort_by_cached_key(|tenant| {
@@ -52,7 +61,7 @@ pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel
         ((!is_small).then(|| tenant.get_total_bytes()), tenant.hash_name())
     });
     // The worst imbalances get the download budget first.
-    for tolerance in [START_TOLERANCE, STOP_TOLERANCE] {
+    for tolerance in [OVERLOAD_TOLERANCE, START_TOLERANCE, STOP_TOLERANCE] {
         candidates.retain_mut(|tenant| !planner.try_move(tenant, tolerance));
     }
 }
@@ -70,24 +79,33 @@ impl MovePlanner<'_> {
         tolerance: Tolerance,
     ) -> Option<(usize, ChangeReason)> {
         let (nodes, demand) = (&self.cluster.nodes, tenant.get_owner_demand());
+        // A tenant with readers fits no full node, so it ignores the small tenants, which then leave.
+        let get_utilization = |node: usize, factor: f64| {
+            let model = &nodes[node];
+            let load = if tenant.readers.is_empty() { model.used } else { model.fixed };
+            model.get_fractions(load + demand * factor)
+        };
+        let source_utilization = get_utilization(tenant.owner, 0.0);
+        let is_allowed = match tolerance.needs_budget {
+            true => self.cluster.has_download_budget(),
+            false => source_utilization.cpu > MIN_OVERLOAD_UTILIZATION,
+        };
         let find_utilization = |node: usize| {
-            let utilization = nodes[node].get_utilization(demand);
+            let utilization = get_utilization(node, 1.0);
             let is_candidate = node != tenant.owner
                 && nodes[node].accepts_roles
                 && nodes[node].pending_download < MAX_PENDING_DOWNLOAD
                 && !tenant.readers.contains(&node)
                 && utilization.cache <= MAX_PLANNED_FILL * self.fill_scale;
-            is_candidate.then_some((utilization.cpu, node))
+            is_candidate.then_some((utilization.cpu, nodes[node].get_utilization(demand).cpu, node))
         };
-        let (target_utilization, target) = (0..nodes.len())
-            .filter(|_| self.cluster.has_download_budget())
+        let (target_utilization, _, target) = (0..nodes.len())
+            .filter(|_| is_allowed)
             .filter_map(find_utilization)
-            .min_by(|left, right| left.0.total_cmp(&right.0))?;
+            .min_by(|left, right| left.0.total_cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
         // Comparing the nodes half way through the move makes each move lower the sum of squares.
-        let source = &nodes[tenant.owner];
-        let difference = source.get_utilization(demand * -0.5).cpu
-            - nodes[target].get_utilization(demand * 0.5).cpu;
-        let fill = source.get_utilization(Resources::default()).cache / self.fill_scale;
+        let difference = get_utilization(tenant.owner, -0.5).cpu - get_utilization(target, 0.5).cpu;
+        let fill = source_utilization.cache / self.fill_scale;
         if fill > tolerance.fill
             && demand.cache > 0.0
             && target_utilization <= MAX_TARGET_UTILIZATION

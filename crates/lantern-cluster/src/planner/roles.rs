@@ -28,6 +28,9 @@ const MAX_OWNER_CPU: f64 = 0.5;
 /// A reader applies all the tenant's records, so queries of less than this are not divided further.
 const MIN_DIVIDED_QUERY_CPU: f64 = 0.25;
 
+/// A tenant that takes more of the mean cache has two readers, so that one is left after a failure.
+const MIN_TWO_READER_CACHE: f64 = 0.75;
+
 /// Revises all roles but the owner's.
 pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
     // The largest tenants get the download budget first, and the smaller ones fill the gaps.
@@ -50,6 +53,19 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterMod
 pub(super) fn count_readers(tenant: &TenantModel) -> usize {
     let max_query_cpu = (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU);
     count_nodes(tenant.query_cpu / max_query_cpu, 1 + tenant.previous.readers.len()).max(1) - 1
+}
+
+/// Returns the number of readers that are ready before the tenant's queries come.
+pub(super) fn count_min_readers(tenant: &TenantModel) -> usize {
+    match tenant.index_cache + tenant.payload_cache {
+        _ if !tenant.is_divided() => 0,
+        ..MIN_TWO_READER_CACHE => 1,
+        _ => 2,
+    }
+}
+
+fn needs_standby(tenant: &TenantModel) -> bool {
+    tenant.load.has_queries || needs_cache_homes(tenant)
 }
 
 fn needs_cache_homes(tenant: &TenantModel) -> bool {
@@ -108,7 +124,7 @@ impl StandbyCounts {
     fn new(tenants: &[TenantModel], node_count: usize) -> Self {
         let totals = vec![0; node_count];
         let mut counts = Self { by_node: vec![totals.clone(); node_count], totals };
-        for tenant in tenants.iter().filter(|tenant| tenant.load.has_queries) {
+        for tenant in tenants.iter().filter(|tenant| needs_standby(tenant)) {
             counts.totals[tenant.planned_owner] += 1;
             tenant.standby.inspect(|standby| counts.by_node[tenant.planned_owner][*standby] += 1);
         }
@@ -123,7 +139,7 @@ fn assign_standby(
     cluster: &mut ClusterModel,
     counts: &mut StandbyCounts,
 ) {
-    if !tenant.load.has_queries {
+    if !needs_standby(tenant) {
         tenant.reasons.extend(tenant.standby.take().map(|_| ChangeReason::Queries));
         return;
     }
@@ -166,7 +182,7 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     {
         count -= 1;
     }
-    // The standby of a divided tenant is ready before the load comes.
+    // The standby of a divided tenant is a reader in any case.
     let count = count.max(usize::from(tenant.is_divided() && tenant.standby.is_some()));
     let find_price = |node: usize, model: &NodeModel| match node {
         _ if node == tenant.planned_owner => None,
@@ -184,11 +200,11 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
 }
 
 /// Returns the price of `demand` on a node, or `None` if it would not fit even after the small
-/// tenants have moved away. What cannot move counts twice.
+/// tenants have moved away. Those count for little, since they will.
 fn find_reader_price(model: &NodeModel, demand: Resources, is_incumbent: bool) -> Option<f64> {
     let (used, fixed) = (model.get_utilization(demand), model.get_fractions(model.fixed + demand));
     (is_incumbent || fixed.cache <= MAX_PLANNED_FILL)
-        .then_some(used.cpu + used.cache + fixed.cpu + fixed.cache)
+        .then_some((used.cpu + used.cache) / 2.0 + 2.0 * (fixed.cpu + fixed.cache))
 }
 
 /// Returns the number of nodes for `demand`, which is in units of what one node should get.

@@ -11,8 +11,9 @@ use super::{
 };
 use crate::{Assignment, HostId, Plan};
 
-/// The time of one request on the I/O threads and in the kernel, which no task is charged for.
-const REQUEST_CPU_SECONDS: f64 = 300e-6;
+/// The time of one request on the I/O threads and in the kernel, with the transfers of its
+/// data. No task is charged for that.
+const REQUEST_CPU_SECONDS: f64 = 500e-6;
 
 /// A cluster with less CPU utilization is planned as if it had this much, with the difference
 /// divided among its tenants by size. A new node then gets tenants although no other is busy, and
@@ -24,6 +25,9 @@ const NOMINAL_BYTES: f64 = 1e6;
 
 /// Bounds a small tenant's part of that difference, so that a handful of idle ones never moves.
 const MAX_NOMINAL_CPU: f64 = 0.02;
+
+/// A tenant with cache homes gets at least this fraction of that difference on each of its nodes.
+const DIVIDED_NOMINAL_FRACTION: f64 = 0.6;
 
 /// Nodes are indexes into [`ClusterModel::nodes`].
 pub(super) struct TenantModel<'a> {
@@ -97,6 +101,14 @@ impl TenantModel<'_> {
         self.readers.iter().for_each(|node| charge_node(*node, self.get_reader_demand(*node)));
         let cache = self.payload_cache / self.cache_homes.len() as f64;
         self.cache_homes.iter().for_each(|node| charge_node(*node, Resources { cpu: 0.0, cache }));
+    }
+
+    /// Adds the CPU that its present owner uses while the planned one cannot take it.
+    pub fn charge_successor(&self, nodes: &mut [NodeModel]) {
+        if self.owner != self.planned_owner && !nodes[self.planned_owner].accepts_roles {
+            let demand = self.get_owner_demand() - self.get_reader_demand(self.owner);
+            nodes[self.owner].used.cpu += demand.cpu.max(0.0);
+        }
     }
 
     /// Makes `target` the planned owner. If it is the standby or a reader, that role goes to
@@ -201,7 +213,9 @@ fn add_nominal_cpu(tenants: &mut [TenantModel], node_count: usize) {
     for tenant in tenants {
         let queried_cache =
             if tenant.load.has_queries { tenant.index_cache + tenant.payload_cache } else { 0.0 };
-        tenant.nominal_cpu =
-            (missing_cpu * get_weight(tenant) / total_weight).min(MAX_NOMINAL_CPU + queried_cache);
+        let share = (missing_cpu * get_weight(tenant) / total_weight).min(MAX_NOMINAL_CPU + queried_cache);
+        let reserved_count = if tenant.is_divided() { 1 + tenant.readers.len() } else { 0 };
+        let reserved_fraction = DIVIDED_NOMINAL_FRACTION * reserved_count as f64 / node_count as f64;
+        tenant.nominal_cpu = share.max(missing_cpu * reserved_fraction);
     }
 }

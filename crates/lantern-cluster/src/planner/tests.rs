@@ -136,6 +136,10 @@ impl ModelCluster {
         std::mem::replace(&mut self.plan, plan) != self.plan
     }
 
+    fn run_rounds(&mut self, round_count: usize) {
+        (0..round_count).for_each(|_| _ = self.run_round(&mut ChangeCounts::default()));
+    }
+
     fn run_until_stable(&mut self) -> ChangeCounts {
         let mut counts = ChangeCounts::default();
         let round_count = (0..100).take_while(|_| self.run_round(&mut counts)).count();
@@ -252,15 +256,29 @@ fn absent_host_changes_no_role_and_gets_its_tenants_back() {
 fn more_queries_add_readers_only_to_warm_caches_and_as_far_as_they_fit() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.tenants.iter_mut().for_each(|(load, _)| load.payload_bytes += load.payload_bytes / 3);
-    cluster.run_until_stable();
+    cluster.run_rounds(60);
     let reader_count = cluster.get_assignment(0).readers.len();
     cluster.queried_cold_bytes = CACHE_BYTES / 20;
     cluster.tenants[0].0.query_cores *= 6.0;
-    assert_eq!(cluster.run_until_stable(), ChangeCounts::default());
+    cluster.run_rounds(60);
+    assert_eq!(cluster.get_assignment(0).readers.len(), reader_count);
     cluster.queried_cold_bytes = 0;
     cluster.run_until_stable();
     assert!((reader_count + 1..=8).contains(&cluster.get_assignment(0).readers.len()));
     assert!(cluster.list_cache_fills().iter().sum::<f64>() / 15.0 <= 0.82);
+}
+
+#[test]
+fn surge_of_a_minute_adds_no_reader_to_a_divided_tenant() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.tenants.truncate(30);
+    cluster.run_rounds(60);
+    let readers = cluster.get_assignment(0).readers;
+    cluster.tenants[0].0.query_cores *= 3.0;
+    cluster.run_rounds(40);
+    assert_eq!(cluster.get_assignment(0).readers, readers);
+    cluster.run_rounds(10);
+    assert!(cluster.get_assignment(0).readers.len() > readers.len());
 }
 
 #[test]
@@ -274,9 +292,9 @@ fn quiet_hour_and_idle_hour_keep_the_roles_of_the_largest_tenant() {
         .tenants
         .iter_mut()
         .for_each(|(load, _)| (load.write_cores, load.query_cores) = (0.0, 0.0));
-    (0..1800).for_each(|_| _ = cluster.run_round(&mut ChangeCounts::default()));
+    cluster.run_rounds(1800);
     let tenants = std::mem::take(&mut cluster.tenants);
-    (0..1800).for_each(|_| _ = cluster.run_round(&mut ChangeCounts::default()));
+    cluster.run_rounds(1800);
     cluster.tenants = tenants;
     assert_eq!(cluster.get_assignment(0), assignment);
     assert_eq!(cluster.get_assignment(29).standby, None);

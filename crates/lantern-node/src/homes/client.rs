@@ -45,8 +45,6 @@ impl HomeClient {
     fn find_remote_home(&self, key: &str) -> Option<Home> {
         let tenant = parse_run_tenant(key)?;
         let view = self.cluster.get_view();
-        // The homes of a tenant without queries download nothing.
-        view.plan.find_assignment(&tenant).filter(|assignment| assignment.has_queries)?;
         let peer = view.choose_cache_home(&tenant, key)?;
         (peer != self.cluster.get_local()).then(|| Home { tenant, address: peer.address.clone() })
     }

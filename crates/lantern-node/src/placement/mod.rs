@@ -122,12 +122,12 @@ impl Placement {
     }
 
     /// Returns whether `open` is queried, or was on the node that it has just come from. A tenant
-    /// with cache homes takes minutes to warm, so it stays cached for its next queries.
+    /// with cache homes takes minutes to warm, so it is cached before its queries come.
     fn needs_cache(&self, open: &OpenTenant, view: &ClusterView) -> bool {
         open.activity.lock().has_queries
             || view.plan.find_assignment(&open.name).is_some_and(|assignment| {
                 let is_recent = self.context.runtime.now() < open.open_time + QUERY_RETENTION;
-                assignment.has_queries && (is_recent || !assignment.cache_homes.is_empty())
+                (assignment.has_queries && is_recent) || !assignment.cache_homes.is_empty()
             })
     }
 

@@ -33,7 +33,7 @@ const REPLACEMENT_FACTOR: f64 = 4.0;
 /// Downloads start until either bound is reached. They are twice what the bucket's scheduler sends
 /// at once, so an urgent extent waits behind few others.
 const MAX_DOWNLOAD_COUNT: usize = 32;
-const MAX_DOWNLOAD_BYTES_PER_CORE: u64 = 6 << 20;
+const MAX_DOWNLOAD_BYTES_PER_CORE: u64 = 10 << 20;
 
 /// An extent is downloaded at most this often, also if that fails or it does not stay in the cache.
 const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);

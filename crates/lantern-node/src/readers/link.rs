@@ -24,8 +24,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// that lags for less only has more unanswered queries, and so gets fewer new ones.
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 
-/// A reader that has refused a query as overloaded gets no more than it had then, for this long.
-const QUERY_LIMIT_LIFETIME: Duration = Duration::from_millis(300);
+/// Bounds the queries that wait on a reader for any reason, such as records that it has yet to apply.
+const MAX_PENDING_QUERIES_PER_CORE: usize = 8;
 
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -36,10 +36,6 @@ const SUSPENSION_DURATION: Duration = Duration::from_millis(500);
 struct Availability {
     start_time: Duration,
     end_time: Duration,
-    /// The number of queries that the reader had when it last refused one as overloaded. Without
-    /// this limit, the owner would offer each excess query to every reader before refusing it.
-    query_limit: usize,
-    limit_end_time: Duration,
 }
 
 pub(super) struct ReaderLink {
@@ -74,7 +70,8 @@ impl ReaderLink {
     pub fn find_load(&self, now: Duration) -> Option<usize> {
         let (availability, query_count) =
             (self.availability.lock(), self.pending_query_count.load(Relaxed));
-        let is_full = now < availability.limit_end_time && query_count >= availability.query_limit;
+        let is_full =
+            query_count >= MAX_PENDING_QUERIES_PER_CORE * self.context.runtime.get_core_count();
         ((availability.start_time..availability.end_time).contains(&now) && !is_full)
             .then_some(query_count)
     }
@@ -154,14 +151,8 @@ impl ReaderLink {
             Err(TransportError::MemoryRefused { .. }) => ReaderRefusal::Overloaded,
             Err(_) => ReaderRefusal::NotReady,
         };
-        match refusal {
-            ReaderRefusal::NotReady => self.suspend_queries(),
-            ReaderRefusal::Overloaded => {
-                let mut availability = self.availability.lock();
-                availability.query_limit = self.pending_query_count.load(Relaxed) - 1;
-                availability.limit_end_time = self.context.runtime.now() + QUERY_LIMIT_LIFETIME;
-            }
-            ReaderRefusal::NeedsOwner => {}
+        if refusal == ReaderRefusal::NotReady {
+            self.suspend_queries();
         }
         Err(refusal)
     }

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_api::TenantOperation;
+use lantern_cluster::{Channel, Envelope, VersionRange};
 use lantern_node::{Layout, NodeOptions};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{TestCluster, create_options, sleep_seconds};
+use crate::harness::{TestCluster, TestNode, create_options, sleep_seconds};
 
 const TENANT_COUNT: usize = 6;
 const ROW_COUNT: usize = 400;
@@ -70,6 +71,59 @@ async fn node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more() {
     describe_tenants(&cluster).await;
     assert_eq!(list_tenant_counts(&cluster), [4, 2]);
     assert_eq!(cluster.sum_metric(|metrics| metrics.moves_total), 2);
+}
+
+/// Reads every row of every tenant twice, which makes the tenants worth caching.
+async fn scan_tenants(cluster: &TestCluster) {
+    let query = json!({"queries": [{"type": "scan", "limit": ROW_COUNT + 1}]});
+    for index in (0..TENANT_COUNT).chain(0..TENANT_COUNT) {
+        let reply = cluster
+            .send_request(0, &format!("tenant{index}"), TenantOperation::Query, &query)
+            .await;
+        assert_eq!(reply.unwrap().body["results"][0]["rows"].as_array().unwrap().len(), ROW_COUNT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn target_of_a_move_reports_a_tenant_that_does_not_fit_its_cache_as_cold() {
+    const WARM: u8 = 0;
+    const COLD: u8 = 1;
+    for (cache_limit, expected_readiness) in [(3 << 20, COLD), (20 << 20, WARM)] {
+        let (mut cluster, _directory) = start_cluster(1, 100 << 20).await;
+        cluster.options.cache_limit = cache_limit;
+        cluster.start_nodes([1]).await;
+        let manifest = cluster.store.inspect_object("tenants/tenant0/manifest").unwrap();
+        let state = lantern_log::format::decode_manifest(&"tenant0".parse().unwrap(), &manifest)
+            .unwrap()
+            .checkpoint_state;
+        // The variant `PrepareMove`, with `tenant`, `has_queries` and `max_wait`.
+        let header = (1u8, "tenant0", true, Duration::from_secs(30));
+        let envelope = Envelope { version: VersionRange::CURRENT.max, channel: Channel::Node };
+        let TestNode { node, process, .. } = cluster.get_node(1);
+        let message = envelope.encode_message(&header, &state);
+        let reply =
+            process.get_runtime().spawn(async move { node.handle_peer_message(message).await });
+        assert_eq!(envelope.decode_message::<u8>(&reply.await).unwrap().0, expected_readiness);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn crashed_node_gets_its_tenants_back_and_downloads_none_of_them() {
+    let (cluster, _directory) = start_cluster(2, 20 << 20).await;
+    describe_tenants(&cluster).await;
+    scan_tenants(&cluster).await;
+    sleep_seconds(5).await;
+    cluster.kill_node(1);
+    scan_tenants(&cluster).await;
+    assert_eq!(list_tenant_counts(&cluster), [6]);
+    sleep_seconds(10).await;
+    cluster.start_nodes([1]).await;
+    sleep_seconds(8).await;
+    assert_eq!(list_tenant_counts(&cluster), [4, 2]);
+    scan_tenants(&cluster).await;
+    let metrics = cluster.get_metrics(1);
+    assert_eq!(metrics.cache.miss_count, 0);
+    assert!(metrics.bucket.downloaded_bytes < 1 << 20, "{:?}", metrics.bucket);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! One checkpoint on a reader, and the records after it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,11 +9,12 @@ use lantern_bucket::Priority;
 use lantern_cache::StoredObject;
 use lantern_run::RunError;
 use lantern_scheduler::{Class, WorkContext};
-use lantern_snapshot::list_state_objects;
+use lantern_snapshot::{Change, list_state_objects};
 use parking_lot::Mutex;
 
 use crate::{
     error::Result,
+    record::decode_record,
     record_queue::RecordQueue,
     replica::{RecordSource, Replica},
     replication::FeedCheckpoint,
@@ -24,21 +25,37 @@ use crate::{
 /// Objects are at most 16 MiB.
 const MAX_DOWNLOAD_COUNT: usize = 4;
 
+/// The records after the newest checkpoint that a generation has applied. The next one shares their
+/// rows, and so does not analyze and quantize them again.
+pub(super) type DecodedRecords = Arc<Mutex<BTreeMap<Position, Change>>>;
+
+struct UnappliedRecords {
+    queue: Mutex<RecordQueue>,
+    decoded_records: DecodedRecords,
+}
+
 /// The owner sends only confirmed records.
-impl RecordSource for Mutex<RecordQueue> {
+impl RecordSource for UnappliedRecords {
     fn get_confirmed_position(&self) -> Position {
-        self.lock().get_last_position()
+        self.queue.lock().get_last_position()
     }
 
     fn get_confirmed_records(&self, applied_position: Position) -> Vec<(Position, Bytes)> {
-        self.lock()
-            .iterate_after(applied_position)
-            .expect("only applied records are removed")
-            .collect()
+        let queue = self.queue.lock();
+        queue.iterate_after(applied_position).expect("only applied records are removed").collect()
+    }
+
+    fn decode_record(&self, position: Position, record: &Bytes) -> Result<Change> {
+        if let Some(change) = self.decoded_records.lock().get(&position) {
+            return Ok(change.clone());
+        }
+        let change = decode_record(position, record)?;
+        self.decoded_records.lock().insert(position, change.clone());
+        Ok(change)
     }
 
     fn set_applied_position(&self, position: Position) {
-        self.lock().remove_until(position);
+        self.queue.lock().remove_until(position);
     }
 }
 
@@ -46,7 +63,7 @@ impl RecordSource for Mutex<RecordQueue> {
 pub(super) struct Generation {
     pub checkpoint: FeedCheckpoint,
     pub replica: Arc<Replica>,
-    unapplied_records: Arc<Mutex<RecordQueue>>,
+    unapplied_records: Arc<UnappliedRecords>,
 }
 
 impl Generation {
@@ -55,6 +72,7 @@ impl Generation {
         scope: &Arc<TenantScope>,
         checkpoint: &FeedCheckpoint,
         records: RecordQueue,
+        decoded_records: DecodedRecords,
         previous: Option<&Self>,
     ) -> Result<Self> {
         let FeedCheckpoint { position, encoded_snapshot, .. } = checkpoint;
@@ -63,31 +81,33 @@ impl Generation {
         if let Some(previous) = previous {
             view.snapshot.share_runs(&previous.replica.get_view().snapshot);
         }
-        let unapplied_records = Arc::new(Mutex::new(records));
+        let unapplied_records =
+            Arc::new(UnappliedRecords { queue: records.into(), decoded_records });
         let replica = Replica::new(scope, unapplied_records.clone(), view);
         Ok(Self { checkpoint: checkpoint.clone(), replica, unapplied_records })
     }
 
     pub fn push_record(&self, record: Bytes) {
-        self.unapplied_records.lock().push_record(record);
+        self.unapplied_records.queue.lock().push_record(record);
     }
 
-    /// Caches the index and applies the records, so that no query waits for either.
+    /// Applies and indexes the records, so that no query waits for that.
     pub async fn prepare_queries(&self) -> Result<()> {
-        let context = WorkContext { class: Class::Warming, ..WorkContext::get_current() };
-        let snapshot = self.replica.get_view().snapshot;
-        let cache = &snapshot.get_store().cache;
-        let download_index = |StoredObject { handle, index_range }| async move {
-            cache
-                .prefetch_range(&handle, index_range, Priority::Warming)
-                .await
-                .map_err(RunError::from)
-        };
-        let objects = stream::iter(list_state_objects(&self.checkpoint.encoded_snapshot)?);
-        context
-            .attach_to(objects.map(Ok).try_for_each_concurrent(MAX_DOWNLOAD_COUNT, download_index))
-            .await?;
-        snapshot.prefetch_headers().await?;
+        self.replica.get_view().snapshot.prefetch_headers().await?;
+        self.replica.apply_confirmed().await?;
+        self.replica.clone().freeze_memtable().await?;
         self.replica.prepare_query_view().await.map(drop)
     }
+}
+
+pub(super) async fn download_index(scope: &TenantScope, checkpoint: &FeedCheckpoint) -> Result<()> {
+    let context = WorkContext::new(Class::Warming, scope.get_tenant_key());
+    let cache = &scope.get_context().store.cache;
+    let download_object = |StoredObject { handle, index_range }| async move {
+        cache.prefetch_range(&handle, index_range, Priority::Warming).await.map_err(RunError::from)
+    };
+    let objects = stream::iter(list_state_objects(&checkpoint.encoded_snapshot)?).map(Ok);
+    Ok(context
+        .attach_to(objects.try_for_each_concurrent(MAX_DOWNLOAD_COUNT, download_object))
+        .await?)
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_api::Position;
 use lantern_scheduler::MemoryUse;
 
-use super::generation::Generation;
+use super::generation::{DecodedRecords, Generation};
 use crate::{
     error::Result,
     memory::MemtableSize,
@@ -22,6 +22,7 @@ pub(super) struct ReaderState {
     newest_checkpoint: FeedCheckpoint,
     /// The records after `newest_checkpoint`.
     records: RecordQueue,
+    decoded_records: DecodedRecords,
     serving: Option<Generation>,
     /// Replaces `serving` once its index is cached.
     loading: Option<Generation>,
@@ -35,7 +36,14 @@ impl ReaderState {
         let mut memory = MemtableSize::new(ledger);
         memory.set_account(ledger.open_account(scope.get_tenant_key(), MemoryUse::Replica));
         let records = RecordQueue::new(checkpoint.position);
-        Self { newest_checkpoint: checkpoint, records, serving: None, loading: None, memory }
+        Self {
+            newest_checkpoint: checkpoint,
+            records,
+            decoded_records: Arc::default(),
+            serving: None,
+            loading: None,
+            memory,
+        }
     }
 
     pub fn get_status(&self) -> ReaderStatus {
@@ -44,6 +52,10 @@ impl ReaderState {
             newest_number: self.newest_checkpoint.number,
             serving_number: self.serving.as_ref().map(|serving| serving.checkpoint.number),
         }
+    }
+
+    pub fn get_newest_checkpoint(&self) -> FeedCheckpoint {
+        self.newest_checkpoint.clone()
     }
 
     pub fn find_serving_replica(&self) -> Option<Arc<Replica>> {
@@ -77,8 +89,13 @@ impl ReaderState {
     pub fn start_loading(&mut self, scope: &Arc<TenantScope>) -> Result<Option<Generation>> {
         if self.get_status().serving_number != Some(self.newest_checkpoint.number) {
             let (records, previous) = (self.records.clone(), self.serving.as_ref());
-            self.loading =
-                Some(Generation::open(scope, &self.newest_checkpoint, records, previous)?);
+            self.loading = Some(Generation::open(
+                scope,
+                &self.newest_checkpoint,
+                records,
+                self.decoded_records.clone(),
+                previous,
+            )?);
         }
         Ok(self.loading.clone())
     }
@@ -99,6 +116,7 @@ impl ReaderState {
     fn release_memory(&mut self) {
         let serving_position = self.serving.as_ref().map(|serving| serving.checkpoint.position);
         let position = serving_position.unwrap_or(self.newest_checkpoint.position);
+        self.decoded_records.lock().retain(|record_position, _| *record_position > position);
         self.memory.retain_newest_records(self.records.get_last_position().0 - position.0);
     }
 }

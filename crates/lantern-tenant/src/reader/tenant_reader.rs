@@ -7,7 +7,7 @@ use lantern_scheduler::Class;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 
-use super::state::ReaderState;
+use super::{generation::download_index, state::ReaderState};
 use crate::{
     error::Result,
     job::Job,
@@ -25,9 +25,13 @@ const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const LOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// A reader skips to a newer checkpoint this many times, each after a shorter download.
+const MAX_SKIP_COUNT: usize = 3;
+
 pub(super) struct TenantReader {
     scope: Arc<TenantScope>,
     load_job: Job,
+    apply_job: Job,
     state: Mutex<ReaderState>,
     update_arrival: Notify,
 }
@@ -36,7 +40,8 @@ impl TenantReader {
     pub fn new(scope: Arc<TenantScope>, checkpoint: FeedCheckpoint) -> Arc<Self> {
         let state = Mutex::new(ReaderState::new(&scope, checkpoint));
         let load_job = Job::new("ReplicaLoad", &scope);
-        Arc::new(Self { scope, load_job, state, update_arrival: Notify::new() })
+        let apply_job = Job::new("ReplicaApply", &scope);
+        Arc::new(Self { scope, load_job, apply_job, state, update_arrival: Notify::new() })
     }
 
     pub fn apply_update(self: &Arc<Self>, update: FeedUpdate) -> ReaderStatus {
@@ -49,12 +54,24 @@ impl TenantReader {
             state.add_record(position, record);
         }
         self.update_arrival.notify_waiters();
-        state.get_status()
+        let (status, replica) = (state.get_status(), state.find_serving_replica());
+        drop(state);
+        let max_count = self.scope.get_options().apply_record_count as u64;
+        if let Some(replica) = replica
+            && status.position.0 >= replica.get_view().get_position().0 + max_count
+        {
+            self.apply_job.start_if_idle(&replica, async |replica| {
+                // The next query repeats a failed apply, and is then refused.
+                drop(replica.prepare_query_view().await);
+                Ok(())
+            });
+        }
+        status
     }
 
     async fn load_with_retries(self: Arc<Self>) -> Result<()> {
         loop {
-            let load = self.scope.spawn_task(Class::Commit, self.clone().load_checkpoint());
+            let load = self.scope.spawn_task(Class::Checkpoint, self.clone().load_checkpoint());
             // A missing object is no corruption here: the owner may have replaced it.
             match timeout(LOAD_TIMEOUT, load.abort_on_drop()).await {
                 Ok(Ok(())) => return Ok(()),
@@ -68,7 +85,16 @@ impl TenantReader {
     }
 
     async fn load_checkpoint(self: Arc<Self>) -> Result<()> {
+        // After a long download, the checkpoint is old and has many records to apply.
+        for _ in 0..MAX_SKIP_COUNT {
+            let checkpoint = self.state.lock().get_newest_checkpoint();
+            download_index(&self.scope, &checkpoint).await?;
+            if self.state.lock().get_status().newest_number == checkpoint.number {
+                break;
+            }
+        }
         let Some(generation) = self.state.lock().start_loading(&self.scope)? else { return Ok(()) };
+        download_index(&self.scope, &generation.checkpoint).await?;
         generation.prepare_queries().await?;
         self.scope.drop_in_background(self.state.lock().finish_loading());
         Ok(())

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use lantern_api::TenantOperation::{Checkpoint, Commit, Compact, Delete, Query};
 use lantern_cluster::{Channel, Envelope};
 use lantern_node::{Layout, NodeOptions};
+use lantern_scheduler::Class;
 use parking_lot::Mutex;
 use serde_json::json;
 use tempfile::TempDir;
@@ -135,6 +136,23 @@ async fn tenant_of_three_caches_is_queried_without_the_bucket() {
     assert!(hit_count > 600, "{hit_count}");
     assert_eq!(tenant.cluster.sum_metric(|metrics| metrics.cache.served_block_count), hit_count);
     assert_eq!(tenant.cluster.sum_metric(|metrics| metrics.request_memory_bytes), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_of_all_nodes_and_an_idle_hour_leave_the_homes_warm() {
+    let mut tenant = start_tenant_of_three_caches().await;
+    sleep_seconds(15).await;
+    (0..HOST_COUNT).for_each(|index| tenant.cluster.kill_node(index));
+    tenant.cluster.options.idle_timeout = Duration::from_secs(120);
+    tenant.cluster.start_nodes(0..HOST_COUNT).await;
+    for idle_seconds in [0, 3600] {
+        sleep_seconds(idle_seconds).await;
+        tenant.run_queries(20).await;
+        sleep_seconds(20).await;
+        let warmed_bytes = (tenant.cluster)
+            .sum_metric(|metrics| metrics.bucket_usage[Class::Warming as usize].byte_count);
+        assert!(warmed_bytes < 3_000_000, "{warmed_bytes} after {idle_seconds} s");
+    }
 }
 
 /// Injects a fault into one home. Queries must use the bucket, and not wait long for the home.
