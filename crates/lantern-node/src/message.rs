@@ -96,7 +96,7 @@ pub(crate) struct LoadReport {
 }
 
 /// The state of the target of a move.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MoveReadiness {
     Warm,
     /// It can serve the tenant, but its warming has failed or not finished.

@@ -174,7 +174,7 @@ impl Node {
     ) -> Bytes {
         let placement = self.0.placement.clone();
         let reply = async move { envelope.encode_message(&handler(placement), &[]) };
-        self.0.context.runtime.spawn_on(Pool::Compute, reply).await
+        self.0.context.runtime.spawn_on(Pool::Write, reply).await
     }
 
     /// Answers a message that another node has sent through its

@@ -213,9 +213,11 @@ fn add_nominal_cpu(tenants: &mut [TenantModel], node_count: usize) {
     for tenant in tenants {
         let queried_cache =
             if tenant.load.has_queries { tenant.index_cache + tenant.payload_cache } else { 0.0 };
-        let share = (missing_cpu * get_weight(tenant) / total_weight).min(MAX_NOMINAL_CPU + queried_cache);
+        let share =
+            (missing_cpu * get_weight(tenant) / total_weight).min(MAX_NOMINAL_CPU + queried_cache);
         let reserved_count = if tenant.is_divided() { 1 + tenant.readers.len() } else { 0 };
-        let reserved_fraction = DIVIDED_NOMINAL_FRACTION * reserved_count as f64 / node_count as f64;
+        let reserved_fraction =
+            DIVIDED_NOMINAL_FRACTION * reserved_count as f64 / node_count as f64;
         tenant.nominal_cpu = share.max(missing_cpu * reserved_fraction);
     }
 }

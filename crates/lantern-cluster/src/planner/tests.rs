@@ -400,7 +400,11 @@ fn plan_for_60_nodes_omits_idle_tenants_and_gives_each_standby_of_an_owner_its_o
     cluster.run_round(&mut ChangeCounts::default());
     assert_eq!(cluster.plan.iterate_assignments().count(), 3000);
     for owner in 0..60 {
-        let standbys = (owner..3000).step_by(60).map(|index| cluster.get_assignment(index).standby);
+        // A tenant that moves to its standby has exchanged the two roles.
+        let standbys = (owner..3000).step_by(60).map(|index| {
+            let Assignment { owner, planned_owner, standby, .. } = cluster.get_assignment(index);
+            if standby == Some(owner) { Some(planned_owner) } else { standby }
+        });
         assert_eq!(BTreeSet::from_iter(standbys).len(), 50);
     }
 }

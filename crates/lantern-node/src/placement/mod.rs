@@ -90,11 +90,11 @@ impl Placement {
             warming_request: Notify::new(),
             warming_status: watch::Sender::default(),
         });
-        runtime.spawn_critical(Pool::Compute, placement.clone().run_sampling());
-        runtime.spawn_critical(Pool::Compute, placement.clone().run_planning());
-        runtime.spawn_critical(Pool::Compute, placement.checkpoints.clone().run_polling());
-        runtime.spawn_critical(Pool::Compute, placement.clone().run_warming());
-        runtime.spawn_critical(Pool::Compute, placement.clone().run_cache_purges());
+        runtime.spawn_critical(Pool::Write, placement.clone().run_sampling());
+        runtime.spawn_critical(Pool::Write, placement.clone().run_planning());
+        runtime.spawn_critical(Pool::Write, placement.checkpoints.clone().run_polling());
+        runtime.spawn_critical(Pool::Write, placement.clone().run_warming());
+        runtime.spawn_critical(Pool::Write, placement.clone().run_cache_purges());
         placement
     }
 

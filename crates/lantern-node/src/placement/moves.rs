@@ -59,16 +59,24 @@ impl Placement {
         let is_planned = || {
             self.is_movable(&open) && self.find_move_target(&open.name).as_ref() == Some(&target)
         };
-        let is_prepared = is_planned()
-            && match self.prepare_target(&open, &target, max_wait).await {
-                MoveReadiness::Warm => true,
-                // When the data exceeds all caches, the plan spreads the excess evenly.
-                MoveReadiness::Cold => self.get_excess_bytes() > 0,
-                MoveReadiness::Declined => false,
-            };
+        let readiness = match is_planned() {
+            true => self.prepare_target(&open, &target, max_wait).await,
+            false => MoveReadiness::Declined,
+        };
+        let is_prepared = match readiness {
+            MoveReadiness::Warm => true,
+            // When the data exceeds all caches, the plan spreads the excess evenly.
+            MoveReadiness::Cold => self.get_excess_bytes() > 0,
+            MoveReadiness::Declined => false,
+        };
         let _permit = self.handover_permits.acquire().await;
+        let is_planned = is_planned();
         let has_moved =
-            is_prepared && is_planned() && self.move_tenant(open.clone(), Some(target)).await;
+            is_prepared && is_planned && self.move_tenant(open.clone(), Some(target.clone())).await;
+        if !has_moved {
+            let (tenant, to) = (&open.name, &*target.address);
+            tracing::info!(%tenant, to, ?readiness, is_planned, "abandoned a move");
+        }
         let retry_time = self.context.runtime.now() + MIN_RESIDENCE_TIME;
         match has_moved {
             true => self.moves.lock().remove(&open.name),
@@ -138,7 +146,7 @@ impl Placement {
             context.prefetch_checkpoint(&state).await.is_ok() && is_complete
         };
         let result =
-            timeout(max_wait, runtime.spawn_on(Pool::Compute, warm_cache).abort_on_drop()).await;
+            timeout(max_wait, runtime.spawn_on(Pool::Write, warm_cache).abort_on_drop()).await;
         announce_tenant(Duration::ZERO);
         if result == Ok(true) { MoveReadiness::Warm } else { MoveReadiness::Cold }
     }

@@ -46,9 +46,7 @@ impl Placement {
     pub(super) async fn run_planning(self: Arc<Self>) {
         let context = &self.context;
         plan_store::load_plan(context).await;
-        context
-            .runtime
-            .spawn_critical(Pool::Compute, plan_store::run_plan_uploads(context.clone()));
+        context.runtime.spawn_critical(Pool::Write, plan_store::run_plan_uploads(context.clone()));
         let (mut planner, mut hosts) = (Planner::default(), HostTracker::default());
         let mut view = context.cluster.get_view();
         loop {
