@@ -159,8 +159,8 @@ async fn timeout_covers_queueing_and_routing_and_names_the_callers_value() {
 }
 
 /// The busy tenant's queries need 2,000 GETs within a second, and the bucket allows 200 a second.
-#[tokio::test(start_paused = true)]
-async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
+/// Returns how many of them were served, and how many timed out.
+async fn run_cold_queries(arrival_interval: Duration) -> [usize; 2] {
     const TIMEOUT: Duration = Duration::from_secs(5);
     let mut cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     for (tenant, row_count) in [("busy", 2000), ("cold", 5), ("cached", 5)] {
@@ -197,8 +197,7 @@ async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
     let (busy_results, [cached_result, cold_result]) = tokio::join!(
         biased;
         join_all((0..400).map(async |index| {
-            // The reads of simultaneous queries would share a few large GETs.
-            sleep(Duration::from_millis(2 * index as u64)).await;
+            sleep(arrival_interval * index as u32).await;
             get_rows("busy", index).await
         })),
         async {
@@ -213,7 +212,18 @@ async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
             .iter()
             .all(|(reply, latency)| [200, 429, 504].contains(&reply.status) && *latency <= TIMEOUT)
     );
+    [200, 504].map(|status| busy_results.iter().filter(|(reply, _)| reply.status == status).count())
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
     // The rate allows 200 of them within the timeout. With equal shares of it, none would finish.
-    let served_count = busy_results.iter().filter(|(reply, _)| reply.status == 200).count();
-    assert!((160..300).contains(&served_count), "{served_count}, {:?}", busy_results.last());
+    let [served_count, _] = run_cold_queries(Duration::from_millis(2)).await;
+    assert!((160..300).contains(&served_count), "{served_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn simultaneous_cold_queries_share_their_gets_and_delay_no_other_tenant() {
+    let [served_count, timeout_count] = run_cold_queries(Duration::ZERO).await;
+    assert!(served_count >= 300 && timeout_count == 0, "{served_count}, {timeout_count}");
 }

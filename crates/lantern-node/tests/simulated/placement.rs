@@ -154,5 +154,5 @@ async fn slow_node_ends_with_fewer_tenants_and_then_nothing_moves() {
     println!("{initial_count} tenants, then {final_count}; {move_counts:?} moves");
     assert!((1..=initial_count * 2 / 3).contains(&final_count));
     assert_eq!(move_counts, [initial_count - final_count; 2]);
-    traffic.finish().await.assert_no_errors(3.0);
+    traffic.finish().await.assert_no_errors(1.5);
 }

@@ -159,6 +159,35 @@ async fn immediate_retries_of_refusals_do_not_lower_goodput() {
     );
 }
 
+/// Five refusals cost as much as one commit, on an I/O thread that the scheduler cannot delay.
+#[tokio::test(start_paused = true)]
+async fn commits_get_all_cpu_time_that_the_retries_of_refusals_leave() {
+    // The capacity is 500 commits a second. Of 1,000 offered, 375 and the refusals of the others
+    // fill both cores. From 1,500 on, the I/O thread is saturated and one core is left.
+    for (offered_rate, min_goodput) in [(1000, 370), (2500, 245), (50_000, 245)] {
+        let (cpu, context) = (create_scheduler(), create_context(Class::Commit, 0));
+        let (mut io_backlog, mut tasks) = (Duration::ZERO, Vec::new());
+        for millisecond in 0..10_000 {
+            // Retries begin once the first second's burst has been admitted.
+            let rate = if millisecond < 1100 { 1000 } else { offered_rate };
+            for _ in rate * millisecond / 1000..rate * (millisecond + 1) / 1000 {
+                let is_admitted = cpu.admit_task(context, TaskSize::Unbounded);
+                tasks.push(is_admitted.then(|| spawn_polls(&cpu, context, TaskSize::Unbounded, 4)));
+                io_backlog += u32::from(!is_admitted) * 4 * POLL_TIME / 5;
+            }
+            if let Some(remainder) = io_backlog.checked_sub(POLL_TIME) {
+                io_backlog = remainder;
+                spawn_polls(&cpu, create_context(Class::Log, 0), TaskSize::Short, 1);
+            }
+            sleep(POLL_TIME).await;
+        }
+        let latencies = join_all(tasks.drain(tasks.len() - 5 * offered_rate..).flatten()).await;
+        let goodput = latencies.len() / 5;
+        assert!((min_goodput..min_goodput + 10).contains(&goodput), "{goodput} of {offered_rate}");
+        assert!(latencies.iter().all(|latency| *latency < 270), "{latencies:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn bulk_tasks_leave_a_thread_to_a_small_commit() {
     let cpu = create_scheduler();

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use lantern_api::TenantOperation::{Checkpoint, Commit, Compact, Delete, PutSchema, Query};
+use lantern_bucket::FaultProfile;
 use lantern_node::{Layout, NodeOptions};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -144,6 +145,32 @@ async fn standbys_on_all_nodes_follow_checkpoints_and_merges_and_take_over_warm(
 
     let next_standbys = fixture.wait_for_standbys().await;
     assert!(standbys.iter().zip(&next_standbys).all(|(owner, standby)| owner != standby));
+}
+
+/// Returns the time from a crash of the owner until every tenant has answered a search.
+async fn measure_first_searches(has_standbys: bool) -> Duration {
+    let fixture = Fixture::start(4, 12, false).await;
+    let cluster = &fixture.cluster;
+    if has_standbys {
+        fixture.wait_for_standbys().await;
+    }
+    cluster
+        .store
+        .set_profile(FaultProfile { max_reads_per_second: 40.0, ..FaultProfile::STANDARD });
+    cluster.kill_node(0);
+    let start_time = cluster.runtime.now();
+    fixture.search_tenants().await;
+    cluster.runtime.now() - start_time
+}
+
+#[tokio::test(start_paused = true)]
+async fn standbys_shorten_the_first_searches_after_a_takeover() {
+    let warm_latency = measure_first_searches(true).await;
+    let cold_latency = measure_first_searches(false).await;
+    assert!(
+        warm_latency + Duration::from_millis(500) < cold_latency,
+        "{warm_latency:?}, {cold_latency:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
