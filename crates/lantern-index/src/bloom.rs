@@ -32,9 +32,21 @@ pub fn may_contain(filter: &[u8], hash: u64) -> bool {
     line_count == 0 || select_bits(hash, line_count).fold(1, intersect) == 1
 }
 
+/// Starts loading what [`may_contain`] will read.
+#[inline]
+pub fn prefetch_hash(filter: &[u8], hash: u64) {
+    let lines = filter.as_chunks::<LINE_BYTES>().0;
+    lines.get(select_line(hash, lines.len())).inspect(|line| crate::prefetch::prefetch(*line));
+}
+
+#[inline]
+fn select_line(hash: u64, line_count: usize) -> usize {
+    ((u128::from(hash) * line_count as u128) >> 64) as usize
+}
+
 #[inline]
 fn select_bits(hash: u64, line_count: usize) -> impl Iterator<Item = usize> {
-    let line_index = ((u128::from(hash) * line_count as u128) >> 64) as usize;
+    let line_index = select_line(hash, line_count);
     // The line comes from the high bits of the hash; the multiplication brings the low bits up.
     let bits = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
     (0..8).map(move |word| (line_index * 8 + word) * 64 + (bits >> (word * 6) & 63) as usize)

@@ -2,6 +2,7 @@
 //! hardware prefetcher does not predict.
 
 const CACHE_LINE_BYTES: usize = 64;
+const MAX_PREFIX_BYTES: usize = 24 * CACHE_LINE_BYTES;
 
 /// How many rows ahead a scan of rows in memory prefetches.
 pub const ROW_PREFETCH_DISTANCE: usize = 12;
@@ -15,6 +16,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
         prefetch_address(start.wrapping_add(offset));
     }
+}
+
+/// Like [`prefetch`], for the start of a sequential read, which the hardware prefetcher continues.
+#[inline(always)]
+pub fn prefetch_prefix<T>(values: &[T]) {
+    prefetch(&values[..values.len().min(MAX_PREFIX_BYTES / size_of::<T>())]);
 }
 
 /// Like [`prefetch`], for only the cache line in which `value` starts.

@@ -9,8 +9,10 @@
 //! ```
 
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
+use crate::prefetch::prefetch_line;
 
 const RESTART_INTERVAL: usize = 16;
+const PREFETCHED_STEP_COUNT: usize = 3;
 
 /// Accumulates entries, which must be added in ascending key order.
 #[derive(Default)]
@@ -165,7 +167,13 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
             return Ok(());
         }
         let (mut low, mut high) = (0, self.entry_count.div_ceil(RESTART_INTERVAL));
+        // The block is probably not in the CPU cache before the first seek.
+        let (is_first_seek, mut step) = (self.key.is_empty(), 0);
         while high - low > 1 {
+            if is_first_seek && step % PREFETCHED_STEP_COUNT == 0 {
+                self.prefetch_midpoints(low, high, PREFETCHED_STEP_COUNT);
+            }
+            step += 1;
             let middle = low.midpoint(high);
             let mut reader = self.create_reader(self.get_restart_offset(middle))?;
             reader.read_varint()?;
@@ -200,6 +208,19 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
         }
         self.index = self.entry_count;
         Ok(())
+    }
+
+    /// Starts loading every restart that the next `step_count` steps of a binary search may read.
+    fn prefetch_midpoints(&self, low: usize, high: usize, step_count: usize) {
+        if step_count > 0 && high - low > 1 {
+            let middle = low.midpoint(high);
+            self.block
+                .as_ref()
+                .get(self.get_restart_offset(middle))
+                .inspect(|byte| prefetch_line(*byte));
+            self.prefetch_midpoints(low, middle, step_count - 1);
+            self.prefetch_midpoints(middle, high, step_count - 1);
+        }
     }
 
     fn get_restart_offset(&self, restart_index: usize) -> usize {

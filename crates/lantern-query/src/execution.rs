@@ -125,8 +125,14 @@ impl<'a> Execution<'a> {
 
     /// Returns the live, visible rows that match `filter`.
     pub async fn find_allowed_rows(&self, filter: Option<&Filter>) -> Result<RowSet<'_>, ApiError> {
-        static MATCH_ALL: Filter = Filter::And(Vec::new());
-        let matches = evaluate_filter(self, filter.unwrap_or(&MATCH_ALL), Visibility::Permitted);
+        let Some(filter) = filter else {
+            let rows = match self.get_visible_rows().await? {
+                Some(visible_rows) => visible_rows.to_vec(),
+                None => self.parts.iter().map(Part::compute_live_rows).collect(),
+            };
+            return RowSet::new(rows, &self.budget);
+        };
+        let matches = evaluate_filter(self, filter, Visibility::Permitted);
         let (mut rows, visible_rows) = try_join(matches, self.get_visible_rows()).await?;
         for (rows, visible_rows) in rows.parts.iter_mut().zip(visible_rows.unwrap_or_default()) {
             rows.intersect_with(visible_rows);

@@ -217,10 +217,9 @@ impl<'a> TextSearch<'a> {
         for (&field_id, total) in self.field_ids.iter().zip(&mut statistics.fields) {
             let columns = rows.load_text_columns(self.schema, field_id).await?;
             *total += columns.compute_statistics(counted_rows);
-            fields.push((field_id, columns));
+            fields.push(columns);
         }
-        let postings =
-            rows.find_postings(self.schema, &fields, clauses, counted_rows, memory).await?;
+        let postings = rows.find_postings(&fields, clauses, counted_rows, memory).await?;
         for posting in &postings {
             statistics.document_frequencies[posting.clause_index] += 1;
         }

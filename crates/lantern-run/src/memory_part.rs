@@ -9,7 +9,7 @@ use lantern_index::text::TextColumns;
 
 use crate::field_cache::FieldCache;
 use crate::row::remove_fields;
-use crate::table::TableWriter;
+use crate::table::{MemoryTable, TableWriter};
 use crate::{
     BuildInput, BuildOptions, Destination, Direction, Edge, OrdinalMaps, PartData, PartSummary,
     RequestRecord, Row, RunError, SectionId, TenantSchema, edges, keys, requests,
@@ -20,10 +20,10 @@ use crate::{
 #[derive(Clone)]
 pub struct MemoryPart {
     rows: Vec<Arc<Row>>,
-    keys: Bytes,
-    outgoing_edges: Bytes,
-    incoming_edges: Bytes,
-    requests: Bytes,
+    keys: MemoryTable,
+    outgoing_edges: MemoryTable,
+    incoming_edges: MemoryTable,
+    requests: MemoryTable,
     summary: PartSummary,
     pub(crate) attribute_cache: crate::attribute::PartCache,
     pub(crate) field_caches: Arc<FieldCaches>,
@@ -47,16 +47,21 @@ impl MemoryPart {
         summary.logical_size.edge_bytes = edges.iter().map(|edge| edge.get_logical_bytes()).sum();
         let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
         let requests = requests::encode_table(records, &mut summary);
-        let (attribute_cache, field_caches) = Default::default();
+        Self::from_blocks(rows, [keys, outgoing_edges, incoming_edges, requests], summary)
+    }
+
+    fn from_blocks(rows: Vec<Arc<Row>>, blocks: [Bytes; 4], summary: PartSummary) -> Self {
+        let [keys, outgoing_edges, incoming_edges, requests] = blocks;
         Self {
             rows,
-            keys,
-            outgoing_edges,
-            incoming_edges,
-            requests,
+            keys: MemoryTable::new(SectionId::Keys, keys),
+            outgoing_edges: MemoryTable::new(SectionId::OutgoingEdges, outgoing_edges),
+            incoming_edges: MemoryTable::new(SectionId::IncomingEdges, incoming_edges),
+            // The time range in `summary` rules out most request ids.
+            requests: MemoryTable::without_filter(requests),
             summary,
-            attribute_cache,
-            field_caches,
+            attribute_cache: Default::default(),
+            field_caches: Arc::default(),
         }
         .update_sizes()
     }
@@ -90,18 +95,7 @@ impl MemoryPart {
         let build_options = BuildOptions::new(Destination::Memory, 0);
         requests::merge_requests(inputs, &build_options, &mut summary, &mut table, options).await?;
         let requests = table.finish_block();
-        let (attribute_cache, field_caches) = Default::default();
-        Ok(Self {
-            rows,
-            keys,
-            outgoing_edges,
-            incoming_edges,
-            requests,
-            summary,
-            attribute_cache,
-            field_caches,
-        }
-        .update_sizes())
+        Ok(Self::from_blocks(rows, [keys, outgoing_edges, incoming_edges, requests], summary))
     }
 
     /// Returns a copy without the fields `names` and without vectors that `schema` does not
@@ -138,7 +132,7 @@ impl MemoryPart {
     }
 
     /// Returns the key table for any section other than the edges and the requests.
-    pub(crate) fn get_table(&self, section_id: SectionId) -> &Bytes {
+    pub(crate) fn get_table(&self, section_id: SectionId) -> &MemoryTable {
         match section_id {
             SectionId::OutgoingEdges => &self.outgoing_edges,
             SectionId::IncomingEdges => &self.incoming_edges,
@@ -153,8 +147,9 @@ impl MemoryPart {
         let row_bytes = logical_bytes + self.rows.len() * size_of::<Row>();
         let tables = [&self.keys, &self.outgoing_edges, &self.incoming_edges, &self.requests];
         self.summary.row_count = self.rows.len() as u32;
-        self.summary.request_bytes = self.requests.len() as u64;
-        self.summary.byte_count = (row_bytes + tables.map(Bytes::len).iter().sum::<usize>()) as u64;
+        self.summary.request_bytes = self.requests.get_byte_count() as u64;
+        self.summary.byte_count =
+            (row_bytes + tables.map(MemoryTable::get_byte_count).iter().sum::<usize>()) as u64;
         self
     }
 }

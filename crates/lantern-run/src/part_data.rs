@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use serde::{Deserialize, Serialize};
 
-use crate::table::TableReader;
+use crate::table::{MemoryTable, TableReader};
 use crate::{MemoryPart, Run, RunError, SectionId, TenantSchema};
 
 /// The immutable contents of a part, including its dead rows and edges. Clones are cheap.
@@ -81,7 +81,7 @@ impl PartData {
         section_id: SectionId,
         options: ReadOptions,
     ) -> Result<TableReader<'_>, RunError> {
-        static EMPTY_BLOCK: Bytes = Bytes::from_static(&[0; 4]);
+        static EMPTY_TABLE: MemoryTable = MemoryTable::without_filter(Bytes::from_static(&[0; 4]));
         let summary = self.get_summary();
         let entry_count = match section_id {
             SectionId::OutgoingEdges | SectionId::IncomingEdges => summary.edge_count,
@@ -89,9 +89,9 @@ impl PartData {
             _ => summary.row_count,
         };
         match self {
-            _ if entry_count == 0 => Ok(TableReader::from_block(&EMPTY_BLOCK, 0)),
+            _ if entry_count == 0 => Ok(TableReader::from_memory(&EMPTY_TABLE, 0)),
             Self::Memory(part) => {
-                Ok(TableReader::from_block(part.get_table(section_id), entry_count))
+                Ok(TableReader::from_memory(part.get_table(section_id), entry_count))
             }
             Self::Run(run) => TableReader::open(run, section_id, entry_count, options).await,
         }

@@ -21,15 +21,15 @@ pub struct DictionaryBuilder<'a> {
 impl<'a> DictionaryBuilder<'a> {
     /// Adds the `keys` of the row `ordinal`.
     pub fn add_row(&mut self, ordinal: u32, keys: &'a RowKeys) {
-        keys.iter().for_each(|(path, value)| self.add_value(ordinal, path, value));
+        for (path, value) in keys.iter() {
+            self.occurrences_by_path.entry(path).or_default().push(Occurrence::new(ordinal, value));
+        }
     }
 
-    /// Adds one key of the row `ordinal`.
-    pub fn add_value(&mut self, ordinal: u32, path: &'a [u8], value: &'a [u8]) {
-        let leading_bytes =
-            (0..8).fold(0, |bytes, i| bytes << 8 | u64::from(*value.get(i).unwrap_or(&0)));
-        let occurrences = self.occurrences_by_path.entry(path).or_default();
-        occurrences.push(Occurrence { leading_bytes, value, ordinal });
+    /// Adds each of `values` (ordinal, encoded value) as a key with an empty path.
+    pub fn add_values(&mut self, values: impl Iterator<Item = (u32, &'a [u8])>) {
+        let occurrences = self.occurrences_by_path.entry(&[]).or_default();
+        values.for_each(|(ordinal, value)| occurrences.push(Occurrence::new(ordinal, value)));
     }
 
     /// Sorts the keys and encodes them for a run of `row_count` rows.
@@ -56,7 +56,13 @@ impl<'a> DictionaryBuilder<'a> {
     }
 }
 
-impl Occurrence<'_> {
+impl<'a> Occurrence<'a> {
+    fn new(ordinal: u32, value: &'a [u8]) -> Self {
+        let leading_bytes =
+            (0..8).fold(0, |bytes, i| bytes << 8 | u64::from(*value.get(i).unwrap_or(&0)));
+        Self { leading_bytes, value, ordinal }
+    }
+
     /// Orders values with equal `leading_bytes`. The length separates `"a"` from `"a\0"`.
     fn get_tail(&self) -> (Option<&[u8]>, usize) {
         (self.value.get(8..).filter(|tail| !tail.is_empty()), self.value.len())

@@ -13,6 +13,8 @@ const WORD_BYTES: usize = size_of::<usize>();
 const ORDINAL_OUT_OF_RANGE: DecodeError =
     DecodeError("attribute ordinal is not below the row count");
 
+type Word = [u8; WORD_BYTES];
+
 /// Encodes `ordinals`, which may be in any order, into the empty `output`. Returns whether it chose
 /// a bitmap, which needs no sorting.
 pub(super) fn encode_postings(ordinals: &mut [u32], output: &mut Vec<u8>) -> bool {
@@ -40,7 +42,7 @@ pub struct Postings<'a> {
     pub(super) is_bitmap: bool,
 }
 
-impl Postings<'_> {
+impl<'a> Postings<'a> {
     /// Calls `visit` with each ordinal in ascending order. All are below `row_count`.
     #[inline]
     pub fn for_each(self, row_count: usize, mut visit: impl FnMut(u32)) -> Result<(), DecodeError> {
@@ -83,8 +85,15 @@ impl Postings<'_> {
         if !self.is_bitmap {
             return self.for_each(rows.len(), |ordinal| rows.insert(ordinal as usize));
         }
-        let words = self.iter_words(rows.len())?;
-        rows.as_mut_slice().iter_mut().zip(words).for_each(|(target, word)| *target |= word);
+        let ((words, last_word), targets) = (self.split_words(rows.len())?, rows.as_mut_slice());
+        // With the last word chained to it, this loop would not be vectorized.
+        targets
+            .iter_mut()
+            .zip(words)
+            .for_each(|(target, word)| *target |= usize::from_le_bytes(*word));
+        if let Some(target) = targets.get_mut(words.len()) {
+            *target |= usize::from_le_bytes(last_word);
+        }
         Ok(())
     }
 
@@ -100,6 +109,12 @@ impl Postings<'_> {
     }
 
     fn iter_words(self, row_count: usize) -> Result<impl Iterator<Item = usize>, DecodeError> {
+        let (words, last_word) = self.split_words(row_count)?;
+        Ok(words.iter().copied().chain([last_word]).map(usize::from_le_bytes))
+    }
+
+    /// Returns the whole words of a bitmap, and its remaining bytes padded with zeros.
+    fn split_words(self, row_count: usize) -> Result<(&'a [Word], Word), DecodeError> {
         let unused_bits = self.bytes.last().map_or(0, |byte| byte.leading_zeros() as usize);
         if self.bytes.len() * 8 - unused_bits > row_count {
             return Err(ORDINAL_OUT_OF_RANGE);
@@ -107,6 +122,6 @@ impl Postings<'_> {
         let (words, remainder) = self.bytes.as_chunks::<WORD_BYTES>();
         let mut last_word = [0; WORD_BYTES];
         last_word[..remainder.len()].copy_from_slice(remainder);
-        Ok(words.iter().copied().chain([last_word]).map(usize::from_le_bytes))
+        Ok((words, last_word))
     }
 }

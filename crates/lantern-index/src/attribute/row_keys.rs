@@ -11,6 +11,7 @@ use serde_json::{Map, Value};
 use super::collect_path_values;
 use super::value::{self, END, HASH_MARKER, tag};
 use crate::codec::DecodeError;
+use crate::prefetch::prefetch_prefix;
 
 /// Longer paths are not indexed, and conditions on them scan the rows. Without this bound, a long
 /// name above many short ones would make the keys of a row quadratic in its size.
@@ -118,6 +119,12 @@ impl RowKeys {
     /// The encoded values, presence markers included, at the encoded path `path`.
     pub fn get_values(&self, path: &[u8]) -> impl Iterator<Item = &[u8]> {
         self.iter().filter(move |(other, _)| *other == path).map(|(_, value)| value)
+    }
+
+    /// Starts loading what [`Self::iter`] reads first.
+    pub fn prefetch_keys(&self) {
+        prefetch_prefix(&self.bytes);
+        prefetch_prefix(&self.entries);
     }
 
     /// Whether a top-level name contains a dot, so that a path does not identify its field.

@@ -1,12 +1,13 @@
 //! The terms of one field of one row.
 
+use std::sync::Arc;
+
 use super::Term;
-use crate::prefetch::prefetch;
 
 /// Every term occurrence in a text, sorted by term and then by position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AnalyzedText {
-    terms: Box<[Term]>,
+    pub(super) terms: Arc<[Term]>,
     positions: Box<[u32]>,
     length: u32,
     /// A Bloom filter of the terms, which spares most absent ones a cache miss in `terms`.
@@ -53,13 +54,6 @@ impl AnalyzedText {
     fn may_contain(&self, term: Term) -> bool {
         let (index, bits) = get_filter_bits(term);
         self.filter[index] & bits == bits
-    }
-
-    /// Starts loading what a lookup of `term` will read.
-    #[inline]
-    pub fn prefetch_term(&self, term: Term) {
-        let index = ((u128::from(term) * self.terms.len() as u128) >> 64) as usize;
-        prefetch(&self.terms[index.saturating_sub(8)..self.terms.len().min(index + 8)]);
     }
 
     /// The ascending positions of `term`; empty if it does not occur.

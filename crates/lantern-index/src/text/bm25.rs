@@ -1,6 +1,7 @@
 //! BM25 scores that depend only on the live rows, never on how they are divided into parts.
 
 use super::passes::{SearchPass, plan_passes};
+use super::search::sum_scores_by_row;
 use super::skip_entry::BlockBound;
 use super::{AnalyzedText, FieldStatistics, ParsedQuery, ScoredRow};
 
@@ -117,14 +118,7 @@ impl<'a> Bm25Scorer<'a> {
             score: self.clauses[clause_index].compute_score(frequency, length),
         };
         let mut rows: Vec<ScoredRow> = postings.map(score_posting).collect();
-        // The stable sort merges the ascending sequences of the clauses.
-        rows.sort_by_key(|row| row.ordinal);
-        rows.dedup_by(|row, kept| {
-            if row.ordinal == kept.ordinal {
-                kept.score += row.score;
-            }
-            row.ordinal == kept.ordinal
-        });
+        sum_scores_by_row(&mut rows);
         rows
     }
 

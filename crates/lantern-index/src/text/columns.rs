@@ -3,15 +3,43 @@
 //! They are copied out of the rows into columns, so that a query reads one consecutive word of
 //! each row for a term, and follows a pointer only to the rows that probably have it.
 
-use super::analyzed::{FILTER_WORD_COUNT, get_filter_bits};
-use super::{AnalyzedText, CountedRows, FieldStatistics, Term};
+use std::sync::Arc;
+
+use super::analyzed::{FILTER_WORD_COUNT, find_first_term, get_filter_bits};
+use super::{AnalyzedText, CountedRows, FieldStatistics, RowPosting, Term};
+use crate::dispatch::dispatch;
+use crate::prefetch::{prefetch, prefetch_line, prefetch_prefix};
+
+/// The sorted terms of one row.
+pub struct RowTerms {
+    pub ordinal: u32,
+    length: u32,
+    terms: Arc<[Term]>,
+}
+
+impl RowTerms {
+    /// Starts loading what [`Self::find_posting`] will read.
+    #[inline]
+    pub fn prefetch_term(&self, term: Term) {
+        let index = ((u128::from(term) * self.terms.len() as u128) >> 64) as usize;
+        prefetch(&self.terms[index.saturating_sub(8)..self.terms.len().min(index + 8)]);
+    }
+
+    /// Returns `None` if the row lacks `term`.
+    #[inline]
+    pub fn find_posting(&self, term: Term, clause_index: usize) -> Option<RowPosting> {
+        let Self { ordinal, length, ref terms } = *self;
+        let start = find_first_term(terms.len(), |index| terms[index], term, 0..=Term::MAX);
+        let frequency = terms[start..].iter().take_while(|&&other| other == term).count() as u32;
+        (frequency > 0).then_some(RowPosting { clause_index, ordinal, frequency, length })
+    }
+}
 
 /// Has only the rows with the field, so its size does not depend on the other rows.
 pub struct TextColumns {
-    ordinals: Vec<u32>,
+    rows: Vec<RowTerms>,
     /// Of all rows, dead or live.
     statistics: FieldStatistics,
-    lengths: Vec<u32>,
     /// The first filter word of every row, then the second, and so on.
     filter_words: Vec<u64>,
 }
@@ -25,11 +53,15 @@ impl TextColumns {
             for (index, &word) in text.filter.iter().enumerate() {
                 filter_words[index * texts.len() + row_index] = word;
             }
+            text.terms.first().inspect(|term| prefetch_line(*term));
             statistics.add_row(Some(text.get_length()));
         }
-        let (ordinals, lengths) =
-            texts.iter().map(|(ordinal, text)| (*ordinal, text.get_length())).unzip();
-        Self { ordinals, statistics, lengths, filter_words }
+        let create_row = |&(ordinal, text): &(u32, &AnalyzedText)| RowTerms {
+            ordinal,
+            length: text.get_length(),
+            terms: text.terms.clone(),
+        };
+        Self { rows: texts.iter().map(create_row).collect(), statistics, filter_words }
     }
 
     pub fn compute_statistics(&self, rows: CountedRows) -> FieldStatistics {
@@ -51,25 +83,40 @@ impl TextColumns {
 
     fn find_length(&self, ordinal: u32) -> Option<u32> {
         // Usually every row has the field.
-        let index = match self.ordinals.get(ordinal as usize) == Some(&ordinal) {
-            true => ordinal as usize,
-            false => self.ordinals.binary_search(&ordinal).ok()?,
+        let index = match self.rows.get(ordinal as usize) {
+            Some(row) if row.ordinal == ordinal => ordinal as usize,
+            _ => self.rows.binary_search_by_key(&ordinal, |row| row.ordinal).ok()?,
         };
-        Some(self.lengths[index])
+        Some(self.rows[index].length)
     }
 
-    /// Calls `visit` with the ascending ordinals of all rows that have `term`, and a few others.
+    fn get_column(&self, term: Term) -> &[u64] {
+        &self.filter_words[get_filter_bits(term).0 * self.rows.len()..][..self.rows.len()]
+    }
+
+    /// Starts loading what [`Self::visit_candidates`] will read.
+    pub fn prefetch_column(&self, term: Term) {
+        prefetch_prefix(self.get_column(term));
+    }
+
+    /// Calls `visit` with all rows that have `term`, and a few others, by ascending ordinal.
     #[inline]
-    pub fn visit_candidates(&self, term: Term, mut visit: impl FnMut(u32)) {
-        let (index, bits) = get_filter_bits(term);
-        let column = &self.filter_words[index * self.ordinals.len()..][..self.ordinals.len()];
-        for (ordinals, words) in self.ordinals.chunks(64).zip(column.chunks(64)) {
-            let add_bit = |mask: u64, word: &u64| mask << 1 | u64::from(word & bits == bits);
-            let mut mask = words.iter().rev().fold(0, add_bit);
-            while mask != 0 {
-                visit(ordinals[mask.trailing_zeros() as usize]);
-                mask &= mask - 1;
-            }
-        }
+    pub fn visit_candidates<'a>(&'a self, term: Term, mut visit: impl FnMut(&'a RowTerms)) {
+        let (column, bits) = (self.get_column(term), get_filter_bits(term).1);
+        dispatch(
+            #[inline(always)]
+            || {
+                for (rows, words) in self.rows.chunks(64).zip(column.chunks(64)) {
+                    let mut mask = 0;
+                    for (index, word) in words.iter().enumerate() {
+                        mask |= u64::from(word & bits == bits) << index;
+                    }
+                    while mask != 0 {
+                        visit(&rows[mask.trailing_zeros() as usize]);
+                        mask &= mask - 1;
+                    }
+                }
+            },
+        );
     }
 }

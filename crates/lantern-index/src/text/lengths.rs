@@ -10,6 +10,9 @@ use crate::codec::DecodeError;
 use crate::dispatch::dispatch;
 use crate::prefetch::prefetch_line;
 
+/// Dead rows change in few words, so this many are compared at once.
+const COMPARED_WORD_COUNT: usize = 64;
+
 /// The rows that have a text field, and the sum of their lengths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FieldStatistics {
@@ -146,7 +149,13 @@ impl RowLengths {
         new_dead: &FixedBitSet,
     ) -> FieldStatistics {
         let (old_words, new_words) = (old_dead.as_slice(), new_dead.as_slice());
-        for (index, (&old_word, &new_word)) in old_words.iter().zip(new_words).enumerate() {
+        let chunks =
+            old_words.chunks(COMPARED_WORD_COUNT).zip(new_words.chunks(COMPARED_WORD_COUNT));
+        let changed_chunks =
+            (0..).step_by(COMPARED_WORD_COUNT).zip(chunks).filter(|(_, (old, new))| old != new);
+        for (index, (&old_word, &new_word)) in
+            changed_chunks.flat_map(|(start, (old, new))| (start..).zip(old.iter().zip(new)))
+        {
             let mut changed = old_word ^ new_word;
             while changed != 0 {
                 let bit = changed.trailing_zeros();

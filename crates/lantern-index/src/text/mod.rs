@@ -32,7 +32,7 @@ pub use analyzer::{
     Token, TokenKind, TokenText,
 };
 pub use bm25::{Bm25Scorer, RowPosting};
-pub use columns::TextColumns;
+pub use columns::{RowTerms, TextColumns};
 pub use lengths::{CountedRows, FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
 pub use passes::SearchPass;

@@ -18,7 +18,10 @@ use crate::codec::DecodeError;
 
 /// Without a threshold the first window is small, so that one exists early. Later windows double.
 const FIRST_WINDOW_ROW_COUNT: Threshold = Threshold::new(512, 1..=16);
-const MAX_WINDOW_ROW_COUNT: u32 = 8192;
+/// The scores of a window of at most this many rows are summed in an array.
+const DENSE_WINDOW_ROW_COUNT: u32 = 8192;
+/// The window of rare clauses grows to hold this many postings, so that their cache misses overlap.
+const SPARSE_WINDOW_POSTING_COUNT: u64 = 256;
 
 /// What one run stores for one clause.
 #[derive(Clone, Copy)]
@@ -50,6 +53,7 @@ pub struct RunSearch<'a> {
     excluded_ordinals: Vec<u32>,
     limit: usize,
     next_window: Range<u32>,
+    max_window_length: u32,
     /// A row needs at least this score.
     threshold: f64,
     accumulators: Vec<f64>,
@@ -110,7 +114,13 @@ impl<'a> RunSearch<'a> {
             .collect();
         let required_driver_count = driver_group
             .map(|index| cursors.iter().take_while(|cursor| cursor.group_index == index).count());
+        let drivers = cursors.iter().filter(|cursor| cursor.can_drive);
+        let posting_count: u64 = drivers.map(|cursor| u64::from(cursor.posting_count)).sum();
+        let max_window_length =
+            (SPARSE_WINDOW_POSTING_COUNT * allowed.len() as u64 / posting_count.max(1))
+                .clamp(DENSE_WINDOW_ROW_COUNT.into(), u32::MAX.into()) as u32;
         Ok(Self {
+            max_window_length,
             candidate_index: 0,
             positions: vec![Vec::new(); phrase_cursors.len()],
             phrase_matcher: PhraseMatcher::default(),
@@ -123,7 +133,7 @@ impl<'a> RunSearch<'a> {
             excluded_ordinals: Vec::new(),
             limit,
             next_window: 0..if min_score > 0.0 {
-                MAX_WINDOW_ROW_COUNT
+                max_window_length
             } else {
                 FIRST_WINDOW_ROW_COUNT.get_limit_for(allowed.len()) as u32
             },
@@ -152,7 +162,7 @@ impl<'a> RunSearch<'a> {
             return Ok(false);
         }
         self.next_window =
-            window.end..window.end.saturating_add(window.end.min(MAX_WINDOW_ROW_COUNT));
+            window.end..window.end.saturating_add(window.end.min(self.max_window_length));
         self.cursors.iter_mut().for_each(|cursor| cursor.start_window(&window));
         let total_bound: f64 = self.cursors.iter().map(|cursor| cursor.get_bound()).sum();
         if total_bound >= self.threshold {
@@ -203,17 +213,22 @@ impl<'a> RunSearch<'a> {
         let (allowed, batch) = (self.allowed, &mut self.batch);
         let get_min_score = |driver: &ClauseCursor| threshold - (total_bound - driver.get_bound());
         candidates.clear();
-        if let [driver] = drivers {
-            let (ordinals, scores) =
-                driver.score_window(window, allowed, get_min_score(driver), batch)?;
-            let create_row = |(&ordinal, &score)| ScoredRow { ordinal, score };
-            candidates.extend(ordinals.iter().zip(scores).map(create_row));
+        if driver_count == 1 || self.max_window_length > DENSE_WINDOW_ROW_COUNT {
+            for driver in drivers {
+                let (ordinals, scores) =
+                    driver.score_window(window.clone(), allowed, get_min_score(driver), batch)?;
+                let create_row = |(&ordinal, &score)| ScoredRow { ordinal, score };
+                candidates.extend(ordinals.iter().zip(scores).map(create_row));
+            }
+            if driver_count > 1 {
+                sum_scores_by_row(candidates);
+            }
             retain_rows(candidates, |_, score| score + probed_bound >= threshold);
             return Ok(());
         }
         let accumulators = &mut self.accumulators;
         accumulators.resize(accumulators.len().max(window.len()), 0.0);
-        let mut matched = [0u64; MAX_WINDOW_ROW_COUNT as usize / 64];
+        let mut matched = [0u64; DENSE_WINDOW_ROW_COUNT as usize / 64];
         for driver in drivers {
             let (ordinals, scores) =
                 driver.score_window(window.clone(), allowed, get_min_score(driver), batch)?;
@@ -306,6 +321,18 @@ impl<'a> RunSearch<'a> {
             self.best_rows.truncate(self.limit);
         }
     }
+}
+
+/// Sorts `rows` by ordinal, and replaces those of one ordinal with the sum of their scores.
+pub(super) fn sum_scores_by_row(rows: &mut Vec<ScoredRow>) {
+    // The stable sort merges the ascending sequences of the clauses.
+    rows.sort_by_key(|row| row.ordinal);
+    rows.dedup_by(|row, kept| {
+        if row.ordinal == kept.ordinal {
+            kept.score += row.score;
+        }
+        row.ordinal == kept.ordinal
+    });
 }
 
 /// Like [`Vec::retain`], but without a branch. `is_kept` takes the index and the score of a row.

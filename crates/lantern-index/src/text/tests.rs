@@ -134,7 +134,7 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
             get_text(*ordinal as usize).is_some_and(|text| !text.get_positions(term).is_empty())
         };
         let mut candidates = Vec::new();
-        columns.visit_candidates(term, |ordinal| candidates.push(ordinal));
+        columns.visit_candidates(term, |row| candidates.push(row.ordinal));
         let expected: Vec<u32> = (0..rows.len() as u32).filter(has_term).collect();
         assert!(candidates.len() <= expected.len() + rows.len() / 10);
         candidates.retain(has_term);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_index::attribute::{Block, DictionaryBuilder};
+use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_threshold::Threshold;
 use parking_lot::Mutex;
 
@@ -50,16 +51,25 @@ impl MemoryPart {
             return Ok(dictionary.clone());
         }
         let mut row_keys = Vec::with_capacity(self.get_rows().len());
-        for row in self.get_rows() {
-            row_keys.push(match row.get_attribute_keys()? {
-                Cow::Owned(keys) => Cow::Owned(keys.select_distinct_keys(|other| other == path)),
-                cached_keys => cached_keys,
-            });
+        for rows in self.get_rows().chunks(ROW_PREFETCH_DISTANCE) {
+            rows.iter().for_each(|row| prefetch(&row.attribute_cache));
+            for row in rows {
+                let keys = match row.get_attribute_keys()? {
+                    Cow::Owned(keys) => {
+                        Cow::Owned(keys.select_distinct_keys(|other| other == path))
+                    }
+                    cached_keys => cached_keys,
+                };
+                keys.prefetch_keys();
+                row_keys.push(keys);
+            }
         }
         let mut builder = DictionaryBuilder::default();
-        for (ordinal, keys) in (0..).zip(&row_keys) {
-            keys.get_values(path).for_each(|value| builder.add_value(ordinal, &[], value));
-        }
+        builder.add_values(
+            (0..).zip(&row_keys).flat_map(|(ordinal, keys)| {
+                keys.get_values(path).map(move |value| (ordinal, value))
+            }),
+        );
         let dictionary = PathDictionary::new(builder, self.get_rows().len());
         let mut cache = cache.lock();
         if !MAX_CACHED_PATHS.is_reached_by(cache.len()) {

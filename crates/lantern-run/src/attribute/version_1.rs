@@ -69,8 +69,7 @@ async fn convert_dictionary(index: &PathIndex<'_>) -> Result<Option<PathDictiona
         }
     }
     let mut builder = DictionaryBuilder::default();
-    for (ordinal, range) in occurrences {
-        builder.add_value(ordinal, &[], &value_bytes[range]);
-    }
+    builder
+        .add_values(occurrences.into_iter().map(|(ordinal, range)| (ordinal, &value_bytes[range])));
     Ok(Some(PathDictionary::new(builder, index.row_count)))
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader};
+use lantern_index::prefetch::prefetch_prefix;
 use lantern_scheduler::{MemoryAccount, Reservation, attach_guard, yield_if_due};
 use lantern_threshold::Threshold;
 
@@ -17,6 +18,7 @@ use crate::{BlockAddress, PartData, Row, Run, RunError, SectionId, TenantSchema,
 const MAX_VECTOR_READ_BYTES: Threshold = Threshold::new(16 << 20, 1..=128);
 /// About 0.3 ms of decompression for typical rows.
 const ROWS_PER_YIELD: usize = 64;
+const MAX_PREFETCHED_BLOCK_COUNT: usize = 16;
 
 impl PartData {
     /// Returns each row in `ordinals`, which may be in any order, without its dropped fields.
@@ -159,6 +161,7 @@ async fn read_columns(
     addresses.sort_unstable();
     addresses.dedup();
     let (blocks, reservation) = run.read_reserved_blocks(&addresses, options).await?;
+    blocks.iter().take(MAX_PREFETCHED_BLOCK_COUNT).for_each(|block| prefetch_prefix(block));
     let mut rows: Vec<_> = ordinals.iter().map(|_| StoredRow::default()).collect();
     for column in columns {
         // `reader` is at the entry of `next_ordinal` in `blocks[block_index]`.

@@ -1,9 +1,11 @@
 //! The section header of a table: where its blocks and filters are.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytes::Bytes;
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
+use lantern_index::prefetch::prefetch;
 use lantern_index::table::compare_keys;
 
 use crate::{BlockList, Section};
@@ -65,6 +67,25 @@ impl TableDirectory {
         self.find_last_block(|separator| compare_keys(separator, key).is_le())
     }
 
+    /// Narrows each range of blocks to the only one that can hold its key. The binary searches
+    /// advance together, so that their cache misses overlap.
+    pub fn narrow_block_ranges<'a>(
+        &self,
+        searches: &mut [(usize, Range<usize>)],
+        get_key: impl Fn(usize) -> &'a [u8],
+    ) {
+        while searches.iter().any(|(_, blocks)| blocks.len() > 1) {
+            for (_, blocks) in searches.iter() {
+                prefetch(self.get_separator(blocks.start.midpoint(blocks.end)));
+            }
+            for (index, blocks) in searches.iter_mut().filter(|(_, blocks)| blocks.len() > 1) {
+                let middle = blocks.start.midpoint(blocks.end);
+                let is_low = compare_keys(self.get_separator(middle), get_key(*index)).is_le();
+                *blocks = select_unpredictable(is_low, middle..blocks.end, blocks.start..middle);
+            }
+        }
+    }
+
     /// Returns the last block whose separator satisfies `is_low`, which must hold for a prefix of
     /// the blocks, or else the first block.
     pub fn find_last_block(&self, is_low: impl Fn(&[u8]) -> bool) -> usize {
@@ -74,6 +95,17 @@ impl TableDirectory {
             if is_low(self.get_separator(middle)) { low = middle } else { high = middle }
         }
         low
+    }
+
+    /// Returns the blocks that can hold a key that starts with `prefix`, given the first of them.
+    pub fn extend_over_prefix(&self, start: usize, prefix: &[u8]) -> Range<usize> {
+        let mut end = (start + 1).min(self.blocks.len());
+        if end < self.blocks.len() && self.get_separator(end).starts_with(prefix) {
+            end = self
+                .find_last_block(|separator| separator < prefix || separator.starts_with(prefix))
+                + 1;
+        }
+        start..end
     }
 
     pub fn get_separator(&self, block_index: usize) -> &[u8] {

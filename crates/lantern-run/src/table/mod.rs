@@ -4,11 +4,13 @@
 //! directory and Bloom filters; in a memory part it is a single block.
 
 mod directory;
+mod memory;
 mod merge;
 mod reader;
 mod scan;
 mod writer;
 
+pub(crate) use memory::MemoryTable;
 pub(crate) use merge::TableMerger;
 pub use reader::FilterUse;
 pub(crate) use reader::{Entry, MIN_TRACKED_READ_BYTES, Probe, TableReader};

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_cache::ReadOptions;
-use lantern_index::bloom::may_contain;
+use lantern_index::bloom::{may_contain, prefetch_hash};
 use lantern_index::codec::DecodeError;
+use lantern_index::prefetch::ROW_PREFETCH_DISTANCE;
 use lantern_index::table::{BlockCursor, compare_keys};
 use lantern_scheduler::{Reservation, attach_guard};
 use lantern_threshold::Threshold;
 
+use super::MemoryTable;
 use super::directory::TableDirectory;
 use crate::{BlockAddress, BlockList, Run, RunError, SectionId};
 
@@ -60,13 +62,13 @@ impl<'a> Entry<'a> {
 pub(crate) struct TableReader<'a>(Storage<'a>);
 
 enum Storage<'a> {
-    Block { block: &'a Bytes, entry_count: u32 },
+    Block { table: &'a MemoryTable, entry_count: u32 },
     Run { run: &'a Run, directory: Arc<TableDirectory>, options: ReadOptions },
 }
 
 impl<'a> TableReader<'a> {
-    pub fn from_block(block: &'a Bytes, entry_count: u32) -> Self {
-        Self(Storage::Block { block, entry_count })
+    pub fn from_memory(table: &'a MemoryTable, entry_count: u32) -> Self {
+        Self(Storage::Block { table, entry_count })
     }
 
     /// Opens a table whose `entry_count` the run's reference states.
@@ -131,14 +133,7 @@ impl<'a> TableReader<'a> {
     /// Returns the blocks that can hold a key that starts with `prefix`.
     pub fn find_blocks_by_prefix(&self, prefix: &[u8]) -> Range<usize> {
         let Some(directory) = self.get_directory() else { return 0..1 };
-        let start = directory.find_block_by_key(prefix);
-        let mut end = (start + 1).min(directory.blocks.len());
-        if end < directory.blocks.len() && directory.get_separator(end).starts_with(prefix) {
-            end = directory
-                .find_last_block(|separator| separator < prefix || separator.starts_with(prefix))
-                + 1;
-        }
-        start..end
+        directory.extend_over_prefix(directory.find_block_by_key(prefix), prefix)
     }
 
     /// Returns whether only this block can hold a key that starts with `prefix`.
@@ -155,8 +150,14 @@ impl<'a> TableReader<'a> {
 
     /// Returns false only if the table has no entry with this filter `hash`. Reads nothing.
     pub fn may_contain(&self, hash: u64) -> bool {
-        self.get_entry_count() > 0
-            && self.get_directory().is_none_or(|table| may_contain(&table.inline_filter, hash))
+        self.get_entry_count() > 0 && may_contain(self.get_inline_filter(), hash)
+    }
+
+    fn get_inline_filter(&self) -> &[u8] {
+        match &self.0 {
+            Storage::Block { table, .. } => &table.filter,
+            Storage::Run { directory, .. } => &directory.inline_filter,
+        }
     }
 
     /// Reads the blocks with these indexes in parallel.
@@ -165,7 +166,7 @@ impl<'a> TableReader<'a> {
         block_indexes: &[usize],
     ) -> Result<Vec<BlockCursor<Bytes>>, RunError> {
         let blocks = match &self.0 {
-            Storage::Block { block, .. } => vec![(*block).clone(); block_indexes.len()],
+            Storage::Block { table, .. } => vec![table.block.clone(); block_indexes.len()],
             Storage::Run { run, directory, options } => {
                 let addresses = select_blocks(&directory.blocks, block_indexes);
                 let (blocks, reservation) = run.read_reserved_blocks(&addresses, *options).await?;
@@ -283,22 +284,29 @@ impl<'a> TableReader<'a> {
         filter_use: FilterUse,
     ) -> Result<Vec<(usize, Range<usize>)>, RunError> {
         let mut candidates: Vec<(usize, Range<usize>)> = Vec::new();
-        for (index, probe) in probes.iter().enumerate() {
-            if !self.may_contain(probe.hash) {
-                continue;
+        let batches = probes.chunks(ROW_PREFETCH_DISTANCE);
+        for (first_index, batch) in (0..).step_by(ROW_PREFETCH_DISTANCE).zip(batches) {
+            batch.iter().for_each(|probe| prefetch_hash(self.get_inline_filter(), probe.hash));
+            let start = candidates.len();
+            let previous_block = candidates.last().map(|(_, blocks)| blocks.start);
+            for (index, probe) in (first_index..).zip(batch) {
+                if self.may_contain(probe.hash) {
+                    // A sorted batch has many probes for each block.
+                    let block = previous_block
+                        .filter(|&block| self.is_prefix_within_block(probe.key, block));
+                    candidates.push((
+                        index,
+                        block.map_or(0..self.get_block_count(), |block| block..block + 1),
+                    ));
+                }
             }
-            let blocks = match candidates.last() {
-                // A sorted batch has many probes for each block.
-                Some((_, blocks)) if self.is_prefix_within_block(probe.key, blocks.start) => {
-                    blocks.start..blocks.start + 1
+            let Some(directory) = self.get_directory() else { continue };
+            directory.narrow_block_ranges(&mut candidates[start..], |index| probes[index].key);
+            for (index, blocks) in &mut candidates[start..] {
+                if probes[*index].is_prefix {
+                    *blocks = directory.extend_over_prefix(blocks.start, probes[*index].key);
                 }
-                _ if probe.is_prefix => self.find_blocks_by_prefix(probe.key),
-                _ => {
-                    let block_index = self.find_block_by_key(probe.key);
-                    block_index..block_index + 1
-                }
-            };
-            candidates.push((index, blocks));
+            }
         }
         if filter_use == FilterUse::All {
             self.apply_filter_blocks(probes, &mut candidates).await?;
@@ -321,11 +329,15 @@ impl<'a> TableReader<'a> {
         // Unlike a table block, a filter is needed again by the next batch.
         let options = ReadOptions { retain_in_memory: true, ..*options };
         let filters = run.read_blocks(&addresses, options).await?;
-        candidates.retain(|(index, blocks)| {
-            let filter_index = directory.find_filter(blocks);
-            let slot = filter_index.and_then(|index| indexes.binary_search(&index).ok());
-            slot.is_none_or(|slot| may_contain(&filters[slot], probes[*index].hash))
-        });
+        let find_filter = |blocks: &Range<usize>| {
+            let slot =
+                directory.find_filter(blocks).and_then(|index| indexes.binary_search(&index).ok());
+            slot.map_or(&[][..], |slot| &filters[slot])
+        };
+        for (index, blocks) in candidates.iter() {
+            prefetch_hash(find_filter(blocks), probes[*index].hash);
+        }
+        candidates.retain(|(index, blocks)| may_contain(find_filter(blocks), probes[*index].hash));
         Ok(())
     }
 

@@ -28,13 +28,13 @@ fn get_block_bytes(section_id: SectionId) -> Threshold {
     }
 }
 
-fn get_filter_bits_per_key(section_id: SectionId) -> usize {
+pub(super) fn get_filter_bits_per_key(section_id: SectionId) -> usize {
     // A false positive on a request id delays an acknowledgement; the others only cost CPU time.
     if section_id == SectionId::Requests { 24 } else { 12 }
 }
 
 /// Returns the part of `key` that the table's filters hold.
-fn get_filter_key(section_id: SectionId, key: &[u8]) -> &[u8] {
+pub(super) fn get_filter_key(section_id: SectionId, key: &[u8]) -> &[u8] {
     match section_id {
         SectionId::OutgoingEdges | SectionId::IncomingEdges => edge::get_prefix(key, 1),
         _ => key,

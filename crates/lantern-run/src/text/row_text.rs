@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use lantern_index::codec::DecodeError;
+use lantern_index::prefetch::prefetch_prefix;
 use lantern_index::text::AnalyzedText;
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
@@ -30,6 +31,12 @@ impl Row {
         let fields = self.text_cache.0.get_or_init(|| self.analyze_fields(schema)).as_ref();
         let fields = fields.map_err(|cause| RunError::from_memory_corruption(*cause))?;
         Ok(fields.iter().find(|(id, _)| *id == field_id).map(|(_, text)| text))
+    }
+
+    pub(super) fn prefetch_unanalyzed_fields(&self) {
+        if self.text_cache.0.get().is_none() {
+            prefetch_prefix(&self.fields);
+        }
     }
 
     fn analyze_fields(&self, schema: &TenantSchema) -> Result<AnalyzedFields, DecodeError> {
