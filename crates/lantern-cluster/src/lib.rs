@@ -43,5 +43,5 @@ pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate};
 pub use planner::{ChangeReason, NodeLoad, Planner, RoleChange, TenantLoad};
 pub use probe::PeerReport;
 pub use protocol::{Channel, Envelope, VersionRange};
-pub use transport::{CONNECTION_COUNT, PeerTransport, TransportError, select_connection};
+pub use transport::{PeerTransport, TransportError, select_connection};
 pub use view::{ClusterView, Health, MemberView};

@@ -5,9 +5,6 @@ use bytes::Bytes;
 
 use crate::{Channel, Envelope, VersionRange};
 
-/// The number of connections that a transport keeps to each peer.
-pub const CONNECTION_COUNT: usize = 5;
-
 const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;
 
 /// Returns the index of the connection for `message`, so that a probe never queues behind other

@@ -42,8 +42,8 @@ mod status;
 mod traffic;
 
 pub use lantern_cluster::{
-    BACKUP_TIME_KEY, CONNECTION_COUNT, ChangeReason, ClusterError, ClusterOptions, MemoryNetwork,
-    NetworkConditions, PeerTransport, TransportError, refuse_backup, select_connection,
+    BACKUP_TIME_KEY, ChangeReason, ClusterError, ClusterOptions, MemoryNetwork, NetworkConditions,
+    PeerTransport, TransportError, refuse_backup, select_connection,
 };
 pub use lantern_log::LogOptions;
 pub use lantern_tenant::TenantOptions;

@@ -16,7 +16,10 @@ use std::{
 };
 
 use futures::{
-    FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered, task::AtomicWaker,
+    FutureExt, StreamExt,
+    future::{BoxFuture, maybe_done},
+    stream::FuturesUnordered,
+    task::AtomicWaker,
 };
 use tokio::task::coop::unconstrained;
 
@@ -45,9 +48,9 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamE
 }
 
 impl StreamExecutor {
-    /// Runs `connection`, which must use this executor, and its streams until `connection` ends.
+    /// Runs `connection`, which must use this executor, and its streams until all have ended.
     pub(crate) async fn run_connection<F: Future>(self, connection: F) -> F::Output {
-        let (mut connection, mut streams) = (pin!(connection), FuturesUnordered::new());
+        let (mut connection, mut streams) = (pin!(maybe_done(connection)), FuturesUnordered::new());
         let signal = Arc::new(WakeSignal::default());
         let waker = Waker::from(signal.clone());
         poll_fn(|task_context| {
@@ -56,11 +59,14 @@ impl StreamExecutor {
             for _ in 0..MAX_ROUND_COUNT {
                 signal.state.swap(POLLING, AcqRel);
                 while let Poll::Ready(Some(())) = streams.poll_next_unpin(context) {}
-                if let Poll::Ready(output) = connection.as_mut().poll(context) {
-                    return Poll::Ready(output);
-                }
+                let _ = connection.as_mut().poll(context);
                 streams.extend(self.0.lock().expect("no holder of the lock panics").drain(..));
                 while let Poll::Ready(Some(())) = streams.poll_next_unpin(context) {}
+                if streams.is_empty()
+                    && let Some(output) = connection.as_mut().take_output()
+                {
+                    return Poll::Ready(output);
+                }
                 if signal.state.fetch_and(WOKEN, AcqRel) == POLLING {
                     return Poll::Pending;
                 }

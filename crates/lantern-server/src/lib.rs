@@ -15,6 +15,7 @@ mod listener;
 mod metrics;
 mod openapi;
 mod peer;
+mod peer_connections;
 mod reply;
 mod routes;
 mod tenant_routes;
@@ -127,7 +128,7 @@ impl Server {
         bucket.probe_listing().await?;
         lantern_node::refuse_backup(&bucket).await?;
         let peer_secret = PeerSecret::load_or_create(&bucket).await?;
-        let transport = peer::HttpTransport::new(&peer_secret, &credentials)?;
+        let transport = peer::HttpTransport::new(&runtime, &peer_secret, &credentials)?;
         let node_options = NodeOptions { advertise_url, ..options.node_options };
         let node =
             Node::start(node_options, runtime.clone(), bucket.clone(), Arc::new(transport)).await?;

@@ -3,19 +3,21 @@
 //! Whoever can read the bucket can already read every tenant, so the secret needs no other
 //! distribution, and a new node needs nothing but its bucket credentials.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use axum::{
-    body::Body,
+    body::{Body, HttpBody},
     extract::{Request, State},
-    http::{HeaderMap, HeaderValue},
+    http::{HeaderName, HeaderValue},
     response::Response,
 };
 use bytes::Bytes;
+use http_body_util::BodyExt;
 use lantern_api::{ApiError, ErrorCode, limits::MAX_REQUEST_BYTES};
 use lantern_bucket::{Bucket, Priority};
-use lantern_node::{CONNECTION_COUNT, PeerTransport, TransportError, select_connection};
+use lantern_node::{PeerTransport, TransportError, select_connection};
+use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryAccount, MemoryUse, ReservedBuffer};
 use subtle::ConstantTimeEq;
 
@@ -23,16 +25,16 @@ use crate::{
     ServerError, ServerState,
     body::{attach_body, discard_body, read_body},
     credentials::Credentials,
-    listener::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
+    peer_connections::PeerConnections,
     reply::{convert_error, create_response, format_error_chain},
     tls,
 };
 
 pub(crate) const PEER_PATH: &str = "/internal/peer";
 const SECRET_KEY: &str = "cluster/peer-secret";
-const SECRET_HEADER: &str = "lantern-peer-secret";
+const SECRET_HEADER: HeaderName = HeaderName::from_static("lantern-peer-secret");
 /// The key of the tenant whose request a message carries, so that its memory is reserved as it arrives.
-const TENANT_KEY_HEADER: &str = "lantern-tenant-key";
+const TENANT_KEY_HEADER: HeaderName = HeaderName::from_static("lantern-tenant-key");
 /// A reply up to this size is never dropped, so a forwarder does not lose the outcome of a commit.
 const MAX_UNRESERVED_REPLY_BYTES: u64 = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
@@ -86,65 +88,47 @@ pub(crate) async fn handle_peer_request(
 }
 
 pub(crate) struct HttpTransport {
-    clients: Vec<reqwest::Client>,
+    secret: HeaderValue,
+    connections: PeerConnections,
 }
 
 impl HttpTransport {
     pub(crate) fn new(
+        runtime: &Runtime,
         secret: &PeerSecret,
         credentials: &Arc<Credentials>,
     ) -> Result<Self, ServerError> {
         let tls_config = tls::create_peer_config(credentials)?;
-        let create_client = |_| {
-            let builder = reqwest::Client::builder()
-                .default_headers(HeaderMap::from_iter([(
-                    axum::http::HeaderName::from_static(SECRET_HEADER),
-                    secret.0.clone(),
-                )]))
-                .no_proxy()
-                .redirect(reqwest::redirect::Policy::none())
-                .connect_timeout(Duration::from_secs(2))
-                .http2_prior_knowledge()
-                .http2_max_frame_size(256 << 10)
-                .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-                .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-                // After a partition, a new connection recovers sooner than TCP's retransmission.
-                .http2_keep_alive_interval(Duration::from_secs(2))
-                .http2_keep_alive_timeout(Duration::from_secs(5));
-            match tls_config.clone() {
-                Some(config) => builder.https_only(true).tls_backend_preconfigured(config).build(),
-                None => builder.tls_certs_only([]).build(),
-            }
-        };
-        let clients = (0..CONNECTION_COUNT).map(create_client).collect::<Result<_, _>>();
-        let clients =
-            clients.map_err(|error| ServerError::Configuration(format_error_chain(&error)))?;
-        Ok(Self { clients })
+        let connections = PeerConnections::new(runtime.clone(), tls_config);
+        Ok(Self { secret: secret.0.clone(), connections })
     }
 }
 
 #[async_trait]
 impl PeerTransport for HttpTransport {
     async fn send(&self, address: &str, message: Bytes) -> Result<Bytes, TransportError> {
-        let convert_error = |error: reqwest::Error| match error.is_connect() || error.is_builder() {
-            true => TransportError::NotSent(format_error_chain(&error)),
-            false => TransportError::Unknown(format_error_chain(&error)),
-        };
-        let client = &self.clients[select_connection(&message)];
-        let mut request = client.post([address, PEER_PATH].concat()).body(message);
+        let convert_error =
+            |error: hyper::Error| TransportError::Unknown(format_error_chain(&error));
+        let connection_index = select_connection(&message);
+        let mut request =
+            Request::post([address, PEER_PATH].concat()).header(SECRET_HEADER, &self.secret);
         let account = MemoryAccount::get_current();
         if let Some(tenant) = account.get_tenant() {
             request = request.header(TENANT_KEY_HEADER, u64::from(tenant));
         }
-        let mut response = request.send().await.map_err(convert_error)?;
-        let length = response.content_length();
-        match response.status().as_u16() {
+        let request = (request.body(message.into()))
+            .map_err(|error| TransportError::NotSent(format!("address {address:?}: {error}")))?;
+        let (response, mut body) =
+            self.connections.send_request(request, connection_index).await?.into_parts();
+        let length = body.size_hint().exact();
+        match response.status.as_u16() {
             200 if length.is_some_and(|length| length <= MAX_UNRESERVED_REPLY_BYTES) => {
-                response.bytes().await.map_err(convert_error)
+                Ok(body.collect().await.map_err(convert_error)?.to_bytes())
             }
             200 => {
                 let mut buffer = ReservedBuffer::new(&account, length);
-                while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+                while let Some(frame) = body.frame().await {
+                    let chunk = frame.map_err(convert_error)?.into_data().unwrap_or_default();
                     buffer.append_bytes(&chunk).map_err(|error| TransportError::MemoryRefused {
                         reason: error.message,
                         is_processed: true,
