@@ -55,7 +55,7 @@ pub(super) struct NodeModel {
     pub used: Resources,
     /// The part of `used` that tenants with readers take, which no move of a small tenant frees.
     pub fixed: Resources,
-    /// The cache that changes of the plan are about to fill.
+    /// The cache that it has yet to fill, for its present roles and for changes of the plan.
     pub pending_download: f64,
     /// One core of this node, as a fraction of the mean node's CPU.
     pub core_share: f64,
@@ -101,7 +101,10 @@ impl ClusterModel {
             let core_share = load.core_speed / mean_cpu;
             let cache = get_cache_bytes(load) / mean_cache_bytes;
             let capacity = Resources { cpu: load.core_count * core_share, cache };
-            NodeModel::new(load.host, load.accepts_roles, capacity, core_share)
+            NodeModel {
+                pending_download: load.queried_cold_bytes as f64 / mean_cache_bytes,
+                ..NodeModel::new(load.host, load.accepts_roles, capacity, core_share)
+            }
         });
         let absent_nodes = (absent_hosts.iter())
             .map(|host| NodeModel::new(*host, false, Resources { cpu: 1.0, cache: 1.0 }, 0.0));

@@ -15,6 +15,9 @@ use crate::{Assignment, HostId, Plan};
 /// data. No task is charged for that.
 const REQUEST_CPU_SECONDS: f64 = 500e-6;
 
+/// Each reader adds this fraction of that time, since the owner sends it every record.
+const READER_REQUEST_FRACTION: f64 = 0.15;
+
 /// A cluster with less CPU utilization is planned as if it had this much, with the difference
 /// divided among its tenants by size. A new node then gets tenants although no other is busy, and
 /// a quiet night does not undo the placement of the peak.
@@ -179,8 +182,11 @@ pub(super) fn create_tenant_models<'a>(
 
     let create_model = |(load, owner): (&'a TenantLoad, usize)| {
         let convert_cores = |cores: f32| f64::from(cores) * nodes[owner].core_share;
-        let request_cores = f64::from(load.request_rate) * REQUEST_CPU_SECONDS;
         let previous = previous.find_assignment(&load.name).cloned();
+        let reader_count = previous.as_ref().map_or(0, |assignment| assignment.readers.len());
+        let request_cores = f64::from(load.request_rate)
+            * REQUEST_CPU_SECONDS
+            * (1.0 + READER_REQUEST_FRACTION * reader_count as f64);
         let mut tenant = TenantModel {
             load,
             previous: previous.unwrap_or(Assignment::new(nodes[owner].host)),

@@ -23,6 +23,10 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 const WARMING_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_WARMING_BYTES_PER_SECOND: u64 = 20 << 20;
 
+/// A target that is warming gets the latest checkpoint this often. Merges delete the runs of an
+/// older one, which it could then never finish.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A target keeps what it has downloaded for a move for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -93,15 +97,22 @@ impl Placement {
         max_wait: Duration,
     ) -> MoveReadiness {
         let deadline = self.context.runtime.now() + max_wait;
-        let announce_checkpoint = async || {
+        let announce_checkpoint = async || loop {
+            let start_time = self.context.runtime.now();
             let message = Message::PrepareMove {
                 tenant: open.name.clone(),
                 has_queries: self.needs_cache(open, &self.context.cluster.get_view()),
-                max_wait: deadline.saturating_sub(self.context.runtime.now()),
+                max_wait: deadline.saturating_sub(start_time).min(ANNOUNCEMENT_INTERVAL),
             };
             let state = open.tenant.get_log().get_checkpoint_state();
             let reply = self.context.call_peer(target, &message, &state).await;
-            (reply.map_or(MoveReadiness::Declined, |(readiness, _)| readiness), state)
+            let readiness = reply.map_or(MoveReadiness::Declined, |(readiness, _)| readiness);
+            // A target without space replies `Cold` before `max_wait`.
+            let is_warming = readiness == MoveReadiness::Cold
+                && self.context.runtime.now() >= start_time + ANNOUNCEMENT_INTERVAL / 2;
+            if !is_warming || self.context.runtime.now() >= deadline {
+                break (readiness, state);
+            }
         };
         let (readiness, state) = announce_checkpoint().await;
         if readiness != MoveReadiness::Declined
