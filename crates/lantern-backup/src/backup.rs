@@ -16,11 +16,12 @@ use lantern_api::{Position, TenantName};
 use lantern_bucket::Etag;
 use lantern_cluster::read_database_id;
 use lantern_log::{Manifest, ManifestState, StoredManifest};
-use lantern_tenant::format_object_prefix;
+use lantern_tenant::{TenantContext, format_object_prefix};
 
 use crate::{
     Database, TENANT_CONCURRENCY, TransferSummary,
     database::{PRIORITY, list_object_keys},
+    keys::{format_backup_key, format_source_key},
     record::{ADOPTION_ADVICE, BackupRecord},
     tail::Tails,
 };
@@ -33,8 +34,8 @@ struct TenantBackup {
     /// The backup's manifest, and the objects that the backup is known to have.
     old_manifest: Option<StoredManifest>,
     copied_keys: BTreeSet<String>,
-    /// The source's manifest and the records after it, or why this attempt has failed.
-    attempt: Result<(StoredManifest, Vec<(Position, Bytes)>)>,
+    /// The source's manifest with the backup's keys, and the records after it; or the attempt's error.
+    attempt: Result<(Manifest, Vec<(Position, Bytes)>)>,
     /// The distinct checkpoint positions that this run has read. A checkpoint begins after the one
     /// before it is published, so the third has every commit from before the first was read.
     seen_positions: BTreeSet<Position>,
@@ -185,7 +186,7 @@ impl Backup<'_> {
                 .transpose()?
                 .unwrap_or_default(),
             old_manifest,
-            attempt: Ok((self.read_source_manifest(name).await?, Vec::new())),
+            attempt: Ok((Manifest::clone(&*self.read_source_manifest(name).await?), Vec::new())),
             seen_positions: BTreeSet::new(),
             is_written: false,
         })
@@ -203,7 +204,7 @@ impl Backup<'_> {
                 .await;
         }
         let manifests =
-            group.iter().flat_map(|tenant| &tenant.attempt).map(|(manifest, _)| &**manifest);
+            group.iter().flat_map(|tenant| &tenant.attempt).map(|(manifest, _)| manifest);
         let tails = self.read_tails(manifests).await;
         run_step(group, async |tenant| {
             self.read_records(tenant, tails.as_ref().map_err(|error| anyhow!("{error:#}"))?).await
@@ -213,13 +214,23 @@ impl Backup<'_> {
             .await;
     }
 
-    async fn copy_checkpoint(&self, tenant: &mut TenantBackup) -> Result<StoredManifest> {
+    async fn copy_checkpoint(&self, tenant: &mut TenantBackup) -> Result<Manifest> {
         let manifest = self.read_source_manifest(&tenant.name).await?;
         tenant.seen_positions.insert(manifest.checkpoint_position);
+        if manifest.state == ManifestState::Deleted {
+            return Ok(Manifest::clone(&manifest));
+        }
+        let old_manifest = tenant.old_manifest.as_deref();
+        let old_keys = old_manifest.map(list_object_keys).transpose()?.into_iter().flatten();
+        let old_keys = BTreeMap::from_iter(old_keys.map(|key| (format_source_key(&key), key)));
+        let get_new_key = |key: &str| match old_keys.get(&format_source_key(key)) {
+            Some(old_key) => old_key.clone(),
+            None => format_backup_key(key, old_manifest.map(|old| old.counter)),
+        };
         self.target
-            .copy_objects(self.source, &manifest, &mut tenant.copied_keys, str::to_owned)
+            .copy_objects(self.source, &manifest, &mut tenant.copied_keys, get_new_key)
             .await?;
-        Ok(manifest)
+        Ok(TenantContext::rename_checkpoint_objects(&manifest, get_new_key)?)
     }
 
     /// Moves the attempt to a state that is no older than the start of the backup.

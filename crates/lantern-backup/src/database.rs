@@ -115,7 +115,7 @@ impl Database {
         Ok(self.bucket.get(key, PRIORITY).await?.is_some())
     }
 
-    /// Copies those objects of the checkpoint of `manifest` that `copied_keys` lacks, and adds them.
+    /// Copies those objects of the checkpoint of `manifest` whose new keys `copied_keys` lacks, and adds them.
     pub(crate) async fn copy_objects(
         &self,
         source: &Database,
@@ -123,7 +123,8 @@ impl Database {
         copied_keys: &mut BTreeSet<String>,
         get_new_key: impl Fn(&str) -> String,
     ) -> Result<()> {
-        let missing_keys = &list_object_keys(manifest)? - copied_keys;
+        let mut missing_keys = list_object_keys(manifest)?;
+        missing_keys.retain(|key| !copied_keys.contains(&get_new_key(key)));
         if missing_keys.is_empty() {
             return Ok(());
         }
@@ -138,8 +139,9 @@ impl Database {
             if let Some((run, object_index)) = run_objects.get(&key) {
                 run.verify_object(*object_index, &bytes)?;
             }
-            self.bucket.create_unique(&get_new_key(&key), bytes, PRIORITY).await?;
-            anyhow::Ok(key)
+            let new_key = get_new_key(&key);
+            self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;
+            anyhow::Ok(new_key)
         };
         let results = join_all(missing_keys.into_iter().map(&copy_object)).await;
         copied_keys.extend(results.iter().flatten().cloned());

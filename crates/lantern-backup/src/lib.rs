@@ -7,6 +7,7 @@
 mod backup;
 mod database;
 mod generations;
+mod keys;
 mod lineage;
 mod record;
 mod restore;

@@ -1,10 +1,14 @@
 //! Recognizes the database of a backup that has no database id, as those of build `f51facf`.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_log::ManifestState;
 
-use crate::{Database, TENANT_CONCURRENCY, database::list_object_keys, tail::Tails};
+use crate::{
+    Database, TENANT_CONCURRENCY, database::list_object_keys, keys::format_source_key, tail::Tails,
+};
 
 /// Returns whether `source` is a later state of `backup`. One common object proves that, since keys
 /// are random. Otherwise `source` must know the last request of every tenant in `backup`.
@@ -17,8 +21,10 @@ pub(crate) async fn continues_backup(source: &Database, backup: &Database) -> Re
     let mut pairs = Vec::new();
     while let Some((old, new)) = reads.try_next().await? {
         let Some(old) = old.filter(|old| old.state != ManifestState::Deleted) else { continue };
+        let old_keys =
+            BTreeSet::from_iter(list_object_keys(&old)?.iter().map(|key| format_source_key(key)));
         if let Some(new) = &new
-            && !list_object_keys(&old)?.is_disjoint(&list_object_keys(new)?)
+            && !old_keys.is_disjoint(&list_object_keys(new)?)
         {
             return Ok(true);
         }

@@ -31,6 +31,7 @@ pub use read::{NeighborScan, RowLocation};
 
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{
-    EncodedState, encode_empty_state, list_state_objects, verify_new_objects, verify_state,
+    EncodedState, encode_empty_state, list_state_objects, rename_state_objects, verify_new_objects,
+    verify_state,
 };
 pub use usage::DataUsage;

@@ -240,6 +240,21 @@ pub fn list_state_objects(state: &[u8]) -> Result<Vec<StoredObject>, RunError> {
     Ok(objects)
 }
 
+/// Returns the checkpoint `state` with each object's key replaced, without reading any.
+pub fn rename_state_objects(
+    state: &[u8],
+    get_new_key: impl Fn(&str) -> String,
+) -> Result<Bytes, RunError> {
+    let Some(mut stored) = decode_state(state)? else { return Ok(Bytes::new()) };
+    for run in &mut stored.runs {
+        run.reference.key = get_new_key(&run.reference.key);
+    }
+    if let MarksLocation::Object { key, .. } = &mut stored.marks {
+        *key = get_new_key(key);
+    }
+    Ok(stored.encode())
+}
+
 /// Reads every object that the checkpoint `state` references from the bucket, and returns one
 /// error for each that is missing, unreadable or damaged.
 pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {

@@ -6,7 +6,7 @@ use lantern_bucket::Priority;
 use lantern_cache::ReadOptions;
 use lantern_log::Manifest;
 use lantern_run::RunReference;
-use lantern_snapshot::Snapshot;
+use lantern_snapshot::{Snapshot, rename_state_objects};
 
 use super::{History, RootCandidate, copy::format_copied_key, restore::store_snapshot};
 use crate::{
@@ -28,6 +28,16 @@ impl TenantContext {
         let snapshot = self.open_manifest(manifest)?;
         let runs = snapshot.load_parts().await?.iter().filter_map(|part| part.get_data().get_run());
         Ok(runs.map(|run| run.get_reference().clone()).collect())
+    }
+
+    /// Returns `manifest` with other keys for the objects of its checkpoint.
+    pub fn rename_checkpoint_objects(
+        manifest: &Manifest,
+        get_new_key: impl Fn(&str) -> String,
+    ) -> Result<Manifest> {
+        let mut state = CheckpointState::decode(&manifest.checkpoint_state)?;
+        state.snapshot = rename_state_objects(&state.snapshot, get_new_key)?;
+        Ok(Manifest { checkpoint_state: state.encode(), ..manifest.clone() })
     }
 
     /// Returns whether `manifest` or its `records` have the last request of `backup`, with the same

@@ -232,3 +232,26 @@ async fn damaged_object_does_not_replace_an_intact_backup() {
     tenant.lose_bucket(&backup).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn delayed_deletion_spares_a_run_that_a_restore_has_brought_back() {
+    let (mut tenant, backup) = (TestTenant::start(DAY_SECONDS).await, MemoryBucket::default());
+    let position = tenant.upsert_row("a", "x").await;
+    tenant.call_operation(PinSnapshot, json!({})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    let mut deleted_keys = Vec::new();
+    for id in ["b", "c"] {
+        let old_keys = backup.inspect_keys("runs/");
+        tenant.upsert_row(id, "x").await;
+        tenant.call_operation(Compact, json!({})).await;
+        tenant.write_backup(&backup).await.unwrap();
+        assert!(old_keys.iter().all(|key| backup.inspect_object(key).is_none()));
+        deleted_keys.extend(old_keys);
+        tenant.restore_position(position).await;
+        tenant.write_backup(&backup).await.unwrap();
+    }
+    deleted_keys.iter().for_each(|key| backup.overwrite_object(key, None));
+    assert_eq!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes, 0);
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
