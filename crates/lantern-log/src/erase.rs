@@ -41,9 +41,13 @@ pub struct PlaceholderClaim {
 }
 
 impl Log {
-    /// Claims a tenant, fences its writer and returns the tombstone that it then writes. It reads
-    /// no record. Run it in a task that is not cancelled.
-    pub async fn erase_tenant(&self, manifest: StoredManifest) -> Result<StoredManifest, LogError> {
+    /// Claims a tenant, fences its writer and returns the tombstone that it then writes, with
+    /// `checkpoint_state`. It reads no record. Run it in a task that is not cancelled.
+    pub async fn erase_tenant(
+        &self,
+        manifest: StoredManifest,
+        checkpoint_state: Bytes,
+    ) -> Result<StoredManifest, LogError> {
         let claimed = self.claim(manifest).await?.manifest;
         if let Some(binding) = claimed.binding {
             self.fence_writer(binding.stream, binding.first_slot).await?;
@@ -52,6 +56,7 @@ impl Log {
             .max(claimed.epoch.0 / EPOCHS_PER_ERA);
         let mut tombstone =
             self.reserve_era(&claimed.tenant, claimed.incarnation, last_era).await?;
+        tombstone.checkpoint_state = checkpoint_state;
         if Mutation::EraseAtCheckpoint.is_active() {
             tombstone.checkpoint_position = claimed.checkpoint_position;
         }

@@ -47,7 +47,11 @@ async fn erasure_fences_a_live_writer_whatever_is_damaged() {
 
         let tombstone = match keys[index] {
             MANIFEST_KEY => erase_damaged_manifest(&new, &old).await,
-            _ => new.log.erase_tenant(new.read_manifest("t").await).await.unwrap(),
+            _ => new
+                .log
+                .erase_tenant(new.read_manifest("t").await, Default::default())
+                .await
+                .unwrap(),
         };
         assert!(!log.holds_read_lease());
         assert_deposed(commit_text(&log, "secret").await);
@@ -89,7 +93,7 @@ async fn damaged_segment_stays_while_a_neighbour_needs_it() {
     commit_texts(&erased, &["secret", "secret"]).await;
     let (key, original) = (old.get_slot_key(0), bucket.inspect_object(&old.get_slot_key(0)));
     bucket.overwrite_object(&key, Some("damaged".into()));
-    new.log.erase_tenant(new.read_manifest("t").await).await.unwrap();
+    new.log.erase_tenant(new.read_manifest("t").await, Default::default()).await.unwrap();
     assert!(new.log.collect_stream(old.stream.get_id()).await.is_err());
     sleep(COLLECTION_TIME).await;
     bucket.overwrite_object(&key, original);

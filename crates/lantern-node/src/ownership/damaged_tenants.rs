@@ -7,7 +7,7 @@ use lantern_api::{ApiError, Epoch, Position, TenantName};
 use lantern_bucket::{ListRequest, Priority};
 use lantern_cluster::MEMBERSHIP_LEASE_WAIT;
 use lantern_log::{Log, LogError, ManifestState, StreamId, get_blob_prefix};
-use lantern_tenant::{TenantError, format_object_prefix};
+use lantern_tenant::{ErasureScope, TenantError, format_object_prefix};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -48,7 +48,11 @@ impl Ownership {
                 {
                     self.stop_unknown_owner(tenant).await?;
                 }
-                self.context.log.erase_tenant(manifest).await
+                let state = self
+                    .context
+                    .tenant_context
+                    .encode_erased_state(&manifest, ErasureScope::Tenant)?;
+                self.context.log.erase_tenant(manifest, state).await
             }
             Ok(_) => return Ok(Acquisition::Changed),
             Err(LogError::Corruption { .. }) if incarnation == Epoch(0) => {

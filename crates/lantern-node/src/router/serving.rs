@@ -306,10 +306,11 @@ impl Router {
             return AttemptResult::Retry { reason: "it is being opened".to_owned() };
         };
         match result {
-            Ok(Acquisition::Absent(tombstone)) => AttemptResult::Reply(
-                answer_absent_tenant(request, tombstone.as_deref(), None)
-                    .expect("a deletion creates no tenant"),
-            ),
+            Ok(Acquisition::Absent(tombstone)) => {
+                Box::pin(self.serve_absent_tenant(request, tombstone))
+                    .await
+                    .expect("a deletion creates no tenant")
+            }
             Ok(Acquisition::Declined) => AttemptResult::Declined,
             Ok(Acquisition::Failed(error)) if !error.retryable => {
                 AttemptResult::Reply(error.into())

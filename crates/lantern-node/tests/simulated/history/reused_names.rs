@@ -292,3 +292,27 @@ async fn age_is_a_lower_bound_that_survives_a_release() {
     tenant.cluster.start_nodes([0]).await;
     assert_eq!(read_age_seconds().await, Some(20));
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_a_tenant_that_cannot_be_opened_keeps_quotas_and_predecessors() {
+    for is_operator in [false, true] {
+        let (tenant, position) = TestTenant::start_with_old_row(DAY_SECONDS).await;
+        tenant.call_operation(PutSettings, json!({"quotas": {"logical_bytes": 900_000}})).await;
+        tenant.recreate().await;
+        tenant.upsert_row(NEW_ID, &"x".repeat(600_000)).await;
+        let blob_key = tenant.cluster.store.inspect_keys("blobs/").remove(0);
+        tenant.cluster.store.overwrite_object(&blob_key, None);
+        tenant.crash_node().await;
+        assert_eq!(tenant.list_ids(json!({})).await, "corruption");
+        let reply = tenant.send_as(is_operator, Delete, json!({"purge": true})).await;
+        assert!(reply["error"].is_null(), "{reply}");
+        sleep_seconds(ERASURE_SECONDS).await;
+        tenant.call_operation(PutSchema, json!({})).await;
+        let settings = tenant.call_operation(GetSettings, json!({})).await;
+        assert_eq!(settings["quotas"]["logical_bytes"], 900_000);
+        let expected = if is_operator { json!("snapshot_expired") } else { json!([OLD_ID]) };
+        assert_eq!(tenant.list_copied_ids(true, json!({"position": position})).await, expected);
+        assert_eq!(tenant.is_stored(OLD_ID), !is_operator);
+        tenant.cluster.kill_node(0);
+    }
+}
