@@ -49,6 +49,8 @@ pub(crate) struct StateTrailer {
     pub predecessors: Vec<Predecessor>,
     /// How long this incarnation has been open, by the monotonic clocks of its owners.
     pub age_ms: u64,
+    /// The hashes of the last single-use pin ids that have ended, the oldest first.
+    pub ended_pin_hashes: Vec<u64>,
 }
 
 /// The requests since the tenant's creation.
@@ -103,8 +105,8 @@ impl CheckpointState {
         let state = match version {
             1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
             FORMAT_VERSION => postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
-                let trailer =
-                    if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
+                // A zero byte stands for a missing trailer, or for its missing last list.
+                let trailer = postcard::from_bytes(&[rest, &[0]].concat()).ok()?;
                 Some(Self { trailer, ..state })
             }),
             _ => None,

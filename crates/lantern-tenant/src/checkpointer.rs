@@ -29,6 +29,7 @@ use crate::{
     history::{History, Predecessor},
     job::Job,
     objects::ObjectSet,
+    pins::add_ended_pins,
     replica::Replica,
     replication::FeedCheckpoint,
     scope::TenantScope,
@@ -58,6 +59,7 @@ struct Progress {
     run_count: usize,
     history: Option<Arc<History>>,
     predecessors: Vec<Predecessor>,
+    ended_pin_hashes: Vec<u64>,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
     has_had_history: bool,
     /// The corruption that keeps checkpoints from finishing.
@@ -108,6 +110,7 @@ impl Checkpointer {
             has_had_history: history.is_some(),
             history: history.map(Arc::new),
             predecessors: trailer.predecessors,
+            ended_pin_hashes: trailer.ended_pin_hashes,
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
@@ -154,6 +157,10 @@ impl Checkpointer {
             !pin.holders.is_empty()
         });
         pins
+    }
+
+    pub fn get_ended_pin_hashes(&self) -> Vec<u64> {
+        self.progress.lock().ended_pin_hashes.clone()
     }
 
     pub fn has_pins(&self) -> bool {
@@ -336,6 +343,8 @@ impl Checkpointer {
     ) -> Result<CheckpointState> {
         let snapshot = checkpoint.encode_snapshot(&self.scope).await?;
         let history = self.advance_history(checkpoint, snapshot.clone()).await?;
+        let ended_pin_hashes =
+            add_ended_pins(self.get_ended_pin_hashes(), &self.get_published_pins(), pins);
         let pins = pins
             .iter()
             .map(|(&position, pin)| (position, pin.holders.clone(), pin.encoded_snapshot.clone()));
@@ -346,6 +355,7 @@ impl Checkpointer {
             trailer: Some(StateTrailer {
                 predecessors: self.list_unexpired_predecessors(),
                 age_ms: self.get_age().as_millis() as u64,
+                ended_pin_hashes,
             }),
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),
@@ -364,6 +374,9 @@ impl Checkpointer {
         pins: BTreeMap<Position, Pin>,
         state: CheckpointState,
     ) {
+        if let Some(trailer) = &state.trailer {
+            self.progress.lock().ended_pin_hashes.clone_from(&trailer.ended_pin_hashes);
+        }
         self.record_history(checkpoint, state);
         checkpoint.mark_published(self.scope.get_objects(), &pins);
         self.scope.get_context().counters.checkpoint_count.fetch_add(1, Relaxed);

@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{
-    ApiError, COPY_PIN_PREFIX, ErrorCode, Gate, PinnedSnapshot, Position, SnapshotList, check_limit,
+    ApiError, COPY_PIN_PREFIX, ErrorCode, Gate, PinnedSnapshot, Position, SnapshotList,
+    check_limit, get_request_id_timestamp,
 };
 use lantern_log::TenantLog;
 
@@ -23,6 +24,28 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 
 /// A pin takes up to 75 bytes of the manifest, so all of them take less than 20 KB.
 const MAX_HOLDER_COUNT: usize = 256;
+
+/// These take 600 bytes of the manifest.
+const MAX_ENDED_PIN_COUNT: usize = 64;
+const UUID_LENGTH: usize = 36;
+
+/// Returns `None` unless `id` ends with a UUIDv7, as those that the SDKs generate do.
+fn hash_single_use_id(id: &str) -> Option<u64> {
+    get_request_id_timestamp(id.get(id.len().checked_sub(UUID_LENGTH)?..)?)?;
+    Some(twox_hash::XxHash3_64::oneshot(id.as_bytes()))
+}
+
+/// Appends to `hashes` the single-use ids of `old_pins` that `new_pins` lacks.
+pub(crate) fn add_ended_pins(
+    mut hashes: Vec<u64>,
+    old_pins: &BTreeMap<Position, Pin>,
+    new_pins: &BTreeMap<Position, Pin>,
+) -> Vec<u64> {
+    let old_ids = old_pins.values().flat_map(|pin| pin.holders.keys()).flatten();
+    let ended_ids = old_ids.filter(|id| find_position(new_pins, id).is_none());
+    hashes.extend(ended_ids.filter_map(|id| hash_single_use_id(id)));
+    hashes.split_off(hashes.len().saturating_sub(MAX_ENDED_PIN_COUNT))
+}
 
 fn count_holders(pins: &BTreeMap<Position, Pin>) -> usize {
     pins.values().map(|pin| pin.holders.len()).sum()
@@ -59,6 +82,13 @@ impl Pins {
         let mut pins = self.checkpointer.get_unexpired_pins();
         if let Some(position) = id.as_ref().and_then(|id| find_position(&pins, id)) {
             return self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await;
+        }
+        if let Some(id) = &id
+            && let Some(hash) = hash_single_use_id(id)
+            && self.checkpointer.get_ended_pin_hashes().contains(&hash)
+        {
+            let message = format!("pin {id:?} has ended, and an id with a UUIDv7 cannot be reused");
+            return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         }
         self.checkpointer.flush_memtable(&mut checkpoint).await?;
         let encoded_snapshot = checkpoint.encode_snapshot(&self.scope).await?;

@@ -116,3 +116,21 @@ async fn compaction_names_the_pins_and_cursors_that_hold_erased_data() {
     cluster.call_operation(0, "lab", DeletePin { id: "backup".into() }).await;
     assert_eq!(delete_first_row_and_compact(&cluster).await, json!([]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_creation_does_not_recreate_a_pin_with_a_generated_id() {
+    let id = "_snapshot_01a2f4e8-33dd-7137-b0b7-295495a43e9a";
+    for removal in [DeletePin { id: id.into() }, UnpinSnapshot { position: Position(1) }, Purge] {
+        let cluster = start_cluster().await;
+        create_pin(&cluster, id, 3600).await;
+        send_body(&cluster, removal, json!({})).await;
+        for _ in 0..2 {
+            assert_eq!(create_pin(&cluster, id, 3600).await["error"]["code"], "snapshot_expired");
+            assert_eq!(create_pin(&cluster, "nightly", 3600).await["id"], "nightly");
+            cluster.call_operation(0, "lab", DeletePin { id: "nightly".into() }).await;
+            assert_eq!(list_pins(&cluster).await, json!([]));
+            cluster.kill_node(0);
+            cluster.start_nodes([0]).await;
+        }
+    }
+}

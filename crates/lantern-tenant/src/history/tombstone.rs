@@ -53,7 +53,7 @@ pub(crate) fn encode_final_state(schema: &TenantSchema, predecessors: Vec<Predec
     if quotas == TenantSchema::default() && predecessors.is_empty() {
         return Bytes::new();
     }
-    let trailer = Some(StateTrailer { predecessors, age_ms: 0 });
+    let trailer = Some(StateTrailer { predecessors, ..Default::default() });
     CheckpointState { snapshot: encode_empty_state(quotas), trailer, ..Default::default() }.encode()
 }
 
