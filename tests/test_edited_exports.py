@@ -98,3 +98,10 @@ def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):
         export.import_file()
     flags = [f"--column-type={option}" for option in ("_overflow=skip", "page=json", "mixed=json")]
     assert export.import_rows("--id-key=_id", *flags)["a"] == ROWS["a"]
+
+
+def test_renamed_column_of_objects_is_an_error_that_names_the_flag(export):
+    pd.read_parquet(export.path).rename(columns={"page": "location"}).to_parquet(export.path)
+    with pytest.raises(ValueError, match=r'"page".*"location=json"'):
+        export.import_file()
+    assert export.import_rows("--column-type=location=json")["a"]["location"] == ROWS["a"]["page"]

@@ -92,6 +92,35 @@ impl ExportLayout {
         name.starts_with("__index_level_") && !self.field_columns.contains_key(name)
     }
 
+    /// Fails if `column` of `table` is new, and may be a JSON column that was renamed.
+    pub(crate) fn check_renamed_column(
+        &self,
+        column: &Field,
+        table: &arrow_schema::Schema,
+    ) -> Result<()> {
+        let name = column.name();
+        let is_text = matches!(
+            (column.data_type(), column.into()),
+            (DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View, ColumnContent::Other)
+        );
+        let is_known = self.field_columns.contains_key(name)
+            || self.is_reserved_column(name)
+            || self.is_index_column(name);
+        if is_known || !is_text {
+            return Ok(());
+        }
+        let missing_column = self.field_columns.iter().find(|(name, content)| {
+            matches!(content, ColumnContent::Json) && table.column_with_name(name).is_none()
+        });
+        match missing_column {
+            Some((old_name, _)) => bail!(
+                "column {name:?} may be the export's missing JSON column {old_name:?}; pass \
+                 --column-type \"{name}=json\" or \"{name}=string\""
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// Gives `value`, a cell of `column`, the type that the export wrote.
     pub(crate) fn restore_cell(&self, column: &Field, value: Value) -> Result<Value> {
         match (self.field_columns.get(column.name()), column.into(), value) {

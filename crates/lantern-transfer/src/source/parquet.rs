@@ -73,7 +73,7 @@ pub(super) fn check_columns(
 ) -> Result<BTreeSet<String>> {
     let (metadata, mut names) = (read_metadata(file)?, BTreeSet::new());
     let columns = metadata.parquet_schema().root_schema().get_fields();
-    let has_layout = ExportLayout::read_from_schema(metadata.schema())?.is_some();
+    let layout = ExportLayout::read_from_schema(metadata.schema())?;
     for (field, column) in metadata.schema().fields().iter().zip(columns) {
         let name = field.name();
         ensure!(names.insert(name.clone()), "the file has the column {name:?} twice");
@@ -83,13 +83,15 @@ pub(super) fn check_columns(
             "column {name:?}: intervals, periods and variants are not supported; cast the column to \
              text or JSON, or pass --column-type \"{name}=skip\""
         );
+        let has_type = arguments.column_type.iter().any(|(other, _)| other == name);
+        if let Some(layout) = layout.as_ref().filter(|_| !has_type) {
+            layout.check_renamed_column(field, metadata.schema())?;
+        }
         let is_overflow = name
             .strip_suffix(OVERFLOW_COLUMN)
             .is_some_and(|prefix| prefix.trim_matches('_').is_empty());
         ensure!(
-            has_layout
-                || !is_overflow
-                || arguments.column_type.iter().any(|(other, _)| other == name),
+            layout.is_some() || !is_overflow || has_type,
             "column {name:?} shows that this is an export, but the program that rewrote it dropped \
              the metadata with its schema and column types; rewrite it with pandas or pyarrow, or \
              import it as a plain table with --schema, --column-type \"{name}=skip\", and \
