@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{ApiError, ChangesRequest, ErrorCode, Position, PurgeOptions};
+use lantern_api::{ApiError, ChangesRequest, ErrorCode, Gate, Position, PurgeOptions};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
 use lantern_tenant::{RestorePlan, Tenant, TenantError};
 
@@ -27,7 +27,7 @@ impl Executor {
         match tenant.read_changes(request).await {
             Err(TenantError::Api(error)) if error.code == ErrorCode::LimitExceeded => {
                 let _guard = (self.oversized_change_lock.try_lock())
-                    .map_err(|_| ApiError::new(ErrorCode::Overloaded, error.message))?;
+                    .map_err(|_| ApiError::overloaded(Gate::Memory, error.message))?;
                 let (tenant, request) = (tenant.clone(), ChangesRequest { limit: 1, ..request });
                 let read = Box::pin(async move { tenant.read_changes(request).await });
                 let cpu = self.context.tenant_context.get_cpu_scheduler();

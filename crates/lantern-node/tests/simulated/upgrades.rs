@@ -124,7 +124,7 @@ async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_not
 
 #[tokio::test(start_paused = true)]
 async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
-    let cluster = TestCluster::start(1, create_options_of_version_2()).await;
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     store_member_list(&cluster, 3, &[]);
     sleep_seconds(3).await;
     assert!(!cluster.get_node(0).node.is_ready());
@@ -145,7 +145,7 @@ async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
 
 #[tokio::test(start_paused = true)]
 async fn member_of_version_1_reads_of_its_eviction_and_then_cannot_read_the_list() {
-    let cluster = TestCluster::start(0, create_options_of_version_2()).await;
+    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
     // A node of 0.1 gives an empty reply to a message that it cannot decode.
     cluster.network.add_listener("old", cluster.runtime.clone(), async |_| Bytes::new());
@@ -163,7 +163,7 @@ async fn member_of_version_1_reads_of_its_eviction_and_then_cannot_read_the_list
     };
     tokio::join!(cluster.start_nodes(0..3), check_replacement);
     assert!(read_list().starts_with(b"LNML\x02"));
-    assert_eq!(get_versions(&cluster).await, (2, vec![2, 2, 2]));
+    assert_eq!(get_versions(&cluster).await, (2, vec![VersionRange::CURRENT.max; 3]));
 
     // After the list was lost, an old node can write its own again. Running nodes ignore that one.
     store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
@@ -174,7 +174,7 @@ async fn member_of_version_1_reads_of_its_eviction_and_then_cannot_read_the_list
 
 #[tokio::test(start_paused = true)]
 async fn member_of_version_1_that_resumes_reads_of_its_eviction_and_disturbs_no_tenant() {
-    let cluster = TestCluster::start(0, create_options_of_version_2()).await;
+    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
     let old_process = SimulatedProcess::new(7);
     cluster.network.add_listener("old", old_process.get_runtime(), async |_| Bytes::new());
