@@ -61,6 +61,23 @@ def test_values_and_vectors_round_trip_exactly(notes):
         assert decode_vector(row["fields"]["embedding"]).tobytes() == vector.astype("<f4").tobytes()
 
 
+def test_array_outside_a_vector_field_is_a_list_of_its_exact_values(notes):
+    expected = [0.1, 1 / 3, 1e-300]
+    array = np.array(expected)
+    transaction = Transaction().upsert("a", {"embedding": np.ones(3), "scores": array, "page": {"box": array}})
+    transaction.patch("a", {"patched": array}).patch_where({"scores": {"$in": array}}, {"matched": array})
+    transaction.upsert_edge("a", "cites", "b", {"embedding": array})
+    array[:] = 0
+    notes.commit(transaction)
+    assert notes.commit(transaction)["replayed"]
+    lists = dict.fromkeys(["scores", "patched", "matched"], expected)
+    assert read_rows(notes) == {"a": {**lists, "page": {"box": expected}}}
+    assert notes.query({"type": "edges"})["results"][0]["edges"][0]["fields"] == {"embedding": expected}
+    notes.drop_field("embedding")
+    notes.load([{"id": "a", "embedding": np.ones(3)}])
+    assert read_rows(notes) == {"a": {"embedding": [1, 1, 1]}}
+
+
 @pytest.mark.parametrize("value", [float("nan"), [{"x": np.float32("inf")}], np.full((1, 1), np.nan), 2**64, {1, 2}])
 def test_value_outside_json_is_rejected(value):
     with pytest.raises((ValueError, TypeError)):

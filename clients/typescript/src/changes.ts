@@ -3,10 +3,12 @@
 import { type ErrorDetails, LanternError } from "./errors.js";
 import type { Call, Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantSession } from "./sessions.js";
+import type { Transaction } from "./transaction.js";
 
 interface Generation {
   incarnation: number;
   drop_generation?: number;
+  vector_fields?: string[];
 }
 
 /** Awaits `reply`, and leaves `requestId` in `requests` only if its outcome is unknown. */
@@ -58,18 +60,31 @@ export class ChangeSender {
     // The tenant existed at the lookup, so a proxy's copy of the attempt may have reached it.
     const reviseError = (details: ErrorDetails): ErrorDetails =>
       details.code === "tenant_not_found" ? { ...details, outcome: "unknown" } : details;
-    const reply = this.router.sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline);
+    const reply = this.router
+      .sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline)
+      .finally(() => (this.session.vectorFields = undefined));
     if (requestId === undefined) return reply;
     addPendingRequest(pendingRequests, requestId, generation.incarnation);
     return recordOutcome(reply, pendingRequests, requestId, () => generation.incarnation);
   }
 
   /** Sends a commit or a resolve to the incarnation that got the earlier attempts of `requestId`, if there are any. */
-  async sendWithIncarnation<T>(call: Call, requestId: string, pendingRequests: PendingRequests): Promise<T> {
+  async sendWithIncarnation<T>(
+    call: Call,
+    requestId: string,
+    pendingRequests: PendingRequests,
+    transaction?: Transaction,
+  ): Promise<T> {
     const deadline = performance.now() + call.timeoutMs;
-    const knownIncarnation =
-      pendingRequests.get(requestId) ??
-      (this.session.incarnation ??= (await this.#lookUp("/incarnation", call, deadline)).incarnation);
+    const arrayFields = transaction?.listArrayFields() ?? [];
+    const hasOtherArrays = arrayFields.some((name) => !this.session.vectorFields?.includes(name));
+    let knownIncarnation = pendingRequests.get(requestId) ?? (hasOtherArrays ? undefined : this.session.incarnation);
+    if (knownIncarnation === undefined) {
+      const lookup = await this.#lookUp("/incarnation", call, deadline);
+      knownIncarnation = this.session.incarnation = lookup.incarnation;
+      this.session.vectorFields = lookup.vector_fields ?? arrayFields;
+    }
+    call = { ...call, body: transaction?.encode(this.session.vectorFields ?? []) ?? call.body };
     const hasUnknownAttempt = pendingRequests.has(requestId);
     let incarnation = pendingRequests.get(requestId) ?? knownIncarnation;
     const getHeaders = (): Record<string, string> => {
@@ -79,6 +94,7 @@ export class ChangeSender {
     const reviseError: Call["reviseError"] = (details, durationMs, followsUnknownAttempt) => {
       if (details.code !== "tenant_not_found") return details;
       const replacement = (this.session.incarnation = details.incarnation as number | undefined);
+      this.session.vectorFields = undefined;
       // If the tenant was deleted during the attempt, a proxy's copy may have reached it before.
       if (followsUnknownAttempt || durationMs > Number(details.age_ms ?? 0)) {
         return { ...details, outcome: "unknown" };

@@ -19,6 +19,23 @@ export function encodeVector(vector: ArrayLike<number>): string {
   return (IS_BIG_ENDIAN ? Buffer.from(bytes).swap32() : bytes).toString("base64");
 }
 
+export type FloatArray = Float32Array | Float64Array;
+
+export function isFloatArray(value: unknown): value is FloatArray {
+  return value instanceof Float32Array || value instanceof Float64Array;
+}
+
+/** An array that `encodeJson` writes as base64, and not as a list. */
+export class Base64Vector {
+  constructor(readonly values: FloatArray) {}
+}
+
+/** Returns `query` with a typed array in `vector.value` as base64. */
+export function encodeQueryVector(query: object): object {
+  const { vector } = query as { vector?: { value?: unknown } };
+  return isFloatArray(vector?.value) ? { ...query, vector: { ...vector, value: new Base64Vector(vector.value) } } : query;
+}
+
 /** Returns a vector field of a reply, in either `vector_encoding`, as a typed array. */
 export function decodeVector(value: string | readonly number[]): Float32Array {
   if (typeof value !== "string") return new Float32Array(value);
@@ -67,7 +84,7 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
   if (typeof value !== "object") {
     throw createError(path, `JSON cannot represent ${String(value)}${isInFilter ? " in a filter" : ""}`);
   }
-  if (value instanceof Float32Array || value instanceof Float64Array) return `"${encodeVector(value)}"`;
+  if (value instanceof Base64Vector) return `"${encodeVector(value.values)}"`;
   if (Array.isArray(value) || ArrayBuffer.isView(value)) {
     return `[${Array.from(value as ArrayLike<unknown>, (element) => encodeJson(element, isInFilter, path)).join(",")}]`;
   }

@@ -2,7 +2,7 @@
 
 import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
-import { encodeJson, rejectMissingRestrictions } from "./encoding.js";
+import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import type { Call, Router } from "./routing.js";
 import { addSnapshotPin, type PendingRequests, type TenantSession } from "./sessions.js";
@@ -129,8 +129,8 @@ export class Tenant {
     const records = transactionRecords.get(transaction) ?? new Map<string, PendingRequests>();
     const pendingRequests = records.get(this.name) ?? this.#session.pendingRequests;
     transactionRecords.set(transaction, records.set(this.name, pendingRequests));
-    const call = this.#createCall("POST", "/commit", { body: transaction.encode(), requestId: transaction.requestId });
-    return this.#changes.sendWithIncarnation(call, transaction.requestId, pendingRequests);
+    const call = this.#createCall("POST", "/commit", { requestId: transaction.requestId });
+    return this.#changes.sendWithIncarnation(call, transaction.requestId, pendingRequests, transaction);
   }
 
   /** Upserts any number of rows in parallel commits. Throws `LoadError`. */
@@ -162,7 +162,7 @@ export class Tenant {
     }
     const minTimeoutMs = options.timeout_ms ? options.timeout_ms + QUERY_TIMEOUT_MARGIN_MS : 0;
     return this.#sendCall("POST", "/query", {
-      body: encodeJson({ ...options, queries }),
+      body: encodeJson({ ...options, queries: queries.map(encodeQueryVector) }),
       timeoutMs: Math.max(this.#client.timeoutMs, minTimeoutMs),
       isQuery: true,
       getHeaders: () => ({ "lantern-clock": this.#router.clockSamples.formatHeader(this.#session.ownerId) }),

@@ -2,7 +2,15 @@
 
 import { randomUUID } from "node:crypto";
 
-import { describeOperation, encodeJson, rejectMissingRestrictions } from "./encoding.js";
+import {
+  Base64Vector,
+  decodeJson,
+  describeOperation,
+  encodeJson,
+  type FloatArray,
+  isFloatArray,
+  rejectMissingRestrictions,
+} from "./encoding.js";
 import type { EdgeDeletion, Fields, Filter } from "./types.js";
 
 /** Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours. */
@@ -30,6 +38,8 @@ function encodeOperation(operation: Record<string, unknown>): string {
 export class Transaction {
   readonly #preconditions: string[] = [];
   readonly #operations: Buffer[] = [];
+  /** By field name, each array that is encoded as base64, after its operation's index and key. */
+  readonly #arrays = new Map<string, [number, string, FloatArray][]>();
   #byteCount = 0;
 
   constructor(readonly requestId: string = generateRequestId()) {}
@@ -87,16 +97,41 @@ export class Transaction {
     return this.#addOperation({ op: "delete_edges", ...pattern });
   }
 
-  /** Returns the body of the commit request. */
-  encode(): Buffer {
+  /** Returns the fields whose typed arrays are encoded as base64. */
+  listArrayFields(): string[] {
+    return [...this.#arrays.keys()];
+  }
+
+  /** Returns the body of the commit request. The arrays outside `vectorFields` become lists, also in later calls. */
+  encode(vectorFields: readonly string[] = this.listArrayFields()): Buffer {
+    for (const [name, arrays] of this.#arrays) {
+      if (vectorFields.includes(name)) continue;
+      for (const [index, key, array] of arrays) {
+        const operation = decodeJson(String(this.#operations[index]).replace(/^,/, "")) as Record<string, object>;
+        this.#setOperation(index, { ...operation, [key]: { ...operation[key], [name]: array } });
+      }
+      this.#arrays.delete(name);
+    }
     const header = `{"request_id":${encodeJson(this.requestId)},"preconditions":[${this.#preconditions.join(",")}]`;
     return Buffer.concat([Buffer.from(`${header},"operations":[`), ...this.#operations, Buffer.from("]}")]);
   }
 
   #addOperation(operation: Record<string, unknown>): this {
-    const encoded = Buffer.from((this.#operations.length > 0 ? "," : "") + encodeOperation(operation));
-    this.#operations.push(encoded);
-    this.#byteCount += encoded.length;
+    const [index, key] = [this.#operations.length, operation.op === "upsert" ? "fields" : "set"];
+    const fields = (operation[key] ?? {}) as Record<string, unknown>;
+    const arrays = Object.entries(fields).filter((entry): entry is [string, FloatArray] => isFloatArray(entry[1]));
+    const vectors = Object.fromEntries(arrays.map(([name, array]) => [name, new Base64Vector(array)]));
+    this.#setOperation(index, arrays.length > 0 ? { ...operation, [key]: { ...fields, ...vectors } } : operation);
+    for (const [name, array] of arrays) {
+      if (!this.#arrays.has(name)) this.#arrays.set(name, []);
+      this.#arrays.get(name)?.push([index, key, array.slice()]);
+    }
     return this;
+  }
+
+  #setOperation(index: number, operation: Record<string, unknown>): void {
+    const encoded = Buffer.from((index > 0 ? "," : "") + encodeOperation(operation));
+    this.#byteCount += encoded.length - (this.#operations[index]?.length ?? 0);
+    this.#operations[index] = encoded;
   }
 }

@@ -1,6 +1,6 @@
 /** The JSON objects of the HTTP API, under the same keys. */
 
-/** Any JSON. A `bigint` is an exact integer, and a `Float32Array` or `Float64Array` is a vector. */
+/** Any JSON. A `bigint` is an exact integer, and a typed array is a list. */
 export type Fields = Readonly<Record<string, unknown>>;
 export type Filter = Readonly<Record<string, unknown>>;
 export type Vector = Float32Array | Float64Array | readonly number[] | string;

@@ -231,3 +231,20 @@ test("tokens and TLS", async (context) => {
   assert.equal((await client.getTenant("a").putSchema()).name, "a");
   await assert.rejects(client.getTenant("b").putSchema(), { code: "forbidden" });
 });
+
+test("a typed array outside a vector field is a list of its exact values", async () => {
+  const [tenant, expected] = [await createTenant(), [0.1, 1 / 3, 1e300]];
+  const [array, embedding] = [Float64Array.from(expected), Float32Array.of(1, 1, 1)];
+  const transaction = new Transaction().upsert("a", { embedding, scores: array, page: { box: array } });
+  transaction.patch("a", { patched: array }).patchWhere({ scores: { $in: array } }, { matched: array });
+  transaction.upsertEdge("a", "cites", "b", { embedding: array });
+  array.fill(0);
+  await tenant.commit(transaction);
+  assert.ok((await tenant.commit(transaction)).replayed);
+  const lists = { scores: expected, patched: expected, matched: expected };
+  assert.deepEqual(await readRows(tenant), { a: { ...lists, page: { box: expected } } });
+  assert.deepEqual((await tenant.query([{ type: "edges" }])).results[0].edges[0].fields, { embedding: expected });
+  await tenant.dropField("embedding");
+  await tenant.load([{ id: "a", embedding }]);
+  assert.deepEqual(await readRows(tenant), { a: { embedding: [1, 1, 1] } });
+});

@@ -83,10 +83,13 @@ impl RequestConditions {
 }
 
 /// The identity of a tenant among those that have had its name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantIncarnation {
     /// The epoch that created the tenant.
     pub incarnation: Epoch,
+    /// The fields in which a commit reads a string as a base64 vector.
+    #[serde(default)]
+    pub vector_fields: Vec<String>,
 }
 
 /// The state of a tenant that a change without a request id refers to.

@@ -60,7 +60,7 @@ impl Client {
             CallKind::Request(_) => {
                 call.conditions.incarnation = session.lock().incarnation;
                 if call.conditions.incarnation.is_none() {
-                    let TenantIncarnation { incarnation } =
+                    let TenantIncarnation { incarnation, .. } =
                         self.send_lookup(call, "incarnation", deadline).await?;
                     call.conditions.incarnation = Some(incarnation);
                     session.lock().incarnation = Some(incarnation);

@@ -271,6 +271,11 @@ impl Tenant {
         self.engine.head.lock_state().charge_rate_quota(class, self.engine.scope.get_runtime())
     }
 
+    /// Returns the vector fields under which the next commit is evaluated.
+    pub fn list_vector_fields(&self) -> Vec<String> {
+        self.engine.head.lock_state().get_schema().get_declarations().vectors.into_keys().collect()
+    }
+
     /// Returns the present generation, linearizably. This reads no run.
     pub async fn read_generation(&self) -> Result<TenantGeneration> {
         self.engine.sequencer.read_generation().await

@@ -9,7 +9,7 @@ from datetime import datetime
 from typing import Any, Concatenate, Literal, ParamSpec, Protocol, TypeVar, Unpack, cast, overload
 from urllib.parse import quote, urlencode
 
-from ._encoding import encode_json, reject_missing_restrictions
+from ._encoding import encode_json, encode_query_vector, reject_missing_restrictions
 from ._routing import Call, CallKind, Router
 from ._sessions import TenantSession
 from ._transaction import Transaction, generate_request_id
@@ -255,6 +255,7 @@ class BaseTenant:
         """Commits `transaction`. After an `UnknownOutcomeError`, commit it again or call `resolve`."""
         call = self._create_call("POST", "/commit", transaction.encode())
         call.kind, call.request_id = "request", transaction.request_id
+        call.array_fields, call.encode_for_schema = frozenset(transaction._arrays), transaction._encode_for_schema
         call.pending_requests = transaction._pending_requests.setdefault(self.name, self._session.pending_requests)
         return call
 
@@ -275,7 +276,7 @@ class BaseTenant:
     @define_method
     def query(self, *queries: Query, **options: Unpack[QueryOptions]) -> Call[QueryResponse]:
         """Runs `queries` at one position: the tracked one or a later one, unless `options` say otherwise."""
-        request: dict[str, Any] = {**self._add_min_position(options), "queries": queries}
+        request: dict[str, Any] = {**self._add_min_position(options), "queries": [*map(encode_query_vector, queries)]}
         request.pop("linearizable", None)
         reject_missing_restrictions(request)
         call = self._create_call("POST", "/query", encode_json(request))

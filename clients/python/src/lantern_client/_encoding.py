@@ -25,6 +25,23 @@ def encode_vector(vector: ArrayLike) -> str:
     return pybase64.b64encode_as_string(values.tobytes())
 
 
+def is_float_vector(value: object) -> bool:
+    return isinstance(value, np.ndarray) and value.ndim == 1 and value.dtype.kind == "f"
+
+
+def create_vector_fragment(vector: ArrayLike) -> orjson.Fragment:
+    """Base64 needs no escaping, and a fragment skips the search for characters that do."""
+    return orjson.Fragment(f'"{encode_vector(vector)}"')
+
+
+def encode_query_vector(query: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Returns `query` with an array in `vector.value` as base64."""
+    match query:
+        case {"vector": {"value": value} as vector} if is_float_vector(value):
+            return {**query, "vector": {**vector, "value": create_vector_fragment(value)}}
+    return query
+
+
 def decode_vector(value: str | Sequence[float]) -> NDArray[np.float32]:
     """Returns a vector field of a reply, in either `vector_encoding`, as an array."""
     if isinstance(value, str):
@@ -33,7 +50,7 @@ def decode_vector(value: str | Sequence[float]) -> NDArray[np.float32]:
 
 
 def encode_json(value: object) -> bytes:
-    """Encodes `value`. A one-dimensional array of floats becomes a base64 vector, and a datetime RFC 3339 text."""
+    """Encodes `value`. An array becomes a list, and a datetime RFC 3339 text."""
     try:
         return _encode_value(value)
     except (TypeError, ValueError) as error:
@@ -93,10 +110,6 @@ def _locate_error(value: object, error: Exception, path: tuple[str, ...] = ()) -
     return TypeError(message) if isinstance(error, TypeError) else ValueError(message)
 
 
-def _is_vector(array: NDArray[Any]) -> bool:
-    return array.ndim == 1 and array.dtype.kind == "f"
-
-
 def _format_instant(value: datetime | np.datetime64) -> str:
     """Formats the timestamps that orjson does not, such as those of pandas. One without a time zone is in UTC."""
     if value != value:
@@ -118,9 +131,6 @@ def _convert_decimal(value: Decimal) -> int | float:
 
 
 def _convert_value(value: object) -> Any:
-    if isinstance(value, np.ndarray) and _is_vector(value):
-        # Base64 needs no escaping, and a fragment skips the search for characters that do.
-        return orjson.Fragment(f'"{encode_vector(value)}"')
     if isinstance(value, datetime | np.datetime64):
         return _format_instant(value)
     if isinstance(value, np.ndarray) and value.dtype.kind == "M":
@@ -136,10 +146,9 @@ def _convert_value(value: object) -> Any:
 
 
 def _reject_non_finite(value: object) -> None:
-    """Raises an error for NaN and infinity, which orjson writes as null. The server checks vectors."""
+    """Raises an error for NaN and infinity, which orjson writes as null."""
     if isinstance(value, np.ndarray):
-        if not _is_vector(value):
-            _reject_non_finite(value.tolist())
+        _reject_non_finite(value.tolist())
     elif isinstance(value, (dict, list, tuple, Mapping)):
         for element in value if isinstance(value, (list, tuple)) else value.values():
             element_type = type(element)

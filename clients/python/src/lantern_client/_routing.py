@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar, cast
 from urllib.parse import urlsplit
@@ -50,6 +50,9 @@ class Call(Generic[T]):
     absent_incarnation_key: str | None = None
     # Receives the body of the successful reply.
     record_reply: Callable[[dict[str, Any]], None] | None = None
+    # The fields whose arrays `body` has as base64. Unless all are vector fields, `encode_for_schema` replaces `body`.
+    array_fields: frozenset[str] = frozenset()
+    encode_for_schema: Callable[[Collection[str]], bytes] | None = None
 
 
 @dataclass(slots=True)
@@ -128,19 +131,24 @@ class RetryState(Generic[T]):
         if self._incarnation is None and call.kind == "request" and call.session:
             self._incarnation = call.session.incarnation
         self._previous_error: LanternError | None = None
+        self._vector_fields = call.session.vector_fields if call.session else frozenset()
 
-    def create_lookup(self) -> Call[dict[str, int]] | None:
+    def create_lookup(self) -> Call[dict[str, Any]] | None:
         """Returns the call whose reply `set_generation` needs before the first attempt, if there is one."""
         call = self._call
-        if not call.session or call.kind not in ("request", "change") or self._incarnation is not None:
+        if not call.session or call.kind not in ("request", "change"):
+            return None
+        if self._has_unknown_attempt or (self._incarnation is not None and call.array_fields <= self._vector_fields):
             return None
         route = "/incarnation" if call.kind == "request" else "/generation"
         return Call("GET", call.session.path + route, call.timeout, b"", call.session, call.request_id)
 
-    def set_generation(self, generation: Mapping[str, int]) -> None:
+    def set_generation(self, generation: Mapping[str, Any]) -> None:
         self._incarnation, self._drop_generation = generation.get("incarnation"), generation.get("drop_generation")
         if self._call.session:
             self._call.session.incarnation = self._incarnation
+            self._vector_fields = frozenset(generation.get("vector_fields", self._call.array_fields))
+            self._call.session.vector_fields = self._vector_fields
 
     def handle_lookup_error(self, error: LanternError) -> None:
         """Raises `error`, unless it says that the tenant is absent and this call creates or purges it."""
@@ -152,6 +160,8 @@ class RetryState(Generic[T]):
     def prepare_attempt(self, client_headers: Mapping[str, str]) -> tuple[str, dict[str, str]]:
         """Returns the base URL and the headers of the next attempt."""
         session, headers = self._call.session, dict(client_headers)
+        if self._call.encode_for_schema and not self._call.array_fields <= self._vector_fields:
+            self._call.body = self._call.encode_for_schema(self._vector_fields)
         self._url = (session.owner_url if session else None) or self._router.urls[self._router.url_index]
         self._send_time = time.monotonic()
         if self._incarnation is not None:
@@ -223,7 +233,7 @@ class RetryState(Generic[T]):
             return details
         if call.kind == "change":
             return {**details, "outcome": "unknown"}
-        call.session.incarnation = details.get("incarnation")
+        call.session.incarnation, call.session.vector_fields = details.get("incarnation"), frozenset()
         if self._has_unknown_attempt or time.monotonic() - self._send_time > details.get("age_ms", 0) / 1000:
             return {**details, "outcome": "unknown"}
         if "incarnation" in details:
@@ -232,6 +242,8 @@ class RetryState(Generic[T]):
         return details
 
     def _update_session(self, session: TenantSession, body: dict[str, Any], headers: Mapping[str, str]) -> None:
+        if self._call.kind == "change":
+            session.vector_fields = frozenset()
         if self._call.observes_position:
             session.observe_position(body.get("position", 0))
         if clock := headers.get("lantern-clock"):

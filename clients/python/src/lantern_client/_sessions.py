@@ -28,6 +28,7 @@ class TenantSession:
         self.owner_url: str | None = None
         self.owner_id: str | None = None
         self.incarnation: int | None = None
+        self.vector_fields: frozenset[str] = frozenset()
         self.pending_requests = PendingRequests()
         # By position, the ids of the pins that `pin_snapshot` has created.
         self.snapshot_pin_ids: dict[int, list[str]] = {}

@@ -5,7 +5,7 @@ import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
-import numpy as np
+from ._encoding import is_float_vector
 
 # Bounds the Python objects that exist at once, however large the table's own batches are.
 SLICE_ROW_COUNT = 1024
@@ -43,21 +43,10 @@ def _iterate_data_frame(pandas: Any, frame: Any, vector_fields: Collection[str])
     names = _check_column_names([str(name) for name in frame.columns])
     for cells in frame.itertuples(index=False, name=None):
         yield {
-            name: cell if name in vector_fields else _convert_arrays(cell)
+            name: cell.tolist() if is_float_vector(cell) and name not in vector_fields else cell
             for name, cell in zip(names, cells, strict=True)
             if not (pandas.api.types.is_scalar(cell) and pandas.isna(cell))
         }
-
-
-def _convert_arrays(cell: object) -> object:
-    """pandas reads each list of a Parquet file as an array, which would be sent as a base64 vector."""
-    if isinstance(cell, np.ndarray) and cell.dtype.kind == "f":
-        return cell.tolist()
-    if isinstance(cell, np.ndarray | list | tuple):
-        return [_convert_arrays(element) for element in cell]
-    if isinstance(cell, dict):
-        return {key: _convert_arrays(value) for key, value in cell.items()}
-    return cell
 
 
 def _iterate_arrow_stream(stream: ArrowStream, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:

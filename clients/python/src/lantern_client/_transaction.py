@@ -3,10 +3,19 @@
 import os
 import time
 import uuid
-from collections.abc import Sequence
-from typing import Self, Unpack
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any, Self, Unpack
 
-from ._encoding import describe_operation, encode_json, reject_missing_restrictions
+import orjson
+from numpy.typing import NDArray
+
+from ._encoding import (
+    create_vector_fragment,
+    describe_operation,
+    encode_json,
+    is_float_vector,
+    reject_missing_restrictions,
+)
 from ._sessions import PendingRequests
 from .types import EdgeDeletion, EdgePattern, Fields, Filter
 
@@ -17,6 +26,13 @@ def generate_request_id() -> str:
     uuid_bytes[6] = 0x70 | uuid_bytes[6] & 0x0F
     uuid_bytes[8] = 0x80 | uuid_bytes[8] & 0x3F
     return str(uuid.UUID(bytes=bytes(uuid_bytes)))
+
+
+def _encode_operation(operation: Mapping[str, object]) -> bytes:
+    try:
+        return encode_json({key: value for key, value in operation.items() if value is not None})
+    except (TypeError, ValueError) as error:
+        raise type(error)(f"{error}{describe_operation(operation)}") from None
 
 
 class Transaction:
@@ -30,6 +46,9 @@ class Transaction:
         self.request_id = generate_request_id() if request_id is None else request_id
         self._preconditions: list[bytes] = []
         self._operations = bytearray()
+        self._operation_count = 0
+        # By field name, each array that is encoded as base64, after its operation's index and key.
+        self._arrays: dict[str, list[tuple[int, str, NDArray[Any]]]] = {}
         # By tenant name, where its first commit is recorded, so that other clients find that too.
         self._pending_requests: dict[str, PendingRequests] = {}
 
@@ -86,11 +105,27 @@ class Transaction:
         header = (encode_json(self.request_id), b",".join(self._preconditions))
         return b"".join((b'{"request_id":%b,"preconditions":[%b],"operations":[' % header, self._operations, b"]}"))
 
+    def _encode_for_schema(self, vector_fields: Collection[str]) -> bytes:
+        """Like `encode`, but the arrays outside `vector_fields` become lists, also in later calls."""
+        if names := [name for name in self._arrays if name not in vector_fields]:
+            operations = orjson.loads(b"[%b]" % bytes(self._operations))
+            for name in names:
+                for index, key, array in self._arrays[name]:
+                    operations[index][key][name] = array
+            self._operations = bytearray(b",".join(map(_encode_operation, operations)))
+            self._arrays = {name: arrays for name, arrays in self._arrays.items() if name not in names}
+        return self.encode()
+
     def _add_operation(self, **operation: object) -> Self:
-        try:
-            encoded = encode_json({key: value for key, value in operation.items() if value is not None})
-        except (TypeError, ValueError) as error:
-            raise type(error)(f"{error}{describe_operation(operation)}") from None
+        key = "fields" if operation["op"] == "upsert" else "set"
+        arrays = {}
+        if isinstance(fields := operation.get(key), Mapping):
+            arrays = {name: value.copy() for name, value in fields.items() if is_float_vector(value)}
+            operation[key] = {**fields, **{name: create_vector_fragment(array) for name, array in arrays.items()}}
+        encoded = _encode_operation(operation)
+        for name, array in arrays.items():
+            self._arrays.setdefault(name, []).append((self._operation_count, key, array))
+        self._operation_count += 1
         if self._operations:
             self._operations += b","
         self._operations += encoded

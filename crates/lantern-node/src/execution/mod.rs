@@ -254,6 +254,7 @@ impl Executor {
             TenantOperation::Describe => encode_response(&tenant.describe(address).await?),
             TenantOperation::GetIncarnation => encode_response(&TenantIncarnation {
                 incarnation: tenant.get_log().get_incarnation(),
+                vector_fields: tenant.list_vector_fields(),
             }),
             TenantOperation::GetGeneration => encode_response(&tenant.read_generation().await?),
             TenantOperation::Delete => encode_position(self.delete_tenant(open, request).await?),
