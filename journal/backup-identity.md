@@ -34,3 +34,9 @@ That listing also finds what a killed run has left, which an unchanged tenant us
 
 A lock against overlapping runs would need a timeout after a crash. The newest run replaces `backup.json` instead, and older runs then neither
 delete nor add a generation. They still finish copying, so a first backup that outlasts the schedule's interval completes.
+
+## Keys that come back
+
+A tenant's restore revives runs that its backup has deleted, so a delayed DELETE could remove their next copy, which no later run noticed.
+Checking each run's listing would repair that only one run later, and waiting needs a bound on the delay. So a copy's key now has the
+counter of the backup's manifest, which rises before every deletion. It costs no request.

@@ -81,3 +81,10 @@ explain under half of it; the rest was not profiled.
 
 Sending a request straight to the node in `Lantern-Owner` saves one hop. It is off by default in every client, because a node's
 own URL can be unreachable behind a load balancer. `lantern bench` has it on, and `--no-follow-owner` measures the difference.
+
+## Arrays outside vector fields
+
+Every array of floats was sent as base64, which any other field stored as text. A marker in the commit would be atomic, but released nodes
+refuse unknown keys, and the values would already be rounded to f32. A list is right in every field, so base64 is now used only for the
+`vector_fields` of the incarnation lookup. That adds a request only to commits with other arrays. The cached list is stale if another
+client drops a field, and that field then still gets the text.

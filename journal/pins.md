@@ -18,3 +18,6 @@ with pins now asks for a manifest sweep, which opens it again.
 
 A `pin_snapshot` that lost its reply pinned twice, so the SDKs now take the third option after all. Its objection is met by a prefix:
 a client that knows no id sends `DELETE /snapshots/{position}`, which also removes the pins whose ids start with `_snapshot_`.
+
+A late PUT recreated a pin that its holder had removed. The drop generation cannot tell, since a removal takes no log position, and a new header
+would change a peer message. So the manifest remembers the last 64 generated ids that have ended. A chosen id, such as `nightly`, stays reusable.

@@ -251,18 +251,18 @@ A second reader accepts this, by reading: a late copy of an answered delete stil
 ## Shrunk thresholds
 
 The simulation's seeds that end in 00 to 49 now run with [shrunk thresholds](size-thresholds.md), which changes their events. No check or
-limit changed. No second reader has checked this yet.
+limit changed. A second reader accepts this. Of the 60 seeds in the test suite, 10 keep every default.
 
 ## The size of a dead edge
 
 `usage_counts_live_data_and_commits_through_a_compaction_and_a_crash` expected a dead edge to count as the mean size until a merge. It now
-expects the [exact size](logical-size.md) before the merge too. No second reader has checked this yet.
+expects the [exact size](logical-size.md) before the merge too. A second reader finds this stricter.
 
 ## The audit's dead ports
 
 An SDK client of the audit reached [another cluster](independent-check.md#history-backups-and-readers) on a dead node's port. The audit now
 keeps those ports bound. A pin of a client whose nodes have all gone would then retry for an hour, so its timeout is 45 s. No check changed.
-No second reader has checked this yet.
+A second reader accepts this.
 
 ## Null filters and numeric codes
 
@@ -273,10 +273,12 @@ No second reader has checked this yet.
 - `numbers_that_become_strings_give_a_warning` used `#DIV/0!`, which is now a missing value, and `$2`, which is now an error. The `files` tests
   assert both, and this test uses other stray cells.
 
+A second reader finds all three as strict.
+
 ## Pages of the change feed
 
 `page_of_changes_is_reserved_and_limited_by_its_parsed_size` required a reservation for parsed values, which no longer exist. Its replacement requires that
-expanded bulk patches end a page, and that one to two times the page's length stays reserved. No second reader has checked this yet.
+expanded bulk patches end a page, and that one to two times the page's length stays reserved. A second reader finds this as strict: the page still ends after two of three changes, and the reservation gains an upper bound.
 
 ## Reused names
 
@@ -290,7 +292,8 @@ expanded bulk patches end a page, and that one to two times the page's length st
 - `clock_echoes_keep_an_owner_with_a_stopped_clock_from_serving_stale_reads` paused nine nodes in rotation. Since the membership lease, a running wall
   clock protects too, so its control without echoes found no stale read. Each pause now hits the tenant's owner, and stops both clocks.
 
-No second reader has checked these yet.
+A second reader accepts all five. The first loses a compaction of the restored rows, which no longer exist. The second still fails on any
+failure in seeds 0 to 11. The extra position applies to one tenant, and only when it is released. The third and the fifth are stricter.
 
 ## The audit's reused names and late undeletions
 
@@ -299,11 +302,12 @@ No second reader has checked these yet.
   The next read must still find the tenant deleted.
 - Clients no longer take the position in a copy's reply for a position of the source.
 
-No second reader has checked these yet.
+A second reader accepts these. A late copy adds no event to the model, so a second effect has a position that fails the check. The audit no
+longer reads a predecessor's rows; `only_an_operators_copy_reads_a_predecessor` does.
 
 ## Outages, stopped clocks and two pinned seeds
 
-No second reader has checked these yet.
+A second reader accepts all three, by reading. The added requests are real clients' waits, and a stopped wall clock is the harder case.
 
 | Test | Why it changed | Replacement |
 |---|---|---|
@@ -313,7 +317,7 @@ No second reader has checked these yet.
 
 ## The contract suite on MinIO, and a reused name in a fixture
 
-No second reader has checked these yet.
+A second reader accepts both. A repeated PUT that had won would get 412, and fail its race. An operator differs only in copies and purges.
 
 | Test | Why it changed | Replacement |
 |---|---|---|
@@ -349,3 +353,15 @@ A model that had not written them checked them by reading.
 | `full_cache_lowers_the_cleaning_threshold` and the `cache_fill` cases are deleted | Right: that input is gone |
 | `release_does_not_merge_and_the_first_checkpoint_of_a_successor_does` | Right, and still exact |
 | `damaged_rows…`, `orphans_are_deleted…` and the simulation no longer use `initial_merge_delay` | As strict. No assertion or random draw changed |
+
+## Changes since `f51facf` that their authors did not record
+
+A second reader found these in the difference between the two versions of each test.
+
+| Change | Verdict |
+|---|---|
+| The tests in `upgrades.rs` start their nodes with protocol version 2 alone | Right where they raise the range themselves or assert it. **Weaker** for the two of a 0.1 member and the one of a newer member list, which no longer ran the shipped range. Those three are restored |
+| The model exempts a restore's position from "every observed record is in a landed segment" | Right: a restore is no log record, and no earlier configuration has one. Recovery now also needs the root |
+| The audit allows 429 during a drain under overload or for the bulk tenant, and 400 for a future restore | As strict: all three cases are new, and the 400 is required |
+| `running_writer_replaces_a_stream_whose_trim_is_damaged` is renamed, and damages every trim | As strict; no assertion changed |
+| The tests of 0.1 fixtures also run those of format 2; a load's error must name its row | Stricter |
