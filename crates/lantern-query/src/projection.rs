@@ -1,12 +1,11 @@
 //! Turns stored rows into result rows with the fields of `select`.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use lantern_api::{
-    ApiError, ErrorCode, Fields, ResultRow, VectorEncoding, count_bytes, encode_vector_bytes,
-};
-use lantern_run::{CompactString, Row, TenantSchema, VectorField};
+use lantern_api::{ApiError, ErrorCode, Fields, ResultRow, VectorEncoding, encode_vector_bytes};
+use lantern_run::{Row, TenantSchema, VectorField};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -97,30 +96,22 @@ fn select_stored_fields(
     if paths.is_empty() {
         return Ok(fields);
     }
-    for (name, raw_value) in parse_stored_json::<BTreeMap<CompactString, &RawValue>>(json)? {
-        if paths.contains(name.as_str()) || has_path_below(paths, &name) {
+    for (name, raw_value) in parse_stored_json::<BTreeMap<Cow<str>, &RawValue>>(json)? {
+        if paths.contains(name.as_ref()) || has_path_below(paths, &name) {
             let value_json = raw_value.get().as_bytes();
             size.add_text(&name);
             size.add_json(value_json);
-            let value = select_value(parse_stored_value(raw_value.get())?, &name, paths);
-            fields.extend(value.map(|value| (name.into_string(), value)));
+            let value = select_value(parse_stored_json(value_json)?, &name, paths);
+            fields.extend(value.map(|value| (name.into_owned(), value)));
         }
     }
     Ok(fields)
 }
 
-/// Copies a string without escapes instead of validating it again.
-fn parse_stored_value(json: &str) -> Result<Value, ApiError> {
-    match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-        Some(text) if count_bytes(text.as_bytes(), |byte| byte == b'\\') == 0 => Ok(text.into()),
-        _ => parse_stored_json(json.as_bytes()),
-    }
-}
-
 fn has_path_below(paths: &BTreeSet<&str>, path: &str) -> bool {
-    let prefix = CompactString::new(path) + ".";
+    let prefix = format!("{path}.");
     let mut following = paths.range::<str, _>((Bound::Included(prefix.as_str()), Bound::Unbounded));
-    following.next().is_some_and(|other| other.starts_with(prefix.as_str()))
+    following.next().is_some_and(|other| other.starts_with(&prefix))
 }
 
 /// Returns what `paths` select of the `value` at `path`, or `None` if that is nothing.
