@@ -109,6 +109,7 @@ impl<'a> ClauseCursor<'a> {
                 self.cursor.collect_window(
                     window,
                     allowed,
+                    self.lengths,
                     #[inline(always)]
                     |bound| scorer.compute_min_frequency(bound, min_score),
                     batch,

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::ScoredRow;
 use super::posting_batch::PostingBatch;
 use super::postings::{BLOCK_LENGTH, PostingList, split_positions};
 use super::skip_entry::BlockBound;
+use super::{RowLengths, ScoredRow};
 use crate::codec::{DecodeError, Reader};
 
 pub(super) struct PostingCursor<'a> {
@@ -121,6 +121,7 @@ impl<'a> PostingCursor<'a> {
         &mut self,
         window: Range<u32>,
         allowed: &FixedBitSet,
+        lengths: &RowLengths,
         get_min_frequency: impl Fn(BlockBound) -> Option<u32>,
         batch: &mut PostingBatch,
     ) -> Result<(), DecodeError> {
@@ -147,6 +148,7 @@ impl<'a> PostingCursor<'a> {
                                 mask &= mask - 1;
                             }
                         }
+                        lengths.prefetch_lengths(&keys[..count]);
                         count
                     },
                 );

@@ -117,6 +117,15 @@ impl RowLengths {
         self.find_length(ordinal).unwrap_or(0)
     }
 
+    #[inline(always)]
+    pub(super) fn prefetch_lengths(&self, ordinals: &[u32]) {
+        let (bytes, width) = (&*self.bytes, self.width);
+        ordinals
+            .iter()
+            .filter_map(|&ordinal| bytes.get(ordinal as usize * width))
+            .for_each(prefetch_line);
+    }
+
     /// Writes [`Self::get_length`] of each of `ordinals` to the start of `lengths`.
     #[inline(always)]
     pub(super) fn get_lengths(&self, ordinals: impl Iterator<Item = u32>, lengths: &mut [u32]) {
