@@ -16,6 +16,9 @@ use super::{
 };
 use crate::{context::NodeContext, encoding::encode_query_response};
 
+/// A hedge that every node has refused is repeated this often, since it competes with new queries.
+const HEDGE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
 enum Outcome {
     /// A reader's response, and the owner's proof that it is fresh.
     Delegated(Bytes, BoxFuture<'static, Result<(), TenantError>>),
@@ -53,7 +56,11 @@ impl Attempts<'_> {
     async fn find_response(&self) -> Result<Bytes, TenantError> {
         let (mut attempts, mut running_targets) = (FuturesUnordered::new(), Vec::new());
         let (mut tried_targets, mut owner_refusal, mut needs_owner) = (Vec::new(), None, false);
+        let (mut start_time, mut is_overdue) = (Duration::ZERO, false);
         loop {
+            if running_targets.is_empty() {
+                (start_time, is_overdue) = (self.context.runtime.now(), false);
+            }
             let target = match needs_owner {
                 true => Some(Target::Owner).filter(|owner| !tried_targets.contains(owner)),
                 false => self.choose_target(&tried_targets),
@@ -65,16 +72,17 @@ impl Attempts<'_> {
             } else if attempts.is_empty() {
                 return Err(owner_refusal.expect("the owner is always a target"));
             }
-            let hedge_delay = self.get_hedge_delay();
             let (outcome, target) = tokio::select! {
-                biased;
-                result = attempts.select_next_some() => result,
-                () = sleep(hedge_delay), if matches!(running_targets[..], [Target::Reader(_)]) => {
-                    self.context.counters.reader_fallbacks.increment();
-                    tried_targets.clone_from(&running_targets);
-                    continue;
-                }
-            };
+                            biased;
+                            result = attempts.select_next_some() => result,
+                            () = self.wait_until_overdue(&running_targets, start_time) => {
+            if !std::mem::replace(&mut is_overdue, true) {
+            self.context.counters.reader_fallbacks.increment();
+            }
+            tried_targets.clone_from(&running_targets);
+                                continue;
+                            }
+                        };
             let result = match outcome {
                 Outcome::Delegated(response, proof) => {
                     attempts.clear();
@@ -116,9 +124,19 @@ impl Attempts<'_> {
         )
     }
 
-    /// Leaves the hedge half of a short timeout.
-    fn get_hedge_delay(&self) -> Duration {
-        self.set.lock().get_hedge_delay().min(self.query.get_timeout() / 2)
+    /// Returns only if the one running attempt is on a reader. Leaves the hedge half of a short timeout.
+    async fn wait_until_overdue(&self, running_targets: &[Target], start_time: Duration) {
+        let [Target::Reader(link)] = running_targets else { return std::future::pending().await };
+        let hedge_delay = self.set.lock().get_hedge_delay().min(self.query.get_timeout() / 2);
+        let get_remaining_time = || {
+            link.get_hedge_time(start_time, hedge_delay).saturating_sub(self.context.runtime.now())
+        };
+        loop {
+            sleep(get_remaining_time().max(HEDGE_RETRY_INTERVAL)).await;
+            if get_remaining_time().is_zero() {
+                return;
+            }
+        }
     }
 
     async fn run_attempt(&self, target: &Target) -> Outcome {

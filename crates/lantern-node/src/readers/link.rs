@@ -15,6 +15,7 @@ use lantern_tenant::{Feed, ReadPosition, ReaderRefusal, ReaderStatus};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::set::MIN_HEDGE_DELAY;
 use crate::{context::NodeContext, message::Message};
 
 /// Without records, an update is sent this often. It carries new checkpoints and polls the status.
@@ -44,6 +45,7 @@ pub(super) struct ReaderLink {
     peer: Peer,
     availability: Mutex<Availability>,
     pending_query_count: AtomicUsize,
+    last_answer_time: Mutex<Duration>,
     /// The confirmed records that the reader lacked after its last update.
     lag_record_count: AtomicU64,
 }
@@ -62,6 +64,7 @@ impl ReaderLink {
             peer,
             availability: Mutex::default(),
             pending_query_count: 0.into(),
+            last_answer_time: Mutex::default(),
             lag_record_count: 0.into(),
         })
     }
@@ -74,6 +77,15 @@ impl ReaderLink {
             query_count >= MAX_PENDING_QUERIES_PER_CORE * self.context.runtime.get_core_count();
         ((availability.start_time..availability.end_time).contains(&now) && !is_full)
             .then_some(query_count)
+    }
+
+    /// Returns when a query that it got at `start_time` is overdue. Most of `hedge_delay` is the wait
+    /// behind its other queries, so a reader that answers none of them gets only one query's part.
+    pub fn get_hedge_time(&self, start_time: Duration, hedge_delay: Duration) -> Duration {
+        let query_count = self.pending_query_count.load(Relaxed).max(1) as u32;
+        let max_answer_interval = MIN_HEDGE_DELAY.max(hedge_delay / query_count);
+        let progress_time = start_time.max(*self.last_answer_time.lock());
+        (start_time + hedge_delay).min(progress_time + max_answer_interval)
     }
 
     pub fn get_lag_record_count(&self) -> u64 {
@@ -146,7 +158,10 @@ impl ReaderLink {
         let timeout = deadline.saturating_sub(self.context.runtime.now());
         let message = Message::QueryReplica { tenant: self.tenant.clone(), position, timeout };
         let refusal = match self.context.call_peer(&self.peer, &message, body).await {
-            Ok((Ok(()), response)) => return Ok(response),
+            Ok((Ok(()), response)) => {
+                *self.last_answer_time.lock() = self.context.runtime.now();
+                return Ok(response);
+            }
             Ok((Err(refusal), _)) => refusal,
             Err(TransportError::MemoryRefused { .. }) => ReaderRefusal::Overloaded,
             Err(_) => ReaderRefusal::NotReady,

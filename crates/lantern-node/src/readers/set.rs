@@ -10,7 +10,7 @@ use super::link::ReaderLink;
 const HEDGE_LATENCY_FACTOR: u32 = 4;
 
 /// Longer than the three bucket reads of a cold query.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
+pub(super) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// The mean latency covers about this many queries.
 const LATENCY_SAMPLE_COUNT: u32 = 16;

@@ -159,6 +159,7 @@ async fn check_reader_fault(
             assert!(result.max_query_latency < Duration::from_secs(1));
         } else {
             assert!(result.query_count >= 3 * 50 * 8);
+            assert!(result.max_query_latency < Duration::from_millis(1500));
         }
         assert!(result.max_commit_latency < Duration::from_millis(500));
         undo_fault(cluster, reader).await;
