@@ -14,9 +14,32 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 TAKEOVER = "peak --duration 50 --fault-at 15"
 HARD_CASES = "kill,kill-successor,kill-three,kill-all,peer-partition,inbound-partition,bucket-partition,brown-out"
+# These also fail if a commit fails, or a tenant exceeds MAX_RUN_COUNT. journal/overload-scenarios.md derives them.
+OVERLOAD_SCENARIOS = {
+    "read-limit": (
+        "--nodes 3 --tenants 30 --traffic uniform --preload 550000 --rate 300 --query-rate 300 --duration 60"
+        " --fault kill-all --fault-at 5 --request-timeout 5 --recovery-timeout 20"
+        " --node-flags '--cores 4 --cache-limit 2GiB --memory-limit 1GiB'"
+        """ --profile-settings '{"max_reads_per_second": 300}'"""
+    ),
+    "reader-growth": (
+        "--nodes 4 --tenants 100 --skew 1.3 --preload 400000 --rate 800 --query-rate 350 --duration 120"
+        " --fault query-surge --fault-duration 40 --request-timeout 15 --recovery-timeout 30"
+        " --node-cpus 0/1/2/3 --node-flags '--cache-limit 750MiB --memory-limit 768MiB'"
+        """ --profile-settings '{"max_reads_per_second": 600}'"""
+    ),
+    "run-growth": (
+        "--nodes 1 --tenants 1 --preload 100000 --rate 1200 --query-rate 40 --duration 130"
+        " --fault query-surge,kill-all --repeat-faults --keep-caches --fault-at 0 --fault-duration 20 --fault-gap 1"
+        " --node-cpus 0-1 --node-flags '--cache-limit 3GiB --memory-limit 512MiB'"
+        """ --profile-settings '{"max_reads_per_second": 400}'"""
+    ),
+}
+MAX_RUN_COUNT = 32
 SCENARIOS = {
     "peak": "peak",
     "commits-only": "peak --query-rate 0",
@@ -39,6 +62,7 @@ SCENARIOS = {
     ),
     "hot-tenant": "peak --hot-tenant-rate 20000 --rate 5000 --node-flags '--cores 8'",
     "churn": "churn --settle 120",
+    **{name: f"customer --skip-audit --warm-up 20 {flags}" for name, flags in OVERLOAD_SCENARIOS.items()},
 }
 
 
@@ -61,6 +85,15 @@ def create_security_flags(lantern, directory):
 def format_milliseconds(latencies, keys=("p50_ms", "p99_ms", "p999_ms")):
     values = (latencies[key] for key in keys)
     return "/".join("inf" if value is None else f"{value:.{int(value < 20)}f}" for value in values)
+
+
+def list_overload_failures(summary: dict[str, Any]) -> list[str]:
+    failures = []
+    if (run_count := summary["max_tenant_run_count"] or 0) > MAX_RUN_COUNT:
+        failures.append(f"a tenant had {run_count:.0f} runs, expected at most {MAX_RUN_COUNT}")
+    if failed_count := summary["commits"]["failed_count"]:
+        failures.append(f"{failed_count} commits failed")
+    return failures
 
 
 def format_figures(report):
@@ -100,6 +133,9 @@ def format_figures(report):
     figures.append(f"lag {format_milliseconds(report['load']['generator_lag'], ['p99_ms'])}")
     if summary["commits"]["failed_count"]:
         figures.append(f"{summary['commits']['failed_count']} failed")
+    if summary["last_failure_seconds"] is not None:
+        figures.append(f"last failure at {summary['last_failure_seconds']} s")
+    figures.append(f"runs {summary['max_tenant_run_count'] or 0:.0f}")
     if summary["is_void"]:
         figures.append("VOID")
     problems = report["failures"] + [example["message"] for example in report["check"]["examples"]]
@@ -120,7 +156,11 @@ def run_scenario(arguments, scenario):
         command = [arguments.lantern, "bench", *flags, "--json", report_path]
         status = subprocess.run(command, stdout=text, stderr=log, check=False).returncode
     if report_path.exists():
-        figures = format_figures(json.loads(report_path.read_text()))
+        report = json.loads(report_path.read_text())
+        if name in OVERLOAD_SCENARIOS and (failures := list_overload_failures(report["summary"])):
+            report["failures"] += failures
+            status = 1
+        figures = format_figures(report)
     else:
         figures = f"exit status {status}: {log_path.read_text()[-300:]}"
     print(f"{scenario}: {figures}", flush=True)
