@@ -63,7 +63,7 @@ impl Attempts<'_> {
             }
             let target = match needs_owner {
                 true => Some(Target::Owner).filter(|owner| !tried_targets.contains(owner)),
-                false => self.choose_target(&tried_targets),
+                false => self.choose_target(&tried_targets, is_overdue),
             };
             if let Some(target) = target {
                 tried_targets.push(target.clone());
@@ -116,10 +116,11 @@ impl Attempts<'_> {
         }
     }
 
-    fn choose_target(&self, excluded: &[Target]) -> Option<Target> {
+    fn choose_target(&self, excluded: &[Target], is_hedge: bool) -> Option<Target> {
         self.set.lock().choose_target(
             self.tenant.count_running_tasks(),
             excluded,
+            is_hedge,
             self.context.runtime.now(),
         )
     }

@@ -70,12 +70,13 @@ impl ReaderLink {
     }
 
     /// Returns the number of its unanswered queries, or `None` if it should get no query now.
-    pub fn find_load(&self, now: Duration) -> Option<usize> {
+    /// A hedge may exceed the limit, because new queries would otherwise take every free slot first.
+    pub fn find_load(&self, is_hedge: bool, now: Duration) -> Option<usize> {
         let (availability, query_count) =
             (self.availability.lock(), self.pending_query_count.load(Relaxed));
         let is_full =
             query_count >= MAX_PENDING_QUERIES_PER_CORE * self.context.runtime.get_core_count();
-        ((availability.start_time..availability.end_time).contains(&now) && !is_full)
+        ((availability.start_time..availability.end_time).contains(&now) && (is_hedge || !is_full))
             .then_some(query_count)
     }
 

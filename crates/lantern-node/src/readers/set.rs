@@ -53,13 +53,13 @@ impl ReaderSet {
         &mut self,
         owner_load: usize,
         excluded: &[Target],
+        is_hedge: bool,
         now: Duration,
     ) -> Option<Target> {
         self.choice_count = self.choice_count.wrapping_add(1);
-        let readers = self
-            .links
-            .values()
-            .filter_map(|link| Some((link.find_load(now)?, Target::Reader(link.clone()))));
+        let readers = self.links.values().filter_map(|link| {
+            Some((link.find_load(is_hedge, now)?, Target::Reader(link.clone())))
+        });
         let mut readers: Vec<_> = readers.collect();
         let offset = self.choice_count.checked_rem(readers.len()).unwrap_or(0);
         readers.rotate_left(offset);

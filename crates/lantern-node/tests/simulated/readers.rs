@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::harness::{Reply, TestCluster, create_options, get_address, sleep_seconds};
 
 const TENANT: &str = "hot";
-/// A node executes 50 queries a second and admits 14 at a time, so these clients need three nodes.
+/// A node executes 100 queries a second, and three nodes admit the queries of these clients.
 const CLIENT_COUNT: usize = 32;
 const POLL_TIME: Duration = Duration::from_millis(20);
 
@@ -127,7 +127,7 @@ impl HotTenant {
 #[tokio::test(start_paused = true)]
 async fn four_nodes_answer_three_times_the_queries_of_one_and_readers_leave_with_the_load() {
     let single = HotTenant::start(1).await.run_load(10).await;
-    let tenant = HotTenant::start(4).await;
+    let tenant = HotTenant { client_count: 2 * CLIENT_COUNT, ..HotTenant::start(4).await };
     let result = tenant.run_load(10).await;
     println!("{single:?}, {result:?}");
     assert!(result.query_count >= 3 * single.query_count);
@@ -139,7 +139,7 @@ async fn four_nodes_answer_three_times_the_queries_of_one_and_readers_leave_with
 }
 
 /// Injects a fault into one reader under load, and then undoes it. The higher load exceeds what
-/// four nodes admit, so some queries are refused and the others wait in full queues.
+/// three nodes admit, so some queries are refused and the others wait in full queues.
 async fn check_reader_fault(
     inject_fault: impl Fn(&TestCluster, usize, usize),
     undo_fault: impl AsyncFn(&TestCluster, usize),
@@ -156,11 +156,10 @@ async fn check_reader_fault(
         println!("{result:?}");
         if client_count == CLIENT_COUNT {
             assert_eq!(result.refusal_count, 0);
-            assert!(result.max_query_latency < Duration::from_secs(1));
         } else {
-            assert!(result.query_count >= 3 * 50 * 8);
-            assert!(result.max_query_latency < Duration::from_millis(1500));
+            assert!(result.query_count >= 3 * 98 * 8);
         }
+        assert!(result.max_query_latency < Duration::from_secs(1));
         assert!(result.max_commit_latency < Duration::from_millis(500));
         undo_fault(cluster, reader).await;
         let query_count = cluster.get_metrics(reader).reader_queries_total;
