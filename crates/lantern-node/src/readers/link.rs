@@ -26,7 +26,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Bounds the queries that wait on a reader for any reason, such as records that it has yet to apply.
-const MAX_PENDING_QUERIES_PER_CORE: usize = 8;
+const MAX_PENDING_QUERIES_PER_CORE: usize = 12;
 
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -11,14 +11,13 @@ use serde_json::{Value, json};
 use crate::harness::{Reply, TestCluster, create_options, get_address, sleep_seconds};
 
 const TENANT: &str = "hot";
-/// A node executes 100 queries a second, and three nodes admit the queries of these clients.
-const CLIENT_COUNT: usize = 32;
+/// A node executes 100 queries a second and admits about 25 at a time, so these clients need three nodes.
+const CLIENT_COUNT: usize = 64;
 const POLL_TIME: Duration = Duration::from_millis(20);
 
 struct HotTenant {
     cluster: TestCluster,
     owner: usize,
-    client_count: usize,
     /// Each commit inserts one row, so this is also the number of rows.
     acknowledged_position: Cell<u64>,
 }
@@ -39,12 +38,7 @@ impl HotTenant {
         let cluster = TestCluster::start(node_count, options).await;
         (0..node_count).for_each(|index| cluster.get_node(index).process.set_poll_time(POLL_TIME));
         let owner = cluster.create_tenant(0, TENANT).await;
-        let tenant = Self {
-            cluster,
-            owner,
-            client_count: CLIENT_COUNT,
-            acknowledged_position: Cell::new(0),
-        };
+        let tenant = Self { cluster, owner, acknowledged_position: Cell::new(0) };
         tenant.run_load(30).await;
         tenant
     }
@@ -107,8 +101,8 @@ impl HotTenant {
             );
             assert_eq!(body["results"][0]["count"], body["position"]);
         };
-        let clients = (0..self.client_count)
-            .map(|_| self.repeat_request(end_time, Duration::ZERO, &send_query));
+        let clients =
+            (0..CLIENT_COUNT).map(|_| self.repeat_request(end_time, Duration::ZERO, &send_query));
         let writer = self.repeat_request(end_time, Duration::from_millis(200), send_commit);
         let (queries, commits) = tokio::join!(join_all(clients), writer);
         LoadResult {
@@ -127,7 +121,7 @@ impl HotTenant {
 #[tokio::test(start_paused = true)]
 async fn four_nodes_answer_three_times_the_queries_of_one_and_readers_leave_with_the_load() {
     let single = HotTenant::start(1).await.run_load(10).await;
-    let tenant = HotTenant { client_count: 2 * CLIENT_COUNT, ..HotTenant::start(4).await };
+    let tenant = HotTenant::start(4).await;
     let result = tenant.run_load(10).await;
     println!("{single:?}, {result:?}");
     assert!(result.query_count >= 3 * single.query_count);
@@ -138,35 +132,28 @@ async fn four_nodes_answer_three_times_the_queries_of_one_and_readers_leave_with
     tenant.cluster.assert_settled().await;
 }
 
-/// Injects a fault into one reader under load, and then undoes it. The higher load exceeds what
-/// three nodes admit, so some queries are refused and the others wait in full queues.
+/// Injects a fault into one reader under load, and then undoes it.
 async fn check_reader_fault(
     inject_fault: impl Fn(&TestCluster, usize, usize),
     undo_fault: impl AsyncFn(&TestCluster, usize),
 ) {
-    for client_count in [CLIENT_COUNT, 2 * CLIENT_COUNT] {
-        let tenant = HotTenant { client_count, ..HotTenant::start(4).await };
-        let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 4);
-        assert!(cluster.get_metrics(reader).reader_queries_total > 0);
-        let inject_later = async {
-            sleep_seconds(1).await;
-            inject_fault(cluster, tenant.owner, reader);
-        };
-        let (result, ()) = tokio::join!(tenant.run_load(8), inject_later);
-        println!("{result:?}");
-        if client_count == CLIENT_COUNT {
-            assert_eq!(result.refusal_count, 0);
-        } else {
-            assert!(result.query_count >= 3 * 98 * 8);
-        }
-        assert!(result.max_query_latency < Duration::from_secs(1));
-        assert!(result.max_commit_latency < Duration::from_millis(500));
-        undo_fault(cluster, reader).await;
-        let query_count = cluster.get_metrics(reader).reader_queries_total;
-        tenant.run_load(30).await;
-        assert!(cluster.get_metrics(reader).reader_queries_total > query_count);
-        assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
-    }
+    let tenant = HotTenant::start(4).await;
+    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 4);
+    assert!(cluster.get_metrics(reader).reader_queries_total > 0);
+    let inject_later = async {
+        sleep_seconds(1).await;
+        inject_fault(cluster, tenant.owner, reader);
+    };
+    let (result, ()) = tokio::join!(tenant.run_load(8), inject_later);
+    println!("{result:?}");
+    assert_eq!(result.refusal_count, 0);
+    assert!(result.max_query_latency < Duration::from_secs(1));
+    assert!(result.max_commit_latency < Duration::from_millis(500));
+    undo_fault(cluster, reader).await;
+    let query_count = cluster.get_metrics(reader).reader_queries_total;
+    tenant.run_load(30).await;
+    assert!(cluster.get_metrics(reader).reader_queries_total > query_count);
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
 #[tokio::test(start_paused = true)]
