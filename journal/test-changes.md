@@ -332,9 +332,21 @@ A second reader accepts both. A repeated PUT that had won would get 412, and fai
 | Simultaneous cold queries | `simultaneous_cold_queries_share_their_gets…`, beside the staggered test. The old range of 160 to 299 served queries still fails, because 330 are served, within about 0.4 s, and the others are refused at once. It now requires at least 300, and no timeout |
 | 1.5 s for a commit in `slow_node_ends…` | Restored, and passes |
 | A reader serves again 30 s after its fault | Restored, and passes |
-| Readers with 64 clients | Each fault runs with 32 and with 64. With 64 it requires the whole capacity of three nodes, but **not** "no refusal": by Little's law they wait 320 to 430 ms, and admission refuses above 250 ms. The test of four nodes' throughput keeps 32 for that reason |
-| No query of those 64 clients takes 1 s | **Fails, and is not asserted.** The hedge delay is four mean latencies, queueing included. A query takes 2.0 s on a paused or partitioned reader, and 7.6 s on a slow one |
+| Readers with 64 clients: no refusal, and no query of 1 s | Restored. It failed, and found the faults below |
 | Search latency with and without standbys | `standbys_shorten_the_first_searches_after_a_takeover`, with 12 tenants and 40 reads a second as before. Counted from the crash it is 2.1 s against 3.1 s, and the test requires a gain of 0.5 s. Counted from the opening of the tenants there is no gain: 99 against 108 ms |
+
+With 64 clients, a query took 2.0 s on a paused or partitioned reader, and 7.6 to 8.4 s on a slow one. The hedge delay was four mean
+latencies, queueing included, and a refused hedge waited as long again.
+
+| Change, each on top of the last | Slowest query |
+|---|---|
+| A refused hedge is repeated sooner | 5.4 s |
+| A reader that answers none of its queries is overdue sooner | 1.2 s |
+| "Run builds above queries": a fixed limit of 8 pending queries for each core, and twice the simulated throughput | 3.0 s, since new queries took every free slot |
+| A hedge may exceed that limit | 0.84 s, with 115 to 211 refusals |
+| The limit is 12, about what a simulated reader admits | 0.60 s, and no refusal |
+
+All are on virtual time. None was measured on real processes.
 
 ## Tests changed by "Plan by host" and "Run builds above queries"
 
