@@ -13,31 +13,28 @@ pub(super) fn decode_values(vector: &[u8]) -> impl Iterator<Item = f32> {
     vector.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes))
 }
 
-/// Sums the two terms that `map` returns for each pair of values of two stored vectors.
+/// Sums the term that `map` returns for each pair of values of two stored vectors.
 #[inline(always)]
-fn sum_terms(left: &[u8], right: &[u8], map: impl Fn(f64, f64) -> [f64; 2]) -> [f64; 2] {
-    let (mut first, mut second) = ([0.0; LANE_COUNT], [0.0; LANE_COUNT]);
+fn sum_terms(left: &[u8], right: &[u8], map: impl Fn(f64, f64) -> f64) -> f64 {
+    let mut sums = [0.0; LANE_COUNT];
     let map = |left, right| map(f32::from_le_bytes(left).into(), f32::from_le_bytes(right).into());
     let (left, left_rest) = left.as_chunks().0.as_chunks::<LANE_COUNT>();
     let (right, right_rest) = right.as_chunks().0.as_chunks::<LANE_COUNT>();
     for (left, right) in left.iter().zip(right) {
         for lane in 0..LANE_COUNT {
-            let terms = map(left[lane], right[lane]);
-            first[lane] += terms[0];
-            second[lane] += terms[1];
+            sums[lane] += map(left[lane], right[lane]);
         }
     }
-    let mut sums = [reduce_lanes(first, |a, b| a + b), reduce_lanes(second, |a, b| a + b)];
+    let mut sum = reduce_lanes(sums, |a, b| a + b);
     for (&left, &right) in left_rest.iter().zip(right_rest) {
-        let terms = map(left, right);
-        sums = [sums[0] + terms[0], sums[1] + terms[1]];
+        sum += map(left, right);
     }
-    sums
+    sum
 }
 
 #[inline(always)]
 pub(super) fn compute_squared_norm(vector: &[u8]) -> f64 {
-    sum_terms(vector, vector, |value, _| [value * value, 0.0])[0]
+    sum_terms(vector, vector, |value, _| value * value)
 }
 
 /// A query vector.
@@ -60,13 +57,12 @@ impl QueryVector {
             #[inline(always)]
             || match self.metric {
                 Metric::Cosine => {
-                    let [dot, squared_norm] = sum_terms(&self.bytes, vector, |q, x| [q * x, x * x]);
+                    let dot = sum_terms(&self.bytes, vector, |q, x| q * x);
+                    let squared_norm = compute_squared_norm(vector);
                     (1.0 - dot / (self.squared_norm * squared_norm).sqrt()).clamp(0.0, 2.0)
                 }
-                Metric::Dot => 0.0 - sum_terms(&self.bytes, vector, |q, x| [q * x, 0.0])[0],
-                Metric::Euclidean => {
-                    sum_terms(&self.bytes, vector, |q, x| [(q - x) * (q - x), 0.0])[0]
-                }
+                Metric::Dot => 0.0 - sum_terms(&self.bytes, vector, |q, x| q * x),
+                Metric::Euclidean => sum_terms(&self.bytes, vector, |q, x| (q - x) * (q - x)),
             },
         )
     }

@@ -148,6 +148,13 @@ impl<'a> ListRanking<'a> {
         self.min_keys.push(self.key_unit * f64::from(boundary_key.min(centroid_key)));
     }
 
+    /// Starts loading the centroid of the list at `rank`, which [`RunQuery::prepare_list`] reads.
+    pub fn prefetch_centroid(&self, rank: usize) {
+        if self.quantizer.centroids.get_count() > 0 {
+            self.quantizer.centroids.prefetch_centroid(self.lists[rank] as usize);
+        }
+    }
+
     /// Whether the list at `rank` is unlikely to hold a row that belongs in `shortlist`.
     pub fn is_list_too_far(&self, rank: usize, shortlist: &Shortlist) -> bool {
         self.min_keys.get(rank).is_some_and(|&min_key| min_key > shortlist.get_threshold())

@@ -215,6 +215,7 @@ impl<'a> RunScan<'a> {
                 continue;
             }
             self.plan.record_rows(rank, 0);
+            self.ranking.prefetch_centroid(rank);
             for &chunk in self.index.get_chunks(self.ranking.get_lists()[rank]) {
                 batch.push((rank, chunk));
                 if BATCH_CHUNK_COUNT.is_reached_by(batch.len()) {

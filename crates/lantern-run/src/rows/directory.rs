@@ -80,6 +80,20 @@ pub(super) struct RowDirectory {
 }
 
 impl RowDirectory {
+    /// Returns the last restart point at or before `ordinal`. Groups usually have equal row counts,
+    /// which gives its index without the CPU cache misses of a binary search.
+    fn find_restart_point(&self, ordinal: u32) -> Option<&(RowGroup, usize)> {
+        let points = &self.restart_points;
+        let is_before = |(group, _): &(RowGroup, usize)| group.first_ordinal <= ordinal;
+        let stride = points.get(1).map_or(1, |(group, _)| group.first_ordinal.max(1));
+        let index = (ordinal / stride) as usize;
+        if points.get(index).is_some_and(is_before) && !points.get(index + 1).is_some_and(is_before)
+        {
+            return points.get(index);
+        }
+        points[..points.partition_point(is_before)].last()
+    }
+
     pub fn create_cursor(&self) -> GroupCursor<'_> {
         GroupCursor { directory: self, group: RowGroup::default(), reader: Reader::new(&[]) }
     }
@@ -119,11 +133,11 @@ impl GroupCursor<'_> {
         if distance >= RESTART_INTERVAL.get_value() * self.group.row_count as usize
             || ordinal < self.group.first_ordinal
         {
-            let RowDirectory { header, restart_points, .. } = self.directory;
-            let count = restart_points.partition_point(|(group, _)| group.first_ordinal <= ordinal);
-            let &(group, offset) =
-                restart_points[..count].last().ok_or(DecodeError("row directory is empty"))?;
-            (self.group, self.reader) = (group, Reader::new(&header[offset..]));
+            let &(group, offset) = self
+                .directory
+                .find_restart_point(ordinal)
+                .ok_or(DecodeError("row directory is empty"))?;
+            (self.group, self.reader) = (group, Reader::new(&self.directory.header[offset..]));
         }
         while self.group.get_ordinals().end <= ordinal {
             self.group.decode_next(&mut self.reader)?;
