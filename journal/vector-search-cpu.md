@@ -56,3 +56,40 @@ centroid's distance, repairs that.
 
 The largest loss is recall@100 in 8 dimensions, from 0.997 to 0.969. On real embeddings, recall@10 did not change in any of three
 layouts (0.984, 0.986 and 0.988 without a filter, 300 queries each).
+
+**The memory tier's table.** A lookup in `quick_cache` reads a control byte, a token and an entry, each a cache miss: 12% of *typical*.
+The tier now has its own table, with an entry in one cache line, and S3-FIFO eviction. On *typical* that went from 469, 499, 484 to
+442, 465, 450 µs, and on *large* from 1,404, 1,220, 1,294 to 1,285, 1,140, 1,218: 6%. Prefetching the slots of a read's blocks gains
+another 0 to 6%. Where 15 to 20% of the lookups miss, the hit count is within 2% of the old one and the gain only −2 to 7%, since a
+miss copies and verifies up to 97 KiB. Two mistakes on the way: with a small queue of a tenth and a longer memory of evictions, repeated queries
+had 5% fewer hits; and with evicted hashes in a direct-mapped array, colliding blocks kept each other out, so dead blocks stayed.
+
+**Three small changes**, 2 to 4% together and not measured apart: a row group is found by division, a centroid is prefetched before its
+list is prepared, and the two sums of a cosine have separate loops, because the compiler had interleaved them lane by lane.
+
+## All of it
+
+| µs, no filter; then the filter of 1/8 | Before | After |
+|---|---|---|
+| *large* | 1,486, 1,589, 2,164; 1,498, 1,228, 1,785 | 826, 1,010, 1,538; 1,078, 1,155, 1,351 |
+| *typical* | 396, 528, 601; 862, 859, 904 | 311, 414, 468; 640, 683, 696 |
+| 60,000 real embeddings in four runs | 747, 737, 740; 1,323, 1,064, 1,056 | 647, 626, 648; 1,184, 948, 967 |
+
+Both builds had the same queries, the old one in a fixed order and the new one drawn at random. The medians gain 36% and 24% on *large*,
+22% on *typical* and about 11% on real embeddings, so **the goal of half is missed**. `cold_query --samples 20` then took 23.8 GETs,
+of which 11.9 for payload, at a recall of 0.985.
+
+## Not kept
+
+| Attempt | Result |
+|---|---|
+| Rejecting a group of codes by the first third of its dimensions | 3 to 15% faster on *large*, nothing on *typical*, and 2 to 11% slower on real embeddings |
+| Prefetching eight groups ahead instead of three | No change |
+| One accumulator for each bit plane in the coarse kernel | Queries took four times as long, probably because it no longer vectorized |
+
+## Not tried
+
+- A priority for coarse codes and postings in the memory tier, and reading single fine codes from the page cache. In the reader's
+  profile, copying and verifying missed blocks was under 3% of the query threads' time.
+- Explicit huge pages for blocks. mimalloc already asks for them.
+- A stopping rule that watches only the best 40 of a fused search's 100 candidates. A filtered search of a small tenant scans most lists.

@@ -12,6 +12,7 @@ mod homes;
 mod memory;
 mod object;
 mod read;
+mod shard;
 
 pub use block::{
     BLOCK_TRAILER_SIZE, BlockRange, append_block, apply_checksum_seed, finish_block, verify_block,

@@ -1,17 +1,13 @@
 //! The memory tier: verified block payloads, and whole small objects when there is no disk tier.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
-use quick_cache::{Equivalent, OptionsBuilder, Weighter, sync::DefaultLifecycle};
+use parking_lot::RwLock;
 
+use crate::shard::{BlockId, Shard};
 use crate::{BlockRange, Cache, ObjectHandle};
-
-/// The bytes that the table and the allocator need for one entry.
-const ENTRY_OVERHEAD: u64 = 160;
 
 /// An entry must fit into one shard, so shards are at least this large.
 const MIN_SHARD_SIZE: u64 = 32 << 20;
@@ -19,74 +15,51 @@ const MIN_SHARD_SIZE: u64 = 32 << 20;
 /// The range under which a whole, unverified object is stored.
 const WHOLE_OBJECT: BlockRange = BlockRange { offset: u64::MAX, length: 0 };
 
-/// The id of an object and a range in it.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct BlockId(u128, BlockRange);
-
-/// A lookup clones the value and not the key, so `object_key` costs it no reference count.
-#[derive(Clone, PartialEq, Eq)]
-struct EntryKey {
-    block_id: BlockId,
-    /// Needed only for removal. It is empty for a derived block.
-    object_key: Arc<str>,
-}
-
-impl Hash for EntryKey {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.block_id.hash(hasher);
-    }
-}
-
-impl Equivalent<EntryKey> for BlockId {
-    fn equivalent(&self, key: &EntryKey) -> bool {
-        *self == key.block_id
-    }
-}
-
-#[derive(Clone)]
-struct EntryWeighter;
-
-impl Weighter<EntryKey, Bytes> for EntryWeighter {
-    fn weight(&self, _: &EntryKey, bytes: &Bytes) -> u64 {
-        bytes.len() as u64 + ENTRY_OVERHEAD
-    }
-}
-
-/// The hasher has a fixed seed and the shard count depends only on the limit, so that evictions
-/// repeat in a simulation. Keys start with a hash of a random object key.
+/// The shard count depends only on the limit, so that evictions repeat in a simulation.
 pub(crate) struct MemoryTier {
-    entries: quick_cache::sync::Cache<EntryKey, Bytes, EntryWeighter, FixedState>,
+    /// Their number is a power of two.
+    shards: Vec<RwLock<Shard>>,
+    limit: u64,
     next_derived_namespace: AtomicU64,
 }
 
 impl MemoryTier {
     pub(crate) fn new(limit: u64) -> Self {
         let shard_count = 1 << (limit / MIN_SHARD_SIZE).clamp(1, 64).ilog2();
-        let options = OptionsBuilder::new()
-            .shards(shard_count)
-            .estimated_items_capacity((limit / 16_384).max(64) as usize)
-            .weight_capacity(limit)
-            .build()
-            .expect("both capacities are set");
-        let lifecycle = DefaultLifecycle::default();
-        let hasher = FixedState::default();
-        let entries =
-            quick_cache::sync::Cache::with_options(options, EntryWeighter, hasher, lifecycle);
-        Self { entries, next_derived_namespace: AtomicU64::new(0) }
+        let shards = (0..shard_count).map(|_| Shard::new(limit / shard_count).into()).collect();
+        Self { shards, limit, next_derived_namespace: AtomicU64::new(0) }
+    }
+
+    /// A shard uses the lower 48 bits of the hash.
+    fn get_shard(&self, id: BlockId) -> &RwLock<Shard> {
+        &self.shards[(id.compute_hash() >> 48) as usize & (self.shards.len() - 1)]
+    }
+
+    fn read_entry(&self, id: BlockId) -> Option<Bytes> {
+        self.get_shard(id).read().read_block(id)
+    }
+
+    fn insert_entry(&self, id: BlockId, object_key: Arc<str>, bytes: Bytes) {
+        let evicted_blocks = self.get_shard(id).write().insert_block(id, object_key, bytes);
+        drop(evicted_blocks);
+    }
+
+    /// Returns the size of a block without counting as an access.
+    fn get_block_size(&self, object: &ObjectHandle, range: BlockRange) -> Option<usize> {
+        let id = BlockId::new(object.id, range);
+        self.get_shard(id).read().peek_block(id).map(Bytes::len)
     }
 
     pub(crate) fn get_block(&self, object: &ObjectHandle, range: BlockRange) -> Option<Bytes> {
-        self.entries.get(&BlockId(object.id, range))
+        self.read_entry(BlockId::new(object.id, range))
     }
 
     pub(crate) fn contains_block(&self, object: &ObjectHandle, range: BlockRange) -> bool {
-        self.entries.contains_key(&BlockId(object.id, range))
-            || self.entries.contains_key(&BlockId(object.id, WHOLE_OBJECT))
+        [range, WHOLE_OBJECT].iter().any(|&range| self.get_block_size(object, range).is_some())
     }
 
     pub(crate) fn insert_block(&self, object: &ObjectHandle, range: BlockRange, bytes: Bytes) {
-        let block_id = BlockId(object.id, range);
-        self.entries.insert(EntryKey { block_id, object_key: object.key.clone() }, bytes);
+        self.insert_entry(BlockId::new(object.id, range), object.key.clone(), bytes);
     }
 
     pub(crate) fn get_object(&self, object: &ObjectHandle) -> Option<Bytes> {
@@ -95,7 +68,7 @@ impl MemoryTier {
 
     /// Returns the size of `object` if it is here as a whole, without counting as an access.
     pub(crate) fn get_object_size(&self, object: &ObjectHandle) -> u64 {
-        self.entries.peek(&BlockId(object.id, WHOLE_OBJECT)).map_or(0, |bytes| bytes.len() as u64)
+        self.get_block_size(object, WHOLE_OBJECT).unwrap_or(0) as u64
     }
 
     pub(crate) fn insert_object(&self, object: &ObjectHandle, bytes: Bytes) {
@@ -103,31 +76,45 @@ impl MemoryTier {
     }
 
     pub(crate) fn remove_whole_object(&self, object: &ObjectHandle) {
-        self.entries.remove(&BlockId(object.id, WHOLE_OBJECT));
+        let id = BlockId::new(object.id, WHOLE_OBJECT);
+        self.get_shard(id).write().remove_block(id);
     }
 
     /// Scans every entry.
     pub(crate) fn remove_matching(&self, is_removed: impl Fn(&str) -> bool) {
-        self.entries.retain(|key, _| !is_removed(&key.object_key));
+        for shard in &self.shards {
+            shard.write().remove_matching(|_, key| is_removed(key));
+        }
     }
 
     /// Yields the object key of every entry that has one.
     pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = Arc<str>> {
-        self.entries.iter().map(|(key, _)| key.object_key).filter(|key| !key.is_empty())
+        let list_keys =
+            |shard: &RwLock<Shard>| shard.read().iterate_object_keys().cloned().collect::<Vec<_>>();
+        self.shards.iter().flat_map(list_keys).filter(|key| !key.is_empty())
     }
 
     pub(crate) fn get_capacity(&self) -> u64 {
-        self.entries.capacity()
+        self.limit
     }
 
     pub(crate) fn get_size(&self) -> u64 {
-        self.entries.weight()
+        self.shards.iter().map(|shard| shard.read().get_size()).sum()
+    }
+}
+
+impl Cache {
+    /// Returns the address that [`Self::get_resident_block`] will read first. It is valid only as a
+    /// prefetch hint.
+    pub fn get_slot_address(&self, object: &ObjectHandle, range: BlockRange) -> *const i8 {
+        let id = BlockId::new(object.id, range);
+        self.0.memory.get_shard(id).read().get_slot_address(id)
     }
 }
 
 /// No block of an object has length 0, and a whole object has another offset.
 fn create_derived_block_id(namespace: u64, index: u32) -> BlockId {
-    BlockId(namespace.into(), BlockRange { offset: index.into(), length: 0 })
+    BlockId::new(namespace.into(), BlockRange { offset: index.into(), length: 0 })
 }
 
 /// A *derived block* holds something that its reader can compute again. It shares the memory limit
@@ -139,12 +126,12 @@ impl Cache {
     }
 
     pub fn get_derived_block(&self, namespace: u64, index: u32) -> Option<Bytes> {
-        self.0.memory.entries.get(&create_derived_block_id(namespace, index))
+        self.0.memory.read_entry(create_derived_block_id(namespace, index))
     }
 
     /// Inserts or replaces a block.
     pub fn insert_derived_block(&self, namespace: u64, index: u32, bytes: Bytes) {
         let block_id = create_derived_block_id(namespace, index);
-        self.0.memory.entries.insert(EntryKey { block_id, object_key: Arc::default() }, bytes);
+        self.0.memory.insert_entry(block_id, Arc::default(), bytes);
     }
 }

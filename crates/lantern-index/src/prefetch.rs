@@ -30,8 +30,10 @@ pub fn prefetch_line<T>(value: &T) {
     prefetch_address(std::ptr::from_ref(value).cast());
 }
 
+/// Like [`prefetch_line`], for any address.
 #[inline(always)]
-fn prefetch_address(_address: *const i8) {
+#[allow(clippy::not_unsafe_ptr_arg_deref, reason = "a prefetch dereferences nothing")]
+pub fn prefetch_address(_address: *const i8) {
     // SAFETY: SSE is part of x86-64, and a prefetch neither faults nor changes any state.
     #[cfg(target_arch = "x86_64")]
     unsafe {

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use lantern_bucket::Priority;
 use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions};
 use lantern_index::codec::DecodeError;
+use lantern_index::prefetch::prefetch_address;
 use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryAccount, Reservation};
 use parking_lot::RwLock;
@@ -231,6 +232,7 @@ impl Run {
         addresses: &[BlockAddress],
         options: ReadOptions,
     ) -> Result<(Vec<Bytes>, Reservation), RunError> {
+        self.prefetch_slots(addresses);
         let mut reservation = Reservation::default();
         let mut payloads = Vec::with_capacity(addresses.len());
         let mut misses = Vec::new();
@@ -256,6 +258,16 @@ impl Run {
             Box::pin(read_misses(cache, handles, misses, &mut payloads, options)).await?;
         }
         Ok((payloads, reservation))
+    }
+
+    /// Lets the CPU cache misses of the lookups of `addresses` overlap with that of the first.
+    fn prefetch_slots(&self, addresses: &[BlockAddress]) {
+        let Objects::Bucket { cache, handles } = &self.0.objects else { return };
+        for (index, range) in
+            addresses.iter().skip(1).flat_map(|&address| self.locate_block(address))
+        {
+            prefetch_address(cache.get_slot_address(&handles[index], range));
+        }
     }
 
     /// Downloads every object of the run into the cache.
