@@ -2,7 +2,7 @@
 //!
 //! With a task for each stream, most requests wake a second I/O thread, and each reply wakes the
 //! connection for a socket write of its own. Here a confirmed segment wakes one task, which sends
-//! all its replies in one write. See `journal/commit-cpu.md`.
+//! up to [`MAX_REPLY_COUNT`] replies in one write. See `journal/commit-cpu.md`.
 
 use std::{
     future::poll_fn,
@@ -27,7 +27,11 @@ use tokio::task::coop::unconstrained;
 /// the others get tasks of their own.
 const MAX_NEW_STREAM_COUNT: usize = 8;
 
-/// The task yields after polling the connection and its streams this many times.
+/// The task writes and yields after this many replies, which take about 0.25 ms. When a slow segment
+/// confirms the later ones too, its commits then do not wait for the replies to theirs.
+const MAX_REPLY_COUNT: usize = 16;
+
+/// The task also yields after polling the connection and its streams this many times.
 const MAX_ROUND_COUNT: usize = 4;
 
 /// Collects the streams that a connection accepts.
@@ -38,7 +42,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamE
     fn execute(&self, stream: F) {
         let mut new_streams = self.0.lock().expect("no holder of the lock panics");
         if new_streams.len() < MAX_NEW_STREAM_COUNT {
-            // Tokio's budget is for one task, and would end a round after 128 replies.
+            // Tokio's budget is for one task, and the connection may have used it up.
             new_streams
                 .push(AssertUnwindSafe(unconstrained(stream)).catch_unwind().map(drop).boxed());
         } else {
@@ -56,18 +60,23 @@ impl StreamExecutor {
         poll_fn(|task_context| {
             signal.task.register(task_context.waker());
             let context = &mut Context::from_waker(&waker);
+            let mut reply_count = 0;
             for _ in 0..MAX_ROUND_COUNT {
                 signal.state.swap(POLLING, AcqRel);
-                while let Poll::Ready(Some(())) = streams.poll_next_unpin(context) {}
+                poll_streams(&mut streams, &mut reply_count, context);
                 let _ = connection.as_mut().poll(context);
                 streams.extend(self.0.lock().expect("no holder of the lock panics").drain(..));
-                while let Poll::Ready(Some(())) = streams.poll_next_unpin(context) {}
+                if reply_count == MAX_REPLY_COUNT {
+                    break;
+                }
+                poll_streams(&mut streams, &mut reply_count, context);
                 if streams.is_empty()
                     && let Some(output) = connection.as_mut().take_output()
                 {
                     return Poll::Ready(output);
                 }
-                if signal.state.fetch_and(WOKEN, AcqRel) == POLLING {
+                if signal.state.fetch_and(WOKEN, AcqRel) == POLLING && reply_count < MAX_REPLY_COUNT
+                {
                     return Poll::Pending;
                 }
             }
@@ -75,6 +84,19 @@ impl StreamExecutor {
             Poll::Pending
         })
         .await
+    }
+}
+
+/// Polls the woken `streams` in the order of their wake-ups, and counts those that end.
+fn poll_streams(
+    streams: &mut FuturesUnordered<BoxFuture<()>>,
+    reply_count: &mut usize,
+    context: &mut Context,
+) {
+    while *reply_count < MAX_REPLY_COUNT
+        && streams.poll_next_unpin(context) == Poll::Ready(Some(()))
+    {
+        *reply_count += 1;
     }
 }
 
@@ -105,19 +127,24 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn connection_sees_the_replies_of_one_event_in_one_poll() {
+    async fn connection_gets_the_replies_of_one_event_in_full_batches() {
         let (executor, confirmation) = (StreamExecutor::default(), watch::Sender::new(()));
         let connection = executor.clone().run_connection(async {
             let (sender, mut receiver) = mpsc::unbounded_channel();
-            for _ in 0..300 {
+            for _ in 0..20 * MAX_REPLY_COUNT {
                 let (sender, mut confirmation) = (sender.clone(), confirmation.subscribe());
                 executor.execute(async move { sender.send(confirmation.changed().await).unwrap() });
                 tokio::task::yield_now().await;
             }
             tokio::spawn(async move { confirmation.send(()) });
-            receiver.recv_many(&mut Vec::new(), usize::MAX).await
+            drop(sender);
+            let mut batch_sizes = Vec::new();
+            while let size @ 1.. = receiver.recv_many(&mut Vec::new(), usize::MAX).await {
+                batch_sizes.push(size);
+            }
+            batch_sizes
         });
-        assert_eq!(connection.await, 300);
+        assert_eq!(connection.await, [MAX_REPLY_COUNT; 20]);
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
