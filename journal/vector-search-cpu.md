@@ -79,6 +79,28 @@ Both builds had the same queries, the old one in a fixed order and the new one d
 22% on *typical* and about 11% on real embeddings, so **the goal of half is missed**. `cold_query --samples 20` then took 23.8 GETs,
 of which 11.9 for payload, at a recall of 0.985.
 
+## Recall in few dimensions
+
+A second check used one run of 24,000 vectors in 2 to 24 dimensions, uniform and clustered, under both metrics that skip lists and two
+filters. With 60 queries for each case, the lowest recall was 0.987 at 10, 0.973 at 40 and 0.980 at 100.
+
+Harder data has 300,000 Euclidean vectors in groups: centres uniform in [−1, 1], and each value within 0.001 of its centre's. The filter
+allows the rows whose first value exceeds the query's by a gap. Each cell is recall@10 over 200 queries, with and without skipping.
+
+| Rows in a group | Dimensions | All rows | Gap of 0.2 | Gap of 0.5 |
+|---|---|---|---|---|
+| 1 | 5 | 0.998, 1.0 | 0.981, 0.998 | 0.970, 0.975 |
+| 1 | 8 | 0.994, 0.997 | 0.985, 0.993 | 0.969, 0.978 |
+| 10 | 8 | 0.965, 0.965 | 0.971, 0.981 | 0.887, 0.903 |
+| 10 | 16 | 0.892, 0.892 | 0.824, 0.827 | 0.825, 0.825 |
+| 40 | 4 | 0.990, 1.0 | 0.945, 0.960 | 0.931, 0.931 |
+| 40 | 8 | 0.925, 0.930 | 0.880, 0.890 | 0.791, 0.791 |
+| 40 | 32 | 0.590, 0.590 | 0.486, 0.486 | 0.485, 0.485 |
+
+Skipping costs about 0.02 at most, and a boundary bound of 0.7 would recover most of that. **Groups miss the goal of 0.95 with or
+without it.** The likely cause is the stopping rule, which takes the nearest 40 rows for independent samples, although the rows of a
+group share a list. A rule on the nearest row of each list would not, but it needs the fine codes of every scanned list. It has not been tried.
+
 ## Not kept
 
 | Attempt | Result |
