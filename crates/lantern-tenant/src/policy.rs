@@ -121,8 +121,8 @@ pub struct CompactionPolicy {
     pub max_run_bytes: u64,
     /// The ratio of dead bytes to all bytes above which a tenant that is being written is cleaned.
     pub max_dead_fraction: f64,
-    /// The same for an idle tenant. A run without dead bytes is
-    /// about 1.22 times its data, so 0.18 bounds the stored bytes to 1.5 times the data.
+    /// The same for an idle tenant. A run without dead bytes is about 1.22 times its data, so 0.18
+    /// bounds the stored bytes to 1.5 times the data.
     pub settled_dead_fraction: f64,
 }
 

@@ -73,16 +73,16 @@ impl Attempts<'_> {
                 return Err(owner_refusal.expect("the owner is always a target"));
             }
             let (outcome, target) = tokio::select! {
-                            biased;
-                            result = attempts.select_next_some() => result,
-                            () = self.wait_until_overdue(&running_targets, start_time) => {
-            if !std::mem::replace(&mut is_overdue, true) {
-            self.context.counters.reader_fallbacks.increment();
-            }
-            tried_targets.clone_from(&running_targets);
-                                continue;
-                            }
-                        };
+                biased;
+                result = attempts.select_next_some() => result,
+                () = self.wait_until_overdue(&running_targets, start_time) => {
+                    if !std::mem::replace(&mut is_overdue, true) {
+                        self.context.counters.reader_fallbacks.increment();
+                    }
+                    tried_targets.clone_from(&running_targets);
+                    continue;
+                }
+            };
             let result = match outcome {
                 Outcome::Delegated(response, proof) => {
                     attempts.clear();
