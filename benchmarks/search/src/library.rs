@@ -67,7 +67,7 @@ impl Loader<'_> {
         part_ids.sort();
         let key = format!("runs/benchmark/1-{:x}", store.runtime.random_u64());
         let destination = Destination::Bucket { key, priority: Priority::Background };
-        let options = BuildOptions { destination, drop_requests_before_ms: 0 };
+        let options = BuildOptions::new(destination, 0);
         let merge = self.snapshot.merge_parts(&part_ids[kept_count..], &options).await?;
         let mut unused_keys = self.snapshot.get_object_keys();
         self.snapshot = self.snapshot.replace_parts(&merge)?;
