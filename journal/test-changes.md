@@ -377,3 +377,15 @@ A second reader found these in the difference between the two versions of each t
 | The audit allows 429 during a drain under overload or for the bulk tenant, and 400 for a future restore | As strict: all three cases are new, and the 400 is required |
 | `running_writer_replaces_a_stream_whose_trim_is_damaged` is renamed, and damages every trim | As strict; no assertion changed |
 | The tests of 0.1 fixtures also run those of format 2; a load's error must name its row | Stricter |
+
+## A second reading of the restored tests and four others
+
+| Change | Verdict |
+|---|---|
+| `standbys_shorten_the_first_searches_after_a_takeover` | **Wrong.** Its gain of 1 s came from the time of the crash. Without standbys it measured 3.12, 3.22 and 2.16 s for a crash after 0, 8 and 11 s; with them, 2.76 and 2.16 s after 8 and 11 s. Its replacement, `standbys_save_the_index_misses…`, counts the misses of text searches: 72 against 84, which is one for each tenant. A hybrid search misses 387 against 408 blocks. No test shows a gain in search latency. Nobody else has checked the replacement |
+| `simultaneous_cold_queries…` | Right: the old upper bound of 299 assumed separate GETs. The lower bound is stricter, timeouts are now forbidden, and the checks on the other tenants are the same |
+| `commits_get_all_cpu_time…` | Right, and stricter: the old test required more admissions than the CPU could execute. This one bounds goodput on both sides, and latency |
+| `member_of_version_1_reads_of_its_eviction…` expects `CURRENT.max` | As strict: that field is the highest version of the executable, which rose to 3. The write version must still be exactly 2 |
+| `usage_counts_live_data…` | Stricter: the exact 519 bytes before the merge too, where it accepted an estimate of 516 |
+| Seeds that end in 00 to 49 shrink thresholds | No check changed, and the values come from a hash, not from the seed's random draws. **Narrower** for production values: only 10 of the 60 seeds keep them all, and none of the history test's seeds 0 to 39. Sweeps cover both halves |
+| `plan_for_60_nodes…` counts the planned owner of a tenant that exchanges roles with its standby | As strict: that node is the tenant's successor, and 50 distinct nodes are still required. The old test counted the present owner once for several moves |

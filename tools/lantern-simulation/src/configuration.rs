@@ -25,7 +25,7 @@ pub struct Configuration {
     /// The number of clients of one more tenant, which is compared with the reference model.
     pub mirrored_client_count: usize,
     pub has_disk_caches: bool,
-    /// Whether an even seed shrinks the sizes of `lantern-threshold`.
+    /// Whether a seed that ends in 00 to 49 shrinks the sizes of `lantern-threshold`.
     pub may_shrink_thresholds: bool,
     /// The bucket's behaviour until the faults end; it is `standard` afterwards.
     pub bucket_profile: FaultProfile,

@@ -147,30 +147,28 @@ async fn standbys_on_all_nodes_follow_checkpoints_and_merges_and_take_over_warm(
     assert!(standbys.iter().zip(&next_standbys).all(|(owner, standby)| owner != standby));
 }
 
-/// Returns the time from a crash of the owner until every tenant has answered a search.
-async fn measure_first_searches(has_standbys: bool) -> Duration {
+/// Returns the cache misses of one text search in each tenant after a crash of the owner.
+async fn count_misses_of_first_searches(has_standbys: bool) -> u64 {
     let fixture = Fixture::start(4, 12, false).await;
-    let cluster = &fixture.cluster;
     if has_standbys {
         fixture.wait_for_standbys().await;
     }
-    cluster
-        .store
-        .set_profile(FaultProfile { max_reads_per_second: 40.0, ..FaultProfile::STANDARD });
-    cluster.kill_node(0);
-    let start_time = cluster.runtime.now();
-    fixture.search_tenants().await;
-    cluster.runtime.now() - start_time
+    let profile = FaultProfile { max_reads_per_second: 40.0, ..FaultProfile::STANDARD };
+    fixture.cluster.store.set_profile(profile);
+    fixture.cluster.kill_node(0);
+    let text = json!({"field": "body", "query": "sealed 7"});
+    let replies =
+        fixture.query_tenants(json!({"type": "search", "text": text, "select": []})).await;
+    assert!(replies.iter().all(|(_, result)| result["rows"].as_array().unwrap().len() == 10));
+    fixture.count_misses()
 }
 
 #[tokio::test(start_paused = true)]
-async fn standbys_shorten_the_first_searches_after_a_takeover() {
-    let warm_latency = measure_first_searches(true).await;
-    let cold_latency = measure_first_searches(false).await;
-    assert!(
-        warm_latency + Duration::from_millis(500) < cold_latency,
-        "{warm_latency:?}, {cold_latency:?}"
-    );
+async fn standbys_save_the_index_misses_of_the_first_text_searches() {
+    let warm_count = count_misses_of_first_searches(true).await;
+    let cold_count = count_misses_of_first_searches(false).await;
+    // The returned rows are payload, which no standby caches.
+    assert!(warm_count + 12 <= cold_count, "{warm_count}, {cold_count}");
 }
 
 #[tokio::test(start_paused = true)]
