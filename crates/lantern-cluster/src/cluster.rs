@@ -24,6 +24,10 @@ const DEPOSITION_RETENTION: Duration = Duration::from_secs(8);
 /// The longer probe timeout applies for this long after the last sign of congestion.
 const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
 
+/// When all nodes restart, they join one at a time. While that goes on at this interval, no new
+/// process takes the tenants of a node that has yet to join, whose disk cache would go unused.
+const RESTART_WINDOW: Duration = Duration::from_millis(2500);
+
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
 
@@ -114,6 +118,8 @@ pub(crate) struct State {
     pub has_left: bool,
     deposition_expiry: Duration,
     congestion_expiry: Duration,
+    /// [`RESTART_WINDOW`] after a process last replaced the member at its address.
+    restart_expiry: Duration,
     /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
     suspicion_times: BTreeMap<NodeId, Duration>,
     plan: Arc<Plan>,
@@ -322,6 +328,13 @@ impl Cluster {
         if !is_supported || list.version <= state.list.version || state.is_stopped {
             return;
         }
+        let is_replaced = |known: &Peer| {
+            let mut peers = list.members.iter().map(|member| &member.peer);
+            peers.any(|peer| peer.address == known.address && peer.id != known.id)
+        };
+        if state.list.members.iter().any(|member| is_replaced(&member.peer)) {
+            state.restart_expiry = self.0.runtime.now() + RESTART_WINDOW;
+        }
         state.peers.retain(|id, _| list.find_member(*id).is_some());
         for member in list.members.iter().filter(|member| member.peer.id != self.0.local.id) {
             let challenge =
@@ -400,9 +413,13 @@ impl Cluster {
 
     fn publish_view(&self, state: &State) {
         let observe = |id: NodeId| match state.peers.get(&id) {
-            Some(peer) => peer.observation.clone(),
+            Some(peer) => Observation {
+                may_be_restarting: !peer.has_replied && self.0.runtime.now() < state.restart_expiry,
+                ..peer.observation.clone()
+            },
             None => Observation {
                 is_unreachable: false,
+                may_be_restarting: false,
                 last_reply_time: None,
                 was_deposed: self.0.runtime.now() < state.deposition_expiry,
                 report: self.create_local_report(state),

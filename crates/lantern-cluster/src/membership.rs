@@ -280,6 +280,7 @@ impl Cluster {
             has_held(id, Reason::Failed, EVICTION_TICK_COUNT)
                 || member.challenge.is_some_and(|nonce| {
                     has_held(id, Reason::Challenged { nonce }, CHALLENGE_TIMEOUT_TICK_COUNT)
+                        && view.find_member(id).is_none_or(|member| !member.may_be_restarting)
                 })
         });
         if tick_counts.contains_key(&(local.id, Reason::BlockingClients)) {

@@ -33,7 +33,9 @@ pub struct MemberView {
     pub health: Health,
     /// Whether this node's own probes succeed.
     pub is_reachable: bool,
-    /// When it last answered one of them.
+    /// Whether it has never answered this node, while other members are being restarted.
+    pub may_be_restarting: bool,
+    /// When it last answered a probe.
     pub last_reply_time: Option<Duration>,
     pub stream: Option<String>,
     pub versions: VersionRange,
@@ -51,6 +53,7 @@ impl MemberView {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Observation {
     pub is_unreachable: bool,
+    pub may_be_restarting: bool,
     pub last_reply_time: Option<Duration>,
     /// Whether another node has recently taken a tenant from it. Known only about this node.
     pub was_deposed: bool,
@@ -100,6 +103,7 @@ impl ClusterView {
             // A node in a minority hears no votes, but losing a tenant shows their result.
             let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
             let health = match observation.is_unreachable {
+                true if observation.may_be_restarting => Health::Unreachable,
                 _ if vote_count > member_count / 2 || has_lost_bucket || is_outvoted => {
                     Health::Failed
                 }
@@ -111,6 +115,7 @@ impl ClusterView {
                 host: HostId::from(&member.peer),
                 health,
                 is_reachable: !observation.is_unreachable,
+                may_be_restarting: observation.may_be_restarting,
                 last_reply_time: observation.last_reply_time,
                 stream: member.stream.clone(),
                 versions: member.versions,

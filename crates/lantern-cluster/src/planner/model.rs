@@ -14,7 +14,7 @@ const DOWNLOAD_BUDGET: f64 = 0.02;
 
 /// A node takes a tenant up to this fill of its cache. The rest is for growth, merges and a failed
 /// node's tenants, and meanwhile holds standbys' indexes.
-pub(super) const MAX_PLANNED_FILL: f64 = 0.82;
+pub(super) const MAX_PLANNED_FILL: f64 = 0.87;
 
 /// An amount of CPU and cache, as fractions of the mean node.
 #[derive(Clone, Copy, Debug, Default)]

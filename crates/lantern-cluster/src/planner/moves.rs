@@ -21,7 +21,7 @@ struct Tolerance {
 
 const OVERLOAD_TOLERANCE: Tolerance =
     Tolerance { cpu: 0.35, fill: f64::INFINITY, needs_budget: false };
-const START_TOLERANCE: Tolerance = Tolerance { cpu: 0.2, fill: 0.89, needs_budget: true };
+const START_TOLERANCE: Tolerance = Tolerance { cpu: 0.2, fill: 0.92, needs_budget: true };
 const STOP_TOLERANCE: Tolerance =
     Tolerance { cpu: 0.1, fill: MAX_PLANNED_FILL, needs_budget: true };
 
@@ -30,7 +30,7 @@ const MIN_OVERLOAD_UTILIZATION: f64 = 0.6;
 
 /// If the data exceeds this fill of all caches, they count as correspondingly larger. The excess
 /// is then spread evenly, with the usual tolerance.
-const MAX_MEAN_FILL: f64 = 0.78;
+const MAX_MEAN_FILL: f64 = 0.81;
 
 /// A full cache moves no tenant to a node whose CPU utilization would exceed this.
 const MAX_TARGET_UTILIZATION: f64 = 0.75;

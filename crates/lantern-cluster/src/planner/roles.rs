@@ -52,7 +52,10 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterMod
 /// for the bucket or for a core use none, so cold or idle readers never lead to more.
 pub(super) fn count_readers(tenant: &TenantModel) -> usize {
     let max_query_cpu = (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU);
-    count_nodes(tenant.query_cpu / max_query_cpu, 1 + tenant.previous.readers.len()).max(1) - 1
+    // An owner whose commits take all its time answers no queries once it has readers.
+    let owner_count = usize::from(!tenant.is_divided() || tenant.write_cpu < MAX_OWNER_CPU);
+    count_nodes(tenant.query_cpu / max_query_cpu, owner_count + tenant.previous.readers.len())
+        .saturating_sub(owner_count)
 }
 
 /// Returns the number of readers that are ready before the tenant's queries come.

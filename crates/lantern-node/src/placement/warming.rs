@@ -25,7 +25,7 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Extents may take this share of the cache. The rest is for merges, and for the blocks that
 /// queries read from other objects.
-const MAX_FILL_PERCENT: u64 = 92;
+const MAX_FILL_PERCENT: u64 = 94;
 
 /// A cached extent yields its space only to one with this many times its weight.
 const REPLACEMENT_FACTOR: f64 = 4.0;
