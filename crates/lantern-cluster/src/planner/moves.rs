@@ -50,11 +50,14 @@ pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel
         .filter(|tenant| tenant.load.is_movable && !tenant.load.is_recently_opened)
         .filter(|tenant| tenant.owner == tenant.planned_owner)
         .collect();
-    let has_move =
-        |tolerance| candidates.iter().any(|tenant| planner.find_move(tenant, tolerance).is_some());
-    if !has_move(OVERLOAD_TOLERANCE) && !has_move(START_TOLERANCE) {
-        return;
+    // One node's imbalance must not apply the narrower tolerance to all others.
+    let mut is_source = vec![false; planner.cluster.nodes.len()];
+    for tenant in &candidates {
+        let has_move = |tolerance| planner.find_move(tenant, tolerance).is_some();
+        is_source[tenant.owner] =
+            is_source[tenant.owner] || has_move(OVERLOAD_TOLERANCE) || has_move(START_TOLERANCE);
     }
+    candidates.retain(|tenant| is_source[tenant.owner]);
     candidates.sort_by_cached_key(|tenant| {
         let is_small = tenant.get_owner_demand().cpu <= MAX_SMALL_TENANT_CPU
             && tenant.get_total_bytes() <= MAX_SMALL_TENANT_BYTES;

@@ -15,8 +15,7 @@ use crate::context::NodeContext;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Averages cover about this many samples. That of writes spans a large merge, and that of queries
-/// is shorter so that readers are added soon.
+/// Averages cover about this many samples. That of queries is shorter so that readers are added soon.
 const WRITE_SAMPLE_COUNT: u32 = 60;
 const QUERY_SAMPLE_COUNT: u32 = 15;
 
@@ -88,12 +87,12 @@ impl LoadMeter {
                 times.map_or(0.0, |times| times[class as usize].div_duration_f64(interval))
             };
             let [write_cores, query_cores, request_rate] = averages.entry(tenant).or_default();
-            // Warming follows a move, and so must not cause the next one.
+            // Warming follows a move, and so must not cause the next one. Nor must a large merge,
+            // so merges count with their long-term mean, which is about that of checkpoints.
             write_cores.add_sample(
-                [Class::Log, Class::Commit, Class::Checkpoint, Class::Merge]
-                    .map(get_cores)
-                    .iter()
-                    .sum(),
+                get_cores(Class::Log)
+                    + get_cores(Class::Commit)
+                    + 2.0 * get_cores(Class::Checkpoint),
                 WRITE_SAMPLE_COUNT,
             );
             query_cores.add_sample(get_cores(Class::Query), QUERY_SAMPLE_COUNT);
