@@ -16,6 +16,10 @@ const DOWNLOAD_BUDGET: f64 = 0.02;
 /// node's tenants, and meanwhile holds standbys' indexes.
 pub(super) const MAX_PLANNED_FILL: f64 = 0.87;
 
+/// Readers are added up to this fill of all caches. If the data alone exceeds it, the caches count
+/// as correspondingly larger, so that moves spread the excess evenly.
+pub(super) const MAX_MEAN_FILL: f64 = 0.82;
+
 /// An amount of CPU and cache, as fractions of the mean node.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Resources {

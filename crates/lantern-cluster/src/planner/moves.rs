@@ -3,9 +3,11 @@
 //! Moves start at one imbalance and go on to a much smaller one, so that the noise of a steady load
 //! starts no further move. Only an overloaded node sheds tenants without the download budget.
 
+use std::cmp::Reverse;
+
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_PLANNED_FILL},
+    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL},
     tenant::TenantModel,
 };
 
@@ -27,10 +29,6 @@ const STOP_TOLERANCE: Tolerance =
 
 /// A node with less planned CPU utilization is not overloaded, however idle another one is.
 const MIN_OVERLOAD_UTILIZATION: f64 = 0.6;
-
-/// If the data exceeds this fill of all caches, they count as correspondingly larger. The excess
-/// is then spread evenly, with the usual tolerance.
-const MAX_MEAN_FILL: f64 = 0.81;
 
 /// A full cache moves no tenant to a node whose CPU utilization would exceed this.
 const MAX_TARGET_UTILIZATION: f64 = 0.75;
@@ -59,9 +57,13 @@ pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel
     }
     candidates.retain(|tenant| is_source[tenant.owner]);
     candidates.sort_by_cached_key(|tenant| {
-        let is_small = tenant.get_owner_demand().cpu <= MAX_SMALL_TENANT_CPU
-            && tenant.get_total_bytes() <= MAX_SMALL_TENANT_BYTES;
-        ((!is_small).then(|| tenant.get_total_bytes()), tenant.hash_name())
+        let (cpu, byte_count) = (tenant.get_owner_demand().cpu, tenant.get_total_bytes());
+        let is_small = cpu <= MAX_SMALL_TENANT_CPU && byte_count <= MAX_SMALL_TENANT_BYTES;
+        // The busiest tenants end an overload with the fewest handovers.
+        let owner = &planner.cluster.nodes[tenant.owner];
+        let is_overloaded = owner.get_fractions(owner.used).cpu > MIN_OVERLOAD_UTILIZATION;
+        let urgency = Reverse(is_overloaded.then_some(cpu.to_bits()));
+        ((!is_small).then_some(byte_count), urgency, tenant.hash_name())
     });
     // The worst imbalances get the download budget first.
     for tolerance in [OVERLOAD_TOLERANCE, START_TOLERANCE, STOP_TOLERANCE] {

@@ -2,7 +2,7 @@
 
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_PLANNED_FILL, NodeModel, Resources},
+    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
     tenant::TenantModel,
 };
 
@@ -181,8 +181,7 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let demand = tenant.divide_demand(count)[1];
     // More readers than fit would evict what queries read, and so exhaust the bucket's read limit.
     let get_cache = |count| tenant.index_cache + tenant.payload_cache + count as f64 * demand.cache;
-    while count > tenant.readers.len() && cluster.get_mean_fill(get_cache(count)) > MAX_PLANNED_FILL
-    {
+    while count > tenant.readers.len() && cluster.get_mean_fill(get_cache(count)) > MAX_MEAN_FILL {
         count -= 1;
     }
     // The standby of a divided tenant is a reader in any case.

@@ -269,6 +269,29 @@ fn more_queries_add_readers_only_to_warm_caches_and_as_far_as_they_fit() {
 }
 
 #[test]
+fn overloaded_node_moves_no_tenant_to_cold_caches() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.run_until_stable();
+    cluster.nodes.insert(cluster.tenants[2999].1, 0.3);
+    cluster.queried_cold_bytes = CACHE_BYTES / 10;
+    assert_eq!(cluster.run_until_stable(), ChangeCounts::default());
+    cluster.queried_cold_bytes = 0;
+    assert!(cluster.run_until_stable().move_count > 0);
+}
+
+#[test]
+fn divided_tenant_loses_its_unused_readers_after_36_hours() {
+    let mut cluster = ModelCluster::new(2.0);
+    cluster.tenants.truncate(1);
+    cluster.run_rounds(60);
+    cluster.tenants[0].0.query_cores = 0.0;
+    cluster.run_rounds(DIVIDED_RETENTION_ROUND_COUNT as usize);
+    assert!(cluster.get_assignment(0).readers.len() > 2);
+    cluster.run_rounds(2);
+    assert_eq!(cluster.get_assignment(0).readers.len(), 2);
+}
+
+#[test]
 fn surge_of_a_minute_adds_no_reader_to_a_divided_tenant() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.tenants.truncate(30);

@@ -31,6 +31,24 @@ async fn rolling_restart_fails_no_commit_and_needs_no_takeover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_that_restart_seconds_apart_keep_their_tenants() {
+    let cluster = TestCluster::start(5, create_options(Layout::Shared)).await;
+    Traffic::start(&cluster, 30).await.finish().await;
+    let count_tenants =
+        || [0, 1, 2, 3, 4].map(|index| cluster.get_metrics(index).open_tenant_count);
+    let expected_counts = count_tenants();
+    (0..5).for_each(|index| cluster.kill_node(index));
+    for indexes in [0..3, 3..4, 4..5] {
+        cluster.start_nodes(indexes).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    for index in 0..30 {
+        assert_eq!(cluster.commit_row(0, &format!("tenant{index}"), "last").await.status, 200);
+    }
+    assert_eq!(count_tenants(), expected_counts);
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_nodes_take_their_share_and_give_it_back() {
     let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(3, options).await;
