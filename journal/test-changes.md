@@ -389,3 +389,12 @@ A second reader found these in the difference between the two versions of each t
 | `usage_counts_live_data…` | Stricter: the exact 519 bytes before the merge too, where it accepted an estimate of 516 |
 | Seeds that end in 00 to 49 shrink thresholds | No check changed, and the values come from a hash, not from the seed's random draws. **Narrower** for production values: only 10 of the 60 seeds keep them all, and none of the history test's seeds 0 to 39. Sweeps cover both halves |
 | `plan_for_60_nodes…` counts the planned owner of a tenant that exchanges roles with its standby | As strict: that node is the tenant's successor, and 50 distinct nodes are still required. The old test counted the present owner once for several moves |
+
+## Two false failures of the resending client
+
+No limit, timing, workload or seed changed. No second reader has checked these yet.
+
+| Failure | Cause | Check now |
+|---|---|---|
+| `pause_detection_keeps_the_abandoned_requests…`: "a copy took effect" | The owner paused during a delete. The client timed out, that attempt deleted the tenant on the successor, and the same call's retry got 404. Only `Lantern-Incarnation` promises the first reply | A delete may get 404 only without that header, and after an attempt of the same call with an unknown outcome. The control without pause detection still fails |
+| Seed 7101882: "a row was lost" | The load ended during a restore, which took effect between the auditor's two reads | From when a restore is sent until it is answered, it excuses the loss of rows that are newer than its position, and nothing else |

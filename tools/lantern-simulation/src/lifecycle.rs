@@ -35,6 +35,10 @@ enum Outcome {
     },
     /// A delete that may take effect at any later time.
     MaybeDeleted,
+    /// A restore to `position` that may take effect at any later time.
+    MaybeRestored {
+        position: u64,
+    },
     /// The ids and versions of all rows.
     Read {
         position: u64,
@@ -99,12 +103,21 @@ impl LifecycleClient {
 
     /// Records a delete that is being sent now, and may take effect at any later time.
     pub(crate) fn record_pending_delete(&self) {
-        let (send_time, reply_time) = (self.cluster.recorder.now(), Duration::MAX);
-        self.events.lock().push(Event { send_time, reply_time, outcome: Outcome::MaybeDeleted });
+        self.record_pending_change(Outcome::MaybeDeleted);
     }
 
-    /// Records that the pending deletes have been answered, so that no copy may take effect later.
-    pub(crate) fn finish_pending_deletes(&self) {
+    /// The same for a restore to `position`.
+    pub(crate) fn record_pending_restore(&self, position: u64) {
+        self.record_pending_change(Outcome::MaybeRestored { position });
+    }
+
+    fn record_pending_change(&self, outcome: Outcome) {
+        let (send_time, reply_time) = (self.cluster.recorder.now(), Duration::MAX);
+        self.events.lock().push(Event { send_time, reply_time, outcome });
+    }
+
+    /// Records that the pending changes have been answered, so that no copy may take effect later.
+    pub(crate) fn finish_pending_changes(&self) {
         let now = self.cluster.recorder.now();
         self.events
             .lock()
@@ -215,6 +228,8 @@ fn parse_rows(reply: &Value) -> Vec<(String, u64)> {
 }
 
 fn find_broken_rule(events: &[Event], earlier: &Event, later: &Event) -> Option<&'static str> {
+    let may_be_between =
+        |event: &Event| event.send_time < later.reply_time && event.reply_time > earlier.send_time;
     let may_be_deleted_between = |position: u64| {
         events.iter().any(|delete| {
             let is_relevant = match delete.outcome {
@@ -222,16 +237,24 @@ fn find_broken_rule(events: &[Event], earlier: &Event, later: &Event) -> Option<
                 Outcome::MaybeDeleted => true,
                 _ => false,
             };
-            is_relevant
-                && delete.send_time < later.reply_time
-                && delete.reply_time > earlier.send_time
+            is_relevant && may_be_between(delete)
+        })
+    };
+    let may_be_undone_by_restore = |version: u64| {
+        events.iter().any(|restore| {
+            matches!(restore.outcome, Outcome::MaybeRestored { position } if position < version)
+                && may_be_between(restore)
         })
     };
     let (earlier_position, earlier_rows) = match &earlier.outcome {
-        Outcome::Written { position, row_id } => (*position, row_id.iter().collect()),
-        Outcome::Read { position, rows } => (*position, rows.iter().map(|(id, _)| id).collect()),
+        Outcome::Written { position, row_id } => {
+            (*position, row_id.iter().map(|id| (id, position)).collect())
+        }
+        Outcome::Read { position, rows } => {
+            (*position, rows.iter().map(|(id, version)| (id, version)).collect())
+        }
         Outcome::Deleted { position } => (*position, Vec::new()),
-        Outcome::MaybeDeleted | Outcome::NotFound => return None,
+        Outcome::MaybeDeleted | Outcome::MaybeRestored { .. } | Outcome::NotFound => return None,
     };
     let is_after_delete = matches!(earlier.outcome, Outcome::Deleted { .. });
     match &later.outcome {
@@ -250,8 +273,9 @@ fn find_broken_rule(events: &[Event], earlier: &Event, later: &Event) -> Option<
             .any(|(_, version)| *version <= earlier_position)
             .then_some("a deleted row came back"),
         Outcome::Read { rows, .. } => {
-            let is_complete =
-                earlier_rows.iter().all(|id| rows.iter().any(|(other, _)| other == *id));
+            let is_complete = earlier_rows.iter().all(|&(id, &version)| {
+                rows.iter().any(|(other, _)| other == id) || may_be_undone_by_restore(version)
+            });
             (!is_complete && !may_be_deleted_between(earlier_position)).then_some("a row was lost")
         }
         Outcome::NotFound if !is_after_delete && !may_be_deleted_between(earlier_position) => {

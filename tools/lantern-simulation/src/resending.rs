@@ -108,9 +108,17 @@ impl ResendingClient {
             self.schedule_copy(change.clone());
             if change.operation == Delete {
                 self.auditor.record_pending_delete();
+            } else if let (Restore, Some((position, _))) = (&change.operation, &restore_point) {
+                self.auditor.record_pending_restore(*position);
             }
-            let reply = self.complete_request(&change).await;
-            self.auditor.finish_pending_deletes();
+            let (reply, has_unknown_attempt) = self.send_attempts(&change).await;
+            self.auditor.finish_pending_changes();
+            // Without its incarnation, the retry of a delete that took effect finds no tenant.
+            let is_plain_delete = change.operation == Delete && !self.options.sends_generations;
+            if is_plain_delete && has_unknown_attempt && reply.status == 404 {
+                restore_point = None;
+                continue;
+            }
             let Some(position) = parse_body(&reply)["position"].as_u64() else {
                 let cause = if reply.status == 404 { "a copy took effect" } else { "it failed" };
                 return self.record_failure(format!("{:?}: {cause}: {reply:?}", change.operation));
@@ -149,15 +157,22 @@ impl ResendingClient {
         NodeRequest::new(self.auditor.name.clone(), operation, body.to_string().into())
     }
 
-    /// Sends `request` to one node after another. An abandoned copy may still run.
     async fn complete_request(&self, request: &NodeRequest) -> NodeReply {
-        let cluster = &self.cluster;
+        self.send_attempts(request).await.0
+    }
+
+    /// Sends `request` to one node after another. An abandoned copy may still run. Returns the final
+    /// reply, and whether an earlier attempt has an unknown outcome.
+    async fn send_attempts(&self, request: &NodeRequest) -> (NodeReply, bool) {
+        let (cluster, mut has_unknown_attempt) = (&self.cluster, false);
         loop {
             let timeout = cluster.recorder.draw_duration(1500..4000);
             match cluster.send_node_request(cluster.choose_node(), request.clone(), timeout).await {
-                Ok(reply) if reply.status < 429 => return reply,
-                _ => cluster.recorder.add_count("resent requests", 1),
+                Ok(reply) if reply.status < 429 => return (reply, has_unknown_attempt),
+                Ok(reply) if parse_body(&reply)["error"]["outcome"] == "refused" => {}
+                _ => has_unknown_attempt = true,
             }
+            cluster.recorder.add_count("resent requests", 1);
             sleep(RETRY_DELAY).await;
         }
     }
