@@ -28,6 +28,10 @@ const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
 /// process takes the tenants of a node that has yet to join, whose disk cache would go unused.
 const RESTART_WINDOW: Duration = Duration::from_millis(2500);
 
+/// Further restarts extend [`RESTART_WINDOW`] until this long after this node joined. With an
+/// eviction and a takeover after it, it must stay within the 10 s of refused writes.
+const MAX_RESTART_WAIT: Duration = Duration::from_secs(6);
+
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
 
@@ -120,6 +124,8 @@ pub(crate) struct State {
     congestion_expiry: Duration,
     /// [`RESTART_WINDOW`] after a process last replaced the member at its address.
     restart_expiry: Duration,
+    /// When this process first joined the member list.
+    join_time: Option<Duration>,
     /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
     suspicion_times: BTreeMap<NodeId, Duration>,
     plan: Arc<Plan>,
@@ -170,6 +176,7 @@ impl Cluster {
         }));
         cluster.add_local_member().await.inspect_err(|_| cluster.stop())?;
         let runtime = &cluster.0.runtime;
+        cluster.0.state.lock().join_time = Some(runtime.now());
         cluster.0.state.lock().tasks = vec![
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
@@ -412,9 +419,12 @@ impl Cluster {
     }
 
     fn publish_view(&self, state: &State) {
+        let now = self.0.runtime.now();
+        let is_awaiting_restarts = now < state.restart_expiry
+            && state.join_time.is_none_or(|join_time| now < join_time + MAX_RESTART_WAIT);
         let observe = |id: NodeId| match state.peers.get(&id) {
             Some(peer) => Observation {
-                may_be_restarting: !peer.has_replied && self.0.runtime.now() < state.restart_expiry,
+                may_be_restarting: !peer.has_replied && is_awaiting_restarts,
                 ..peer.observation.clone()
             },
             None => Observation {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use lantern_api::TenantOperation;
 use lantern_node::{Layout, NodeOptions};
 use serde_json::json;
@@ -46,6 +47,45 @@ async fn nodes_that_restart_seconds_apart_keep_their_tenants() {
         assert_eq!(cluster.commit_row(0, &format!("tenant{index}"), "last").await.status, 200);
     }
     assert_eq!(count_tenants(), expected_counts);
+}
+
+/// Kills all nodes and restarts node 0, and then one of `restart_indexes` about every 1.6 s.
+/// Returns the time from the start of node 0 until every tenant has committed.
+async fn measure_outage_in_restarts(node_count: usize, restart_indexes: [usize; 9]) -> Duration {
+    let cluster = TestCluster::start(node_count, create_options(Layout::Shared)).await;
+    Traffic::start(&cluster, 30).await.finish().await;
+    (0..node_count).for_each(|index| cluster.kill_node(index));
+    let start_time = cluster.runtime.now();
+    cluster.start_nodes([0]).await;
+    let restarts = async {
+        for index in restart_indexes {
+            // After an eviction a running node is a successor, whose failure restarts the 10 s.
+            let member_count = cluster.get_node(0).node.get_cluster_status().await.nodes.len();
+            if member_count < node_count && cluster.list_running_nodes().contains(&index) {
+                break;
+            }
+            cluster.kill_node(index);
+            cluster.start_nodes([index]).await;
+        }
+    };
+    let commit_row = async |index| {
+        while cluster.commit_row(0, &format!("tenant{index}"), "last").await.status != 200 {
+            assert!((cluster.runtime.now() - start_time).as_secs() < 60, "tenant{index}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        cluster.runtime.now() - start_time
+    };
+    let ((), outages) = tokio::join!(restarts, join_all((0..30).map(commit_row)));
+    outages.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn p5_staggered_restarts_and_crash_loops_block_commits_for_at_most_10_seconds() {
+    let outages = [
+        measure_outage_in_restarts(10, [1, 2, 3, 4, 5, 6, 7, 8, 9]).await,
+        measure_outage_in_restarts(3, [1; 9]).await,
+    ];
+    assert!(outages.iter().all(|outage| outage.as_secs() < 10), "{outages:?}");
 }
 
 #[tokio::test(start_paused = true)]
