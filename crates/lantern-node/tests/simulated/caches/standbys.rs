@@ -199,6 +199,27 @@ async fn moved_and_drained_tenants_miss_no_block() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn target_of_a_move_stops_waiting_for_a_run_that_a_merge_has_deleted() {
+    let fixture = Fixture::start(2, 1, false).await;
+    let cluster = &fixture.cluster;
+    fixture.wait_for_standbys().await;
+    // The deletion precedes the merge here, so that it certainly precedes the target's download.
+    for key in cluster.store.inspect_keys("runs/") {
+        cluster.store.overwrite_object(&key, None);
+    }
+    let start_time = cluster.runtime.now();
+    let merge_runs = async {
+        sleep_seconds(1).await;
+        fixture.write_rows("tenant0", "changed").await;
+        assert_eq!(cluster.call_operation(1, "tenant0", Compact).await.status, 200);
+    };
+    tokio::join!(cluster.drain_and_stop_node(0), merge_runs);
+    let duration = cluster.runtime.now() - start_time;
+    assert!(duration < Duration::from_secs(8), "{duration:?}");
+    assert_eq!(fixture.assert_revision("changed").await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn compacted_and_deleted_data_leaves_the_cache_of_a_standby() {
     for is_partitioned in [false, true] {
         let fixture = Fixture::start(3, 1, false).await;
