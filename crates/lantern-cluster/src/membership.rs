@@ -30,7 +30,7 @@ const CHALLENGE_DELAY_TICK_COUNT: u32 = 1;
 const CHALLENGE_TIMEOUT_TICK_COUNT: u32 = 10;
 
 /// Enough for 60 nodes that start together, since each round has one winner.
-const MAX_UPDATE_ATTEMPT_COUNT: u32 = 100;
+const MAX_UPDATE_ATTEMPT_COUNT: u32 = 300;
 
 /// For each member and reason, the number of consecutive ticks for which the reason has held.
 type TickCounts = BTreeMap<(NodeId, Reason), u32>;
@@ -184,7 +184,9 @@ impl Cluster {
                 self.install_list(list.clone());
                 return Ok(list);
             }
-            let max_backoff = Duration::from_millis(50) * (attempt + 1).min(10);
+            // A node that is joining must not starve behind the writes of those that have joined.
+            let max_factor = if stored.find_member(self.0.local.id).is_some() { 10 } else { 1 };
+            let max_backoff = Duration::from_millis(50) * (attempt + 1).min(max_factor);
             sleep(max_backoff.mul_f64(runtime.random_fraction())).await;
         }
         Err(ClusterError::Contention { attempt_count: MAX_UPDATE_ATTEMPT_COUNT })

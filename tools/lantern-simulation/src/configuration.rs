@@ -195,7 +195,7 @@ fn draw_node_options(random: &Recorder) -> NodeOptions {
     lower_setting(random, &mut tenant.compaction.min_run_bytes, random.draw(1..4) << 10);
     lower_setting(random, &mut tenant.deletion_interval, random.draw_duration(10..5000));
     lower_setting(random, &mut tenant.orphan_collection_delay, random.draw_duration(500..120_000));
-    // Both keep the ratio that their defaults have to this delay.
+    // The two delays keep the ratio that their defaults have to this delay.
     tenant.settle_delay = tenant.orphan_collection_delay / 4;
     if random.draw_flag(0.25) {
         // Scheduling delays then cause takeovers from owners that are writing.
