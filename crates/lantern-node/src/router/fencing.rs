@@ -25,14 +25,26 @@ const MAX_LOOKUP_COUNT: u32 = 3;
 impl Router {
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
-        if request.conditions.incarnation.is_none()
-            && matches!(classify_operation(&request.operation).effect, Effect::Change { .. })
-        {
-            return Box::pin(self.deliver_with_generation(request)).await;
+        let arrival_time = self.context.runtime.now();
+        if request.conditions.incarnation.is_none() {
+            match classify_operation(&request.operation).effect {
+                Effect::Change { .. } => {
+                    return Box::pin(self.deliver_with_generation(request)).await;
+                }
+                // The lookup makes a deposed owner drop the tenant. Otherwise the request would
+                // get an unknown outcome in an incarnation that was deleted during the pause.
+                Effect::Request
+                    if self.pauses.may_be_late(arrival_time)
+                        && self.ownership.contains_tenant(&request.tenant) =>
+                {
+                    Box::pin(self.deliver_request(create_lookup(&request), arrival_time)).await;
+                }
+                _ => {}
+            }
         }
         let query_body =
             (request.operation == TenantOperation::Query).then(|| request.body.clone());
-        let reply = self.deliver_request(request, self.context.runtime.now()).await;
+        let reply = self.deliver_request(request, arrival_time).await;
         match query_body.filter(|_| reply.status == ErrorCode::Timeout.get_http_status()) {
             Some(body) => NodeReply { owner: reply.owner, ..create_query_timeout(&body).into() },
             None => reply,
@@ -41,8 +53,7 @@ impl Router {
 
     async fn deliver_with_generation(&self, request: NodeRequest) -> NodeReply {
         let arrival_time = self.context.runtime.now();
-        let operation = TenantOperation::GetGeneration;
-        let lookup = NodeRequest { operation, body: Bytes::new(), ..request.clone() };
+        let lookup = create_lookup(&request);
         for _ in 0..MAX_LOOKUP_COUNT {
             let reply = self.deliver_request(lookup.clone(), arrival_time).await;
             let generation: Option<TenantGeneration> = match parse_error(&reply) {
@@ -73,6 +84,10 @@ impl Router {
         }
         create_unavailable_error(&request.tenant, "it keeps being deleted").into()
     }
+}
+
+fn create_lookup(request: &NodeRequest) -> NodeRequest {
+    NodeRequest { operation: TenantOperation::GetGeneration, body: Bytes::new(), ..request.clone() }
 }
 
 /// A retry would disregard the caller's own `timeout_ms`. After the default one it can succeed,

@@ -211,6 +211,27 @@ async fn replaced_owner_reports_no_outcome_of_a_deleted_incarnation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn resumed_owner_refuses_an_unconditional_commit_only_after_a_recreation() {
+    for layout in LAYOUTS {
+        for is_recreated in [false, true] {
+            let cluster = TestCluster::start(3, create_options(layout)).await;
+            let owner = cluster.create_tenant(0, TENANT).await;
+            let process = cluster.get_node(owner).process;
+            process.pause_after_polls(0);
+            sleep_seconds(10).await;
+            if is_recreated {
+                cluster.recreate_tenant((owner + 1) % 3).await;
+            }
+            process.resume();
+            let reply = cluster.commit_row(owner, TENANT, "a").await;
+            let error = &reply.body["error"];
+            let is_refused = error["outcome"] == "refused" && error["retryable"] == true;
+            assert!(if is_recreated { is_refused } else { reply.status == 200 }, "{reply:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_forwarded_commit_after_a_recreation_survives_the_pause_of_the_owner() {
     let (cluster, owner, other) = start_cluster().await;
     cluster.commit_row(other, TENANT, "erased").await;
