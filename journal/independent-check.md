@@ -237,6 +237,28 @@ Three first attempts tested nothing or the wrong thing:
 
 Not checked: vectors, edges and the change feed of the bulk tenant, its content in a backup, and an operator's copy of a predecessor.
 
+### The release build of `1b48624`
+
+Each ran once, up to three clusters side by side, at a load average of 2 to 64 (median 25) on 32 cores.
+
+| Seed, options | Faults | Exchanges; calls | Longest gap | Violated |
+|---|---|---|---|---|
+| 211, bulk tenant | 25 | 100,330; 13,836 | 7.6 s | none. All 231 markers were erased within 691 s of the load's end |
+| 212, bulk tenant, partitions, dedicated | 29 | 184,539; 23,085 | 8.0 s | `schema`: finding 1 |
+| 213, large tenants, partitions | 35 | 410,114; 36,342 | 15.0 s; 8.0 s in the other faults | `P5-10s`: finding 2 |
+| 214, bulk tenant, queried creations | 24 | 66,250; 7,947 | 0.7 s | none |
+
+1. A plain commit waited on a paused owner, whose tenant had been recreated. The owner ran it in the deleted incarnation and answered
+   `unknown`, not retryable, instead of refusing it. Nothing acknowledged was lost. Since `669edfd` the owner first confirms its ownership.
+2. Six tenants had gaps of 10.1 to 15.0 s in the rolling restart under overload. In each, the audit sent no commit until the last 0.5 s, and that one
+   succeeded. So the bound was not measured there. Its probe threads probably starved beside the 92 query threads; that is neither verified nor fixed.
+3. By reading: each restart extended the wait for restarting nodes, without a limit. In a simulated cluster, ten staggered restarts blocked commits for
+   16.5 s, and a crash loop beside a dead node for 18.3 s. `879a7b1` limits the wait to 6 s, and the longest outage of 200 seeds was 8.9 s.
+   The test's crash loop ends at the dead node's eviction. A longer one kills successors, which starts the bound again, and took 13 to 17 s in 3 of 30 seeds.
+
+Both fixes have simulated tests, but no audit ran on them. The audit does not check staggered restarts, the daily sweep, the bound on 100 Mbit/s links,
+the feed's `resolutions` and `base64` vectors, or that a copy holds no deleted rows.
+
 ## Runs
 
 All but those of `fa9f44b` ran on a shared 32-core machine with a load average of 10 to 170, which inflates the gaps. A probing
