@@ -250,11 +250,20 @@ Each ran once, up to three clusters side by side, at a load average of 2 to 64 (
 
 1. A plain commit waited on a paused owner, whose tenant had been recreated. The owner ran it in the deleted incarnation and answered
    `unknown`, not retryable, instead of refusing it. Nothing acknowledged was lost. Since `669edfd` the owner first confirms its ownership.
-2. Six tenants had gaps of 10.1 to 15.0 s in the rolling restart under overload. In each, the audit sent no commit until the last 0.5 s, and that one
-   succeeded. So the bound was not measured there. Its probe threads probably starved beside the 92 query threads; that is neither verified nor fixed.
+2. Six tenants had gaps of 10.1 to 15.0 s in the rolling restart under overload. The audit stalled, not the nodes: all 5,917 probe commits of that
+   fault succeeded within 1.4 s. But for 36 s the 30 probe loops spent a median of 8 s between requests, where they wait on the `stop_event` that all
+   clients share. Loops with a timeout of 0 slowed from 5 ms to 3.8 s too. That matches a convoy on the event's lock, which was reproduced without Lantern:
+   with 120 loops and 6 busy threads, holding the lock once for 0.3 s raised the median wait from 0.2 to 5.3 s, measured 8 to 20 s later. Busy threads alone did not.
+   So the bound was not measured in those 36 s. The audit is unchanged; an event for each loop would remove the shared lock.
 3. By reading: each restart extended the wait for restarting nodes, without a limit. In a simulated cluster, ten staggered restarts blocked commits for
    16.5 s, and a crash loop beside a dead node for 18.3 s. `879a7b1` limits the wait to 6 s, and the longest outage of 200 seeds was 8.9 s.
    The test's crash loop ends at the dead node's eviction. A longer one kills successors, which starts the bound again, and took 13 to 17 s in 3 of 30 seeds.
+   A second reader checked that change from the code, one failure's trace and the output of the 200 seeds, without running the test:
+   - It is right: the guarantees already excluded a successor's failure, and in the trace only tenants that went to the crashing node exceeded the bound.
+   - It is strict for the 6 s limit: without it the restarts postpone the eviction, so the loop continues beyond 10 s. The `break` never applies to the
+     staggered restarts. But it tests the member count, not which member was evicted, and nothing asserts a minimum number of restarts.
+   - It is **narrower** than its first form. A node that crashes every 1.6 s is repeatedly chosen as successor: two tenants reached epoch 7 and committed
+     only after 16.1 s, although another node was healthy throughout. That is not fixed, and the test no longer covers it.
 
 Both fixes have simulated tests, but no audit ran on them. The audit does not check staggered restarts, the daily sweep, the bound on 100 Mbit/s links,
 the feed's `resolutions` and `base64` vectors, or that a copy holds no deleted rows.
