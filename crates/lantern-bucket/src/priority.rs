@@ -12,7 +12,8 @@ pub enum Priority {
     Log,
     /// Uploads of segments, and their downloads during a recovery.
     Segment,
-    /// Large records, which must not delay the segments of other tenants.
+    /// Large records, which must not delay the segments of other tenants, and the cache misses of
+    /// commits and applies.
     Blob,
     /// Reads that a client waits for.
     Query,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
 use lantern_bucket::{ErrorKind, Priority};
 use lantern_runtime::Pool;
-use lantern_scheduler::WorkContext;
+use lantern_scheduler::{Class, WorkContext};
 use lantern_threshold::Threshold;
 use tokio::sync::oneshot;
 
@@ -106,6 +106,11 @@ impl Cache {
         ranges: &[Range<u64>],
         priority: Priority,
     ) -> Vec<Download> {
+        // Commits and applies use the same readers as queries, but must not queue behind them.
+        let priority = match (priority, WorkContext::get_current().class) {
+            (Priority::Query, Class::Commit) => Priority::Blob,
+            _ => priority,
+        };
         let mut all_downloads = self.0.downloads.lock();
         let entries = all_downloads.entry(object.id).or_default();
         let mut start_download = |range: &Range<u64>| {
@@ -177,7 +182,7 @@ impl Cache {
                 all_downloads.remove(&object.id);
             }
         };
-        if priority == Priority::Query {
+        if priority <= Priority::Query {
             tokio::time::sleep(COALESCING_DELAY).await;
         }
         let (range, start_time) = (self.mark_sent(&object, &download), self.0.runtime.now());

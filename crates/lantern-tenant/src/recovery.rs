@@ -128,7 +128,8 @@ async fn replay_records(
     view: View,
     records: Vec<(Position, Bytes)>,
 ) -> Result<View> {
-    let view = view.apply_records(&records).await?;
+    let context = WorkContext::new(Class::Commit, WorkContext::get_current().tenant);
+    let view = context.attach_to(view.apply_records(&records)).await?;
     start_row_analysis(&cpu, &view.snapshot).await?;
     Ok(view)
 }

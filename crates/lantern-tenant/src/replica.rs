@@ -12,7 +12,9 @@ use lantern_api::{Position, Query, QueryRequest, QueryResponse};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
 use lantern_run::Destination;
 use lantern_runtime::{AbortOnDrop, yield_to_woken_task};
-use lantern_scheduler::{Class, CriticalSection, MemoryUse, Reservation, TaskSize, yield_if_due};
+use lantern_scheduler::{
+    Class, CriticalSection, MemoryUse, Reservation, TaskSize, WorkContext, yield_if_due,
+};
 use lantern_snapshot::{Change, MergeOutput, PartId, PartKind};
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
@@ -141,11 +143,12 @@ impl Replica {
             return Ok((guard, view));
         }
         let records = self.source.get_confirmed_records(view.get_position());
-        let view = view
-            .apply_records_with(&records, |position, record| {
-                self.source.decode_record(position, record)
-            })
-            .await?;
+        let apply = view.apply_records_with(&records, |position, record| {
+            self.source.decode_record(position, record)
+        });
+        // Checkpoints wait for this also if a query runs it, and commits wait for them.
+        let view =
+            WorkContext::new(Class::Commit, self.scope.get_tenant_key()).attach_to(apply).await?;
         self.replace_view(view.clone());
         Ok((guard, view))
     }
