@@ -49,3 +49,16 @@ renicing the tunnels would free CPU time.
 
 On those machines, `f51facf` failed queries in every 30 s of a run with a crash and a pause, about 91,000 in 420 s, with up to 73 runs and 17 readers. The last working state that ran there, before the
 table's last two changes, held 28 to 36 runs and 6 readers. But once cleaning had begun, it answered only 2,200 to 2,400 of 2,500 queries a second with 27 to 29 cores.
+
+## With four cores for the process
+
+The published figures are from these machines. `f51facf` did not run on them.
+
+- **Empty disks refused commits.** Applies read key tables at the priority of queries, where a large tenant had one share in 300 of a queue of 10,000 requests. Its checkpoints
+  waited for them, and its commits for those. With applies ahead of queries, 152,000 commits failed instead of 257,000, in one run each. The rest is not traced; the resolution of
+  edge deletions still has the class of queries.
+- **Empty disks cannot recover in three minutes** at the 100 MB/s that each node warmed with: 340 GB take four.
+- **Readers only grow within a day.** Surges and recoveries raised them from 4 to 10. Their indexes filled the caches, so during the rolling restart an overloaded node
+  kept its tenants, probably because no other node had space for them. A reader's fixed cost also counts as query time, which overstates the need.
+- **Late nodes still lose their tenants** in a restart of all. A shorter backoff for joining did not end that, and a longer wait would break the bound of 10 s.
+- **Steady loads changed no owner** for a minute at a time, but cache homes and readers changed as tenants grew.

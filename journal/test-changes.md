@@ -324,6 +324,11 @@ A second reader accepts both. A repeated PUT that had won would get 412, and fai
 | The contract suite's `put` and `read` | MinIO closes a connection after each 412 without saying so, which failed the next request in 7 of 20 runs | A request whose connection closes without a response is sent again, up to 8 times. Any response counts as before, and each race still needs exactly one winner. 20 of 20 runs passed |
 | `history_of_format_2_is_readable_and_restorable` | Only an operator can now copy a deleted tenant whose name was reused | The fixtures' requests are an operator's. The test also expects that the new tenant cannot read the old position |
 
+## The simulation's checker, and the test of standbys
+
+A model that had not written them read the last three changes. The excused 404 of a retried plain delete and the rows that a pending restore may undo are right, and no wider
+than the API allows. Counting the misses that standbys save is right, but **weaker** than the former test: nothing asserts any more that they lower a latency.
+
 ## Five tests of overload and readers, restored
 
 | Former check | Now |
