@@ -265,7 +265,11 @@ Each ran once, up to three clusters side by side, at a load average of 2 to 64 (
    - It is **narrower** than its first form. A node that crashes every 1.6 s is repeatedly chosen as successor: two tenants reached epoch 7 and committed
      only after 16.1 s, although another node was healthy throughout. That is not fixed, and the test no longer covers it.
 
-Both fixes have simulated tests, but no audit ran on them. The audit does not check staggered restarts, the daily sweep, the bound on 100 Mbit/s links,
+Both fixes have simulated tests, and two audits ran on a build with them. Seed 216 with the bulk tenant violated nothing in 25 faults and 141,352 exchanges;
+its longest gap was 6.2 s. Seed 212 was repeated: 29 faults and 180,371 exchanges. Its record was checked in parallel with the audit's functions, which found
+no violation, including of `schema` and `P5-10s`. The check of its bulk tenant was stopped before a verdict. Both skipped erasure.
+
+The audit does not check staggered restarts, the daily sweep, the bound on 100 Mbit/s links,
 the feed's `resolutions` and `base64` vectors, or that a copy holds no deleted rows.
 
 ## Runs
