@@ -39,6 +39,14 @@ pub(crate) struct Probe<'a> {
     pub hash: u64,
 }
 
+impl Run {
+    /// Returns whether this run's objects hold request ids, even if its summary counts none.
+    pub async fn has_request_table(&self, options: ReadOptions) -> Result<bool, RunError> {
+        let directory = self.get_section::<TableDirectory>(SectionId::Requests, options).await?;
+        Ok(directory.get_entry_count() > 0)
+    }
+}
+
 pub(crate) struct Entry<'a> {
     pub ordinal: u32,
     pub key: &'a [u8],

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 
 use lantern_api::{ApiError, ErrorCode, Position, RestoreRequest, TenantName};
 use lantern_bucket::Priority;
+use lantern_cache::ReadOptions;
 use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{PartStatistics, Snapshot};
@@ -29,21 +30,28 @@ pub fn format_copied_key(tombstone: &Manifest, key: &str) -> String {
     format!("{}{}-{unique_suffix}", format_object_prefix(&tombstone.tenant), tombstone.epoch.next())
 }
 
-/// Returns the keys of the runs of `snapshot` that hold removed rows, edges or values.
+/// Returns the keys of the runs of `snapshot` that hold request ids, or removed rows, edges or values.
 async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<BTreeSet<String>> {
     let parts = snapshot.load_parts().await?;
-    let mut resolutions = Vec::new();
+    let options = ReadOptions { priority: Priority::Checkpoint, retain_in_memory: false };
+    let mut reads = Vec::new();
     for part in parts {
-        resolutions.push(snapshot.resolve_edge_deletions(part.get_id(), Priority::Checkpoint));
+        reads.push(async move {
+            snapshot.resolve_edge_deletions(part.get_id(), options.priority).await?;
+            let Some(run) = part.get_data().get_run() else { return Ok(false) };
+            run.has_request_table(options).await
+        });
     }
-    try_join_all(resolutions).await?;
-    let dead_parts = parts.iter().zip(snapshot.get_part_statistics()).filter(|(_, part)| {
-        part.dead_row_count > 0
-            || part.dead_edge_count > 0
-            || part.overlay_size.row_count > 0
-            || part.has_masked_fields
-    });
-    let runs = dead_parts.filter_map(|(part, _)| part.get_data().get_run());
+    let parts = parts.iter().zip(try_join_all(reads).await?);
+    let dead_parts =
+        parts.zip(snapshot.get_part_statistics()).filter(|((_, has_requests), part)| {
+            *has_requests
+                || part.dead_row_count > 0
+                || part.dead_edge_count > 0
+                || part.overlay_size.row_count > 0
+                || part.has_masked_fields
+        });
+    let runs = dead_parts.filter_map(|((part, _), _)| part.get_data().get_run());
     Ok(runs.map(|run| run.get_reference().key.clone()).collect())
 }
 

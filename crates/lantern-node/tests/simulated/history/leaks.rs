@@ -77,3 +77,26 @@ async fn copy_holds_nothing_that_its_source_had_removed() {
         assert_eq!(target.scan_rows(json!({})).await, expected_rows);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_holds_no_request_id_of_its_source() {
+    for is_restored in [false, true] {
+        let source = TestTenant::start(DAY_SECONDS).await;
+        let commit = json!({"request_id": SECRET, "operations": [{"op": "upsert", "id": "a"}]});
+        source.call_operation(Commit, commit).await;
+        let pin = source.call_operation(CreatePin { id: "pin".into() }, json!({})).await;
+        if is_restored {
+            // The pinned run then has a request table that its summary does not count.
+            source.upsert_row("b", "x").await;
+            source.call_operation(Compact, json!({})).await;
+            source.restore_position(pin["position"].as_u64().unwrap()).await;
+        }
+        let target = source.with_name("target");
+        let request = json!({"request_id": "copy", "target": "target"});
+        target.call_operation(CopyFrom { source: "tenant".parse().unwrap() }, request).await;
+        source.call_operation(Delete, json!({"purge": true})).await;
+        sleep_seconds(900).await;
+        assert!(!source.is_stored(SECRET), "is_restored: {is_restored}");
+        assert_eq!(target.list_ids(json!({})).await, json!(["a"]));
+    }
+}
