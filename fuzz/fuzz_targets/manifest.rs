@@ -16,7 +16,8 @@ libfuzzer_sys::fuzz_target!(|payload: &[u8]| {
     }
     block_on(async {
         let store = Fixture::new().create_store();
-        lantern_tenant::verify_checkpoint(store.cache.get_bucket(), &TENANT, payload).await;
+        let (bucket, verified_keys) = (store.cache.get_bucket(), &mut Default::default());
+        lantern_tenant::verify_checkpoint(bucket, &TENANT, payload, verified_keys).await;
         if let Ok(snapshot) = Snapshot::open(store, Position(0), payload) {
             let _ = snapshot.locate_rows(&[""]).await;
         }

@@ -16,9 +16,10 @@ use crate::{
 
 pub(crate) const GENERATION_PREFIX: &str = "generations/";
 
-#[derive(Clone, Serialize, Deserialize)]
+/// The state of a backup after one run.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Generation {
+pub struct Generation {
     /// When its run ended. It has no later commit.
     pub time_ms: u64,
     /// The XXH3-64 of its object.
@@ -26,20 +27,27 @@ pub(crate) struct Generation {
 }
 
 impl Generation {
+    /// Returns the key of this generation's object.
     pub fn format_key(&self) -> String {
         format!("{GENERATION_PREFIX}{}-{:016x}", self.time_ms, self.checksum)
+    }
+
+    /// Verifies and decodes the `bytes` of this generation's object.
+    pub fn decode_object(&self, bytes: &[u8]) -> Result<ManifestObjects> {
+        ensure!(twox_hash::XxHash3_64::oneshot(bytes) == self.checksum, "wrong checksum");
+        Ok(ManifestObjects(postcard::from_bytes(bytes)?))
     }
 }
 
 /// The tenants of a backup. One that no run has finished has no manifest.
-pub(crate) struct ManifestObjects(BTreeMap<TenantName, Option<Bytes>>);
+pub struct ManifestObjects(pub BTreeMap<TenantName, Option<Bytes>>);
 
 impl ManifestObjects {
-    pub fn list_names(&self) -> BTreeSet<TenantName> {
+    pub(crate) fn list_names(&self) -> BTreeSet<TenantName> {
         self.0.keys().cloned().collect()
     }
 
-    pub fn decode_manifest(&self, name: &TenantName) -> Result<Manifest> {
+    pub(crate) fn decode_manifest(&self, name: &TenantName) -> Result<Manifest> {
         let object = self.0.get(name).and_then(Option::as_ref);
         let object = object.context("the backup has no such tenant")?;
         decode_manifest(name, object).with_context(|| get_manifest_key(name))
@@ -71,11 +79,7 @@ impl Database {
         let key = generation.format_key();
         let object = self.bucket.get(&key, PRIORITY).await?;
         let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
-        ensure!(
-            twox_hash::XxHash3_64::oneshot(&bytes) == generation.checksum,
-            "object {key} is damaged"
-        );
-        Ok(ManifestObjects(postcard::from_bytes(&bytes).context(key)?))
+        generation.decode_object(&bytes).with_context(|| format!("object {key} is damaged"))
     }
 
     /// Returns the objects that `generations` need.

@@ -15,7 +15,9 @@ mod tail;
 
 pub use backup::{BackupOptions, back_up_database};
 pub use database::{Database, TransferSummary};
+pub use generations::{Generation, ManifestObjects};
 pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
+pub use record::{RECORD_KEY, decode_generations};
 pub use restore::{RestoreOptions, restore_database};
 
 /// How many tenants are transferred at once.

@@ -17,7 +17,8 @@ use crate::{
 };
 
 pub(crate) const ADOPTION_ADVICE: &str = "restore it if the source has lost data, back up to a new prefix, or pass --adopt to overwrite it";
-const RECORD_KEY: &str = "backup.json";
+/// The key of the object that names a backup's generations.
+pub const RECORD_KEY: &str = "backup.json";
 
 /// An unknown field is an error, so that no release drops what a later one has added.
 #[derive(Default, Serialize, Deserialize)]
@@ -107,6 +108,11 @@ impl BackupRecord {
             || format!("--at precedes the oldest generation, {}", format_time_ms(oldest.time_ms)),
         )
     }
+}
+
+/// Returns the generations in the `bytes` of the object [`RECORD_KEY`], the oldest first.
+pub fn decode_generations(bytes: &[u8]) -> serde_json::Result<Vec<Generation>> {
+    serde_json::from_slice(bytes).map(|record: BackupRecord| record.generations)
 }
 
 impl Database {

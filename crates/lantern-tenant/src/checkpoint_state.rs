@@ -2,13 +2,13 @@
 //! postcard encoding, then that of a [`StateTrailer`]. The manifest has the magic number and the
 //! checksum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_api::{ApiError, Position, Schema, TenantName, check_format_version};
 use lantern_bucket::{Bucket, Priority};
 use lantern_run::{DecodeError, RunError, TenantSchema};
-use lantern_snapshot::{encode_empty_state, verify_state};
+use lantern_snapshot::{encode_empty_state, verify_new_objects};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -130,11 +130,13 @@ pub fn has_pins(checkpoint_state: &[u8]) -> bool {
 }
 
 /// Reads every object that `checkpoint_state` references, its pins and history included, and
-/// returns an error for each reference to a missing or damaged one.
+/// returns an error for each missing or damaged one. It skips the runs in `verified_keys`, and adds
+/// the others.
 pub async fn verify_checkpoint(
     bucket: &Bucket,
     tenant: &TenantName,
     checkpoint_state: &[u8],
+    verified_keys: &mut BTreeSet<String>,
 ) -> Vec<RunError> {
     let state = match CheckpointState::decode(checkpoint_state) {
         Ok(state) => state,
@@ -146,7 +148,7 @@ pub async fn verify_checkpoint(
     snapshots.dedup();
     let mut errors = Vec::new();
     for snapshot in snapshots {
-        errors.extend(verify_state(bucket, &snapshot).await);
+        errors.extend(verify_new_objects(bucket, &snapshot, verified_keys).await);
     }
     let reader = ValueReader::new(bucket, tenant, Priority::Background);
     let mut histories = Vec::from_iter(state.history.clone());
@@ -157,7 +159,7 @@ pub async fn verify_checkpoint(
         }
     }
     for history in histories {
-        let result = history.verify_objects(bucket, tenant, &mut errors).await;
+        let result = history.verify_objects(bucket, tenant, verified_keys, &mut errors).await;
         errors.extend(result.err());
     }
     errors

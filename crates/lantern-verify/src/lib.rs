@@ -1,12 +1,14 @@
 //! Checks a bucket without changing it, and names each damaged object and the tenants it affects.
 //!
 //! For each tenant it reads the manifest, every byte of the runs that the checkpoint and the pinned
-//! snapshots reference, and every segment, pack and blob that a takeover would replay.
+//! snapshots reference, and every segment, pack and blob that a takeover would replay. In a backup, it
+//! also reads the runs of every generation.
 //!
 //! The cluster may be running. A failed checksum is damage in any case. A missing object may only
 //! have been collected, so it counts if the tenant's manifest is unchanged afterwards, or if the
 //! next version needs the same object.
 
+mod generations;
 mod pack;
 mod report;
 mod stream;
@@ -102,6 +104,7 @@ pub async fn verify_bucket(
         progress,
         report: Report::default(),
         suspects: tenants.into_iter().map(|tenant| (tenant, Vec::new())).collect(),
+        verified_keys: BTreeMap::new(),
         checks_whole_bucket: false,
     };
     let start_bytes = bucket.get_metrics().downloaded_bytes;
@@ -109,9 +112,11 @@ pub async fn verify_bucket(
         verifier.list_tenants().await?;
     }
     progress.set_length(verifier.suspects.len() as u64);
+    verifier.verified_keys.extend(verifier.suspects.keys().map(|name| (name.clone(), [].into())));
     for _ in 0..MAX_ROUND_COUNT {
         verifier.run_round().await?;
     }
+    verifier.check_generations().await?;
     let mut report = verifier.report;
     report.unchecked_tenants = verifier.suspects.into_keys().collect();
     report.read_bytes = bucket.get_metrics().downloaded_bytes - start_bytes;
@@ -124,6 +129,8 @@ struct Verifier<'a> {
     report: Report,
     /// The tenants that are left to check, each with the keys that it missed in the last round.
     suspects: BTreeMap<TenantName, Vec<String>>,
+    /// Every selected tenant, with the runs that have been read.
+    verified_keys: BTreeMap<TenantName, BTreeSet<String>>,
     checks_whole_bucket: bool,
 }
 
@@ -194,6 +201,7 @@ impl Verifier<'_> {
             }
             if misses.is_empty() {
                 self.count_tenant(check.record_count);
+                self.verified_keys.insert(tenant.clone(), check.verified_keys);
             } else {
                 self.suspects.insert(tenant.clone(), misses);
             }

@@ -73,6 +73,8 @@ pub struct Report {
     pub tenant_count: u64,
     /// The records after the tenants' checkpoints.
     pub log_record_count: u64,
+    /// The checked generations of a backup.
+    pub generation_count: u64,
     pub read_bytes: u64,
     /// By key, relative to the prefix of the database.
     pub damaged_objects: BTreeMap<String, Damage>,
@@ -104,6 +106,9 @@ impl fmt::Display for Report {
         }
         for tenant in &self.unchecked_tenants {
             writeln!(formatter, "UNCHECKED {tenant}: it changed during every attempt")?;
+        }
+        if self.generation_count > 0 {
+            write!(formatter, "Generations: {}. ", self.generation_count)?;
         }
         let (size, damaged_count) = (HumanBytes(self.read_bytes), self.damaged_objects.len());
         write!(

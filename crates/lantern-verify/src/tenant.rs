@@ -1,6 +1,9 @@
 //! Checks that one manifest leads to a complete, readable history.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{Bucket, BucketError};
@@ -48,6 +51,8 @@ fn check_consistency(manifest: Manifest) -> Result<Manifest, String> {
 pub(crate) struct TenantCheck {
     pub findings: Vec<Finding>,
     pub record_count: u64,
+    /// The runs that have been read.
+    pub verified_keys: BTreeSet<String>,
     last_position: Position,
     blobs: Vec<(Epoch, Position, BlobReference)>,
 }
@@ -60,6 +65,7 @@ pub(crate) async fn check_tenant(
     let mut check = TenantCheck {
         findings: Vec::new(),
         record_count: 0,
+        verified_keys: BTreeSet::new(),
         last_position: manifest.checkpoint_position,
         blobs: Vec::new(),
     };
@@ -78,8 +84,24 @@ pub(crate) async fn check_tenant(
         check.follow_extent(manifest, binding, scan, binding.first_slot..Slot(u64::MAX));
     }
     check.read_blobs(bucket, &manifest.tenant).await?;
-    for error in verify_checkpoint(bucket, &manifest.tenant, &manifest.checkpoint_state).await {
-        check.findings.push(match error {
+    let key = get_manifest_key(&manifest.tenant);
+    check
+        .findings
+        .extend(check_checkpoint(bucket, manifest, &key, &mut check.verified_keys).await?);
+    Ok(check)
+}
+
+/// Reads the objects of the checkpoint state of `manifest`, which is stored at `manifest_key`. It
+/// skips the runs in `verified_keys`, and adds the others.
+pub(crate) async fn check_checkpoint(
+    bucket: &Bucket,
+    manifest: &Manifest,
+    manifest_key: &str,
+    verified_keys: &mut BTreeSet<String>,
+) -> Result<Vec<Finding>, BucketError> {
+    let (Manifest { tenant, checkpoint_state, .. }, mut findings) = (manifest, Vec::new());
+    for error in verify_checkpoint(bucket, tenant, checkpoint_state, verified_keys).await {
+        findings.push(match error {
             RunError::Bucket(error) => return Err(error),
             RunError::NotFound { key } => Finding::new_missing(key),
             RunError::Corrupt { key, cause } if key.contains('/') => {
@@ -88,13 +110,11 @@ pub(crate) async fn check_tenant(
             RunError::NewerFormat { key, cause } if key.contains('/') => {
                 Finding::from_newer_format(key, cause)
             }
-            RunError::NewerFormat { cause, .. } => {
-                Finding::from_newer_format(get_manifest_key(&manifest.tenant), cause)
-            }
-            other => Finding::new_invalid(get_manifest_key(&manifest.tenant), other),
+            RunError::NewerFormat { cause, .. } => Finding::from_newer_format(manifest_key, cause),
+            other => Finding::new_invalid(manifest_key, other),
         });
     }
-    Ok(check)
+    Ok(findings)
 }
 
 fn describe_gap(binding: Binding, last_position: Position) -> Finding {

@@ -296,17 +296,16 @@ impl History {
         Ok(names)
     }
 
-    /// Reads every object of this history, and adds an error
+    /// Reads every object of this history except the runs in `verified_keys`, and adds an error
     /// for each missing or damaged one. It fails if a page cannot be read.
     pub async fn verify_objects(
         &self,
         bucket: &Bucket,
         tenant: &TenantName,
-
+        verified_keys: &mut BTreeSet<String>,
         errors: &mut Vec<RunError>,
     ) -> Result<(), RunError> {
         let reader = &ValueReader::new(bucket, tenant, Priority::Background);
-        let verified_keys = &mut BTreeSet::new();
         for root in self.roots.list_range(reader, None, Position(u64::MAX)).await?.0 {
             match reader.read_value::<Bytes>(&root.value).await {
                 Ok(state) => errors.extend(verify_new_objects(bucket, &state, verified_keys).await),

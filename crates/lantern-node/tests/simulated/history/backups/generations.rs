@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use indicatif::ProgressBar;
 use lantern_api::TenantOperation::*;
 use lantern_backup::{BackupOptions, RestoreOptions};
 use lantern_bucket::{FaultProfile, MemoryBucket};
@@ -83,5 +84,27 @@ async fn overlapping_runs_leave_every_acknowledged_generation_restorable() {
     for (time_ms, min_row_count) in results.into_iter().flatten() {
         let ids = tenant.restore_generation(&backup, time_ms).await.unwrap();
         assert!(ids.as_array().unwrap().len() as u64 >= min_row_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_each_damaged_object_of_an_older_generation() {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    for (id, operation) in [("a", Checkpoint), ("b", Checkpoint), ("c", Compact), ("d", Delete)] {
+        tenant.upsert_row(id, "x").await;
+        tenant.call_operation(operation, json!({})).await;
+        tenant.write_generation(&backup, Some(3600)).await.unwrap();
+    }
+    let (bucket, progress) = (backup.open_bucket(&tenant.cluster.runtime), ProgressBar::hidden());
+    let verify_backup =
+        async || lantern_verify::verify_bucket(&bucket, Vec::new(), &progress).await.unwrap();
+    let (report, objects) = (verify_backup().await, super::read_objects(&backup, ""));
+    assert_eq!((report.generation_count, report.damaged_objects.len()), (4, 0));
+    let sizes = objects.iter().flat_map(|(_, object)| object).map(|object| object.len() as u64);
+    assert_eq!(report.read_bytes, sizes.sum::<u64>());
+    for (key, object) in objects.into_iter().filter(|(key, _)| key != "backup") {
+        backup.overwrite_object(&key, Some("damaged".into()));
+        assert_eq!(Vec::from_iter(verify_backup().await.damaged_objects.keys()), [&key]);
+        backup.overwrite_object(&key, object);
     }
 }
