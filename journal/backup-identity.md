@@ -40,3 +40,21 @@ delete nor add a generation. They still finish copying, so a first backup that o
 A tenant's restore revives runs that its backup has deleted, so a delayed DELETE could remove their next copy, which no later run noticed.
 Checking each run's listing would repair that only one run later, and waiting needs a bound on the delay. So a copy's key now has the
 counter of the backup's manifest, which rises before every deletion. It costs no request.
+
+## The second after a prefix is emptied
+
+A node notices at its next poll, and acknowledged commits for up to 0.9 s. Such a commit is lost exactly as if the deletion had come
+0.9 s later, and no check can exclude that order, since a deletion may follow any check. So the acknowledgement is no fault. What the node
+left behind was one: a tenant created in that second appeared in the next database on the prefix, and a checkpoint left a run and a
+placeholder, so that its name reported `corruption` there.
+
+| Option | Result |
+|---|---|
+| Read `cluster/id` beside every write | Doubles the requests, and a write in flight still lands |
+| The node deletes its last writes when it notices | If only `cluster/` was deleted, that destroys acknowledged commits |
+| The id in every key | A new layout of every released database |
+| **A new database refuses a prefix with objects of tenants** | Chosen. Three listings, once in a database's life |
+| **A creation first reads the member list, and so does an open without the membership lease** | Chosen. They need no earlier object of their own database, so they could otherwise enter one that is already running |
+
+Segments stay behind, in a stream that no manifest names. A run or blob that is in flight can still land after a new database has
+started. Its name then reports `corruption` until it is deleted, and no query reads the object.

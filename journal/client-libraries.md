@@ -86,5 +86,9 @@ own URL can be unreachable behind a load balancer. `lantern bench` has it on, an
 
 Every array of floats was sent as base64, which any other field stored as text. A marker in the commit would be atomic, but released nodes
 refuse unknown keys, and the values would already be rounded to f32. A list is right in every field, so base64 is now used only for the
-`vector_fields` of the incarnation lookup. That adds a request only to commits with other arrays. The cached list is stale if another
-client drops a field, and that field then still gets the text.
+`vector_fields` of the incarnation lookup. That adds a request only to commits with other arrays.
+
+The cached list was stale once another client dropped a field. A commit with base64 now sends the drop generation of its list, and the
+sequencer refuses a new request id if a field was dropped since. The SDK then sends lists, under the same id: if an earlier copy has
+committed, the fingerprint is computed with the vector fields of its position, so the retry is a replay. Decoding base64 on the server for
+any field that once was a vector was rejected, since a later text in that field could be valid base64.

@@ -21,3 +21,16 @@ a client that knows no id sends `DELETE /snapshots/{position}`, which also remov
 
 A late PUT recreated a pin that its holder had removed. The drop generation cannot tell, since a removal takes no log position, and a new header
 would change a peer message. So the manifest remembers the last 64 generated ids that have ended. A chosen id, such as `nightly`, stays reusable.
+
+## Chosen ids, and pins without an id
+
+A late `DELETE` of `nightly` removed its next pin, a late `PUT` recreated a removed one, and a resent `POST /snapshots` pinned a second position.
+
+| Option | Result |
+|---|---|
+| Each removal takes a log position and a drop generation | Released SDKs would be covered. But every export and copy would then advance the position of the tenant that it reads |
+| A pin counter in the upper bits of the drop generation | Also covers them. A lookup during another caller's checkpoint would get that caller's older position, and both counters must share 53 bits |
+| A `request_id` in the body | `DELETE` has no body, and released nodes refuse unknown keys |
+| **An `Idempotency-Key` header, whose hash the manifest write of the change stores** | Chosen. Released nodes ignore both. A removal that finds no pin now costs a manifest write |
+
+Two requests with the same bytes and no key cannot be told from two calls, and the released manual promises a second call its own effect.

@@ -43,3 +43,10 @@ a takeover. So the tenants that wait on a node share pages. A simulated takeover
 
 With a retention on its tenant, the simulation's lifecycle client found that one with a missing run could not be deleted, because the
 deletion begins with a checkpoint. It now loses its history instead.
+
+## Quotas of a damaged tenant
+
+The tombstone took its quotas from the manifest, so a damaged manifest lost them, and a damaged log lost those set since the last checkpoint.
+A checkpoint with each change fixes only the second case. Requiring an operator to delete a damaged tenant still loses the values. So a change of
+quotas is acknowledged only once `quotas/<name>` has a copy, which only that deletion reads. For quotas that a released build has set, an owner
+checks the copy 30 s after it opens a tenant that has any: one GET.

@@ -68,3 +68,17 @@ I expected no signal. A row or a document gives none, but a cluster that fills s
 rows, so the scan goes further and misses less. That shows no id, field or vector, but it shows that a large hidden topic exists.
 Removing the dependence needs a scan of all lists under every permission filter, which is 500 MB of coarse codes for each search of
 4.7 million rows. That was not built.
+
+Ranking the visible rows exactly also removes it. One warm run of 128,000 clustered vectors of 768 dimensions, with randomly chosen visible rows;
+medians of 100 searches through the Python SDK, on the release build of `f51facf` and a busy machine:
+
+| Visible rows | Approximate | Exact | Misses in 1,200 results |
+|---|---|---|---|
+| 1,000 | 3.4 ms | 3.3 ms | 0 |
+| 4,000 | 4.6 ms | 16 ms | 0 |
+| 16,000 | 2.4 ms | 51 ms | 0 |
+| 64,000 | 2.0 ms | 175 ms | 0 |
+
+Exact ranking is free up to about 1,000 visible rows, where the search already chooses it. At the 16,000 that showed the signal it costs
+20 times as much, so a higher limit would slow ordinary searches and leave the channel open for larger readers. Centroids that ignore
+hidden rows are impossible, since each query brings its own filter. The application that sets the filter also sets `exact`, so the choice stays there.

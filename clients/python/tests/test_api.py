@@ -78,6 +78,15 @@ def test_array_outside_a_vector_field_is_a_list_of_its_exact_values(notes):
     assert read_rows(notes) == {"a": {"embedding": [1, 1, 1]}}
 
 
+def test_vector_field_that_another_client_has_dropped_gets_a_list(notes, create_client, cluster):
+    first = Transaction().upsert("a", {"embedding": np.ones(3)})
+    notes.commit(first)
+    create_client(cluster.urls).get_tenant(notes.name).drop_field("embedding")
+    assert notes.commit(first)["replayed"]
+    notes.commit(Transaction().upsert("a", {"embedding": np.full(3, 0.1)}))
+    assert read_rows(notes) == {"a": {"embedding": [0.1, 0.1, 0.1]}}
+
+
 @pytest.mark.parametrize("value", [float("nan"), [{"x": np.float32("inf")}], np.full((1, 1), np.nan), 2**64, {1, 2}])
 def test_value_outside_json_is_rejected(value):
     with pytest.raises((ValueError, TypeError)):

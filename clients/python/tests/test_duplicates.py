@@ -166,6 +166,15 @@ def test_each_pin_snapshot_call_has_one_pin_of_its_own(cluster, proxy, tenant, o
     assert other.list_snapshots()["snapshots"] == []
 
 
+def test_retries_do_not_undo_later_changes_of_a_named_pin(proxy, tenant, other):
+    proxy.interrupt = lambda: other.delete_pin("nightly")
+    with pytest.raises(UnknownOutcomeError, match="snapshot_expired"):
+        tenant.create_pin(pin_id="nightly")
+    proxy.interrupt = lambda: other.create_pin(pin_id="nightly")
+    tenant.delete_pin("nightly")
+    assert [pin["id"] for pin in other.list_snapshots()["snapshots"]] == ["nightly"]
+
+
 @pytest.mark.parametrize("purge", [False, True])
 def test_retried_compaction_gets_the_first_reply(proxy, tenant, other, purge):
     proxy.interrupt = lambda: CHANGES["commit"](other)

@@ -1,5 +1,7 @@
 /** Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most once. */
 
+import { randomUUID } from "node:crypto";
+
 import { type ErrorDetails, LanternError } from "./errors.js";
 import type { Call, Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantSession } from "./sessions.js";
@@ -9,6 +11,7 @@ interface Generation {
   incarnation: number;
   drop_generation?: number;
   vector_fields?: string[];
+  vector_fields_generation?: number;
 }
 
 /** Awaits `reply`, and leaves `requestId` in `requests` only if its outcome is unknown. */
@@ -53,7 +56,9 @@ export class ChangeSender {
           return { incarnation };
         });
     if (!hasUnknownAttempt) this.session.incarnation = generation.incarnation;
+    const idempotencyKey = randomUUID();
     const getHeaders = (): Record<string, string> => ({
+      "idempotency-key": idempotencyKey,
       "lantern-incarnation": `${generation.incarnation}`,
       "lantern-drop-generation": `${generation.drop_generation ?? 0}`,
     });
@@ -77,24 +82,32 @@ export class ChangeSender {
   ): Promise<T> {
     const deadline = performance.now() + call.timeoutMs;
     const arrayFields = transaction?.listArrayFields() ?? [];
-    const hasOtherArrays = arrayFields.some((name) => !this.session.vectorFields?.includes(name));
+    const hasOtherArrays = arrayFields.some((name) => !this.session.vectorFields?.names.includes(name));
     let knownIncarnation = pendingRequests.get(requestId) ?? (hasOtherArrays ? undefined : this.session.incarnation);
     if (knownIncarnation === undefined) {
       const lookup = await this.#lookUp("/incarnation", call, deadline);
       knownIncarnation = this.session.incarnation = lookup.incarnation;
-      this.session.vectorFields = lookup.vector_fields ?? arrayFields;
+      const names = lookup.vector_fields ?? arrayFields;
+      this.session.vectorFields = { names, generation: lookup.vector_fields_generation };
     }
-    call = { ...call, body: transaction?.encode(this.session.vectorFields ?? []) ?? call.body };
+    const body = transaction?.encode(this.session.vectorFields?.names ?? []) ?? call.body;
+    let generation = transaction?.listArrayFields().length ? this.session.vectorFields?.generation : undefined;
+    let revisedBody: Buffer | undefined;
+    call = { ...call, body, getRevisedBody: () => revisedBody };
     const hasUnknownAttempt = pendingRequests.has(requestId);
     let incarnation = pendingRequests.get(requestId) ?? knownIncarnation;
     const getHeaders = (): Record<string, string> => {
       addPendingRequest(pendingRequests, requestId, incarnation);
-      return { "lantern-incarnation": `${incarnation}` };
+      const headers = { "lantern-incarnation": `${incarnation}` };
+      return generation === undefined ? headers : { ...headers, "lantern-drop-generation": `${generation}` };
     };
     const reviseError: Call["reviseError"] = (details, durationMs, followsUnknownAttempt) => {
-      if (details.code !== "tenant_not_found") return details;
+      if (details.code !== "tenant_not_found" && details.code !== "schema_conflict") return details;
+      // The vector fields may have changed, so the next attempt sends lists, which suit every field.
+      this.session.vectorFields = generation = undefined;
+      revisedBody = transaction?.encode([]);
+      if (details.code === "schema_conflict") return { ...details, retryable: true };
       const replacement = (this.session.incarnation = details.incarnation as number | undefined);
-      this.session.vectorFields = undefined;
       // If the tenant was deleted during the attempt, a proxy's copy may have reached it before.
       if (followsUnknownAttempt || durationMs > Number(details.age_ms ?? 0)) {
         return { ...details, outcome: "unknown" };

@@ -28,6 +28,8 @@ export interface Call {
   ignoresPosition?: boolean;
   /** Whether an earlier call with this request id may have taken effect. */
   hasUnknownAttempt?: boolean;
+  /** Returns the body of the next attempt, if it is no longer `body`. */
+  getRevisedBody?: () => Buffer | undefined;
   /** Returns the conditional headers of the next attempt. */
   getHeaders?: () => Record<string, string>;
   /** Adjusts the `outcome` and `retryable` of an error reply. */
@@ -100,7 +102,7 @@ export class Router {
     this.#urlIndex = Math.floor(Math.random() * urls.length);
   }
 
-  /** Sends the same bytes until a final reply arrives or `deadline` has passed. */
+  /** Sends `call` until a final reply arrives or `deadline` has passed. */
   async sendCall<T>(call: Call, deadline = performance.now() + call.timeoutMs): Promise<T> {
     const { session, requestId } = call;
     const body = Buffer.isBuffer(call.body) ? call.body : Buffer.from(call.body ?? "");
@@ -114,7 +116,8 @@ export class Router {
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const url = session?.ownerUrl ?? (this.#urls[this.#urlIndex] as string);
       const sendTime = performance.now();
-      const attempt = await this.#sendAttempt(call, body, url, Math.max(1, deadline - sendTime));
+      const attemptBody = call.getRevisedBody?.() ?? body;
+      const attempt = await this.#sendAttempt(call, attemptBody, url, Math.max(1, deadline - sendTime));
       if ("result" in attempt) return attempt.result as T;
 
       const durationMs = performance.now() - sendTime;

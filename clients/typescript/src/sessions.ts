@@ -13,7 +13,7 @@ export interface TenantSession {
   ownerUrl?: string;
   ownerId?: string;
   incarnation?: number;
-  vectorFields?: readonly string[];
+  vectorFields?: { names: readonly string[]; generation?: number };
   pendingRequests: PendingRequests;
   /** By position, the ids of the pins that `pinSnapshot` has created. */
   snapshotPinIds?: Map<number, string[]>;

@@ -248,3 +248,13 @@ test("a typed array outside a vector field is a list of its exact values", async
   await tenant.load([{ id: "a", embedding }]);
   assert.deepEqual(await readRows(tenant), { a: { embedding: [1, 1, 1] } });
 });
+
+test("a vector field that another client has dropped gets a list", async () => {
+  const tenant = await createTenant();
+  const first = new Transaction().upsert("a", { embedding: Float32Array.of(1, 1, 1) });
+  await tenant.commit(first);
+  await new Client(cluster.urls, { timeoutMs }).getTenant(tenant.name).dropField("embedding");
+  assert.ok((await tenant.commit(first)).replayed);
+  await tenant.commit(new Transaction().upsert("a", { embedding: Float64Array.of(0.1, 0.1, 0.1) }));
+  assert.deepEqual(await readRows(tenant), { a: { embedding: [0.1, 0.1, 0.1] } });
+});

@@ -135,6 +135,13 @@ test("each pinSnapshot call has one pin of its own", async (context) => {
   assert.deepEqual((await other.listSnapshots()).snapshots, []);
 });
 
+test("a retried deletePin keeps a later pin of that name", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  proxy.interrupt = () => other.createPin(3600, "nightly");
+  await tenant.deletePin("nightly");
+  assert.equal((await other.listSnapshots()).snapshots[0]?.id, "nightly");
+});
+
 test("a retried compaction gets the first reply", async (context) => {
   const { proxy, tenant, other } = await createHandles(context);
   for (const purge of [false, true]) {

@@ -6,11 +6,12 @@ use std::{fmt, str::FromStr, time::Duration};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ApiError, Epoch, abbreviate_text};
+use crate::{ApiError, Epoch, abbreviate_text, check_request_id};
 
 pub const INCARNATION_HEADER: &str = "lantern-incarnation";
 pub const DROP_GENERATION_HEADER: &str = "lantern-drop-generation";
 pub const CLOCK_HEADER: &str = "lantern-clock";
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
 /// The most entries of a `Lantern-Clock` request header.
 pub const MAX_CLOCK_ECHO_COUNT: usize = 64;
@@ -21,6 +22,7 @@ pub struct RequestConditions {
     /// The request applies only to the tenant that this epoch created, or would create.
     pub incarnation: Option<Epoch>,
     /// A change skips the fields that were dropped, and the settings changed, after this generation.
+    /// A commit is refused if there is such a field, since it would store a base64 vector as text.
     pub drop_generation: Option<u64>,
     /// The read lease must also hold by the client's estimate of the owner's clock.
     pub clock_echoes: Option<Vec<ClockEcho>>,
@@ -28,6 +30,9 @@ pub struct RequestConditions {
     /// deleted tenants that had this name. The server sets it from the token, never from a header.
     #[serde(skip)]
     pub is_operator: bool,
+    /// Identifies a call that changes a pin. Nodes of protocol version 2 do not forward it.
+    #[serde(skip)]
+    pub idempotency_key: Option<String>,
 }
 
 impl RequestConditions {
@@ -54,11 +59,16 @@ impl RequestConditions {
                 create_error(CLOCK_HEADER, value, &expected)
             })
         };
+        let parse_key = |value: &str| match check_request_id(value) {
+            Ok(()) => Ok(value.to_owned()),
+            Err(_) => Err(create_error(IDEMPOTENCY_KEY_HEADER, value, "1 to 128 ASCII characters")),
+        };
         let conditions = Self {
             incarnation: parse_integer(INCARNATION_HEADER)?.map(Epoch),
             drop_generation: parse_integer(DROP_GENERATION_HEADER)?,
             clock_echoes: find_header(CLOCK_HEADER).map(parse_echoes).transpose()?,
             is_operator: false,
+            idempotency_key: find_header(IDEMPOTENCY_KEY_HEADER).map(parse_key).transpose()?,
         };
         if conditions.drop_generation.is_some() && conditions.incarnation.is_none() {
             let message = format!("header {DROP_GENERATION_HEADER} needs {INCARNATION_HEADER}");
@@ -77,6 +87,7 @@ impl RequestConditions {
             (INCARNATION_HEADER, self.incarnation.map(|value| value.to_string())),
             (DROP_GENERATION_HEADER, self.drop_generation.map(|value| value.to_string())),
             (CLOCK_HEADER, self.clock_echoes.as_deref().map(format_echoes)),
+            (IDEMPOTENCY_KEY_HEADER, self.idempotency_key.clone()),
         ];
         headers.into_iter().filter_map(|(name, value)| Some((name, value?)))
     }
@@ -90,6 +101,9 @@ pub struct TenantIncarnation {
     /// The fields in which a commit reads a string as a base64 vector.
     #[serde(default)]
     pub vector_fields: Vec<String>,
+    /// The `Lantern-Drop-Generation` for a commit that relies on `vector_fields`.
+    #[serde(default)]
+    pub vector_fields_generation: u64,
 }
 
 /// The state of a tenant that a change without a request id refers to.
@@ -212,6 +226,7 @@ mod tests {
         for (name, value) in [
             (INCARNATION_HEADER, "-1"),
             (DROP_GENERATION_HEADER, "1"),
+            (IDEMPOTENCY_KEY_HEADER, ""),
             (CLOCK_HEADER, ""),
             (CLOCK_HEADER, "a.1"),
             (CLOCK_HEADER, &long_list),

@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use crate::{Client, Error, client::Call, session::TenantSession};
+use crate::{Client, Error, client::Call, generate_request_id, session::TenantSession};
 
 /// What keeps a second copy of a call from taking effect.
 #[derive(Clone, Copy, PartialEq)]
@@ -85,6 +85,7 @@ impl Client {
                     };
                 session.lock().incarnation = Some(generation.incarnation);
                 call.conditions = generation.into();
+                call.conditions.idempotency_key = Some(generate_request_id());
             }
         }
         Ok(())

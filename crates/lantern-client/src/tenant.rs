@@ -9,7 +9,7 @@ use lantern_api::{
     CommitRequest, CommitResponse, CompactRequest, CompactResponse, DeletedPin, PinRequest,
     PinnedSnapshot, Position, PositionResponse, QueryRequest, QueryResponse, RequestStatus,
     ResolveRequest, SNAPSHOT_PIN_PREFIX, Schema, SettingsUpdate, SnapshotList, TenantDescription,
-    TenantName, TenantSettings, TenantUsage,
+    TenantIncarnation, TenantName, TenantSettings, TenantUsage,
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -29,6 +29,7 @@ pub struct TenantClient {
     client: Client,
     name: TenantName,
     session: Arc<Mutex<TenantSession>>,
+    commit_generation: Option<u64>,
 }
 
 impl TenantClient {
@@ -37,7 +38,15 @@ impl TenantClient {
         name: TenantName,
         session: Arc<Mutex<TenantSession>>,
     ) -> Self {
-        Self { client, name, session }
+        Self { client, name, session, commit_generation: None }
+    }
+
+    /// Returns the tenant's vector fields. From now on, commits through this handle fail with
+    /// `schema_conflict` once a field has been dropped, so none stores a base64 vector as text.
+    pub async fn require_vector_fields(&mut self) -> Result<Vec<String>, Error> {
+        let incarnation: TenantIncarnation = self.send(Method::GET, &["incarnation"]).await?;
+        self.commit_generation = Some(incarnation.vector_fields_generation);
+        Ok(incarnation.vector_fields)
     }
 
     /// Returns the tenant's name.
@@ -276,7 +285,9 @@ impl TenantClient {
         body: Bytes,
     ) -> Result<T, Error> {
         let kind = CallKind::Request(request_id);
-        self.client.send(Call { body, kind, ..self.create_call(Method::POST, &[route]) }).await
+        let mut call = Call { body, kind, ..self.create_call(Method::POST, &[route]) };
+        call.conditions.drop_generation = self.commit_generation;
+        self.client.send(call).await
     }
 
     async fn send_for_position(&self, call: Call<'_>) -> Result<Position, Error> {

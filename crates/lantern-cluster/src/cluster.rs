@@ -84,6 +84,10 @@ pub enum ClusterError {
     )]
     Backup,
     #[error(
+        "the prefix has the object {key}, but neither cluster/id nor cluster/members. If its database was deleted, delete the remaining objects too. To keep them instead, create an empty object cluster/members"
+    )]
+    LeftoverObject { key: String },
+    #[error(
         "the database has been deleted or replaced: cluster/id is {found:?} instead of {expected:?}; restore it, and restart this node"
     )]
     DatabaseLost { expected: String, found: Option<String> },

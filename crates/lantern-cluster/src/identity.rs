@@ -1,9 +1,10 @@
 //! The id of a database, which tells it from another one that later takes its prefix.
 
-use lantern_bucket::{Bucket, BucketError, CreateOutcome, Priority};
+use futures::future::try_join_all;
+use lantern_bucket::{Bucket, BucketError, CreateOutcome, ListRequest, Priority};
 use lantern_runtime::Runtime;
 
-use crate::{Cluster, ClusterError};
+use crate::{Cluster, ClusterError, MEMBER_LIST_KEY};
 
 /// Holds 32 random hex digits and 8 of their checksum. It sorts before the member list, so a
 /// recursive delete takes it first.
@@ -15,6 +16,9 @@ pub const BACKUP_CATALOG_KEY: &str = "backup";
 
 /// Holds the Unix time in milliseconds, in decimal, at which the last complete backup started.
 pub const BACKUP_TIME_KEY: &str = "cluster/backup-time";
+
+/// The marker of a database that has been restored from a backup.
+const RESTORED_KEY: &str = "restored";
 
 /// Returns `None` until the first node of Lantern 0.2 or later has started on the database.
 pub async fn read_database_id(bucket: &Bucket) -> Result<Option<String>, BucketError> {
@@ -28,6 +32,28 @@ pub async fn refuse_backup(bucket: &Bucket) -> Result<(), ClusterError> {
         Some(_) => Err(ClusterError::Backup),
         None => Ok(()),
     }
+}
+
+/// Fails if `bucket` has objects of tenants, but no database. A node writes such objects between the
+/// deletion of its database and its next poll, and a new database must not take them for its own.
+async fn refuse_leftover_objects(bucket: &Bucket) -> Result<(), ClusterError> {
+    let requests = ["tenants/", "runs/", "blobs/"]
+        .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
+    let listings = requests.each_ref().map(|request| bucket.list_page(request, Priority::Log));
+    for mut page in try_join_all(listings).await? {
+        let Some(object) = page.objects.pop() else { continue };
+        // A node and a restore write one of these before any object of a tenant.
+        for key in [DATABASE_ID_KEY, MEMBER_LIST_KEY, RESTORED_KEY] {
+            if bucket.get(key, Priority::Log).await?.is_some() {
+                return Ok(());
+            }
+        }
+        // A stale listing has deleted objects.
+        if bucket.get_range(&object.key, 0..1, Priority::Log).await?.is_some() {
+            return Err(ClusterError::LeftoverObject { key: object.key });
+        }
+    }
+    Ok(())
 }
 
 fn append_checksum(digits: &str) -> String {
@@ -48,6 +74,7 @@ pub(crate) async fn load_or_create_database_id(
         if let Some(id) = stored_id? {
             return Ok(id);
         }
+        refuse_leftover_objects(bucket).await?;
         let id = append_checksum(&format!("{:032x}", runtime.random_u128()));
         let outcome =
             bucket.create(DATABASE_ID_KEY, id.clone().into_bytes(), Priority::Log).await?;

@@ -160,11 +160,13 @@ impl PlaceholderClaim {
         self,
         incarnation: Epoch,
         mut streams: BTreeSet<StreamId>,
+        checkpoint_state: Bytes,
     ) -> Result<StoredManifest, LogError> {
         let Self { log, tenant, etag } = self;
         streams.extend(log.list_unreferenced_streams().await?);
         try_join_all(streams.into_iter().map(|stream| log.fence_writer(stream, Slot(0)))).await?;
         let manifest = log.reserve_era(&tenant, incarnation, log.get_clock_era()).await?;
+        let manifest = Manifest { checkpoint_state, ..manifest };
         let placeholder = StoredManifest { manifest: manifest.clone(), etag };
         let tombstone = log.replace_manifest(Some(&placeholder), manifest).await?;
         log.schedule_blob_sweep(&tenant);

@@ -68,8 +68,12 @@ pub(crate) enum Message {
     UpdatePlan {
         planner: NodeId,
     },
-    /// Like `Serve`, with [`RequestConditions::is_operator`]. The receiver must support version 3.
-    ServeOperator(ForwardedRequest),
+    /// Like `Serve`, with the [`RequestConditions`] that it skips. The receiver must support version 3.
+    ServeExtended {
+        header: ForwardedRequest,
+        is_operator: bool,
+        idempotency_key: Option<String>,
+    },
 }
 
 /// A [`NodeRequest`](crate::NodeRequest) without its body.

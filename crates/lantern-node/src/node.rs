@@ -187,10 +187,12 @@ impl Node {
         };
         match header {
             Message::Serve(header) => {
-                self.0.router.serve_forwarded_request(header, body, false).await.encode(envelope)
+                self.0.router.serve_forwarded_request(header, body).await.encode(envelope)
             }
-            Message::ServeOperator(header) => {
-                self.0.router.serve_forwarded_request(header, body, true).await.encode(envelope)
+            Message::ServeExtended { mut header, is_operator, idempotency_key } => {
+                header.conditions.is_operator = is_operator;
+                header.conditions.idempotency_key = idempotency_key;
+                self.0.router.serve_forwarded_request(header, body).await.encode(envelope)
             }
             Message::PrepareMove { tenant, has_queries, max_wait } => {
                 let preparation =

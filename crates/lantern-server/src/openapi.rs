@@ -52,6 +52,14 @@ fn describe_headers(route_name: &str) -> impl Iterator<Item = Value> {
             "integer",
             "Skip fields dropped, and settings changed, after this generation",
         )),
+        "commit" => Some((
+            "Lantern-Drop-Generation",
+            "integer",
+            "Refuse if a field was dropped after this generation",
+        )),
+        "create_pin" | "renew_pin" | "delete_pin" | "pin_snapshot" | "unpin_snapshot" => {
+            Some(("Idempotency-Key", "string", "Requests with the same key take effect once"))
+        }
         "query" => Some(("Lantern-Clock", "string", "The client's estimates of the nodes' clocks")),
         _ => None,
     };

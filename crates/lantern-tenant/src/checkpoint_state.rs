@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     fingerprint::VectorFieldHistory,
     history::{History, Predecessor, ValueReader},
+    pins::PinCall,
 };
 
 const FORMAT_VERSION: u8 = 2;
@@ -51,6 +52,8 @@ pub(crate) struct StateTrailer {
     pub age_ms: u64,
     /// The hashes of the last single-use pin ids that have ended, the oldest first.
     pub ended_pin_hashes: Vec<u64>,
+    /// The last calls that have changed a pin, the oldest first, each with its pin's position.
+    pub pin_calls: Vec<(PinCall, Position)>,
 }
 
 /// The requests since the tenant's creation.
@@ -105,8 +108,8 @@ impl CheckpointState {
         let state = match version {
             1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
             FORMAT_VERSION => postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
-                // A zero byte stands for a missing trailer, or for its missing last list.
-                let trailer = postcard::from_bytes(&[rest, &[0]].concat()).ok()?;
+                // A zero byte stands for a missing trailer, or for each of its missing last lists.
+                let trailer = postcard::from_bytes(&[rest, &[0, 0]].concat()).ok()?;
                 Some(Self { trailer, ..state })
             }),
             _ => None,

@@ -29,7 +29,7 @@ use crate::{
     history::{History, Predecessor},
     job::Job,
     objects::ObjectSet,
-    pins::add_ended_pins,
+    pins::{PinCall, add_ended_pins},
     replica::Replica,
     replication::FeedCheckpoint,
     scope::TenantScope,
@@ -60,6 +60,7 @@ struct Progress {
     history: Option<Arc<History>>,
     predecessors: Vec<Predecessor>,
     ended_pin_hashes: Vec<u64>,
+    pin_calls: Vec<(PinCall, Position)>,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
     has_had_history: bool,
     /// The corruption that keeps checkpoints from finishing.
@@ -111,6 +112,7 @@ impl Checkpointer {
             history: history.map(Arc::new),
             predecessors: trailer.predecessors,
             ended_pin_hashes: trailer.ended_pin_hashes,
+            pin_calls: trailer.pin_calls,
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
@@ -161,6 +163,15 @@ impl Checkpointer {
 
     pub fn get_ended_pin_hashes(&self) -> Vec<u64> {
         self.progress.lock().ended_pin_hashes.clone()
+    }
+
+    pub fn get_pin_calls(&self) -> Vec<(PinCall, Position)> {
+        self.progress.lock().pin_calls.clone()
+    }
+
+    /// Sets the calls of the next manifest. The caller holds the checkpoint until that is written.
+    pub fn set_pin_calls(&self, pin_calls: Vec<(PinCall, Position)>) {
+        self.progress.lock().pin_calls = pin_calls;
     }
 
     pub fn has_pins(&self) -> bool {
@@ -356,6 +367,7 @@ impl Checkpointer {
                 predecessors: self.list_unexpired_predecessors(),
                 age_ms: self.get_age().as_millis() as u64,
                 ended_pin_hashes,
+                pin_calls: self.get_pin_calls(),
             }),
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),

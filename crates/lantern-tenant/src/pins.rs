@@ -8,6 +8,7 @@ use lantern_api::{
     check_limit, get_request_id_timestamp,
 };
 use lantern_log::TenantLog;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     checkpoint::{Checkpoint, Pin},
@@ -27,12 +28,27 @@ const MAX_HOLDER_COUNT: usize = 256;
 
 /// These take 600 bytes of the manifest.
 const MAX_ENDED_PIN_COUNT: usize = 64;
+
+/// These take up to 5 KB of the manifest.
+const MAX_PIN_CALL_COUNT: usize = MAX_HOLDER_COUNT;
 const UUID_LENGTH: usize = 36;
 
 /// Returns `None` unless `id` ends with a UUIDv7, as those that the SDKs generate do.
 fn hash_single_use_id(id: &str) -> Option<u64> {
     get_request_id_timestamp(id.get(id.len().checked_sub(UUID_LENGTH)?..)?)?;
     Some(twox_hash::XxHash3_64::oneshot(id.as_bytes()))
+}
+
+/// Identifies a call that changes pins, so that its later copies change nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PinCall(u64);
+
+impl PinCall {
+    /// Returns `None` without an idempotency `key`, and for a single-use `id`, which needs none.
+    pub fn new(key: Option<&str>, route: &str, id: &str) -> Option<Self> {
+        let key = key.filter(|_| hash_single_use_id(id).is_none())?;
+        Some(Self(twox_hash::XxHash3_64::oneshot(format!("{route}/{id}/{key}").as_bytes())))
+    }
 }
 
 /// Appends to `hashes` the single-use ids of `old_pins` that `new_pins` lacks.
@@ -77,11 +93,17 @@ impl Pins {
         self: &Arc<Self>,
         id: Option<String>,
         ttl_seconds: u64,
+        call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        if let Some(position) = self.find_call_position(call) {
+            return self.replay_call(position, id).await;
+        }
         let mut pins = self.checkpointer.get_unexpired_pins();
         if let Some(position) = id.as_ref().and_then(|id| find_position(&pins, id)) {
-            return self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await;
+            return self
+                .publish_holder(&mut checkpoint, pins, position, id, ttl_seconds, call)
+                .await;
         }
         if let Some(id) = &id
             && let Some(hash) = hash_single_use_id(id)
@@ -101,22 +123,57 @@ impl Pins {
             &encoded_snapshot,
         )?;
         pins.entry(position).or_insert(Pin { holders: PinHolders::new(), encoded_snapshot, view });
-        self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds).await
+        self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds, call).await
     }
 
     pub async fn renew_pin(
         self: &Arc<Self>,
         id: String,
         ttl_seconds: u64,
+        call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        if let Some(position) = self.find_call_position(call) {
+            return self.replay_call(position, Some(id)).await;
+        }
         let pins = self.checkpointer.get_unexpired_pins();
         let Some(position) = find_position(&pins, &id) else {
             self.log.take_barrier().await?;
             let message = format!("pin {id:?} does not exist; it may have expired or been deleted");
             return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         };
-        self.publish_holder(&mut checkpoint, pins, position, Some(id), ttl_seconds).await
+        self.publish_holder(&mut checkpoint, pins, position, Some(id), ttl_seconds, call).await
+    }
+
+    fn find_call_position(&self, call: Option<PinCall>) -> Option<Position> {
+        let mut calls = self.checkpointer.get_pin_calls().into_iter();
+        calls.find_map(|(other, position)| (Some(other) == call).then_some(position))
+    }
+
+    /// Returns the pin `id` that an earlier copy of a call has created or renewed at `position`.
+    async fn replay_call(&self, position: Position, id: Option<String>) -> Result<PinnedSnapshot> {
+        let mut pins = self.list_snapshots().await?.snapshots.into_iter();
+        pins.find(|pin| pin.position == position && pin.id == id).ok_or_else(|| {
+            let message = format!("the pin of this Idempotency-Key, at {position}, has ended");
+            ApiError::new(ErrorCode::SnapshotExpired, message).into()
+        })
+    }
+
+    /// Writes `pins`, and the `call` that changed those at `position`, to one manifest.
+    async fn publish_pins(
+        &self,
+        checkpoint: &mut Checkpoint,
+        pins: BTreeMap<Position, Pin>,
+        call: Option<PinCall>,
+        position: Position,
+    ) -> Result<()> {
+        let old_calls = self.checkpointer.get_pin_calls();
+        let mut calls = old_calls.clone();
+        calls.extend(call.map(|call| (call, position)));
+        calls.drain(..calls.len().saturating_sub(MAX_PIN_CALL_COUNT));
+        self.checkpointer.set_pin_calls(calls);
+        let result = self.checkpointer.publish_checkpoint(checkpoint, pins).await;
+        result.inspect_err(|_| self.checkpointer.set_pin_calls(old_calls))
     }
 
     /// Makes the pin `id` at `position` last at least `ttl_seconds`, so a late copy shortens nothing.
@@ -127,6 +184,7 @@ impl Pins {
         position: Position,
         id: Option<String>,
         ttl_seconds: u64,
+        call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let holders = &mut pins.get_mut(&position).expect("pins has this position").holders;
         let now_seconds = self.scope.get_runtime().get_unix_time().as_secs();
@@ -134,7 +192,7 @@ impl Pins {
         let expires_at = old_expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
         holders.insert(id.clone(), expires_at);
         self.check_pin_count(&pins, &id)?;
-        self.checkpointer.publish_checkpoint(checkpoint, pins).await?;
+        self.publish_pins(checkpoint, pins, call, position).await?;
         self.start_expiry();
         Ok(PinnedSnapshot { id, position, expires_at })
     }
@@ -163,17 +221,24 @@ impl Pins {
     pub async fn remove_pins(
         &self,
         is_removed: impl Fn(Position, Option<&str>) -> bool,
+        call: Option<PinCall>,
     ) -> Result<()> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        if self.find_call_position(call).is_some() {
+            return Ok(self.log.take_barrier().await?);
+        }
         let mut pins = self.checkpointer.get_unexpired_pins();
         pins.retain(|position, pin| {
             pin.holders.retain(|id, _| !is_removed(*position, id.as_deref()));
             !pin.holders.is_empty()
         });
-        if count_holders(&pins) == count_holders(&self.checkpointer.get_published_pins()) {
+        // A call that removes nothing is recorded too, since its late copy could find a new pin.
+        if call.is_none()
+            && count_holders(&pins) == count_holders(&self.checkpointer.get_published_pins())
+        {
             return Ok(self.log.take_barrier().await?);
         }
-        self.checkpointer.publish_checkpoint(&mut checkpoint, pins).await
+        self.publish_pins(&mut checkpoint, pins, call, Position(0)).await
     }
 
     pub async fn list_snapshots(&self) -> Result<SnapshotList> {
@@ -204,7 +269,7 @@ impl Pins {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
             let holder_count = count_holders(&self.checkpointer.get_published_pins());
             if count_holders(&self.checkpointer.get_unexpired_pins()) < holder_count
-                && let Err(error) = self.remove_pins(|_, _| false).await
+                && let Err(error) = self.remove_pins(|_, _| false, None).await
             {
                 self.scope.report_failure("PinExpiry", &error);
             }

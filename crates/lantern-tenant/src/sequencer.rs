@@ -6,6 +6,7 @@
 //! evaluation. Concurrent duplicates need no reservation: only the first passes the check.
 
 mod append_gate;
+mod quota_copy;
 mod revalidation;
 mod schema_change;
 mod settings;
@@ -29,6 +30,7 @@ use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
+use self::schema_change::check_fields_kept;
 use self::storage_quota::StorageVerdict;
 use crate::{
     error::{Result, report_unknown_outcome, verify_corruption},
@@ -158,13 +160,14 @@ impl Sequencer {
     pub async fn sequence_commit(
         self: &Arc<Self>,
         request: CommitRequest,
+        drop_generation: u64,
     ) -> Result<SequencedCommit> {
         let result = if is_small_blind_write(&request) {
-            self.decide_commit(request).await
+            self.decide_commit(request, drop_generation).await
         } else {
             self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;
             let sequencer = self.clone();
-            let decide = async move { sequencer.decide_commit(request).await };
+            let decide = async move { sequencer.decide_commit(request, drop_generation).await };
             self.scope.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide).await
         };
         verify_corruption(&self.log, result).await
@@ -188,8 +191,13 @@ impl Sequencer {
         }
     }
 
-    async fn decide_commit(self: &Arc<Self>, request: CommitRequest) -> Result<SequencedCommit> {
-        let decision = self.sequence_request(&request.request_id, Some(&request)).await?;
+    async fn decide_commit(
+        self: &Arc<Self>,
+        request: CommitRequest,
+        drop_generation: u64,
+    ) -> Result<SequencedCommit> {
+        let decision =
+            self.sequence_request(&request.request_id, Some(&request), drop_generation).await?;
         let (position, status) = (decision.position, decision.get_status());
         let is_reused = decision.first_fingerprint.is_some_and(|first_fingerprint| {
             let names = self.head.lock_state().get_vector_history().get_names(position);
@@ -221,7 +229,8 @@ impl Sequencer {
 
     pub async fn resolve(self: &Arc<Self>, request_id: &str) -> Result<RequestStatus> {
         let decision =
-            verify_corruption(&self.log, self.sequence_request(request_id, None).await).await?;
+            verify_corruption(&self.log, self.sequence_request(request_id, None, u64::MAX).await)
+                .await?;
         let is_replay = decision.first_fingerprint.is_some();
         self.confirm_record(decision.position, is_replay).await.map_err(report_unknown_outcome)?;
         Ok(decision.get_status())
@@ -279,6 +288,7 @@ impl Sequencer {
         self: &Arc<Self>,
         request_id: &str,
         request: Option<&CommitRequest>,
+        drop_generation: u64,
     ) -> Result<Decision> {
         let key = RequestKey::new(request_id);
         let (decision, base) = self.find_decision(request_id, &key, request).await?;
@@ -297,6 +307,7 @@ impl Sequencer {
                     let start_time =
                         (conflict_count == 0 && has_filter(request)).then(|| runtime.now());
                     let mut reads = self.collect_reads(request, &base, conflict_count).await?;
+                    check_fields_kept(&reads.schema, drop_generation)?;
                     let Some((record, outcome)) =
                         self.encode_commit(request, &mut reads, is_after_checkpoint).await?
                     else {

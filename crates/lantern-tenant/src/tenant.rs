@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest,
     PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, SNAPSHOT_PIN_PREFIX,
-    Schema, SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantSettings,
-    TenantUsage, check_limit, limits::MAX_ID_BYTES,
+    Schema, SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantIncarnation,
+    TenantSettings, TenantUsage, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
@@ -20,6 +20,7 @@ use crate::{
     Feed, ReadPosition, Recovery, SequencedCommit,
     engine::Engine,
     error::{Result, verify_corruption},
+    pins::PinCall,
     policy::RunSize,
     replica::classify_query,
 };
@@ -90,6 +91,7 @@ impl Tenant {
                 Ok(())
             });
         }
+        engine.sequencer.start_quota_copy_repair();
         Ok(Self { engine: Arc::new(engine), _cancellation_guard: Arc::new(guard) })
     }
 
@@ -99,12 +101,17 @@ impl Tenant {
 
     /// Runs a validated transaction, or replays the outcome of its request id. It has no timeout.
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
-        self.confirm_commit(self.sequence_commit(request).await?).await
+        self.confirm_commit(self.sequence_commit(request, u64::MAX).await?).await
     }
 
-    /// The first half of [`Self::commit`], which takes nearly all of its CPU time.
-    pub async fn sequence_commit(&self, request: CommitRequest) -> Result<SequencedCommit> {
-        self.engine.sequencer.sequence_commit(request).await
+    /// The first half of [`Self::commit`], which takes nearly all of its CPU time. A new request is
+    /// refused if a field was dropped after `drop_generation`.
+    pub async fn sequence_commit(
+        &self,
+        request: CommitRequest,
+        drop_generation: u64,
+    ) -> Result<SequencedCommit> {
+        self.engine.sequencer.sequence_commit(request, drop_generation).await
     }
 
     /// The second half of [`Self::commit`], which waits for the bucket.
@@ -271,9 +278,19 @@ impl Tenant {
         self.engine.head.lock_state().charge_rate_quota(class, self.engine.scope.get_runtime())
     }
 
-    /// Returns the vector fields under which the next commit is evaluated.
-    pub fn list_vector_fields(&self) -> Vec<String> {
-        self.engine.head.lock_state().get_schema().get_declarations().vectors.into_keys().collect()
+    /// Returns the incarnation, and the vector fields under which the next commit is evaluated.
+    pub async fn describe_incarnation(&self) -> Result<TenantIncarnation> {
+        let (position, schema) = {
+            let state = self.engine.head.lock_state();
+            (state.get_schema_position(), state.get_schema().clone())
+        };
+        // A successor could give the generation of an unconfirmed schema to another one.
+        self.engine.log.wait_confirmed(position).await?;
+        Ok(TenantIncarnation {
+            incarnation: self.engine.log.get_incarnation(),
+            vector_fields: schema.vectors.keys().cloned().collect(),
+            vector_fields_generation: schema.get_drop_generation(),
+        })
     }
 
     /// Returns the present generation, linearizably. This reads no run.
@@ -310,30 +327,55 @@ impl Tenant {
 
     /// Checkpoints and pins the present state, with the pin that has no id.
     pub async fn pin_snapshot(&self, request: PinRequest) -> Result<PinnedSnapshot> {
-        self.run_task(
-            |engine| async move { engine.pins.create_pin(None, request.ttl_seconds).await },
-        )
+        self.pin_snapshot_once(request, None).await
+    }
+
+    /// Like [`Self::pin_snapshot`]. Here and below, calls with one idempotency `key` take effect once.
+    pub async fn pin_snapshot_once(
+        &self,
+        request: PinRequest,
+        key: Option<&str>,
+    ) -> Result<PinnedSnapshot> {
+        let call = PinCall::new(key, "pin_snapshot", "");
+        self.run_task(|engine| async move {
+            engine.pins.create_pin(None, request.ttl_seconds, call).await
+        })
         .await
     }
 
     /// Checkpoints and pins the present state. If the pin `id` exists, it is renewed instead.
-    pub async fn create_pin(&self, id: String, request: PinRequest) -> Result<PinnedSnapshot> {
+    pub async fn create_pin(
+        &self,
+        id: String,
+        request: PinRequest,
+        key: Option<&str>,
+    ) -> Result<PinnedSnapshot> {
+        let call = PinCall::new(key, "create_pin", &id);
         self.run_task(|engine| async move {
-            engine.pins.create_pin(Some(id), request.ttl_seconds).await
+            engine.pins.create_pin(Some(id), request.ttl_seconds, call).await
         })
         .await
     }
 
     /// Extends the lifetime of the pin `id`, which must exist.
-    pub async fn renew_pin(&self, id: String, request: PinRequest) -> Result<PinnedSnapshot> {
-        self.run_task(|engine| async move { engine.pins.renew_pin(id, request.ttl_seconds).await })
-            .await
+    pub async fn renew_pin(
+        &self,
+        id: String,
+        request: PinRequest,
+        key: Option<&str>,
+    ) -> Result<PinnedSnapshot> {
+        let call = PinCall::new(key, "renew_pin", &id);
+        self.run_task(
+            |engine| async move { engine.pins.renew_pin(id, request.ttl_seconds, call).await },
+        )
+        .await
     }
 
     /// Removes the pin `id`, if it exists.
-    pub async fn delete_pin(&self, id: String) -> Result<DeletedPin> {
+    pub async fn delete_pin(&self, id: String, key: Option<&str>) -> Result<DeletedPin> {
+        let call = PinCall::new(key, "delete_pin", &id);
         self.run_task(|engine| async move {
-            engine.pins.remove_pins(|_, pin_id| pin_id == Some(&id)).await?;
+            engine.pins.remove_pins(|_, pin_id| pin_id == Some(&id), call).await?;
             Ok(DeletedPin { id })
         })
         .await
@@ -345,14 +387,20 @@ impl Tenant {
 
     /// Removes the pins at `position` that have no id, or one with [`SNAPSHOT_PIN_PREFIX`].
     pub async fn unpin_snapshot(&self, position: Position) -> Result<Position> {
+        self.unpin_snapshot_once(position, None).await
+    }
+
+    pub async fn unpin_snapshot_once(
+        &self,
+        position: Position,
+        key: Option<&str>,
+    ) -> Result<Position> {
+        let call = PinCall::new(key, "unpin_snapshot", &position.to_string());
+        let is_removed = move |pin_position, id: Option<&str>| {
+            pin_position == position && id.is_none_or(|id| id.starts_with(SNAPSHOT_PIN_PREFIX))
+        };
         self.run_task(|engine| async move {
-            engine
-                .pins
-                .remove_pins(|pin_position, id| {
-                    pin_position == position
-                        && id.is_none_or(|id| id.starts_with(SNAPSHOT_PIN_PREFIX))
-                })
-                .await?;
+            engine.pins.remove_pins(is_removed, call).await?;
             Ok(position)
         })
         .await

@@ -21,13 +21,17 @@ const PROGRESS_STEP_COUNT: f64 = 10_000.0;
 
 /// Loads files into `tenant`, which is created if it is missing. Of two records with one id, the
 /// later wins. Each commit is atomic; the import as a whole is not.
-pub async fn import_file(tenant: TenantClient, arguments: ImportArguments) -> Result<()> {
+pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -> Result<()> {
     let (dataset, description) = prepare_import(&tenant, arguments).await?;
     let identity = ImportIdentity::load_or_create(&dataset, &description);
     if identity.is_resumed {
         eprintln!("resuming an interrupted import; --restart would start from the first record");
     }
 
+    let vector_fields = tenant.require_vector_fields().await?;
+    for name in dataset.schema.vectors.keys() {
+        ensure!(vector_fields.contains(name), "vector field {name:?} has been dropped");
+    }
     let start_time = Instant::now();
     let mut committer = Committer::new(tenant, &dataset.arguments, &identity);
     let input_result = committer.add_chunks(read_chunks(dataset)).await;

@@ -2,6 +2,7 @@
 
 import random
 import time
+import uuid
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar, cast
@@ -10,7 +11,7 @@ from urllib.parse import urlsplit
 import orjson
 
 from ._encoding import describe_failed_operation
-from ._sessions import ClockSamples, PendingRequests, TenantSession
+from ._sessions import ClockSamples, PendingRequests, TenantSession, VectorFields
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
 T = TypeVar("T")
@@ -131,14 +132,16 @@ class RetryState(Generic[T]):
         if self._incarnation is None and call.kind == "request" and call.session:
             self._incarnation = call.session.incarnation
         self._previous_error: LanternError | None = None
-        self._vector_fields = call.session.vector_fields if call.session else frozenset()
+        self._vector_fields = call.session.vector_fields if call.session else VectorFields()
+        self._idempotency_key = uuid.uuid4().hex if call.kind == "change" else None
 
     def create_lookup(self) -> Call[dict[str, Any]] | None:
         """Returns the call whose reply `set_generation` needs before the first attempt, if there is one."""
         call = self._call
         if not call.session or call.kind not in ("request", "change"):
             return None
-        if self._has_unknown_attempt or (self._incarnation is not None and call.array_fields <= self._vector_fields):
+        has_other_arrays = not call.array_fields <= self._vector_fields.names
+        if self._has_unknown_attempt or (self._incarnation is not None and not has_other_arrays):
             return None
         route = "/incarnation" if call.kind == "request" else "/generation"
         return Call("GET", call.session.path + route, call.timeout, b"", call.session, call.request_id)
@@ -147,7 +150,8 @@ class RetryState(Generic[T]):
         self._incarnation, self._drop_generation = generation.get("incarnation"), generation.get("drop_generation")
         if self._call.session:
             self._call.session.incarnation = self._incarnation
-            self._vector_fields = frozenset(generation.get("vector_fields", self._call.array_fields))
+            names = frozenset(generation.get("vector_fields", self._call.array_fields))
+            self._vector_fields = VectorFields(names, generation.get("vector_fields_generation"))
             self._call.session.vector_fields = self._vector_fields
 
     def handle_lookup_error(self, error: LanternError) -> None:
@@ -160,8 +164,13 @@ class RetryState(Generic[T]):
     def prepare_attempt(self, client_headers: Mapping[str, str]) -> tuple[str, dict[str, str]]:
         """Returns the base URL and the headers of the next attempt."""
         session, headers = self._call.session, dict(client_headers)
-        if self._call.encode_for_schema and not self._call.array_fields <= self._vector_fields:
-            self._call.body = self._call.encode_for_schema(self._vector_fields)
+        vector_names, generation = self._vector_fields
+        if self._call.encode_for_schema and not self._call.array_fields <= vector_names:
+            self._call.body = self._call.encode_for_schema(vector_names)
+        if generation is not None and self._call.array_fields & vector_names:
+            headers["Lantern-Drop-Generation"] = str(generation)
+        if self._idempotency_key:
+            headers["Idempotency-Key"] = self._idempotency_key
         self._url = (session.owner_url if session else None) or self._router.urls[self._router.url_index]
         self._send_time = time.monotonic()
         if self._incarnation is not None:
@@ -229,11 +238,16 @@ class RetryState(Generic[T]):
     def _revise_error(self, details: dict[str, Any]) -> dict[str, Any]:
         """Moves the call on to a recreated tenant only if no copy, not even a proxy's, can have reached the old one."""
         call = self._call
+        # The vector fields may have changed, so the next attempt sends lists, which suit every field.
+        if details["code"] in ("schema_conflict", "tenant_not_found") and call.kind == "request" and call.session:
+            call.session.vector_fields = self._vector_fields = VectorFields()
+            if details["code"] == "schema_conflict":
+                return {**details, "retryable": True}
         if details["code"] != "tenant_not_found" or call.kind not in ("change", "request") or not call.session:
             return details
         if call.kind == "change":
             return {**details, "outcome": "unknown"}
-        call.session.incarnation, call.session.vector_fields = details.get("incarnation"), frozenset()
+        call.session.incarnation = details.get("incarnation")
         if self._has_unknown_attempt or time.monotonic() - self._send_time > details.get("age_ms", 0) / 1000:
             return {**details, "outcome": "unknown"}
         if "incarnation" in details:
@@ -243,7 +257,7 @@ class RetryState(Generic[T]):
 
     def _update_session(self, session: TenantSession, body: dict[str, Any], headers: Mapping[str, str]) -> None:
         if self._call.kind == "change":
-            session.vector_fields = frozenset()
+            session.vector_fields = VectorFields()
         if self._call.observes_position:
             session.observe_position(body.get("position", 0))
         if clock := headers.get("lantern-clock"):

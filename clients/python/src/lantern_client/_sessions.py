@@ -4,6 +4,7 @@ import math
 import threading
 import time
 from collections import OrderedDict
+from typing import NamedTuple
 
 MAX_PENDING_REQUEST_COUNT = 100_000
 MAX_CLOCK_SAMPLE_COUNT = 32
@@ -19,6 +20,13 @@ class PendingRequests(OrderedDict[str, int]):
             self.popitem(last=False)
 
 
+class VectorFields(NamedTuple):
+    """The fields that take base64, and the drop generation in which they do."""
+
+    names: frozenset[str] = frozenset()
+    generation: int | None = None
+
+
 class TenantSession:
     """What a client has learned about one tenant."""
 
@@ -28,7 +36,7 @@ class TenantSession:
         self.owner_url: str | None = None
         self.owner_id: str | None = None
         self.incarnation: int | None = None
-        self.vector_fields: frozenset[str] = frozenset()
+        self.vector_fields = VectorFields()
         self.pending_requests = PendingRequests()
         # By position, the ids of the pins that `pin_snapshot` has created.
         self.snapshot_pin_ids: dict[int, list[str]] = {}

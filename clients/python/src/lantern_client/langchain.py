@@ -137,7 +137,7 @@ class LanternVectorStore(VectorStore):
             vectors = self._embedding.embed_documents(texts[batch])
             transaction = Transaction()
             for row_id, fields, vector in zip(row_ids[batch], rows[batch], vectors, strict=True):
-                transaction.upsert(row_id, {**fields, self._vector_field: encode_vector(vector)})
+                transaction.upsert(row_id, {**fields, self._vector_field: np.asarray(vector, dtype=float)})
             try:
                 self._tenant.commit(transaction)
             except LanternError as error:

@@ -22,7 +22,7 @@ fn list_keys_with_secret(bucket: &MemoryBucket) -> Vec<String> {
 
 async fn erase_damaged_manifest(node: &TestNode, owner: &TestNode) -> StoredManifest {
     let claim = node.log.claim_damaged_manifest(&parse_name("t")).await.unwrap();
-    claim.erase_tenant(Epoch(0), [owner.stream.get_id()].into()).await.unwrap()
+    claim.erase_tenant(Epoch(0), [owner.stream.get_id()].into(), Default::default()).await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]

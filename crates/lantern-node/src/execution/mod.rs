@@ -11,8 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
     ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
-    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantIncarnation, TenantOperation,
-    check_request_id,
+    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantOperation, check_request_id,
 };
 use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::{Class, MemoryAccount, Reservation, TaskSize, TenantKey, WorkContext};
@@ -173,7 +172,8 @@ impl Executor {
         request: &NodeRequest,
     ) -> Result<(SequencedCommit, Reservation), TenantError> {
         let (commit, reservation) = self.admission.parse_body::<CommitRequest>(request)?;
-        Ok((tenant.sequence_commit(commit).await?, reservation))
+        let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
+        Ok((tenant.sequence_commit(commit, drop_generation).await?, reservation))
     }
 
     async fn execute_query(
@@ -226,6 +226,7 @@ impl Executor {
     ) -> Result<Bytes, TenantError> {
         let (tenant, address) = (&open.tenant, &self.context.get_local().address);
         let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
+        let key = request.conditions.idempotency_key.as_deref();
         match &request.operation {
             TenantOperation::Commit | TenantOperation::Query => {
                 unreachable!("dispatch_request executes these")
@@ -252,10 +253,9 @@ impl Executor {
             }
             TenantOperation::GetUsage => encode_response(&tenant.read_usage().await?),
             TenantOperation::Describe => encode_response(&tenant.describe(address).await?),
-            TenantOperation::GetIncarnation => encode_response(&TenantIncarnation {
-                incarnation: tenant.get_log().get_incarnation(),
-                vector_fields: tenant.list_vector_fields(),
-            }),
+            TenantOperation::GetIncarnation => {
+                encode_response(&tenant.describe_incarnation().await?)
+            }
             TenantOperation::GetGeneration => encode_response(&tenant.read_generation().await?),
             TenantOperation::Delete => encode_position(self.delete_tenant(open, request).await?),
             TenantOperation::Restore => encode_position(self.restore_tenant(open, request).await?),
@@ -285,22 +285,22 @@ impl Executor {
             TenantOperation::Warm => encode_position(tenant.warm().await?),
             TenantOperation::PinSnapshot => {
                 let (pin, _reservation) = self.admission.parse_body::<PinRequest>(request)?;
-                encode_response(&tenant.pin_snapshot(pin).await?)
+                encode_response(&tenant.pin_snapshot_once(pin, key).await?)
             }
             TenantOperation::CreatePin { id } => {
                 let (pin, _reservation) = self.admission.parse_body::<PinRequest>(request)?;
-                encode_response(&tenant.create_pin(id.clone(), pin).await?)
+                encode_response(&tenant.create_pin(id.clone(), pin, key).await?)
             }
             TenantOperation::RenewPin { id } => {
                 let (pin, _reservation) = self.admission.parse_body::<PinRequest>(request)?;
-                encode_response(&tenant.renew_pin(id.clone(), pin).await?)
+                encode_response(&tenant.renew_pin(id.clone(), pin, key).await?)
             }
             TenantOperation::DeletePin { id } => {
-                encode_response(&tenant.delete_pin(id.clone()).await?)
+                encode_response(&tenant.delete_pin(id.clone(), key).await?)
             }
             TenantOperation::ListSnapshots => encode_response(&tenant.list_snapshots().await?),
             TenantOperation::UnpinSnapshot { position } => {
-                encode_position(tenant.unpin_snapshot(*position).await?)
+                encode_position(tenant.unpin_snapshot_once(*position, key).await?)
             }
         }
     }

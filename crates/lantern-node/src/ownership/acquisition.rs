@@ -94,8 +94,10 @@ impl Ownership {
         let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
         self.context.runtime.spawn(context.attach_to(async move {
             let transition = node.table.wait_for_transition(&tenant).await?;
+            // A new manifest needs no earlier object, so only this read shows a deleted database.
+            let has_database = node.context.cluster.refresh_members().await.is_ok();
             let result = match change {
-                _ if node.context.has_failed() => Ok(Acquisition::Declined),
+                _ if !has_database || node.context.has_failed() => Ok(Acquisition::Declined),
                 NameChange::Creation(_) if node.context.is_draining() => Ok(Acquisition::Declined),
                 NameChange::Creation(Creation { state, tombstone }) => {
                     node.create_tenant(&tenant, state, tombstone.as_deref()).await
@@ -115,6 +117,10 @@ impl Ownership {
     ) -> Result<Acquisition, ApiError> {
         if self.context.has_failed() {
             return Ok(Acquisition::Declined);
+        }
+        // After a pause, the prefix may hold the tenants of another database.
+        if !self.context.cluster.holds_lease() {
+            self.context.cluster.refresh_members().await.map_err(create_retryable_error)?;
         }
         let start_time = self.context.runtime.now();
         let manifest =

@@ -7,7 +7,7 @@ use lantern_api::{ApiError, Epoch, Position, TenantName};
 use lantern_bucket::{ListRequest, Priority};
 use lantern_cluster::MEMBERSHIP_LEASE_WAIT;
 use lantern_log::{Log, LogError, ManifestState, StreamId, get_blob_prefix};
-use lantern_tenant::{ErasureScope, TenantError, format_object_prefix};
+use lantern_tenant::{TenantError, format_object_prefix};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -33,6 +33,7 @@ impl Ownership {
         tenant: &TenantName,
         incarnation: Epoch,
     ) -> Result<Acquisition, ApiError> {
+        let tenant_context = &self.context.tenant_context;
         let result = match self.context.log.read_manifest(tenant).await {
             Ok(Some(manifest)) if manifest.state != ManifestState::Deleted => {
                 if manifest.incarnation != incarnation {
@@ -48,19 +49,18 @@ impl Ownership {
                 {
                     self.stop_unknown_owner(tenant).await?;
                 }
-                let state = self
-                    .context
-                    .tenant_context
-                    .encode_erased_state(&manifest, ErasureScope::Tenant)?;
+                let state =
+                    tenant_context.encode_damaged_tenant_state(tenant, Some(&manifest)).await?;
                 self.context.log.erase_tenant(manifest, state).await
             }
             Ok(_) => return Ok(Acquisition::Changed),
             Err(LogError::Corruption { .. }) if incarnation == Epoch(0) => {
                 match self.context.log.claim_damaged_manifest(tenant).await {
                     Ok(claim) => {
-                        claim
-                            .erase_tenant(incarnation, self.stop_unknown_owner(tenant).await?)
-                            .await
+                        let streams = self.stop_unknown_owner(tenant).await?;
+                        let state =
+                            tenant_context.encode_damaged_tenant_state(tenant, None).await?;
+                        claim.erase_tenant(incarnation, streams, state).await
                     }
                     Err(error) => Err(error),
                 }

@@ -38,12 +38,14 @@ impl Router {
             routing,
         };
         // An older node keeps no predecessors apart, so it does for everyone what an operator may do.
-        let knows_operators = || {
+        let supports_version_3 = || {
             let view = self.context.cluster.get_view();
             view.find_member(target.id).is_none_or(|member| member.versions.max >= 3)
         };
-        let message = match request.conditions.is_operator && knows_operators() {
-            true => Message::ServeOperator(header),
+        let (is_operator, idempotency_key) =
+            (request.conditions.is_operator, request.conditions.idempotency_key.clone());
+        let message = match (is_operator || idempotency_key.is_some()) && supports_version_3() {
+            true => Message::ServeExtended { header, is_operator, idempotency_key },
             false => Message::Serve(header),
         };
         let max_wait = match classify_operation(&request.operation).has_commit_timeout() {

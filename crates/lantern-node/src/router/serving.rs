@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lantern_api::{ErrorCode, PositionResponse, RequestConditions, TenantOperation};
+use lantern_api::{ErrorCode, PositionResponse, TenantOperation};
 use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
 use lantern_tenant::{ErasureScope, TenantError};
@@ -38,10 +38,8 @@ impl Router {
         &self,
         header: ForwardedRequest,
         body: Bytes,
-        is_operator: bool,
     ) -> AttemptResult {
         let ForwardedRequest { tenant, operation, conditions, trace_id, routing } = header;
-        let conditions = RequestConditions { is_operator, ..conditions };
         let request = NodeRequest { tenant, operation, body, conditions, trace_id };
         match self.admission.reserve_request(&request.tenant, request.body.len()) {
             Ok(account) => {

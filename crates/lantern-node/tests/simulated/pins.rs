@@ -1,6 +1,6 @@
 //! Each holder has its own pin, and a compaction names the holders of replaced data.
 
-use lantern_api::{Position, TenantOperation, TenantOperation::*};
+use lantern_api::{Position, RequestConditions, TenantOperation, TenantOperation::*};
 use lantern_node::Layout;
 use serde_json::{Value, json};
 
@@ -132,5 +132,43 @@ async fn late_creation_does_not_recreate_a_pin_with_a_generated_id() {
             cluster.kill_node(0);
             cluster.start_nodes([0]).await;
         }
+    }
+}
+
+async fn send_with_key(cluster: &TestCluster, operation: &TenantOperation, key: &str) -> Value {
+    let conditions = RequestConditions { idempotency_key: Some(key.into()), ..Default::default() };
+    // A node that has to forward the request.
+    let index = 1 - cluster.call_operation(0, "lab", Describe).await.owner.unwrap();
+    let body = json!({});
+    let reply =
+        cluster.send_conditional_request(index, "lab", operation.clone(), &body, conditions);
+    reply.await.unwrap().body
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_call_with_an_idempotency_key_takes_effect_once() {
+    for (creation, removal) in [
+        (CreatePin { id: "nightly".into() }, DeletePin { id: "nightly".into() }),
+        (PinSnapshot, UnpinSnapshot { position: Position(1) }),
+    ] {
+        let cluster = start_cluster().await;
+        cluster.start_nodes([1]).await;
+        send_with_key(&cluster, &removal, "removal of nothing").await;
+        send_with_key(&cluster, &creation, "first creation").await;
+        send_with_key(&cluster, &removal, "removal").await;
+        let reply = send_with_key(&cluster, &creation, "first creation").await;
+        assert_eq!(reply["error"]["code"], "snapshot_expired");
+        assert_eq!(list_pins(&cluster).await, json!([]));
+
+        let pin = send_with_key(&cluster, &creation, "second creation").await;
+        let owner = cluster.commit_row(0, "lab", "second").await.owner.unwrap();
+        cluster.kill_node(owner);
+        cluster.start_nodes([owner]).await;
+        sleep_seconds(10).await;
+        assert_eq!(send_with_key(&cluster, &creation, "second creation").await, pin);
+        for key in ["removal of nothing", "removal"] {
+            assert_eq!(send_with_key(&cluster, &removal, key).await["error"], Value::Null);
+        }
+        assert_eq!(list_pins(&cluster).await, json!([pin]));
     }
 }

@@ -188,3 +188,36 @@ async fn usage_counts_live_data_and_commits_through_a_compaction_and_a_crash() {
     (expected["stored_bytes"], expected["commit_count"]) = (stored_bytes.into(), 4.into());
     assert_eq!(read_route(&cluster, GetUsage).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn quotas_survive_the_deletion_of_a_damaged_tenant() {
+    for (damaged_prefix, is_set_by_older_release) in
+        [("tenants/", false), ("streams/", false), ("tenants/", true)]
+    {
+        let cluster = start_cluster().await;
+        set_quotas(&cluster, json!({"commits_per_second": 500})).await;
+        read_route(&cluster, Checkpoint).await;
+        set_quotas(&cluster, json!({"commits_per_second": null, "logical_bytes": 7})).await;
+        if is_set_by_older_release {
+            cluster
+                .store
+                .inspect_keys("quotas/")
+                .iter()
+                .for_each(|key| cluster.store.overwrite_object(key, None));
+            crash_and_restart(&cluster).await;
+            read_route(&cluster, Describe).await;
+            sleep(Duration::from_secs(60)).await;
+        }
+        cluster.kill_node(0);
+        for key in cluster.store.inspect_keys(damaged_prefix) {
+            cluster.store.overwrite_object(&key, Some("damage".into()));
+        }
+        cluster.start_nodes([0]).await;
+        let reply = send_request(&cluster, Describe, json!({})).await;
+        assert_eq!(reply.body["error"]["code"], "corruption");
+        read_route(&cluster, Delete).await;
+        assert_eq!(send_request(&cluster, PutSchema, json!({})).await.status, 201);
+        let expected = create_settings([None, None, Some(7)]);
+        assert_eq!(read_route(&cluster, GetSettings).await, expected, "{damaged_prefix}");
+    }
+}

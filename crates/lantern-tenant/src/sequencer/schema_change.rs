@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position, Schema, TenantGeneration};
+use lantern_api::{
+    ApiError, Condition, ErrorCode, Filter, Outcome, Position, Schema, TenantGeneration,
+};
 use lantern_query::count_matching_rows;
 use lantern_run::TenantSchema;
 
@@ -125,4 +127,18 @@ fn remove_dropped_fields(
         additions.text.remove(name);
     }
     additions
+}
+
+/// Refuses a commit that was encoded for the fields of `drop_generation`, if `schema` may lack one.
+pub(super) fn check_fields_kept(
+    schema: &TenantSchema,
+    drop_generation: u64,
+) -> Result<(), ApiError> {
+    let change = match schema.get_fields_dropped_after(drop_generation).first() {
+        _ if schema.is_restored_after(drop_generation) => "the tenant was restored".to_owned(),
+        Some(name) => format!("field {name:?} was dropped"),
+        None => return Ok(()),
+    };
+    let message = format!("{change} after the commit's drop generation {drop_generation}");
+    Err(ApiError::new(ErrorCode::SchemaConflict, message).with_outcome(Outcome::Refused))
 }

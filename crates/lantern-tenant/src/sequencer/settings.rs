@@ -2,16 +2,22 @@
 //!
 //! The settings are stored in the schema, so the same record and checkpoint make them durable.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use lantern_api::{Position, Quotas, SettingKey, SettingsUpdate, TenantSettings};
-use lantern_run::TenantSchema;
+use lantern_api::{
+    ApiError, Outcome, Position, Quotas, SettingKey, SettingsUpdate, TenantSettings,
+};
+use lantern_run::{RunError, TenantSchema};
+use lantern_scheduler::Class;
 
-use super::Sequencer;
+use super::{Sequencer, quota_copy::QuotaCopy};
 use crate::{
     error::{Result, report_unknown_outcome},
     record::encode_schema_record,
 };
+
+/// Keeps the check of the [`QuotaCopy`] out of a takeover.
+const QUOTA_COPY_REPAIR_DELAY: Duration = Duration::from_secs(30);
 
 impl Sequencer {
     /// Returns the position before which a purge that began in `generation` erases the history. A
@@ -51,7 +57,32 @@ impl Sequencer {
             true => self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?,
             false => self.confirm_head(position).await?,
         }
+        if update.quotas.is_some() {
+            let result = self.write_quota_copy(position, settings.quotas).await;
+            result.map_err(|error| ApiError::from(error).with_outcome(Outcome::Unknown))?;
+        }
         Ok(settings)
+    }
+
+    /// Copies the quotas that an earlier release, a backup or an interrupted request has set.
+    pub fn start_quota_copy_repair(self: &Arc<Self>) {
+        let quotas = get_settings(self.head.lock_state().get_schema()).quotas;
+        if quotas == Quotas::default() {
+            return;
+        }
+        let (sequencer, position) = (self.clone(), self.log.get_confirmed_position());
+        self.scope.spawn_task(Class::Log, async move {
+            tokio::time::sleep(QUOTA_COPY_REPAIR_DELAY).await;
+            if let Err(error) = sequencer.write_quota_copy(position, quotas).await {
+                sequencer.scope.report_failure("QuotaCopy", &error.into());
+            }
+            Ok(())
+        });
+    }
+
+    async fn write_quota_copy(&self, position: Position, quotas: Quotas) -> Result<(), RunError> {
+        let bucket = self.scope.get_context().store.cache.get_bucket();
+        QuotaCopy { position, quotas }.write_object(bucket, self.scope.get_tenant()).await
     }
 }
 

@@ -116,3 +116,33 @@ async fn restored_database_writes_to_its_old_backup_only_after_adopting_it() {
     tenant.lose_bucket(&backup).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_creates_no_tenant_in_a_prefix_that_has_just_been_emptied() {
+    let cluster = TestTenant::start(0).await.cluster;
+    delete_objects(&cluster.store, "");
+    let reply = cluster.call_operation(0, "new", PutSchema).await;
+    assert_eq!(reply.status, 503);
+    assert_eq!(cluster.store.inspect_keys("tenants/"), Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_database_does_not_adopt_the_last_writes_of_a_deleted_one() {
+    let tenant = TestTenant::start(0).await;
+    let cluster = &tenant.cluster;
+    tenant.upsert_row("a", "x").await;
+    delete_objects(&cluster.store, "");
+    tenant.get_error_code(Checkpoint, json!({})).await;
+    cluster.kill_node(0);
+    assert!(!cluster.store.inspect_keys("runs/").is_empty());
+    sleep_seconds(60).await;
+    let start_node = || {
+        let (runtime, transport) = (&cluster.runtime, cluster.network.get_transport("node0"));
+        let bucket = cluster.store.open_bucket(runtime);
+        Node::start(cluster.options.clone(), runtime.clone(), bucket, transport)
+    };
+    let message = start_node().await.err().expect("the node has started").to_string();
+    assert!(message.contains("neither cluster/id nor cluster/members"), "{message}");
+    delete_objects(&cluster.store, "");
+    assert!(start_node().await.is_ok());
+}
