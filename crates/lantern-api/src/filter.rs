@@ -10,9 +10,11 @@ use crate::{Fields, NodeSet, TraversalStep};
 pub const ID_FIELD: &str = "$id";
 /// The field name that stands for the position of the row's last write.
 pub const VERSION_FIELD: &str = "$version";
+/// The path of an operator that `$elemMatch` applies to the element itself. No request can name it.
+pub const ELEMENT_PATH: &str = "$element";
 
 /// Every operator, without its `$`.
-const OPERATOR_NAMES: [&str; 14] = [
+const OPERATOR_NAMES: [&str; 16] = [
     "eq",
     "ne",
     "gt",
@@ -23,6 +25,8 @@ const OPERATOR_NAMES: [&str; 14] = [
     "nin",
     "exists",
     "prefix",
+    "match",
+    "elemMatch",
     "not",
     "and",
     "or",
@@ -47,6 +51,16 @@ pub enum Filter {
     Field {
         path: String,
         condition: Condition,
+    },
+    /// Holds if the text field `path` has every word of `query`.
+    TextMatch {
+        path: String,
+        query: String,
+    },
+    /// Holds if one element of an array at `path` satisfies `filter`, whose paths start at the element.
+    ElementMatch {
+        path: String,
+        filter: Box<Filter>,
     },
     Reachable(Reachable),
 }
@@ -93,10 +107,23 @@ impl Filter {
             Self::And(members) | Self::Or(members) => {
                 members.is_empty() || members.iter().any(Self::contains_empty_filter)
             }
-            Self::Not(negated) => negated.contains_empty_filter(),
-            Self::Field { .. } => false,
+            Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.contains_empty_filter(),
+            Self::Field { .. } | Self::TextMatch { .. } => false,
             Self::Reachable(reachable) => (reachable.steps.iter())
-                .any(|step| step.filter.as_ref().is_some_and(Self::contains_empty_filter)),
+                .flat_map(|step| step.filter.iter().chain(&step.edge_filter))
+                .any(Self::contains_empty_filter),
+        }
+    }
+
+    /// Returns whether this operand of `$elemMatch` uses [`ELEMENT_PATH`]. Otherwise it matches only objects.
+    pub fn tests_element_itself(&self) -> bool {
+        match self {
+            Self::And(members) | Self::Or(members) => {
+                members.iter().any(Self::tests_element_itself)
+            }
+            Self::Not(negated) => negated.tests_element_itself(),
+            Self::Field { path, .. } | Self::ElementMatch { path, .. } => path == ELEMENT_PATH,
+            Self::TextMatch { .. } | Self::Reachable(_) => false,
         }
     }
 
@@ -109,10 +136,23 @@ impl TryFrom<Value> for Filter {
     type Error = String;
 
     fn try_from(value: Value) -> Result<Self, String> {
-        match value {
-            Value::Object(entries) => parse_conjunction(entries, parse_entry),
-            other => Err(format!("a filter must be an object, found {other}")),
+        parse_filter(value, Subject::Row)
+    }
+}
+
+/// What a filter is applied to.
+#[derive(Clone, Copy, PartialEq)]
+enum Subject {
+    Row,
+    Element,
+}
+
+fn parse_filter(value: Value, subject: Subject) -> Result<Filter, String> {
+    match value {
+        Value::Object(entries) => {
+            parse_conjunction(entries, |key, value| parse_entry(key, value, subject))
         }
+        other => Err(format!("a filter must be an object, found {other}")),
     }
 }
 
@@ -125,20 +165,23 @@ fn parse_conjunction(
     Ok(if members.len() == 1 { members.remove(0) } else { Filter::And(members) })
 }
 
-fn parse_entry(key: String, value: Value) -> Result<Filter, String> {
+fn parse_entry(key: String, value: Value, subject: Subject) -> Result<Filter, String> {
     let parse_members = |value| match value {
         Value::Array(members) if !members.is_empty() => {
-            members.into_iter().map(Filter::try_from).collect()
+            members.into_iter().map(|member| parse_filter(member, subject)).collect()
         }
         other => Err(format!("{key} takes a list of filters that is not empty, found {other}")),
     };
     match key.as_str() {
         "$and" => parse_members(value).map(Filter::And),
         "$or" => parse_members(value).map(Filter::Or),
-        "$not" => Filter::try_from(value).map(Filter::negate),
+        "$not" => parse_filter(value, subject).map(Filter::negate),
         "$reachable" => serde_path_to_error::deserialize(value)
             .map(Filter::Reachable)
             .map_err(|error| format!("$reachable: {error}")),
+        operator if !is_valid_path(operator) && subject == Subject::Element => {
+            parse_operator(ELEMENT_PATH, operator, value)
+        }
         operator if !is_valid_path(operator) => Err(format!(
             "unknown filter operator `{operator}`, expected a field name, $id, $version, $and, \
              $or, $not or $reachable"
@@ -219,26 +262,40 @@ fn parse_operator(path: &str, operator: &str, operand: Value) -> Result<Filter, 
         ("$exists", Value::Bool(false)) => Ok(create(Condition::Exists).negate()),
         ("$exists", other) => reject("true or false", other),
         ("$prefix", Value::String(prefix)) => Ok(create(Condition::Prefix(prefix))),
-        ("$prefix", other) => reject("a string", other),
+        ("$match", Value::String(query)) => Ok(Filter::TextMatch { path: path.to_owned(), query }),
+        ("$prefix" | "$match", other) => reject("a string", other),
+        ("$elemMatch", operand @ Value::Object(_)) => {
+            let filter = Box::new(parse_filter(operand, Subject::Element)?);
+            Ok(Filter::ElementMatch { path: path.to_owned(), filter })
+        }
+        ("$elemMatch", other) => reject("a filter", other),
         ("$not", Value::Object(entries)) if has_operator_key(&entries) => {
             parse_field(path, Value::Object(entries)).map(Filter::negate)
         }
         ("$not", other) => reject("an object of operators", other),
         _ => Err(format!(
             "unknown operator `{operator}` on field {path:?}, expected $eq, $ne, $gt, $gte, $lt, \
-             $lte, $in, $nin, $exists, $prefix or $not"
+             $lte, $in, $nin, $exists, $prefix, $match, $elemMatch or $not"
         )),
     }
 }
 
 impl From<Filter> for Value {
     fn from(filter: Filter) -> Self {
+        let encode_operator = |path: String, operator: &str, operand: Value| match path.as_str() {
+            ELEMENT_PATH => json!({operator: operand}),
+            _ => json!({path: {operator: operand}}),
+        };
         match filter {
             Filter::And(members) if members.is_empty() => json!({}),
             Filter::And(members) => json!({"$and": Value::from(members)}),
             Filter::Or(members) => json!({"$or": Value::from(members)}),
             Filter::Not(negated) => json!({"$not": Value::from(*negated)}),
             Filter::Reachable(reachable) => json!({"$reachable": reachable}),
+            Filter::TextMatch { path, query } => encode_operator(path, "$match", query.into()),
+            Filter::ElementMatch { path, filter } => {
+                encode_operator(path, "$elemMatch", Value::from(*filter))
+            }
             Filter::Field { path, condition } => {
                 let (operator, operand) = match condition {
                     Condition::Equal(value) => ("$eq", value),
@@ -249,7 +306,7 @@ impl From<Filter> for Value {
                         (COMPARISON_OPERATORS[comparison as usize].0, value)
                     }
                 };
-                json!({path: {operator: operand}})
+                encode_operator(path, operator, operand)
             }
         }
     }
@@ -258,7 +315,8 @@ impl From<Filter> for Value {
 impl utoipa::PartialSchema for Filter {
     fn schema() -> RefOr<Schema> {
         let description = "A filter in MongoDB's spelling: {\"field\": value}, $eq, $ne, $gt, \
-            $gte, $lt, $lte, $in, $nin, $exists, $prefix, $and, $or, $not and $reachable.";
+            $gte, $lt, $lte, $in, $nin, $exists, $prefix, $match, $elemMatch, $and, $or, $not and \
+            $reachable.";
         ObjectBuilder::new().description(Some(description)).into()
     }
 }

@@ -28,6 +28,10 @@ pub const MAX_HOP_COUNT: usize = 8;
 pub const MAX_TEXT_QUERY_BYTES: usize = 64 << 10;
 /// The tokens of a phrase query.
 pub const MAX_PHRASE_TOKEN_COUNT: usize = 512;
+/// The operators in one `$elemMatch` or `edge_filter`, which are evaluated without an index.
+pub const MAX_VALUE_FILTER_OPERATOR_COUNT: usize = 256;
+/// The size in bytes of the operand of `$match`.
+pub const MAX_MATCH_BYTES: usize = 4096;
 /// The size at which a page of results ends early.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;
 /// The declared vector and text fields of a tenant.

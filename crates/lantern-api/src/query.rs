@@ -257,6 +257,10 @@ pub struct EdgesQuery {
     #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub label: Option<String>,
+    /// A condition on the fields of each edge.
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub edge_filter: Option<Filter>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -284,6 +288,10 @@ pub struct TraversalStep {
     #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub label: Option<String>,
+    /// A condition on the fields of each edge.
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub edge_filter: Option<Filter>,
     /// A condition on each row that the step enters.
     #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

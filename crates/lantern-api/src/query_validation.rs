@@ -1,9 +1,12 @@
 //! The rules of a query request that do not depend on the tenant's state.
 
 use crate::{
-    ApiError, Filter, NodeSet, Query, QueryRequest, SearchQuery, TraversalStep, Validate,
-    abbreviate_text, check_each, check_id, check_limit, is_valid_path,
-    limits::{MAX_HOP_COUNT, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
+    ApiError, Filter, ID_FIELD, NodeSet, Query, QueryRequest, SearchQuery, TraversalStep,
+    VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit, is_valid_path,
+    limits::{
+        MAX_HOP_COUNT, MAX_MATCH_BYTES, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TIMEOUT_MS,
+        MAX_VALUE_FILTER_OPERATOR_COUNT,
+    },
 };
 
 impl Validate for QueryRequest {
@@ -48,6 +51,10 @@ fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError>
             for (key, nodes) in [("source", &edges.source), ("target", &edges.target)] {
                 nodes.iter().try_for_each(|nodes| check_node_set(key, nodes, earlier_queries))?;
             }
+            edges
+                .edge_filter
+                .iter()
+                .try_for_each(|filter| check_value_filter("edge_filter", filter))?;
             edges.label.iter().try_for_each(|label| check_id("label", label))
         }
         Query::Traverse(traverse) => {
@@ -153,6 +160,7 @@ fn check_traversal(
     check_each("steps", steps, |_, step| {
         check_count("max_depth", step.max_depth.unwrap_or(1), MAX_HOP_COUNT)?;
         step.label.iter().try_for_each(|label| check_id("label", label))?;
+        step.edge_filter.iter().try_for_each(|filter| check_value_filter("edge_filter", filter))?;
         check_optional_filter(step.filter.as_ref(), earlier_queries)
     })?;
     let hop_count = steps.iter().map(|step| step.max_depth.unwrap_or(1)).sum();
@@ -166,7 +174,7 @@ fn check_optional_filter(
     filter.map_or(Ok(()), |filter| check_filter(filter, earlier_queries))
 }
 
-/// Checks the traversals inside `filter`, which may start from one of `earlier_queries`.
+/// Checks the limits of `filter`. Its traversals may start from one of `earlier_queries`.
 pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result<(), ApiError> {
     match filter {
         Filter::And(members) | Filter::Or(members) => {
@@ -174,9 +182,36 @@ pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result
         }
         Filter::Not(negated) => check_filter(negated, earlier_queries),
         Filter::Field { .. } => Ok(()),
+        Filter::TextMatch { query, .. } => {
+            check_limit("the size in bytes of $match", query.len(), MAX_MATCH_BYTES)
+        }
+        Filter::ElementMatch { .. } => check_value_filter("$elemMatch", filter),
         Filter::Reachable(reachable) => {
             check_traversal(&reachable.start, &reachable.steps, earlier_queries)
                 .map_err(|error| error.with_location("$reachable"))
         }
     }
+}
+
+/// Checks the filter in `key`, which applies to an array element or an edge instead of a row.
+fn check_value_filter(key: &str, filter: &Filter) -> Result<(), ApiError> {
+    let reject = |name: &str| Err(ApiError::invalid_request(format!("{key} cannot use {name}")));
+    let (mut pending, mut operator_count) = (vec![filter], 0);
+    while let Some(member) = pending.pop() {
+        operator_count += 1;
+        match member {
+            Filter::Field { path, .. } | Filter::ElementMatch { path, .. }
+                if path == ID_FIELD || path == VERSION_FIELD =>
+            {
+                return reject(path);
+            }
+            Filter::TextMatch { .. } => return reject("$match"),
+            Filter::Reachable(_) => return reject("$reachable"),
+            Filter::And(members) | Filter::Or(members) => pending.extend(members),
+            Filter::Not(filter) | Filter::ElementMatch { filter, .. } => pending.push(filter),
+            Filter::Field { .. } => {}
+        }
+    }
+    check_limit("the operator count", operator_count, MAX_VALUE_FILTER_OPERATOR_COUNT)
+        .map_err(|error| error.with_location(key))
 }

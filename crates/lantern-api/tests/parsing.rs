@@ -29,7 +29,8 @@ const COMMIT_BODY: &str = r#"{"request_id": "r",
 const QUERY_BODY: &str = r#"{"min_position": 1, "filter": {"$or": [{"a": null}, {"$not": {"b": {}}}]},
   "queries": [{"type": "search", "text": {"field": "t", "query": "q", "match": "all"},
     "filter": {"$reachable": {"start": {"ids": ["a"]}, "steps": [{"direction": "in"}]}}},
-    {"type": "edges", "source": {"query": 0}, "target": "a"},
+    {"type": "edges", "source": {"query": 0}, "target": "a", "edge_filter": {"n": 1}},
+    {"type": "count", "filter": {"t": {"$match": "q"}, "a": {"$elemMatch": {"$ne": 1, "k": 2}}}},
     {"type": "scan", "order_by": {"field": "n", "direction": "desc"}}]}"#;
 
 #[test]
@@ -55,6 +56,8 @@ fn operator_without_its_dollar_sign_is_rejected_in_every_filter() {
         json!({"or": [{"a": 1}, {"b": 2}]}),
         json!({"and": [{"a": 1}]}),
         json!({"not": {"a": 1}}),
+        json!({"body": {"match": "words"}}),
+        json!({"authors": {"$elemMatch": {"rank": {"gt": 1}}}}),
         json!({"reachable": {"start": "a", "steps": [{}]}}),
     ] {
         let (code, steps) = (ErrorCode::InvalidRequest, json!([{"filter": filter}]));
@@ -175,6 +178,28 @@ fn limits_are_enforced_at_their_boundary() {
     };
     assert!(upsert_nested(60).is_ok());
     assert_error(upsert_nested(61), code, "depth");
+}
+
+#[test]
+fn filters_on_text_elements_and_edges_are_limited() {
+    let parse_filter = |filter| parse_query(json!({"type": "count", "filter": filter}));
+    assert!(parse_filter(json!({"t": {"$match": "x".repeat(4096)}})).is_ok());
+    assert_error(
+        parse_filter(json!({"t": {"$match": "x".repeat(4097)}})),
+        ErrorCode::LimitExceeded,
+        "$match",
+    );
+    for (filter, code, fragment) in [
+        (json!({"$id": "a"}), ErrorCode::InvalidRequest, "cannot use $id"),
+        (json!({"t": {"$match": "q"}}), ErrorCode::InvalidRequest, "cannot use $match"),
+        (json!(null), ErrorCode::InvalidRequest, "null"),
+        (json!({"$or": vec![json!({"n": 1}); 256]}), ErrorCode::LimitExceeded, "operator count"),
+    ] {
+        assert_error(parse_filter(json!({"a": {"$elemMatch": filter}})), code, fragment);
+        assert_error(parse_query(json!({"type": "edges", "edge_filter": filter})), code, fragment);
+        let reachable = json!({"start": "a", "steps": [{"edge_filter": filter}]});
+        assert_error(parse_filter(json!({"$reachable": reachable})), code, fragment);
+    }
 }
 
 #[test]

@@ -69,7 +69,10 @@ impl CursorScope<'_> {
     fn compute_checksum(&self, payload: &[u8]) -> u64 {
         let selection = match self.query {
             Query::Scan(scan) => json!(["scan", scan.filter, scan.order_by]),
-            Query::Edges(edges) => json!(["edges", edges.source, edges.target, edges.label]),
+            Query::Edges(edges) => match &edges.edge_filter {
+                Some(filter) => json!(["edges", edges.source, edges.target, edges.label, filter]),
+                None => json!(["edges", edges.source, edges.target, edges.label]),
+            },
             _ => json!(null),
         };
         let mut hasher = XxHash64::with_seed(0);

@@ -14,6 +14,7 @@ use crate::edge_pages::{EdgePages, get_neighbor};
 use crate::execution::{Execution, is_visible};
 use crate::page::{ItemSize, Page};
 use crate::projection::parse_stored_json;
+use crate::value_filter::ValueFilter;
 
 /// The nodes whose first edges are read at once.
 const CONCURRENT_NODE_COUNT: Threshold = Threshold::new(32, 1..=2);
@@ -43,7 +44,8 @@ pub(crate) async fn run_edges(
         }
         None => vec![None],
     };
-    let reader = &EdgeReader { execution, neighbors };
+    let filter = query.edge_filter.as_ref().map(ValueFilter::new);
+    let reader = &EdgeReader { execution, neighbors, filter };
     // One more edge shows whether another page exists.
     let needed_count = page.limit + 1;
     let first_read_count = if nodes.len() > 1 { FIRST_READ_EDGES } else { MAX_READ_EDGES };
@@ -115,6 +117,7 @@ struct EdgeReader<'a> {
     execution: &'a Execution<'a>,
     /// The only neighbors to return, if the query names both ends.
     neighbors: Option<BTreeSet<&'a str>>,
+    filter: Option<ValueFilter<'a>>,
 }
 
 impl EdgeReader<'_> {
@@ -142,6 +145,13 @@ impl EdgeReader<'_> {
                 match neighbors.range::<str, _>(following).next() {
                     Some(neighbor) => pages.skip_to_neighbor(neighbor),
                     None => pages.skip_label(),
+                }
+            }
+        }
+        if let Some(filter) = &self.filter {
+            for edge in std::mem::take(&mut edges) {
+                if filter.matches_value(&parse_stored_json(&edge.fields)?) {
+                    edges.push(edge);
                 }
             }
         }

@@ -14,8 +14,10 @@ use lantern_scheduler::{MemoryAccount, yield_if_due};
 use lantern_threshold::Threshold;
 use serde_json::Value;
 
+use crate::element_match::find_element_matches;
 use crate::execution::Execution;
 use crate::row_set::RowSet;
+use crate::text_match::find_text_matches;
 use crate::traversal::find_reachable_rows;
 use lantern_run::QUERY_READ_OPTIONS;
 
@@ -60,7 +62,11 @@ where
                 for member in conjunction.other_members {
                     operands.push(evaluate_filter(execution, member, visibility));
                 }
-                let rows = combine_operands(operands, FixedBitSet::intersect_with).await?;
+                let mut rows = combine_operands(operands, FixedBitSet::intersect_with).await?;
+                for (path, filter) in conjunction.element_matches {
+                    let matches = find_element_matches(execution, path, filter, rows, visibility);
+                    rows = Some(Box::pin(matches).await?);
+                }
                 rows.map_or_else(|| Ok(create_empty()?.negate()), Ok)
             }
             Filter::Or(members) => {
@@ -95,6 +101,12 @@ where
             Filter::Field { path, condition } => {
                 evaluate_conditions(execution, path, vec![condition]).await
             }
+            Filter::TextMatch { path, query } => {
+                Box::pin(find_text_matches(execution, path, query)).await
+            }
+            Filter::ElementMatch { path, filter } => {
+                Box::pin(find_element_matches(execution, path, filter, None, visibility)).await
+            }
             Filter::Reachable(reachable) => {
                 Box::pin(find_reachable_rows(execution, reachable, visibility)).await
             }
@@ -108,6 +120,8 @@ where
 #[derive(Default)]
 struct Conjunction<'a> {
     comparisons: BTreeMap<&'a str, Vec<&'a lantern_api::Condition>>,
+    /// These read rows, so they are evaluated last, on the rows that the others leave.
+    element_matches: Vec<(&'a str, &'a Filter)>,
     other_members: Vec<&'a Filter>,
 }
 
@@ -123,6 +137,9 @@ impl<'a> Conjunction<'a> {
                     condition: condition @ lantern_api::Condition::Compare(..),
                 } => {
                     conjunction.comparisons.entry(path).or_default().push(condition);
+                }
+                Filter::ElementMatch { path, filter } => {
+                    conjunction.element_matches.push((path, filter))
                 }
                 _ => conjunction.other_members.push(member),
             }
@@ -248,7 +265,7 @@ pub(crate) async fn find_rows_with_only<'a>(
     Ok(rows)
 }
 
-fn compile_condition(condition: &lantern_api::Condition) -> Condition {
+pub(crate) fn compile_condition(condition: &lantern_api::Condition) -> Condition {
     use lantern_api::Condition::{Compare, Equal, Exists, In, Prefix};
     match condition {
         Equal(value) => Condition::for_values(std::slice::from_ref(value)),

@@ -12,6 +12,7 @@ mod count;
 mod cursor;
 mod edge_pages;
 mod edges;
+mod element_match;
 mod execution;
 mod filter;
 mod fusion;
@@ -27,8 +28,10 @@ mod scan;
 mod search;
 mod search_ranking;
 mod side_ranking;
+mod text_match;
 mod text_search;
 mod traversal;
+mod value_filter;
 mod vector_search;
 
 use lantern_api::{ApiError, Filter, QueryRequest, QueryResponse, TenantName};

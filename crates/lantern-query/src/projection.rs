@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use lantern_api::{ApiError, ErrorCode, Fields, ResultRow, VectorEncoding, encode_vector_bytes};
-use lantern_run::{Row, TenantSchema, VectorField};
+use lantern_run::{CompactString, Row, TenantSchema, VectorField};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -84,6 +84,17 @@ pub(crate) fn parse_stored_json<'a, T: serde::Deserialize<'a>>(
 pub(crate) fn parse_attributes(row: &Row) -> Result<Fields, ApiError> {
     row.parse_attributes()
         .map_err(|cause| ApiError::new(ErrorCode::Corruption, format!("row {:?}: {cause}", row.id)))
+}
+
+/// Parses only the fields of `row` that hold the values at `path`.
+pub(crate) fn parse_path_fields(row: &Row, path: &str) -> Result<Fields, ApiError> {
+    let mut fields = Fields::new();
+    for (name, value) in parse_stored_json::<BTreeMap<CompactString, &RawValue>>(&row.fields)? {
+        if path.strip_prefix(&*name).is_some_and(|rest| rest.is_empty() || rest.starts_with('.')) {
+            fields.insert(name.into(), parse_stored_json(value.get().as_bytes())?);
+        }
+    }
+    Ok(fields)
 }
 
 /// Parses only the members of the object `json` that `paths` select.

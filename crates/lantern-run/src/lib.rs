@@ -40,7 +40,8 @@ pub use container::{
     strip_object_prefix, verify_run,
 };
 pub use edges::{
-    DeadEdges, Direction, Edge, EdgeListBatch, EdgePattern, EdgePatternSet, EdgeScan, EdgeScanner,
+    DeadEdges, Direction, Edge, EdgeListBatch, EdgePattern, EdgePatternSet, EdgePredicate,
+    EdgeScan, EdgeScanner,
 };
 pub use error::RunError;
 pub use keys::IdBatch;

@@ -57,6 +57,19 @@ impl<'a> BitmapBlock<'a> {
         count as u32
     }
 
+    /// Adds the ordinals to `rows`. Returns false instead if they reach beyond its last whole word.
+    pub fn try_insert_into(self, rows: &mut FixedBitSet) -> bool {
+        let is_in_range = self.first_word_index + self.words.len() <= rows.len() / 64;
+        if is_in_range {
+            for (target, &word) in
+                rows.as_mut_slice()[self.first_word_index..].iter_mut().zip(self.words)
+            {
+                *target |= usize::from_le_bytes(word);
+            }
+        }
+        is_in_range
+    }
+
     #[inline(always)]
     fn get_word_index(self, ordinal: u32) -> usize {
         (ordinal as usize / 64).wrapping_sub(self.first_word_index)

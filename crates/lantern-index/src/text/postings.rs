@@ -212,6 +212,24 @@ impl<'a> PostingList<'a> {
         )
     }
 
+    /// Adds the row of each posting to `rows`, whose length is the row count.
+    pub fn insert_into(mut self, rows: &mut FixedBitSet) -> Result<(), DecodeError> {
+        let (mut ordinals, mut frequencies) = ([0; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
+        loop {
+            if !self.get_dense_block()?.is_some_and(|block| block.ordinals.try_insert_into(rows)) {
+                let length = self.decode_block(&mut ordinals, &mut frequencies)?;
+                if ordinals[..length].last().is_some_and(|&last| last as usize >= rows.len()) {
+                    return Err(MALFORMED_BLOCK);
+                }
+                ordinals[..length].iter().for_each(|&ordinal| rows.insert(ordinal as usize));
+            }
+            if self.is_at_tail() {
+                return Ok(());
+            }
+            self.skip_block();
+        }
+    }
+
     /// Returns the current block if its ordinals are a bitmap.
     #[inline(always)]
     pub(super) fn get_dense_block(&self) -> Result<Option<DenseBlock<'a>>, DecodeError> {

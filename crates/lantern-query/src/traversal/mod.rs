@@ -6,13 +6,14 @@ mod reachable;
 use fixedbitset::FixedBitSet;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use lantern_api::{ApiError, NodeSet, TraversalStep};
-use lantern_run::Direction;
-use lantern_snapshot::RowLocation;
+use lantern_run::{Direction, EdgePredicate};
+use lantern_snapshot::{NeighborScan, RowLocation};
 use lantern_threshold::Threshold;
 
 use crate::execution::{Execution, is_visible};
 use crate::filter::{Visibility, evaluate_filter};
 use crate::row_set::RowSet;
+use crate::value_filter::ValueFilter;
 pub(crate) use paths::run_traverse;
 pub(crate) use reachable::find_reachable_rows;
 
@@ -25,6 +26,7 @@ struct Step<'a> {
     definition: &'a TraversalStep,
     matching_rows: Option<RowSet<'a>>,
     visible_rows: Option<&'a [FixedBitSet]>,
+    edge_predicate: Option<Box<EdgePredicate<'a>>>,
 }
 
 impl<'a> Step<'a> {
@@ -38,8 +40,12 @@ impl<'a> Step<'a> {
             && self.matching_rows.as_ref().is_none_or(|rows| rows.contains(location))
     }
 
-    fn get_label(&self) -> Option<&'a str> {
-        self.definition.label.as_deref()
+    /// Finds the edges of `nodes` that the step follows.
+    async fn open_scan(&self, nodes: &[&str]) -> Result<NeighborScan<'_>, ApiError> {
+        let (directions, label) =
+            (get_directions(self.definition), self.definition.label.as_deref());
+        let scan = self.execution.snapshot.open_neighbor_scan(nodes, directions, label).await?;
+        Ok(scan.with_predicate(self.edge_predicate.as_deref()))
     }
 }
 
@@ -86,7 +92,9 @@ async fn prepare_traversal<'a>(
     let (filters, visible_rows) = try_join(try_join_all(evaluations), get_visible_rows).await?;
     let mut steps = Vec::with_capacity(definitions.len());
     for (definition, (matching_rows, ())) in definitions.iter().zip(filters) {
-        steps.push(Step { execution, definition, matching_rows, visible_rows });
+        let edge_predicate = (definition.edge_filter.as_ref().map(ValueFilter::new))
+            .map(|filter| Box::new(move |json: &[u8]| filter.matches_json(json)) as _);
+        steps.push(Step { execution, definition, matching_rows, visible_rows, edge_predicate });
     }
 
     let mut ids: Vec<_> =

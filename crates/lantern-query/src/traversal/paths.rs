@@ -11,7 +11,7 @@ use lantern_run::CompactString;
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 
-use super::{NODE_BATCH_SIZE, Step, get_directions, prepare_traversal};
+use super::{NODE_BATCH_SIZE, Step, prepare_traversal};
 use crate::budget::Reservation;
 use crate::execution::Execution;
 use crate::filter::Visibility;
@@ -165,11 +165,7 @@ impl<'a> Traversal<'a> {
             frontier.chunks(NODE_BATCH_SIZE.get_limit_for(frontier.len())).enumerate()
         {
             let ids: Vec<_> = batch.iter().map(get_id).collect();
-            let mut scan = self
-                .execution
-                .snapshot
-                .open_neighbor_scan(&ids, get_directions(step.definition), step.get_label())
-                .await?;
+            let mut scan = step.open_scan(&ids).await?;
             let mut max_list_entries =
                 (needed_count / scan.count_lists().max(1)).max(MIN_ROUND_LIST_ENTRIES);
             yield_if_due().await;

@@ -5,7 +5,7 @@ use lantern_api::{ApiError, Reachable};
 use lantern_run::CompactString;
 use lantern_scheduler::yield_if_due;
 
-use super::{NODE_BATCH_SIZE, Step, get_directions, prepare_traversal};
+use super::{NODE_BATCH_SIZE, Step, prepare_traversal};
 use crate::execution::Execution;
 use crate::filter::Visibility;
 use crate::row_set::RowSet;
@@ -61,9 +61,8 @@ async fn add_neighbors_of_nodes(
     ids: &[&str],
     neighbors: &mut RowSet<'_>,
 ) -> Result<(), ApiError> {
-    let (snapshot, directions) = (step.execution.snapshot, get_directions(step.definition));
     for batch in ids.chunks(NODE_BATCH_SIZE.get_limit_for(ids.len())) {
-        let mut scan = snapshot.open_neighbor_scan(batch, directions, step.get_label()).await?;
+        let mut scan = step.open_scan(batch).await?;
         yield_if_due().await;
         while !scan.is_finished() {
             let round_memory =

@@ -8,9 +8,12 @@ use lantern_index::bloom::hash_key;
 use lantern_index::edge::{append_components, decode_key};
 
 use super::pattern::is_edge_deleted;
-use super::{Direction, EdgeScanner, decode_value};
+use super::{Direction, EMPTY_FIELDS, EdgeScanner, decode_value};
 use crate::table::Probe;
-use crate::{FilterUse, PartData, RunError};
+use crate::{DecodeError, FilterUse, PartData, RunError};
+
+/// Tests the fields of an edge, which are a JSON object.
+pub type EdgePredicate<'a> = dyn Fn(&[u8]) -> Result<bool, DecodeError> + Send + Sync + 'a;
 
 /// The key prefixes of adjacency lists, prepared for lookups in several parts.
 pub struct EdgeListBatch {
@@ -73,18 +76,23 @@ impl PartData {
 }
 
 impl EdgeScanner<'_> {
-    /// Returns the edge number of each of the entry `ordinals`, and its neighbor if the edge is live.
+    /// Returns the edge number of each of the entry `ordinals`, and its neighbor if the edge is live
+    /// and satisfies `predicate`.
     pub async fn read_neighbors(
         &self,
         direction: Direction,
         ordinals: &[u32],
+        predicate: Option<&EdgePredicate<'_>>,
     ) -> Result<Vec<(u32, Option<CompactString>)>, RunError> {
         let table = self.part.open_table(direction.get_section_id(), self.options).await?;
         let (mut neighbors, mut buffer) = (vec![(0, None); ordinals.len()], Vec::new());
         let visit = table.visit_ordinals(ordinals, |index, entry| {
-            let (number, _) = decode_value(direction, &entry, table.get_entry_count())?;
+            let (number, fields) = decode_value(direction, &entry, table.get_entry_count())?;
+            let fields = if fields.is_empty() { EMPTY_FIELDS } else { fields };
             neighbors[index].0 = number;
-            if !self.dead_edges.outgoing.contains(number) {
+            if !self.dead_edges.outgoing.contains(number)
+                && predicate.map_or(Ok(true), |predicate| predicate(fields))?
+            {
                 let sort_key = decode_key(entry.key, &mut buffer)?;
                 if !is_edge_deleted(&self.pending_deletions, direction, sort_key) {
                     neighbors[index].1 = Some(sort_key[2].into());

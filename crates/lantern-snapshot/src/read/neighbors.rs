@@ -8,7 +8,8 @@ use std::ops::Range;
 use foldhash::HashMap;
 use futures::future::try_join_all;
 use lantern_run::{
-    CompactString, Direction, EdgeListBatch, FilterUse, IdBatch, QUERY_READ_OPTIONS, RunError,
+    CompactString, Direction, EdgeListBatch, EdgePredicate, FilterUse, IdBatch, QUERY_READ_OPTIONS,
+    RunError,
 };
 use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
@@ -21,6 +22,8 @@ use crate::{Part, PartId, RowLocation, Snapshot};
 
 /// The entries that one round reads, which bounds its memory and its time without a yield.
 const MAX_ROUND_ENTRIES: Threshold = Threshold::new(16_384, 1..=16);
+/// The edge fields that one round passes to a predicate.
+const MAX_ROUND_FIELD_BYTES: usize = 128 << 10;
 /// The neighbor's id, its lookup and its location, for an entry without a hint.
 const ROUND_ENTRY_BYTES: usize = 160;
 /// Batches of these sizes spend one more round trip of a cold read to save CPU time: on a lookup in
@@ -35,6 +38,7 @@ pub struct NeighborScan<'a> {
     parts: &'a [Part],
     part_indexes: HashMap<PartId, usize>,
     has_label: bool,
+    predicate: Option<&'a EdgePredicate<'a>>,
     tables: Vec<TableLists<'a>>,
 }
 
@@ -126,13 +130,19 @@ impl Snapshot {
             part_indexes: parts.iter().map(|part| part.id).zip(0..).collect(),
             parts,
             has_label: label.is_some(),
+            predicate: None,
         };
         scan.remove_finished_lists();
         Ok(scan)
     }
 }
 
-impl NeighborScan<'_> {
+impl<'a> NeighborScan<'a> {
+    /// Skips the edges that fail `predicate`. Hints have no fields, so such a scan does not use them.
+    pub fn with_predicate(self, predicate: Option<&'a EdgePredicate<'a>>) -> Self {
+        Self { predicate, ..self }
+    }
+
     pub fn is_finished(&self) -> bool {
         self.tables.is_empty()
     }
@@ -164,6 +174,12 @@ impl NeighborScan<'_> {
         mut visit: impl FnMut(usize, RowLocation),
     ) -> Result<(), RunError> {
         let mut remaining_count = MAX_ROUND_ENTRIES.get_value();
+        let predicate = self.predicate;
+        for table in self.tables.iter().filter(|_| predicate.is_some()) {
+            let edge_bytes = table.part.data.get_summary().max_edge_field_bytes.max(1);
+            remaining_count =
+                remaining_count.min(MAX_ROUND_FIELD_BYTES.div_ceil(edge_bytes as usize));
+        }
         let (mut selections, mut loads) = (Vec::new(), Vec::new());
         for table in &mut self.tables {
             selections.push(table.take_entries(max_list_entries, &mut remaining_count));
@@ -178,9 +194,9 @@ impl NeighborScan<'_> {
         let mut reads = Vec::new();
         for ((table, chain), misses) in self.tables.iter().zip(&chains).zip(&misses) {
             let scanner = chain.create_scanner(&table.part.data);
-            reads.push(
-                async move { scanner.read_neighbors(table.direction, &misses.ordinals).await },
-            );
+            reads.push(async move {
+                scanner.read_neighbors(table.direction, &misses.ordinals, predicate).await
+            });
         }
         let neighbors = try_join_all(reads).await?;
         let mut locations = self.locate_neighbors(&neighbors).await?.into_iter();
@@ -194,7 +210,9 @@ impl NeighborScan<'_> {
                     location.map(|location| (self.parts[location.part_index].id, location.ordinal));
                 hints.push((misses.ordinals[index], Hint { edge_number: *edge_number, row }));
             }
-            table.hints.store_hints(&hints);
+            if predicate.is_none() {
+                table.hints.store_hints(&hints);
+            }
         }
         self.remove_finished_lists();
         Ok(())
@@ -226,6 +244,7 @@ impl NeighborScan<'_> {
             for ordinal in ordinals {
                 // Only an edge's key can be checked against pending deletions.
                 if chain.batches.is_empty()
+                    && self.predicate.is_none()
                     && let Some(hint) = hints.get_hint(ordinal)
                 {
                     if dead_edges.contains(hint.edge_number) {

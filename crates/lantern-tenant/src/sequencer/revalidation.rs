@@ -89,7 +89,7 @@ fn reads_edges(filter: &Filter) -> bool {
     match filter {
         Filter::And(members) | Filter::Or(members) => members.iter().any(reads_edges),
         Filter::Not(negated) => reads_edges(negated),
-        Filter::Field { .. } => false,
+        Filter::Field { .. } | Filter::TextMatch { .. } | Filter::ElementMatch { .. } => false,
         Filter::Reachable(_) => true,
     }
 }

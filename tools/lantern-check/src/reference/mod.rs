@@ -3,6 +3,7 @@
 //! shares with the engine is the request types and the text analyzer.
 
 mod compare;
+mod nested_filters;
 mod query;
 mod search;
 mod state;

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lantern_api::*;
 use serde_json::Value;
 
+use super::nested_filters::{create_match_query, satisfies_filter};
 use super::state::State;
 use super::values::{
     collect_values, compare_scalars, satisfies_condition, satisfies_id_condition, sort_scalars,
@@ -49,6 +50,7 @@ impl<'a> View<'a> {
     ) -> Result<Vec<QueryResult>, ApiError> {
         let mut view =
             Self { vector_encoding: request.vector_encoding, position, ..Self::new(state) };
+        view.check_filters(&request.filter)?;
         view.hidden_ids = &view.select_ids(None) - &view.select_ids(request.filter.as_ref());
         for query in &request.queries {
             let result = view.execute_query(query)?;
@@ -58,6 +60,7 @@ impl<'a> View<'a> {
     }
 
     fn execute_query(&self, query: &Query) -> Result<QueryResult, ApiError> {
+        self.check_query_filters(query)?;
         let mut result = match query {
             Query::Get(get) => self.get_rows(get),
             Query::Search(search) => self.search_rows(search, query.get_limit())?,
@@ -98,6 +101,15 @@ impl<'a> View<'a> {
             Some(Filter::Reachable(Reachable { start, steps })) => {
                 let paths = self.find_shortest_paths(start, steps);
                 ids.retain(|id| paths.contains_key(*id));
+            }
+            Some(Filter::TextMatch { path, query }) => {
+                let scores = self.compute_text_scores(&create_match_query(path, query), &ids);
+                ids = scores.expect("check_filters has found the field").into_keys().collect();
+            }
+            Some(filter @ Filter::ElementMatch { .. }) => {
+                ids.retain(|id| {
+                    satisfies_filter(&self.state.rows[*id].fields.clone().into(), filter)
+                });
             }
             Some(Filter::Field { path, condition }) => ids.retain(|id| {
                 let row = &self.state.rows[*id];
@@ -204,6 +216,7 @@ impl<'a> View<'a> {
             if is_allowed(&sources, &source)
                 && is_allowed(&targets, &target)
                 && query.label.as_ref().is_none_or(|required| *required == label)
+                && satisfies_edge_filter(&fields, &query.edge_filter)
             {
                 edges.push(ResultEdge { source, label, target, fields });
             }
@@ -243,7 +256,7 @@ impl<'a> View<'a> {
     /// Every way to extend `paths` by exactly one hop, keeping the shortest to each row.
     fn extend_paths(&self, paths: &Paths, step: &TraversalStep, allowed: &BTreeSet<&str>) -> Paths {
         let mut extended = Paths::new();
-        for (source, label, target) in self.state.edges.keys() {
+        for ((source, label, target), fields) in &self.state.edges {
             let hops = match step.direction {
                 Direction::Out => vec![(source, target)],
                 Direction::In => vec![(target, source)],
@@ -253,6 +266,7 @@ impl<'a> View<'a> {
                 if let Some(path) = paths.get(from)
                     && allowed.contains(to.as_str())
                     && step.label.as_ref().is_none_or(|required| required == label)
+                    && satisfies_edge_filter(fields, &step.edge_filter)
                 {
                     keep_shorter_path(&mut extended, [path, std::slice::from_ref(to)].concat());
                 }
@@ -260,6 +274,10 @@ impl<'a> View<'a> {
         }
         extended
     }
+}
+
+fn satisfies_edge_filter(fields: &Fields, filter: &Option<Filter>) -> bool {
+    filter.as_ref().is_none_or(|filter| satisfies_filter(&fields.clone().into(), filter))
 }
 
 fn compare_at_path(path: &str, left: &Value, right: &Value) -> Ordering {

@@ -204,13 +204,13 @@ impl<'a> View<'a> {
         Ok(distances.collect())
     }
 
-    fn get_analyzer(&self, field: &str) -> Result<Analyzer, ApiError> {
+    pub fn get_analyzer(&self, field: &str) -> Result<Analyzer, ApiError> {
         (self.state.schema.text.get(field))
             .map(|declaration| Analyzer::new(declaration.language, AnalyzerVersion::LATEST))
             .ok_or_else(|| ApiError::invalid_request(format!("{field:?} is not a text field")))
     }
 
-    fn compute_text_scores(
+    pub fn compute_text_scores(
         &self,
         query: &TextQuery,
         allowed_ids: &BTreeSet<&'a str>,

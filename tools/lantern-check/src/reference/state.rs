@@ -160,7 +160,9 @@ impl State {
     }
 
     fn find_matching_ids(&self, filter: &Filter, max_rows: usize) -> Result<Vec<String>, ApiError> {
-        let ids = View::new(self).select_ids(Some(filter));
+        let view = View::new(self);
+        view.check_filters([filter])?;
+        let ids = view.select_ids(Some(filter));
         check_limit("the count of matching rows", ids.len(), max_rows)?;
         Ok(ids.into_iter().map(str::to_owned).collect())
     }

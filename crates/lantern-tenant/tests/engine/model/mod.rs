@@ -5,6 +5,7 @@
 
 mod generator;
 mod hubs;
+mod papers;
 mod thresholds;
 
 use lantern_api::{ApiError, Position, QueryResponse};
