@@ -18,7 +18,7 @@ pub const MAX_REQUEST_ID_BYTES: usize = 128;
 pub const MAX_DIMENSION_COUNT: usize = 8192;
 /// The nesting of arrays and objects in a request body.
 pub const MAX_JSON_DEPTH: usize = 64;
-/// `limit`, `candidates` and the length of a list of ids.
+/// `offset` plus `limit`, `candidates` and the length of a list of ids.
 pub const MAX_RESULT_COUNT: usize = 10_000;
 /// `max_rows` of `patch_where` and `delete_where`.
 pub const MAX_AFFECTED_ROW_COUNT: usize = 100_000;
@@ -32,6 +32,8 @@ pub const MAX_PHRASE_TOKEN_COUNT: usize = 512;
 pub const MAX_VALUE_FILTER_OPERATOR_COUNT: usize = 256;
 /// The size in bytes of the operand of `$match`.
 pub const MAX_MATCH_BYTES: usize = 4096;
+/// `snippets.length`, in code points.
+pub const MAX_SNIPPET_LENGTH: usize = 10_000;
 /// The size at which a page of results ends early.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;
 /// The declared vector and text fields of a tenant.

@@ -9,7 +9,7 @@ use utoipa::{
     openapi::{ArrayBuilder, ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
 };
 
-use crate::{Filter, Position, VectorEncoding, is_default, reject_null};
+use crate::{Boost, Filter, Position, SnippetOptions, VectorEncoding, is_default, reject_null};
 
 /// The default `limit` of `search`.
 pub const DEFAULT_SEARCH_LIMIT: usize = 10;
@@ -48,6 +48,12 @@ impl QueryRequest {
     /// Returns whether `at_position` or `at_time` selects the position.
     pub fn has_fixed_position(&self) -> bool {
         self.at_position.is_some() || self.at_time.is_some()
+    }
+
+    /// Returns whether a search has an `offset`.
+    pub fn has_paged_search(&self) -> bool {
+        (self.queries.iter())
+            .any(|query| matches!(query, Query::Search(SearchQuery { offset: Some(_), .. })))
     }
 
     /// Returns `timeout_ms` or its default.
@@ -117,8 +123,15 @@ pub struct SearchQuery {
     pub filter: Option<Filter>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
+    /// The rows to skip. With any value, 0 included, the snapshot is kept for the other pages.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit_per: Option<LimitPer>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub boost: Option<Boost>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub snippets: Option<SnippetOptions>,
     /// The text fields whose matches are returned as code point ranges.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub highlight: Vec<String>,
@@ -126,14 +139,18 @@ pub struct SearchQuery {
     pub select: Option<Vec<String>>,
 }
 
-/// The vector side of a search.
+/// The vector side of a search. It has either `value` or `id`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VectorQuery {
     pub field: String,
     /// An array of numbers, or a base64 string of little-endian f32 values.
+    #[serde(default, skip_serializing_if = "Value::is_null")]
     #[schema(schema_with = describe_vector)]
     pub value: Value,
+    /// Searches by the vector of this row, and leaves the row out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
     /// Whether every vector is compared, instead of using the index.
     #[serde(default, skip_serializing_if = "is_default")]
     pub exact: bool,

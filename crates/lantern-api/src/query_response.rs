@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Fields, Position, is_default};
+use crate::{Fields, Position, Snippet, is_default};
 
 /// One result for each query, all at `position`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -49,6 +49,9 @@ pub struct ResultRow {
     /// The matches in each highlighted field, as `[start, end]` in code points.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub highlights: Option<BTreeMap<String, Vec<[usize; 2]>>>,
+    /// The best passage of each field in the search's `snippets`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub snippets: Option<BTreeMap<String, Snippet>>,
     /// A shortest path of ids from a start of the traversal to this row.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub path: Option<Vec<String>>,

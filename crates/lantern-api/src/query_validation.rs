@@ -42,6 +42,8 @@ fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError>
     match query {
         Query::Get(_) => Ok(()),
         Query::Search(search) => {
+            let depth = query.get_limit().saturating_add(search.offset.unwrap_or(0));
+            check_limit("offset plus limit", depth, MAX_RESULT_COUNT)?;
             check_search(search)?;
             check_optional_filter(search.filter.as_ref(), earlier_queries)
         }
@@ -93,7 +95,12 @@ fn check_search(search: &SearchQuery) -> Result<(), ApiError> {
     }
     if let Some(vector) = &search.vector {
         check_side("vector", vector.weight, vector.candidates)?;
+        if vector.value.is_null() == vector.id.is_none() {
+            return Err(ApiError::invalid_request("vector needs either `value` or `id`"));
+        }
     }
+    search.boost.iter().try_for_each(Validate::validate)?;
+    search.snippets.iter().try_for_each(Validate::validate)?;
     if let Some(text) = &search.text {
         check_side("text", text.weight, text.candidates)?;
         let fields = text.get_weighted_fields();
@@ -126,7 +133,7 @@ fn check_weight(key: &str, weight: f64) -> Result<(), ApiError> {
     Ok(())
 }
 
-fn check_count(key: &str, count: usize, limit: usize) -> Result<(), ApiError> {
+pub(crate) fn check_count(key: &str, count: usize, limit: usize) -> Result<(), ApiError> {
     if count == 0 {
         return Err(ApiError::invalid_request(format!("{key} is 0; it must be at least 1")));
     }

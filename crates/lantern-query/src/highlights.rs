@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use lantern_api::{ApiError, TextQuery};
+use lantern_api::{ApiError, Snippet, TextQuery};
 use lantern_index::text::SpanFinder;
 use lantern_run::{Row, TenantSchema};
 
+use crate::page::ItemSize;
+use crate::snippets::create_snippet;
 use crate::text_search::get_text_field;
 
 pub(crate) struct Highlighter {
@@ -29,11 +31,44 @@ impl Highlighter {
         Ok(Self { finders })
     }
 
-    /// Returns the matching code point ranges of each field; none if the row lacks the field.
-    pub fn find_highlights(&self, row: &Row) -> BTreeMap<String, Vec<[usize; 2]>> {
-        let highlight_field = |(name, finder): (&String, &SpanFinder)| {
-            (name.clone(), finder.find_spans(&row.find_string(name).unwrap_or_default()))
+    /// Returns the matching code point ranges of each field, and adds them to `size`.
+    pub fn find_highlights(
+        &self,
+        row: &Row,
+        size: &mut ItemSize,
+    ) -> BTreeMap<String, Vec<[usize; 2]>> {
+        self.map_matches(row, |name, _, spans| {
+            size.add_highlights(name, &spans);
+            spans
+        })
+    }
+
+    /// Returns a snippet of at most `length` code points for each field, and adds them to `size`.
+    pub fn create_snippets(
+        &self,
+        row: &Row,
+        length: usize,
+        size: &mut ItemSize,
+    ) -> BTreeMap<String, Snippet> {
+        self.map_matches(row, |name, text, spans| {
+            let snippet = create_snippet(text, &spans, length);
+            size.add_json(br#"{"text":"","highlights":[]}"#);
+            size.add_text(&snippet.text);
+            size.add_highlights(name, &snippet.highlights);
+            snippet
+        })
+    }
+
+    /// Converts the name, the text and the matches of each field. A missing field has an empty text.
+    fn map_matches<T>(
+        &self,
+        row: &Row,
+        mut convert: impl FnMut(&str, &str, Vec<[usize; 2]>) -> T,
+    ) -> BTreeMap<String, T> {
+        let convert_field = |(name, finder): (&String, &SpanFinder)| {
+            let text = row.find_string(name).unwrap_or_default();
+            (name.clone(), convert(name, &text, finder.find_spans(&text)))
         };
-        self.finders.iter().map(highlight_field).collect()
+        self.finders.iter().map(convert_field).collect()
     }
 }

@@ -7,6 +7,7 @@
 //! The queries of a request, the conditions of a filter and the parts of a snapshot are all read
 //! concurrently, so the number of bucket round trips of a cold query does not depend on their count.
 
+mod boost;
 mod budget;
 mod count;
 mod cursor;
@@ -28,6 +29,8 @@ mod scan;
 mod search;
 mod search_ranking;
 mod side_ranking;
+mod similar_rows;
+mod snippets;
 mod text_match;
 mod text_search;
 mod traversal;

@@ -39,7 +39,7 @@ pub(crate) async fn rank_with_limit_per(
     let mut depth = DEFAULT_SEARCH_LIMIT;
     loop {
         // Fused scores come from ranks, so excluded rows keep theirs as far as any `limit` reaches.
-        let keeps_ranks = ranking.is_fused() && depth < MAX_RESULT_COUNT;
+        let keeps_ranks = ranking.depends_on_ranks() && depth < MAX_RESULT_COUNT;
         let searched_rows = if keeps_ranks { &allowed } else { &eligible };
         depth = get_next_depth(depth);
         let mut candidates = ranking.find_best_rows(execution, searched_rows, depth).await?;

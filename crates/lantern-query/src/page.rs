@@ -35,6 +35,12 @@ impl ItemSize {
         self.memory_bytes += text.len() + size_of::<String>();
     }
 
+    pub fn add_highlights(&mut self, field_name: &str, ranges: &[[usize; 2]]) {
+        self.add_text(field_name);
+        self.json_bytes += 18 * ranges.len();
+        self.memory_bytes += size_of_val(ranges);
+    }
+
     pub fn add_json(&mut self, json: &[u8]) {
         self.json_bytes += json.len();
         self.memory_bytes += estimate_parsed_bytes(json);

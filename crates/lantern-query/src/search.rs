@@ -1,6 +1,8 @@
 //! The `search` query: selects the best rows of a ranking, orders their ties and reads them.
 
-use lantern_api::{ApiError, ID_FIELD, QueryResult, ResultRow, SearchQuery};
+use lantern_api::{
+    ApiError, DEFAULT_SNIPPET_LENGTH, ID_FIELD, QueryResult, ResultRow, SearchQuery, TextQuery,
+};
 use lantern_run::Row;
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
@@ -14,6 +16,7 @@ use crate::prefetch::overlap_prefetch;
 use crate::projection::Projection;
 use crate::ranking::{keep_first_by_id, keep_first_with_ties};
 use crate::search_ranking::SearchRanking;
+use crate::similar_rows::resolve_vector_id;
 use crate::vector_search::parse_query_vector;
 
 /// Up to this many hits are read whole before their ties are ordered. That saves a cold search the
@@ -63,6 +66,38 @@ pub(crate) fn compare_scores(left: &f64, right: &f64) -> std::cmp::Ordering {
     right.total_cmp(left)
 }
 
+/// Returns the `limit` rows after `query.offset` by descending score, and perhaps ties of the last.
+async fn find_page_rows(
+    execution: &Execution<'_>,
+    query: &SearchQuery,
+    excluded_row: Option<RowLocation>,
+    limit: usize,
+) -> Result<RankedRows, ApiError> {
+    let offset = query.offset.unwrap_or(0);
+    let (mut ranking, depth) = (SearchRanking::new(query), offset + limit);
+    let prefetch = || ranking.prefetch_indexes(execution.snapshot, depth);
+    let mut allowed =
+        overlap_prefetch(execution.find_allowed_rows(query.filter.as_ref()), prefetch).await?;
+    excluded_row.inspect(|&location| allowed.set(location, false));
+    let (mut ranked, is_ordered) = match &query.limit_per {
+        Some(limit_per) if limit_per.field != ID_FIELD => {
+            let rows = rank_with_limit_per(execution, ranking, limit_per, allowed, depth);
+            (Box::pin(rows).await?, true)
+        }
+        _ => {
+            let rows = ranking.find_best_rows(execution, &allowed, depth).await?;
+            (rows, query.boost.is_some() || ranking.has_ordered_side())
+        }
+    };
+    // Ordered rows are not sorted by score first, which would move a late find into an earlier page.
+    if offset > 0 && !is_ordered {
+        keep_first_by_id(execution, &mut ranked, depth, compare_scores).await?;
+    }
+    ranked.drain(..offset.min(ranked.len()));
+    keep_first_with_ties(&mut ranked, limit, |a, b| compare_scores(&a.0, &b.0));
+    Ok(ranked)
+}
+
 pub(crate) async fn run_search(
     execution: &Execution<'_>,
     query: &SearchQuery,
@@ -70,28 +105,29 @@ pub(crate) async fn run_search(
     mut page: Page<'_>,
 ) -> Result<QueryResult, ApiError> {
     let schema = execution.snapshot.get_schema();
-    let highlighter = (query.text.as_ref().filter(|_| !query.highlight.is_empty()))
-        .map(|text| Highlighter::new(schema, text, &query.highlight))
-        .transpose()?;
-    let mut ranking = SearchRanking::new(query);
-    let prefetch = || ranking.prefetch_indexes(execution.snapshot, page.limit);
-    let allowed =
-        overlap_prefetch(execution.find_allowed_rows(query.filter.as_ref()), prefetch).await?;
-    let mut ranked = match &query.limit_per {
-        Some(limit_per) if limit_per.field != ID_FIELD => {
-            Box::pin(rank_with_limit_per(execution, ranking, limit_per, allowed, page.limit))
-                .await?
-        }
-        _ => ranking.find_best_rows(execution, &allowed, page.limit).await?,
+    let create_highlighter = |fields| {
+        Highlighter::new(schema, query.text.as_ref().unwrap_or(&TextQuery::default()), fields)
     };
-    keep_first_with_ties(&mut ranked, page.limit, |a, b| compare_scores(&a.0, &b.0));
+    let highlighter = create_highlighter(&query.highlight[..])?;
+    let snippet_highlighter =
+        create_highlighter(query.snippets.as_ref().map_or(&[], |options| &options.fields))?;
+    let resolved =
+        match query.vector.as_ref().and_then(|vector| Some((vector, vector.id.as_ref()?))) {
+            Some((vector, id)) => {
+                Some(Box::pin(resolve_vector_id(execution, query, vector, id)).await?)
+            }
+            None => None,
+        };
+    let (query, excluded_row) =
+        resolved.as_ref().map_or((query, None), |(query, row)| (query, Some(*row)));
+    let mut ranked = find_page_rows(execution, query, excluded_row, page.limit).await?;
 
-    // A fused row may come from the text side alone, or have only an estimated distance, so its
-    // vector is read together with it.
-    let fused_vector = match query.vector.as_ref().filter(|_| query.text.is_some()) {
-        Some(vector) => Some(parse_query_vector(schema, vector)?),
-        None => None,
-    };
+    // A fused or boosted score does not give the distance, so the row's vector is read with it.
+    let fused_vector =
+        match query.vector.as_ref().filter(|_| query.text.is_some() || query.boost.is_some()) {
+            Some(vector) => Some(parse_query_vector(schema, vector)?),
+            None => None,
+        };
     let projection =
         &projection.with_unselected_vector(fused_vector.as_ref().map(|(field, _)| **field));
     let annotate = |score: f64, row: &Row, result: &mut ResultRow, size: &mut ItemSize| {
@@ -102,12 +138,11 @@ pub(crate) async fn run_search(
             None => query.vector.is_some().then_some(0.0 - score),
         };
         result.highlights =
-            highlighter.as_ref().map(|highlighter| highlighter.find_highlights(row));
-        for (name, ranges) in result.highlights.iter().flatten() {
-            size.add_text(name);
-            size.json_bytes += 18 * ranges.len();
-            size.memory_bytes += size_of_val(ranges.as_slice());
-        }
+            (!query.highlight.is_empty()).then(|| highlighter.find_highlights(row, size));
+        result.snippets = query.snippets.as_ref().map(|options| {
+            let length = options.length.unwrap_or(DEFAULT_SNIPPET_LENGTH);
+            snippet_highlighter.create_snippets(row, length, size)
+        });
     };
     let get_locations = |ranked: &RankedRows| ranked.iter().map(|row| row.1).collect::<Vec<_>>();
     let mut result_rows = Vec::new();

@@ -5,6 +5,7 @@ use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, SearchQuery};
 use lantern_snapshot::Snapshot;
 use tokio::sync::SetOnce;
 
+use crate::boost::rank_with_boost;
 use crate::execution::Execution;
 use crate::fusion::{RERANKED_ROW_COUNT, RerankSelector, Side, fuse_sides};
 use crate::row_set::RowSet;
@@ -34,8 +35,14 @@ impl<'a> SearchRanking<'a> {
         Self { query, sides, rerank_selector: SetOnce::new() }
     }
 
-    pub fn is_fused(&self) -> bool {
-        self.sides.len() == 2
+    /// Returns whether excluding some rows can change the scores or the presence of the others.
+    pub fn depends_on_ranks(&self) -> bool {
+        self.query.vector.is_some() && (self.query.text.is_some() || self.query.boost.is_some())
+    }
+
+    /// Returns whether [`Self::find_unboosted_rows`] has returned its rows in order, without extra ties.
+    pub fn has_ordered_side(&self) -> bool {
+        matches!(&self.sides[..], [side] if side.is_ordered)
     }
 
     /// Downloads the postings and the nearest lists, which most filters leave the same.
@@ -49,6 +56,21 @@ impl<'a> SearchRanking<'a> {
     /// Returns at least the best `depth` rows and their ties, in any order. A later call extends the
     /// ranking, and `allowed` then applies only to the rows that it adds.
     pub async fn find_best_rows(
+        &mut self,
+        execution: &Execution<'_>,
+        allowed: &RowSet<'_>,
+        depth: usize,
+    ) -> Result<RankedRows, ApiError> {
+        match &self.query.boost {
+            Some(boost) => {
+                Box::pin(rank_with_boost(execution, self.query, boost, allowed, depth)).await
+            }
+            None => self.find_unboosted_rows(execution, allowed, depth).await,
+        }
+    }
+
+    /// Like [`Self::find_best_rows`], but ignores `boost`.
+    pub async fn find_unboosted_rows(
         &mut self,
         execution: &Execution<'_>,
         allowed: &RowSet<'_>,

@@ -32,7 +32,7 @@ pub(crate) struct SideRanking<'a> {
     rows: RankedRows,
     /// Whether `rows` is in rank order. A single batch stays unordered and keeps the ties of its last
     /// row, because ordering ties may have to read ids.
-    is_ordered: bool,
+    pub is_ordered: bool,
     /// Rows that score above an earlier batch, which missed them. Inserting them would change that
     /// batch, so a vector search returns them only if it would otherwise not be full.
     missed_rows: RankedRows,
@@ -81,10 +81,10 @@ impl<'a> SideRanking<'a> {
         Ok(())
     }
 
-    /// Returns the ranked rows with their scores, of which the best `depth` are the result.
+    /// Returns the rows with their scores: if they are ordered the first `depth`, with the missed rows last.
     pub fn get_scored_rows(&self, depth: usize) -> RankedRows {
-        let missed_rows = if self.rows.len() < depth { &self.missed_rows[..] } else { &[] };
-        [&self.rows[..], missed_rows].concat()
+        let row_count = if self.is_ordered { depth } else { usize::MAX };
+        self.rows.iter().chain(&self.missed_rows).take(row_count).copied().collect()
     }
 
     /// Returns the ranked rows with scores that descend with their rank.

@@ -20,6 +20,9 @@ use crate::{
 /// How often cursors are checked for expiry while there are any.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 
+/// A position, and a number that tells apart views of it with other parts. That of a cursor is 0.
+type ViewKey = (Position, u64);
+
 struct CursorSnapshot {
     view: View,
     last_use_time: Duration,
@@ -29,15 +32,15 @@ struct CursorSnapshot {
 }
 
 struct CursorSnapshots {
-    snapshots: BTreeMap<Position, CursorSnapshot>,
+    snapshots: BTreeMap<ViewKey, CursorSnapshot>,
     ledger: MemoryLedger,
     reservation: Reservation,
 }
 
 impl CursorSnapshots {
-    /// Returns the position and the time of the least recent use.
-    fn find_oldest(&self) -> Option<(Position, Duration)> {
-        let uses = self.snapshots.iter().map(|(position, entry)| (*position, entry.last_use_time));
+    /// Returns the key and the time of the least recent use.
+    fn find_oldest(&self) -> Option<(ViewKey, Duration)> {
+        let uses = self.snapshots.iter().map(|(key, entry)| (*key, entry.last_use_time));
         uses.min_by_key(|(_, last_use_time)| *last_use_time)
     }
 
@@ -47,7 +50,7 @@ impl CursorSnapshots {
         let mut removed_views = Vec::new();
         loop {
             self.update_charge();
-            let Some((position, last_use_time)) = self.find_oldest() else { return removed_views };
+            let Some((key, last_use_time)) = self.find_oldest() else { return removed_views };
             // Only the ledger evicts a tenant's last cursor, or those of a tenant with a small share.
             let exceeds_memory = self.ledger.get_bytes(MemoryUse::Cursor)
                 > options.max_cursor_memory_bytes
@@ -59,7 +62,7 @@ impl CursorSnapshots {
             {
                 return removed_views;
             }
-            removed_views.extend(self.snapshots.remove(&position).map(|snapshot| snapshot.view));
+            removed_views.extend(self.snapshots.remove(&key).map(|snapshot| snapshot.view));
         }
     }
 
@@ -97,13 +100,13 @@ impl CursorRegistry {
         let tenants = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
         let candidates = tenants.iter().filter_map(|cursors| {
             let state = cursors.state.lock();
-            let (position, last_use_time) = state.find_oldest()?;
+            let (key, last_use_time) = state.find_oldest()?;
             let idle_ms = now.saturating_sub(last_use_time).as_millis();
-            Some(((idle_ms + 1) * u128::from(state.reservation.get_bytes()), cursors, position))
+            Some(((idle_ms + 1) * u128::from(state.reservation.get_bytes()), cursors, key))
         });
-        let (_, cursors, position) = candidates.max_by_key(|(weight, ..)| *weight)?;
+        let (_, cursors, key) = candidates.max_by_key(|(weight, ..)| *weight)?;
         let mut state = cursors.state.lock();
-        cursors.scope.drop_in_background(state.snapshots.remove(&position));
+        cursors.scope.drop_in_background(state.snapshots.remove(&key));
         state.update_charge();
         Some(())
     }
@@ -144,6 +147,16 @@ impl Cursors {
 
     /// Keeps `view` for the retention period from now on.
     pub fn retain_view(self: &Arc<Self>, view: View, checkpoint_position: Position) {
+        self.retain_variant(view, 0, checkpoint_position);
+    }
+
+    /// Keeps `view` unless its position already has one for `variant`, and returns the one that is kept.
+    pub fn retain_variant(
+        self: &Arc<Self>,
+        view: View,
+        variant: u64,
+        checkpoint_position: Position,
+    ) -> View {
         let now = self.scope.get_runtime().now();
         let mut usage = view.snapshot.get_memory_usage();
         // Small rows take far more memory than their data.
@@ -151,17 +164,28 @@ impl Cursors {
         let memory_parts = parts.iter().filter(|part| part.kind == PartKind::Memory);
         let row_count: u64 = memory_parts.map(|part| u64::from(part.summary.row_count)).sum();
         usage.memtable_bytes = usage.memtable_bytes.max(row_count * size_of::<Row>() as u64);
-        (self.state.lock().snapshots.entry(view.get_position()))
+        let view = (self.state.lock().snapshots.entry((view.get_position(), variant)))
+            .and_modify(|snapshot| snapshot.last_use_time = now)
             .or_insert(CursorSnapshot { view, last_use_time: now, usage, checkpoint_position })
-            .last_use_time = now;
+            .view
+            .clone();
         self.remove_expired_views();
         self.expiry_job.start_or_repeat(self, Self::run_expiry);
+        view
+    }
+
+    pub fn has_position(&self, position: Position) -> bool {
+        self.state.lock().snapshots.range((position, 0)..=(position, u64::MAX)).next().is_some()
+    }
+
+    pub fn find_view(&self, key: ViewKey) -> Option<View> {
+        self.state.lock().snapshots.get(&key).map(|snapshot| snapshot.view.clone())
     }
 
     /// Returns the view at `position`, and restarts its retention period.
     pub fn renew_view(&self, position: Position) -> Option<View> {
         let mut state = self.state.lock();
-        let snapshot = state.snapshots.get_mut(&position)?;
+        let snapshot = state.snapshots.get_mut(&(position, 0))?;
         snapshot.last_use_time = self.scope.get_runtime().now();
         Some(snapshot.view.clone())
     }

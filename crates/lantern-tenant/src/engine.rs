@@ -25,6 +25,7 @@ use crate::{
     read::Reads,
     replica::Replica,
     scope::TenantScope,
+    search_pages::SearchPages,
     sequencer::Sequencer,
     view::View,
 };
@@ -104,6 +105,7 @@ impl Engine {
             replica.clone(),
             pins.clone(),
             cursors.clone(),
+            SearchPages::new(scope.clone()),
             retention.clone(),
         );
         let engine = Self {
@@ -159,7 +161,9 @@ impl Engine {
         };
         let pins = pins.values().filter(|pin| holds_replaced_data(&pin.view));
         let mut holders: Vec<_> = pins.flat_map(Pin::list_holders).map(DataHolder::Pin).collect();
-        for (view, last_use_time) in self.cursors.list_views() {
+        for (view, last_use_time) in
+            self.cursors.list_views().into_iter().chain(self.reads.search_pages.views.list_views())
+        {
             view.objects.iterate_keys().for_each(|key| _ = request_keys.remove(key));
             if holds_replaced_data(&view) {
                 let end_time = last_use_time + self.scope.get_options().cursor_retention;

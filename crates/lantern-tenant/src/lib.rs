@@ -53,6 +53,7 @@ mod replica;
 mod replication;
 mod request_meter;
 mod scope;
+mod search_pages;
 mod sequencer;
 mod tenant;
 mod view;

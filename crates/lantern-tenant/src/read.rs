@@ -22,6 +22,7 @@ use crate::{
     pins::Pins,
     replica::Replica,
     replication::{FeedOrigin, ReadPosition},
+    search_pages::SearchPages,
     view::View,
 };
 
@@ -30,6 +31,7 @@ pub(crate) struct Reads {
     replica: Arc<Replica>,
     pins: Arc<Pins>,
     cursors: Arc<Cursors>,
+    pub search_pages: SearchPages,
     retention: Arc<Retention>,
     query_count: AtomicU64,
     /// Excludes the queries that only wait for their barrier.
@@ -42,6 +44,7 @@ impl Reads {
         replica: Arc<Replica>,
         pins: Arc<Pins>,
         cursors: Arc<Cursors>,
+        search_pages: SearchPages,
         retention: Arc<Retention>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -49,6 +52,7 @@ impl Reads {
             replica,
             pins,
             cursors,
+            search_pages,
             retention,
             query_count: 0.into(),
             running_query_count: 0.into(),
@@ -77,11 +81,12 @@ impl Reads {
         request: &QueryRequest,
     ) -> Option<(ReadPosition, impl Future<Output = Result<()>> + use<>)> {
         let position = self.log.get_confirmed_position();
-        // The snapshots of pins and cursors are kept here, and most scans return a cursor.
-        let has_pages = request
-            .queries
-            .iter()
-            .any(|query| matches!(query, Query::Scan(_)) || query.get_cursor().is_some());
+        // The snapshots of pins and pages are kept here, and most scans return a cursor.
+        let has_pages = request.has_paged_search()
+            || request
+                .queries
+                .iter()
+                .any(|query| matches!(query, Query::Scan(_)) || query.get_cursor().is_some());
         if has_pages || request.has_fixed_position() || request.min_position > Some(position) {
             return None;
         }
@@ -168,7 +173,10 @@ impl Reads {
                     format!("at_position is {at_position}, but the cursor is at {position}");
                 return Err(ApiError::invalid_request(message).into());
             }
-            (Some(position), _) => self.read_past_view(position).await?,
+            (Some(position), _) => match self.search_pages.find_view(request, position) {
+                Some(view) => view,
+                None => self.read_past_view(position).await?,
+            },
             (None, Some(position)) => self.get_cursor_view(position).await?,
             // A position that is assigned but unconfirmed was never acknowledged.
             (None, None) => self.replica.prepare_query_view().await?,
@@ -185,7 +193,9 @@ impl Reads {
                 );
                 Err(ApiError::new(ErrorCode::PositionNotReached, message).into())
             }
-            _ => Ok(view),
+            _ => {
+                Ok(self.search_pages.select_view(request, view, self.log.get_checkpoint_position()))
+            }
         }
     }
 

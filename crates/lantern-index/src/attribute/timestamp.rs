@@ -8,6 +8,8 @@
 use super::STRING_PREFIX_BYTES;
 
 const SECONDS_PER_DAY: i32 = 86_400;
+/// The years 0 to 9999.
+const UNIX_SECONDS: std::ops::RangeInclusive<i64> = -62_167_219_200..=253_402_300_799;
 
 /// An instant in UTC.
 pub(super) struct Timestamp<'a> {
@@ -51,6 +53,22 @@ impl<'a> Timestamp<'a> {
             output.extend_from_slice(fraction);
         }
     }
+}
+
+/// Returns the Unix time in seconds of `text`, if it is a timestamp.
+pub fn parse_timestamp_seconds(text: &str) -> Option<f64> {
+    let Timestamp { date: [year, month, day], second_of_day, fraction } =
+        Timestamp::parse(text.as_bytes())?;
+    let day_count =
+        chrono::NaiveDate::from_ymd_opt(year, month as u32, day as u32)?.to_epoch_days();
+    let fraction = fraction.iter().rfold(0.0, |sum, digit| (sum + f64::from(digit - b'0')) / 10.0);
+    Some(f64::from(day_count) * f64::from(SECONDS_PER_DAY) + f64::from(second_of_day) + fraction)
+}
+
+/// Returns the timestamp that is nearest to a Unix time in seconds.
+pub fn format_timestamp_seconds(seconds: i64) -> String {
+    let seconds = seconds.clamp(*UNIX_SECONDS.start(), *UNIX_SECONDS.end());
+    chrono::DateTime::from_timestamp(seconds, 0).unwrap_or_default().to_rfc3339()
 }
 
 /// The unread text.

@@ -27,15 +27,22 @@ pub(super) struct VectorSearch<'a> {
     indexes: Vec<Option<Arc<VectorIndex>>>,
 }
 
+pub(crate) fn get_vector_field<'a>(
+    schema: &'a lantern_run::TenantSchema,
+    name: &str,
+) -> Result<&'a VectorField, ApiError> {
+    schema.vectors.get(name).ok_or_else(|| {
+        ApiError::invalid_request(format!("{name:?} is not a declared vector field"))
+    })
+}
+
 /// Checks the field and the value of `query` against the schema.
 pub(crate) fn parse_query_vector<'a>(
     schema: &'a lantern_run::TenantSchema,
     query: &VectorQuery,
 ) -> Result<(&'a VectorField, QueryVector), ApiError> {
     let name = &query.field;
-    let field = schema.vectors.get(name).ok_or_else(|| {
-        ApiError::invalid_request(format!("{name:?} is not a declared vector field"))
-    })?;
+    let field = get_vector_field(schema, name)?;
     let mut bytes = Vec::new();
     field.get_declaration().append_vector(name, &query.value, &mut bytes)?;
     Ok((field, QueryVector::new(field.metric, bytes)))

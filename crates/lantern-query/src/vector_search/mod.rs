@@ -19,7 +19,7 @@ use tokio::sync::SetOnce;
 
 use self::codes::scan_codes;
 use self::exact::VectorSearch;
-pub(crate) use self::exact::parse_query_vector;
+pub(crate) use self::exact::{get_vector_field, parse_query_vector};
 use crate::fusion::RerankSelector;
 use crate::prefetch::{join_prefetch, prefetch_rows};
 use crate::search::{Hit, keep_best_hits};

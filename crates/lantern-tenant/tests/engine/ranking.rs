@@ -1,10 +1,11 @@
 //! The order of search results does not depend on `limit`, on the cache or on hidden rows.
 
+use lantern_api::ErrorCode;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::support::{Owner, parse, upsert};
+use crate::support::{Owner, get_api_error, parse, sleep_seconds, upsert};
 
 const DIMENSION_COUNT: usize = 384;
 
@@ -226,4 +227,65 @@ async fn runs_rank_rare_and_common_terms_like_rows_in_memory() {
         }
     }
     assert!(memory_owner.list_run_keys().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_of_an_approximate_search_return_each_row_once() {
+    let random = &mut StdRng::seed_from_u64(6);
+    let owner = create_collection(random, 9000).await;
+    let boost = json!({"field": "paper", "origin": 0, "half_life": 400});
+    for (mut search, boost) in generate_searches(random)
+        .into_iter()
+        .flat_map(|search| [(search.clone(), json!(null)), (search, boost.clone())])
+    {
+        search["boost"] = boost;
+        let mut ids = Vec::new();
+        for limit in [10, 10, 25, 100, 2000, 6000, 800, 50, 100] {
+            search["offset"] = ids.len().into();
+            ids.extend(find_scores(&owner, &search, limit).await.into_iter().map(|row| row.0));
+        }
+        ids.sort_unstable();
+        assert!(
+            ids.into_iter().eq((0..9000).map(|index| format!("{index:05}"))),
+            "{}",
+            search["text"]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_of_a_hybrid_search_keep_their_ranking_through_merges_and_commits() {
+    let random = &mut StdRng::seed_from_u64(7);
+    let owner = create_collection(random, 500).await;
+    let create_row = |index: usize| {
+        upsert(&index.to_string(), json!({"v": generate_vector(random), "body": "w1"}))
+    };
+    let position = owner.commit((0..500).map(create_row).collect()).await.position;
+    let [_, mut search] = generate_searches(random);
+    let expected = find_scores(&owner, &search, 90).await;
+    search["offset"] = 0.into();
+    assert_eq!(find_scores(&owner, &search, 30).await, expected[..30]);
+
+    owner.tenant.compact().await.unwrap();
+    search["offset"] = 30.into();
+    assert_eq!(find_scores(&owner, &search, 30).await, expected[30..60]);
+
+    owner.commit(json!([{"op": "delete", "id": expected[0].0}])).await;
+    (search["offset"], search["limit"]) = (60.into(), 30.into());
+    let request = json!({"at_position": position, "queries": [search]});
+    let rows = owner.query(request.clone()).await.unwrap().results.remove(0).rows.unwrap();
+    assert!(rows.iter().map(|row| &row.id).eq(expected[60..].iter().map(|row| &row.0)));
+
+    sleep_seconds(700).await;
+    assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::SnapshotExpired);
+}
+
+#[tokio::test(start_paused = true)]
+async fn vector_id_of_a_hidden_row_fails_like_that_of_a_missing_row() {
+    let owner = Owner::create().await;
+    let search = json!({"type": "search", "vector": {"field": "embedding", "id": "secret"}});
+    let request = json!({"filter": {"is_visible": true}, "queries": [search]});
+    let expected = get_api_error(owner.query(request.clone()).await);
+    owner.commit(json!([upsert("secret", json!({"embedding": [1, 0]}))])).await;
+    assert_eq!(get_api_error(owner.query(request).await), expected);
 }

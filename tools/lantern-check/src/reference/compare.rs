@@ -56,8 +56,8 @@ fn is_reordered_by_rounding(index: usize, actual: &[ResultRow], expected: &[Resu
 fn are_rows_equal(actual: &ResultRow, expected: &ResultRow) -> bool {
     let get_path_shape =
         |row: &ResultRow| row.path.as_ref().map(|path| (path.len(), path.last().cloned()));
-    (actual.version, &actual.fields, &actual.highlights)
-        == (expected.version, &expected.fields, &expected.highlights)
+    (actual.version, &actual.fields, &actual.highlights, &actual.snippets)
+        == (expected.version, &expected.fields, &expected.highlights, &expected.snippets)
         && are_close(actual.score, expected.score)
         && are_close(actual.distance, expected.distance)
         && get_path_shape(actual) == get_path_shape(expected)

@@ -6,6 +6,7 @@ mod compare;
 mod nested_filters;
 mod query;
 mod search;
+mod search_options;
 mod state;
 mod timestamp;
 mod values;

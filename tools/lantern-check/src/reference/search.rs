@@ -10,6 +10,7 @@ use lantern_index::text::{
 use serde_json::Value;
 
 use super::query::{View, create_row_result};
+use super::search_options::{create_boost_function, create_snippet};
 use super::values::are_equal;
 
 const BM25_K1: f64 = 1.2;
@@ -127,10 +128,11 @@ fn contains_all_words(corpora: &[TextCorpus], id: &str) -> bool {
 impl<'a> View<'a> {
     /// Returns every hit; the caller applies `limit`.
     pub fn search_rows(&self, query: &SearchQuery, limit: usize) -> Result<QueryResult, ApiError> {
-        let allowed_ids = self.select_ids(query.filter.as_ref());
+        let mut allowed_ids = self.select_ids(query.filter.as_ref());
         let mut sides = Vec::new();
         let mut distances = Scores::new();
         if let Some(vector) = &query.vector {
+            allowed_ids.retain(|id| Some(*id) != vector.id.as_deref());
             distances = self.compute_distances(vector, &allowed_ids)?;
             let scores = distances.iter().map(|(id, distance)| (*id, -distance)).collect();
             sides.push((scores, vector.weight, vector.candidates));
@@ -160,6 +162,15 @@ impl<'a> View<'a> {
             }
         }
 
+        if let Some(boost) = &query.boost {
+            let boost_score = create_boost_function(boost)?;
+            let max_count =
+                if query.vector.is_some() { limits::MAX_RESULT_COUNT } else { usize::MAX };
+            let ids = rank_ids(&scores).into_iter().take(max_count);
+            scores = ids
+                .map(|id| (id, boost_score(scores[id], &self.get_scalars(id, &boost.field))))
+                .collect();
+        }
         let mut ids = rank_ids(&scores);
         if let Some(LimitPer { field, limit }) = &query.limit_per {
             let mut earlier_keys = Vec::new();
@@ -174,15 +185,18 @@ impl<'a> View<'a> {
             });
         }
         let mut rows = Vec::new();
-        for id in ids.into_iter().take(limit) {
+        for id in ids.into_iter().skip(query.offset.unwrap_or(0)).take(limit) {
             rows.push(ResultRow {
                 score: Some(scores[id]),
                 distance: distances.get(id).copied(),
                 highlights: self.find_highlights(id, query)?,
+                snippets: self.create_snippets(id, query)?,
                 ..self.project_row(id, &query.select)
             });
         }
-        for field in &query.highlight {
+        for field in
+            query.snippets.iter().flat_map(|options| &options.fields).chain(&query.highlight)
+        {
             self.get_analyzer(field)?;
         }
         Ok(create_row_result(rows.into_iter()))
@@ -196,7 +210,12 @@ impl<'a> View<'a> {
         let declaration = self.state.schema.vectors.get(&query.field).ok_or_else(|| {
             ApiError::invalid_request(format!("{:?} is not a vector field", query.field))
         })?;
-        let target = declaration.decode_vector(&query.field, &query.value)?;
+        let target = match &query.id {
+            Some(id) => (self.select_ids(None).get(id.as_str()))
+                .and_then(|id| self.state.rows[*id].vectors.get(&query.field).cloned())
+                .ok_or_else(|| ApiError::invalid_request(format!("row {id:?} has no vector")))?,
+            None => declaration.decode_vector(&query.field, &query.value)?,
+        };
         let distances = allowed_ids.iter().filter_map(|id| {
             let vector = self.state.rows[*id].vectors.get(&query.field)?;
             Some((*id, compute_distance(declaration.metric, vector, &target)))
@@ -236,6 +255,24 @@ impl<'a> View<'a> {
             }
         });
         Ok(scores)
+    }
+
+    fn create_snippets(
+        &self,
+        id: &str,
+        query: &SearchQuery,
+    ) -> Result<Option<BTreeMap<String, Snippet>>, ApiError> {
+        let Some(SnippetOptions { fields, length }) = query.snippets.clone() else {
+            return Ok(None);
+        };
+        let text = Some(query.text.clone().unwrap_or_default());
+        let highlights =
+            self.find_highlights(id, &SearchQuery { text, highlight: fields, ..query.clone() })?;
+        let convert = |(field, spans): (String, Vec<_>)| {
+            let text = self.state.rows[id].fields.get(&field).and_then(Value::as_str).unwrap_or("");
+            (field, create_snippet(text, &spans, length.unwrap_or(DEFAULT_SNIPPET_LENGTH)))
+        };
+        Ok(Some(highlights.into_iter().flatten().map(convert).collect()))
     }
 
     /// The occurrences of the query's terms in code points, with overlapping ones joined.

@@ -65,3 +65,17 @@ pub(super) fn convert_to_utc(text: &str) -> Option<String> {
     let text = text.trim_end_matches('0').trim_end_matches('.').trim_end_matches("T00:00:00");
     (0..10_000).contains(&year).then(|| text.to_owned())
 }
+
+/// Returns `None` unless `text` is a timestamp.
+pub(super) fn convert_to_unix_seconds(text: &str) -> Option<f64> {
+    let text = convert_to_utc(text)?;
+    let date @ (year, ..) =
+        (text[..4].parse().ok()?, text[5..7].parse().ok()?, text[8..10].parse().ok()?);
+    let count_days_before =
+        |year: i32| 365 * year + (year + 3) / 4 - (year + 99) / 100 + (year + 399) / 400;
+    let day_of_year = list_dates(year).binary_search(&date).ok()? as i32 - 1;
+    let day_count = count_days_before(year) - count_days_before(1970) + day_of_year;
+    let (seconds, fraction) = text.get(11..).map_or(Some((0, "")), parse_time)?;
+    let fraction: f64 = format!("0.{fraction}").parse().ok()?;
+    Some(f64::from(day_count) * 86_400.0 + f64::from(seconds) + fraction)
+}

@@ -82,12 +82,35 @@ impl Generator {
         operation
     }
 
+    fn extend_search(&mut self, search: &mut Value) {
+        if self.draw_chance(50) {
+            search["offset"] = self.draw_element(json!([0, 1, 3, 12]));
+        }
+        if self.draw_chance(40) {
+            let length = self.draw_element(json!([1, 4, 15, 30, null]));
+            search["snippets"] = json!({"fields": ["body", "title"], "length": length});
+        }
+        // The cosine distance of equal vectors is a rounding error, which a boost would magnify.
+        if search.get("vector").is_some() && self.draw_chance(25) {
+            search["vector"]["id"] = self.generate_id();
+            search["vector"]["value"] = Value::Null;
+        } else if self.draw_chance(60) {
+            search["boost"] = self.draw_element(json!([
+                {"field": "n", "origin": 2, "half_life": 1.7},
+                {"field": "tags", "origin": 40.5, "half_life": 13},
+                {"field": "authors.rank", "origin": 0, "half_life": 0.7},
+                {"field": "s", "origin": "2024-03-01T12:00:00.25+02:00", "half_life": 30_000},
+            ]));
+        }
+    }
+
     fn generate_paper_query(&mut self, query_type: &str, row_result_count: usize) -> Value {
         let mut query = self.generate_query(query_type, row_result_count);
         if query.get("filter").is_some() {
             query["filter"] = self.generate_paper_filter();
         }
         match query_type {
+            "search" => self.extend_search(&mut query),
             "edges" => query["edge_filter"] = self.generate_author_filter(),
             "traverse" => query["steps"][0]["edge_filter"] = self.generate_author_filter(),
             _ => {}

@@ -1,0 +1,57 @@
+//! Keeps the view on which the pages of a search are ranked.
+//!
+//! An approximate ranking depends on how the rows are divided into parts, which a freeze, a checkpoint
+//! or a merge changes without a new position. So all pages at one position use the view of the first.
+
+use std::sync::Arc;
+
+use lantern_api::{Position, Query, QueryRequest, SearchQuery};
+use twox_hash::XxHash3_64;
+
+use crate::{cursors::Cursors, scope::TenantScope, view::View};
+
+pub(crate) struct SearchPages {
+    /// Separate from the views of cursors, which frequent searches would otherwise evict.
+    pub views: Arc<Cursors>,
+}
+
+impl SearchPages {
+    pub fn new(scope: Arc<TenantScope>) -> Self {
+        Self { views: Cursors::new(scope) }
+    }
+
+    /// Returns the view on which a page of the search in `request` was ranked at `position`.
+    pub fn find_view(&self, request: &QueryRequest, position: Position) -> Option<View> {
+        if !self.views.has_position(position) {
+            return None;
+        }
+        self.views.find_view((position, hash_ranking(request)?))
+    }
+
+    /// Returns the view to use instead of `view`, and keeps it if `request` has an `offset`.
+    pub fn select_view(
+        &self,
+        request: &QueryRequest,
+        view: View,
+        checkpoint_position: Position,
+    ) -> View {
+        if request.has_paged_search()
+            && let Some(hash) = hash_ranking(request)
+        {
+            return self.views.retain_variant(view, hash, checkpoint_position);
+        }
+        self.find_view(request, view.get_position()).unwrap_or(view)
+    }
+}
+
+/// Hashes what decides the ranking of the first search of `request`.
+fn hash_ranking(request: &QueryRequest) -> Option<u64> {
+    request.queries.iter().find_map(|query| {
+        let Query::Search(SearchQuery { vector, text, filter, limit_per, boost, .. }) = query
+        else {
+            return None;
+        };
+        let json = serde_json::to_vec(&(&request.filter, vector, text, filter, limit_per, boost));
+        Some(XxHash3_64::oneshot(&json.ok()?))
+    })
+}
