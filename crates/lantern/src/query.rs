@@ -6,10 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use lantern_api::{
-    CountQuery, Filter, GetQuery, Query, QueryRequest, QueryResult, ResultRow, ScanQuery, Schema,
-    SearchQuery, TextQuery, VectorQuery, parse_request,
+    Boost, CountQuery, Filter, GetQuery, Query, QueryRequest, QueryResult, ResultRow, ScanQuery,
+    Schema, SearchQuery, SnippetOptions, TextQuery, VectorQuery, parse_request,
 };
 use lantern_client::TenantClient;
 use serde_json::Value;
@@ -28,8 +28,10 @@ pub struct QueryArguments {
     json: bool,
 }
 
-/// Without --text, --vector, --id or --count, the query is a scan in id order.
+/// Without --text, --vector, --vector-id, --id or --count, the query is a scan in id order.
 #[derive(Args)]
+#[command(group = ArgGroup::new("vector_side").args(["vector", "vector_id"]))]
+#[command(group = ArgGroup::new("search").args(["text", "vector", "vector_id"]).multiple(true))]
 struct QueryFlags {
     /// Search every text field for these words
     #[arg(long)]
@@ -37,15 +39,30 @@ struct QueryFlags {
     /// Search for this vector, a JSON array or base64; with --text, the search is hybrid
     #[arg(long)]
     vector: Option<String>,
-    /// The field of --vector [default: the only vector field]
-    #[arg(long, value_name = "NAME", requires = "vector")]
+    /// Search for the vector of this row, and leave the row out
+    #[arg(long, value_name = "ID")]
+    vector_id: Option<String>,
+    /// The field of --vector or --vector-id [default: the only vector field]
+    #[arg(long, value_name = "NAME", requires = "vector_side")]
     vector_field: Option<String>,
+    /// Skip this many rows of the search
+    #[arg(long, requires = "search")]
+    offset: Option<usize>,
+    /// Prefer rows near a value, such as '{"field": "year", "origin": 2027, "half_life": 5}'
+    #[arg(long, requires = "search", value_parser = |text: &str| serde_json::from_str::<Boost>(text))]
+    boost: Option<Boost>,
+    /// Show the best passage of these text fields, separated by commas
+    #[arg(long, value_name = "FIELDS", value_delimiter = ',', requires = "search")]
+    snippets: Option<Vec<String>>,
     /// Read the row with this id; can be repeated
-    #[arg(long, conflicts_with_all = ["text", "vector", "count"])]
+    #[arg(long, conflicts_with_all = ["search", "count"])]
     id: Vec<String>,
     /// Count the rows
-    #[arg(long, conflicts_with_all = ["text", "vector"])]
+    #[arg(long, conflicts_with = "search")]
     count: bool,
+    /// Also count the rows for each value of this field
+    #[arg(long, value_name = "FIELD", requires = "count")]
+    group_by: Option<String>,
     /// A filter, such as '{"year": {"$gte": 2020}}'
     #[arg(long, value_parser = |text: &str| serde_json::from_str::<Filter>(text))]
     filter: Option<Filter>,
@@ -84,15 +101,21 @@ fn read_request(source: String) -> Result<Vec<u8>> {
 }
 
 async fn build_request(tenant: &TenantClient, flags: QueryFlags) -> Result<QueryRequest> {
-    let QueryFlags { text, vector, vector_field, id: ids, count, filter, limit, select } = flags;
-    let query: Query = if text.is_some() || vector.is_some() {
+    let QueryFlags { text, vector, vector_field, id: ids, count, filter, limit, select, .. } =
+        flags;
+    let QueryFlags { vector_id, offset, boost, snippets, group_by, .. } = flags;
+    let has_vector = vector.is_some() || vector_id.is_some();
+    let query: Query = if text.is_some() || has_vector {
         let schema = tenant.describe().await?.schema;
         let text = text.map(|text| build_text_query(&schema, text)).transpose()?;
-        let vector =
-            vector.map(|text| build_vector_query(&schema, vector_field, text)).transpose()?;
-        SearchQuery { text, vector, limit, select, ..Default::default() }.into()
+        let vector = has_vector
+            .then(|| build_vector_query(&schema, vector_field, vector, vector_id))
+            .transpose()?;
+        let snippets = snippets.map(|fields| SnippetOptions { fields, length: None });
+        SearchQuery { text, vector, limit, offset, boost, snippets, select, ..Default::default() }
+            .into()
     } else if count {
-        CountQuery::default().into()
+        CountQuery { group_by, limit, ..Default::default() }.into()
     } else if ids.is_empty() {
         ScanQuery { limit: limit.or(Some(10)), select, ..Default::default() }.into()
     } else {
@@ -107,24 +130,35 @@ fn build_text_query(schema: &Schema, query: String) -> Result<TextQuery> {
     Ok(TextQuery { fields: Some(fields), query, ..Default::default() })
 }
 
-fn build_vector_query(schema: &Schema, field: Option<String>, text: String) -> Result<VectorQuery> {
+fn build_vector_query(
+    schema: &Schema,
+    field: Option<String>,
+    text: Option<String>,
+    id: Option<String>,
+) -> Result<VectorQuery> {
     let names: Vec<&String> = schema.vectors.keys().collect();
     let field = match (field, names.as_slice()) {
         (Some(field), _) => field,
         (None, &[name]) => name.clone(),
         (None, _) => {
-            bail!("--vector needs --vector-field; the tenant's vector fields are {names:?}")
+            bail!("the search needs --vector-field; the tenant's vector fields are {names:?}")
         }
     };
-    let value = match text.trim_start().starts_with('[') {
-        true => serde_json::from_str(&text).context("--vector is not a JSON array")?,
-        false => text.into(),
+    let value = match text {
+        Some(text) if text.trim_start().starts_with('[') => {
+            serde_json::from_str(&text).context("--vector is not a JSON array")?
+        }
+        text => text.into(),
     };
-    Ok(VectorQuery { field, value, ..Default::default() })
+    Ok(VectorQuery { field, value, id, ..Default::default() })
 }
 
 fn print_result(result: QueryResult) -> io::Result<()> {
-    if let Some(rows) = result.rows {
+    if let Some(mut rows) = result.rows {
+        for row in &mut rows {
+            let snippets = row.snippets.take().into_iter().flatten();
+            row.fields.extend(snippets.map(|(name, snippet)| (name, snippet.text.into())));
+        }
         print_rows(&rows)?;
     }
     if let Some(edges) = result.edges {
