@@ -31,6 +31,16 @@ pub(crate) async fn find_element_matches<'a>(
     if let Some(scope) = scope {
         candidates.combine(&scope, FixedBitSet::intersect_with);
     }
+    select_element_matches(execution, path, filter, &candidates).await
+}
+
+/// Reads `candidates`, and returns those in which an element of an array at `path` satisfies `filter`.
+pub(crate) async fn select_element_matches<'a>(
+    execution: &'a Execution<'_>,
+    path: &str,
+    filter: &Filter,
+    candidates: &RowSet<'_>,
+) -> Result<RowSet<'a>, ApiError> {
     let filter = ValueFilter::for_elements(path, filter);
     let mut rows = RowSet::create_empty(execution.parts, &execution.budget)?;
     let (mut locations, batch_size) =
@@ -46,7 +56,7 @@ pub(crate) async fn find_element_matches<'a>(
 }
 
 /// Returns a filter that holds at least for the rows with an element at `array_path` that satisfies `filter`.
-fn create_candidate_filter(array_path: &str, filter: &Filter) -> Filter {
+pub(crate) fn create_candidate_filter(array_path: &str, filter: &Filter) -> Filter {
     let join_path = |path: &str| match path {
         ELEMENT_PATH => array_path.to_owned(),
         _ => format!("{array_path}.{path}"),

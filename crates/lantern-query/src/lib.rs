@@ -11,6 +11,7 @@ mod boost;
 mod budget;
 mod count;
 mod cursor;
+mod deferred_filter;
 mod edge_pages;
 mod edges;
 mod element_match;

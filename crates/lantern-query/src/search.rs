@@ -36,6 +36,10 @@ impl Hit {
         // Adding 0.0 turns -0.0 into 0.0, so that the two tie.
         Self { part_index, ordinal, score: score + 0.0 }
     }
+
+    pub fn get_location(&self) -> RowLocation {
+        RowLocation { part_index: self.part_index, ordinal: self.ordinal }
+    }
 }
 
 /// Keeps the best `limit` hits and those that tie with the last, but at most `limit` ties of one
@@ -57,9 +61,7 @@ pub(crate) fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) -> Option<f64> {
 pub(crate) type RankedRows = Vec<(f64, RowLocation)>;
 
 pub(crate) fn convert_hits(hits: &[Hit]) -> RankedRows {
-    let convert =
-        |&Hit { part_index, ordinal, score }| (score, RowLocation { part_index, ordinal });
-    hits.iter().map(convert).collect()
+    hits.iter().map(|hit| (hit.score, hit.get_location())).collect()
 }
 
 pub(crate) fn compare_scores(left: &f64, right: &f64) -> std::cmp::Ordering {
@@ -77,7 +79,7 @@ async fn find_page_rows(
     let (mut ranking, depth) = (SearchRanking::new(query), offset + limit);
     let prefetch = || ranking.prefetch_indexes(execution.snapshot, depth);
     let mut allowed =
-        overlap_prefetch(execution.find_allowed_rows(query.filter.as_ref()), prefetch).await?;
+        overlap_prefetch(execution.find_allowed_rows(ranking.get_row_filter()), prefetch).await?;
     excluded_row.inspect(|&location| allowed.set(location, false));
     let (mut ranked, is_ordered) = match &query.limit_per {
         Some(limit_per) if limit_per.field != ID_FIELD => {

@@ -1,11 +1,14 @@
 //! The ranking of a whole search: that of its only side, or the fusion of both.
 
+use std::sync::Arc;
+
 use futures::future::{OptionFuture, join, try_join};
-use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, SearchQuery};
+use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, Filter, SearchQuery};
 use lantern_snapshot::Snapshot;
 use tokio::sync::SetOnce;
 
 use crate::boost::rank_with_boost;
+use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
 use crate::fusion::{RERANKED_ROW_COUNT, RerankSelector, Side, fuse_sides};
 use crate::row_set::RowSet;
@@ -16,6 +19,7 @@ use crate::vector_search::{HitUse, prefetch_lists};
 
 pub(crate) struct SearchRanking<'a> {
     query: &'a SearchQuery,
+    deferred_filter: Option<Arc<DeferredFilter<'a>>>,
     /// The vector side comes first.
     sides: Vec<SideRanking<'a>>,
     /// Set from the first batch of the text side.
@@ -27,12 +31,25 @@ impl<'a> SearchRanking<'a> {
         let is_fused = query.vector.is_some() && query.text.is_some();
         let vector = query.vector.iter().map(|side| (SideQuery::Vector(side), side.candidates));
         let text = query.text.iter().map(|side| (SideQuery::Text(side), side.candidates));
+        let deferred_filter = query.filter.as_ref().and_then(DeferredFilter::new).map(Arc::new);
         let create_side = |(side, candidates): (_, Option<usize>)| {
             let candidate_count = candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT);
-            SideRanking::new(side, if is_fused { candidate_count } else { 0 })
+            SideRanking::new(
+                side,
+                if is_fused { candidate_count } else { 0 },
+                deferred_filter.clone(),
+            )
         };
         let sides = vector.chain(text).map(create_side).collect();
-        Self { query, sides, rerank_selector: SetOnce::new() }
+        Self { query, deferred_filter, sides, rerank_selector: SetOnce::new() }
+    }
+
+    /// Returns the filter of the `allowed` rows that the other methods take.
+    pub fn get_row_filter(&self) -> Option<&Filter> {
+        self.deferred_filter
+            .as_ref()
+            .map(|filter| &filter.candidate_filter)
+            .or(self.query.filter.as_ref())
     }
 
     /// Returns whether excluding some rows can change the scores or the presence of the others.

@@ -3,13 +3,17 @@
 //! An approximate vector search finds other rows when it is asked for more. So it is always asked for
 //! the same sequence of batch sizes, each time among the rows that are not ranked yet.
 
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
 use lantern_api::limits::MAX_RESULT_COUNT;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, TextQuery, VectorQuery};
 
+use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
 use crate::ranking::keep_first_by_id;
 use crate::row_set::RowSet;
-use crate::search::{RankedRows, compare_scores, convert_hits};
+use crate::search::{Hit, RankedRows, compare_scores, convert_hits};
 use crate::text_search::search_text;
 use crate::vector_search::{HitUse, search_vector};
 
@@ -25,7 +29,26 @@ pub(crate) enum SideQuery<'a> {
     Text(&'a TextQuery),
 }
 
+impl SideQuery<'_> {
+    /// Returns the best `limit` rows in `allowed` and their ties, at most `limit` from each part.
+    pub async fn find_hits(
+        self,
+        execution: &Execution<'_>,
+        allowed: &[FixedBitSet],
+        limit: usize,
+        hit_use: HitUse<'_>,
+    ) -> Result<Vec<Hit>, ApiError> {
+        match self {
+            Self::Vector(vector) => {
+                search_vector(execution.snapshot, vector, allowed, limit, hit_use).await
+            }
+            Self::Text(text) => search_text(execution, text, allowed, limit).await,
+        }
+    }
+}
+
 pub(crate) struct SideRanking<'a> {
+    deferred_filter: Option<Arc<DeferredFilter<'a>>>,
     query: SideQuery<'a>,
     /// The `candidates` of a side that is fused, and otherwise zero.
     pub candidate_count: usize,
@@ -42,8 +65,13 @@ pub(crate) struct SideRanking<'a> {
 }
 
 impl<'a> SideRanking<'a> {
-    pub fn new(query: SideQuery<'a>, candidate_count: usize) -> Self {
+    pub fn new(
+        query: SideQuery<'a>,
+        candidate_count: usize,
+        deferred_filter: Option<Arc<DeferredFilter<'a>>>,
+    ) -> Self {
         Self {
+            deferred_filter,
             query,
             candidate_count,
             rows: Vec::new(),
@@ -128,12 +156,13 @@ impl<'a> SideRanking<'a> {
         depth: usize,
         hit_use: HitUse<'_>,
     ) -> Result<RankedRows, ApiError> {
-        let (allowed, batch_size) = (&allowed.parts, self.get_batch_size(depth));
-        let hits = match self.query {
-            SideQuery::Vector(vector) => {
-                search_vector(execution.snapshot, vector, allowed, batch_size, hit_use).await?
+        let batch_size = self.get_batch_size(depth);
+        let hits = match &self.deferred_filter {
+            Some(filter) => {
+                Box::pin(filter.find_hits(execution, self.query, allowed, batch_size, hit_use))
+                    .await?
             }
-            SideQuery::Text(text) => search_text(execution, text, allowed, batch_size).await?,
+            None => self.query.find_hits(execution, &allowed.parts, batch_size, hit_use).await?,
         };
         self.requested_count += batch_size;
         self.is_exhausted = hits.len() < batch_size;

@@ -289,3 +289,31 @@ async fn vector_id_of_a_hidden_row_fails_like_that_of_a_missing_row() {
     owner.commit(json!([upsert("secret", json!({"embedding": [1, 0]}))])).await;
     assert_eq!(get_api_error(owner.query(request).await), expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn element_filter_gives_the_same_rows_on_the_best_hits_as_before_the_ranking() {
+    let random = &mut StdRng::seed_from_u64(8);
+    let owner = Owner::create().await;
+    for batch in 0..3 {
+        let create_row = |index: usize| {
+            let pages = [0, 100, random.random_range(0..100)];
+            let fields = json!({"body": generate_text(random, index % 8) + "fence", "embedding": [1, index % 50], "pages": pages});
+            upsert(&format!("{index}:{batch}"), fields)
+        };
+        owner.tenant.checkpoint().await.unwrap();
+        owner.commit((0..400).map(create_row).collect()).await;
+    }
+    let (text, vector) = (
+        json!({"field": "body", "query": "fence w1 w2"}),
+        json!({"field": "embedding", "value": [1, 0]}),
+    );
+    for (text, vector) in [(&text, &Value::Null), (&Value::Null, &vector), (&text, &vector)] {
+        for (bound, limit) in [(1, 5), (2, 5), (20, 5), (20, 30), (90, 30)] {
+            let filter = json!({"pages": {"$elemMatch": {"$gt": 0, "$lt": bound}}});
+            let mut search = json!({"type": "search", "text": text, "vector": vector, "filter": {"$or": [filter]}});
+            let expected = find_scores(&owner, &search, limit).await;
+            search["filter"] = filter;
+            assert_eq!(find_scores(&owner, &search, limit).await, expected, "{search}");
+        }
+    }
+}
