@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from lantern_client import Client, Tenant, Transaction
+from lantern_client import Client, Tenant
 
 DIMENSION_COUNT = 128
 DAY_SECONDS = 86_400

@@ -1,4 +1,4 @@
-"""The command line: `python -m research_assistant ingest|search`."""
+"""The command line: `python -m research_assistant COMMAND`."""
 
 import argparse
 import os
@@ -28,8 +28,16 @@ def parse_arguments() -> argparse.Namespace:
     ingest.add_argument("--groups", default="public", help="the groups that may read them, A,B")
     search = commands.add_parser("search", help="print the best passages and the papers that they cite")
     search.add_argument("question")
-    search.add_argument("--groups", default="public", help="the reader's groups, A,B")
     search.add_argument("--limit", type=int, default=3)
+    search.add_argument("--offset", type=int, default=0, help="the papers to skip")
+    search.add_argument("--first-author")
+    search.add_argument("--recent", action="store_true", help="prefer recent papers")
+    count = commands.add_parser("count", help="count the passages that have all the words, by paper")
+    count.add_argument("words")
+    related = commands.add_parser("related", help="list the papers that are related to one")
+    related.add_argument("paper_id")
+    for command in (search, count, related):
+        command.add_argument("--groups", default="public", help="the reader's groups, A,B")
     return parser.parse_args()
 
 
@@ -47,8 +55,24 @@ def run_command(arguments: argparse.Namespace) -> None:
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             chunk_count = sum(executor.map(lambda paper: library.replace_paper(paper, groups), papers.values()))
         print(f"ingested {len(papers)} papers as {chunk_count} chunks")
-        return
-    for hit in library.search_papers(arguments.question, groups, arguments.limit):
+    elif arguments.command == "count":
+        total_count, paper_counts = library.count_passages(arguments.words, groups)
+        print(f"{total_count} passages", *(f"{count:5} in {name}" for name, count in paper_counts.items()), sep="\n")
+    elif arguments.command == "related":
+        print(*library.find_related_papers(arguments.paper_id, groups), sep="\n")
+    else:
+        run_search(library, groups, arguments)
+
+
+def run_search(library: Library, groups: list[str], arguments: argparse.Namespace) -> None:
+    for hit in library.search_papers(
+        arguments.question,
+        groups,
+        arguments.limit,
+        offset=arguments.offset,
+        first_author=arguments.first_author,
+        prefers_recent=arguments.recent,
+    ):
         print(f"{hit.title} [{hit.paper_id}]")
         print(textwrap.fill(hit.passage, 110, initial_indent="    ", subsequent_indent="    ", max_lines=4))
         if hit.cited_titles:

@@ -5,15 +5,20 @@
 Every row has `groups`, the groups that may read it.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import date
 
 from lantern_client import Tenant, Transaction
+from lantern_client.types import SearchQuery
 
 from .embedding import DIMENSIONS, Embedder
 from .papers import Paper, split_text
 
 MAX_ROW_COUNT = 10_000
+HALF_LIFE_YEARS = 10
+SNIPPET_LENGTH = 320
 
 
 @dataclass(frozen=True)
@@ -40,36 +45,79 @@ class Library:
         this paper by others are kept.
         """
         paper_row_id = f"paper:{paper.id}"
+        authors = [{"name": name, "rank": rank} for rank, name in enumerate(paper.authors, 1)]
+        shared_fields = {"paper": paper.id, "authors": authors, "year": paper.year, "groups": groups}
         transaction = (
             Transaction()
             .delete_where({"paper": paper.id}, max_rows=MAX_ROW_COUNT)
             .delete_edges(source=paper_row_id, label="cites")
             .upsert(paper_row_id, {"title": paper.title, "groups": groups})
         )
-        for cited_id in paper.cites:
-            transaction.upsert_edge(paper_row_id, "cites", f"paper:{cited_id}")
+        for cited_id, mention_count in Counter(paper.cites).items():
+            transaction.upsert_edge(paper_row_id, "cites", f"paper:{cited_id}", {"mention_count": mention_count})
         chunks = split_text(paper.body)
         for index, chunk in enumerate(chunks):
             chunk_id = f"chunk:{paper.id}:{index}"
             embedding = self._embedder.embed_text(f"{paper.title}\n{chunk}")
-            transaction.upsert(chunk_id, {"paper": paper.id, "body": chunk, "embedding": embedding, "groups": groups})
+            transaction.upsert(chunk_id, {**shared_fields, "body": chunk, "embedding": embedding})
             transaction.upsert_edge(chunk_id, "part_of", paper_row_id)
         self._tenant.commit(transaction)
         return len(chunks)
 
-    def search_papers(self, question: str, groups: Sequence[str], limit: int = 5) -> list[Hit]:
+    def count_passages(self, words: str, groups: Sequence[str]) -> tuple[int, dict[str, int]]:
+        """Returns how many passages have all `words`: in total, and in each of the ten papers that have most."""
+        [result] = self._tenant.query(
+            {"type": "count", "filter": {"body": {"$match": words}}, "group_by": "paper", "limit": 10},
+            filter={"groups": {"$in": groups}},
+        )["results"]
+        return result["count"], {group["value"]: group["count"] for group in result["groups"]}
+
+    def find_related_papers(self, paper_id: str, groups: Sequence[str], limit: int = 5) -> list[str]:
+        """Returns the papers that `paper_id` cites repeatedly, and then those that resemble its first passage."""
+        cited, similar = self._tenant.query(
+            {"type": "edges", "source": f"paper:{paper_id}", "edge_filter": {"mention_count": {"$gt": 1}}},
+            {
+                "type": "search",
+                "vector": {"field": "embedding", "id": f"chunk:{paper_id}:0"},
+                "filter": {"paper": {"$ne": paper_id}},
+                "limit_per": {"field": "paper", "limit": 1},
+                "limit": limit,
+            },
+            filter={"groups": {"$in": groups}},
+        )["results"]
+        paper_ids = [edge["target"].removeprefix("paper:") for edge in cited["edges"]]
+        return list(dict.fromkeys(paper_ids + [row["fields"]["paper"] for row in similar["rows"]]))[:limit]
+
+    def search_papers(
+        self,
+        question: str,
+        groups: Sequence[str],
+        limit: int = 5,
+        *,
+        offset: int = 0,
+        first_author: str | None = None,
+        prefers_recent: bool = False,
+    ) -> list[Hit]:
         """Returns the best passage of each of the best papers that `groups` may read.
 
         The four queries read one position, and the top-level filter applies to all of them.
         """
+        search: SearchQuery = {
+            "type": "search",
+            "text": {"field": "body", "query": question},
+            "vector": {"field": "embedding", "value": self._embedder.embed_text(question)},
+            "limit_per": {"field": "paper", "limit": 1},
+            "snippets": {"fields": ["body"], "length": SNIPPET_LENGTH},
+            "select": ["paper"],
+            "offset": offset,
+            "limit": limit,
+        }
+        if first_author is not None:
+            search["filter"] = {"authors": {"$elemMatch": {"name": first_author, "rank": 1}}}
+        if prefers_recent:
+            search["boost"] = {"field": "year", "origin": date.today().year, "half_life": HALF_LIFE_YEARS}
         chunks, papers, citations, cited_papers = self._tenant.query(
-            {
-                "type": "search",
-                "text": {"field": "body", "query": question},
-                "vector": {"field": "embedding", "value": self._embedder.embed_text(question)},
-                "limit_per": {"field": "paper", "limit": 1},
-                "limit": limit,
-            },
+            search,
             {"type": "traverse", "start": {"query": 0}, "steps": [{"label": "part_of"}], "limit": limit},
             {"type": "edges", "source": {"query": 1}, "label": "cites", "limit": MAX_ROW_COUNT},
             {"type": "traverse", "start": {"query": 1}, "steps": [{"label": "cites"}], "limit": MAX_ROW_COUNT},
@@ -82,5 +130,5 @@ class Library:
             targets = (edge["target"] for edge in citations["edges"] if edge["source"] == f"paper:{paper_id}")
             # An edge can point to a paper that has not been ingested.
             cited_titles = [titles[target] for target in targets if target in titles]
-            hits.append(Hit(paper_id, titles[f"paper:{paper_id}"], chunk["fields"]["body"], cited_titles))
+            hits.append(Hit(paper_id, titles[f"paper:{paper_id}"], chunk["snippets"]["body"]["text"], cited_titles))
         return hits

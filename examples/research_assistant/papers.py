@@ -18,10 +18,12 @@ class Paper:
     title: str
     body: str
     cites: tuple[str, ...] = ()
+    authors: tuple[str, ...] = ()
+    year: int | None = None
 
 
 def read_papers(path: Path) -> Iterator[Paper]:
-    """Reads a JSONL file of `id`, `title`, `body` and `cites`, or a Markdown or text file as one paper."""
+    """Reads a JSONL file of the fields of `Paper`, or a Markdown or text file as one paper."""
     with path.open(encoding="utf-8-sig") as file:
         if path.suffix.lower() != ".jsonl":
             yield parse_markdown(path.stem, file.read())
@@ -32,7 +34,8 @@ def read_papers(path: Path) -> Iterator[Paper]:
             try:
                 record = json.loads(line)
                 cites = tuple(map(str, record.get("cites", ())))
-                yield Paper(str(record["id"]), record.get("title", ""), record["body"], cites)
+                authors, year = tuple(record.get("authors", ())), record.get("year")
+                yield Paper(str(record["id"]), record.get("title", ""), record["body"], cites, authors, year)
             except (ValueError, KeyError, AttributeError) as error:
                 raise ValueError(f"{path}:{line_number}: expected an object with id and body: {error!r}") from error
 
@@ -41,7 +44,7 @@ def parse_markdown(paper_id: str, text: str) -> Paper:
     """The first heading is the title, and a link to another Markdown file is a citation of it."""
     heading = re.search(r"^# +(.+)", text, re.MULTILINE)
     targets = (target for _, target in LINK_PATTERN.findall(text) if target.endswith(".md") and "://" not in target)
-    cites = {Path(target).stem for target in targets} - {paper_id}
+    cites = [Path(target).stem for target in targets if Path(target).stem != paper_id]
     return Paper(paper_id, heading[1] if heading else paper_id, LINK_PATTERN.sub(r"\1", text), tuple(sorted(cites)))
 
 

@@ -44,6 +44,21 @@ def test_search_matches_meaning_and_hides_forbidden_papers(library):
     }
 
 
+def test_counts_pages_authors_recency_and_related_papers(library):
+    library.replace_paper(Paper("old", "Lift", "Wing lift.", ("bread", "bread", "new"), ("Ann", "Bo"), 1950), ["lab"])
+    library.replace_paper(Paper("new", "Drag", "A wing has drag and lift.", (), ("Bo", "Ann"), 2024), ["lab"])
+    library.replace_paper(BREAD, ["lab"])
+    library.replace_paper(WINGS, ["staff"])
+
+    def find_ids(**options):
+        return [hit.paper_id for hit in library.search_papers("wing lift", ["lab"], 2, **options)]
+
+    assert library.count_passages("lifting wings", ["lab"]) == (2, {"new": 1, "old": 1})
+    assert (find_ids(), find_ids(offset=2)) == (["old", "new"], ["bread"])
+    assert (find_ids(prefers_recent=True), find_ids(first_author="Bo")) == (["new", "old"], ["new"])
+    assert library.find_related_papers("old", ["lab"]) == ["bread", "new"]
+
+
 def test_replacement_is_atomic_and_keeps_incoming_citations(library, tenant):
     revisions = [
         Paper("wings", "first", "# A\nfirst wing\n# B\nfirst lift\n# C\nfirst drag", ("bread",)),

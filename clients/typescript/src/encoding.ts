@@ -10,7 +10,7 @@ const STRING_OR_NUMBER_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|(-?\d+)([.eE][\d.eE+-
 /** With the `u` flag, a surrogate pair is one character outside this range. */
 const UNPAIRED_SURROGATE_PATTERN = /[\ud800-\udfff]/u;
 /** Without one of these keys, a request matches every row or edge. */
-const RESTRICTING_KEYS = ["filter", "source", "label", "target"];
+const RESTRICTING_KEYS = ["filter", "edge_filter", "source", "label", "target"];
 
 /** Returns `vector` as base64 of little-endian float32 values. */
 export function encodeVector(vector: ArrayLike<number>): string {
@@ -98,7 +98,8 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
   let members = "";
   for (const [key, member] of Object.entries(value)) {
     if (member === undefined && !isInFilter) continue;
-    const encoded = encodeJson(member, isInFilter || key === "filter", path ? `${path}.${key}` : key);
+    const isFilter = isInFilter || key === "filter" || key === "edge_filter";
+    const encoded = encodeJson(member, isFilter, path ? `${path}.${key}` : key);
     members += `${members && ","}${encodeJson(key, false, path)}:${encoded}`;
   }
   return `{${members}}`;

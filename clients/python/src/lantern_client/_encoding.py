@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 MAX_JSON_DEPTH = 64
 # Without one of these keys, a request matches every row or edge.
-RESTRICTING_KEYS = ("filter", "source", "label", "target")
+RESTRICTING_KEYS = ("filter", "edge_filter", "source", "label", "target")
 
 
 def encode_vector(vector: ArrayLike) -> str:

@@ -1,0 +1,33 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { Client, Transaction } from "lantern-client";
+
+import { startCluster, timeoutMs } from "./cluster.js";
+
+const cluster = await startCluster();
+after(() => cluster.stop());
+const tenant = new Client(cluster.urls, { timeoutMs }).getTenant("papers");
+await tenant.putSchema({ vectors: { embedding: { dimensions: 2 } }, text: { body: { language: "english" } } });
+const transaction = new Transaction().upsertEdge("2020", "cites", "2010", { page: 4 });
+for (const id of ["2000", "2010", "2020"]) {
+  transaction.upsert(id, { body: "Sealing the log", embedding: [1, Number(id) - 2000], published: new Date(id) });
+}
+await tenant.commit(transaction);
+
+test("a search takes a boost with a Date, an offset, snippets and the id of a vector", async () => {
+  const boost = { field: "published", origin: new Date("2021"), half_life: 1e8 };
+  const snippets = { fields: ["body"], length: 12 };
+  const { results } = await tenant.query([
+    { type: "search", text: { field: "body", query: "seal" }, boost, offset: 2, snippets },
+    { type: "search", vector: { field: "embedding", id: "2020" }, limit: 1 },
+  ]);
+  assert.deepEqual([results[0].rows[0].id, results[1].rows[0].id], ["2000", "2010"]);
+  assert.deepEqual(results[0].rows[0].snippets, { body: { text: "Sealing the", highlights: [[0, 7]] } });
+});
+
+test("an undefined edge_filter or condition is an error, and does not match every edge", async () => {
+  for (const edgeFilter of [undefined, { page: undefined }]) {
+    await assert.rejects(tenant.query([{ type: "edges", edge_filter: edgeFilter }]), TypeError);
+  }
+});
