@@ -49,6 +49,18 @@ pub(crate) enum Mutation {
     #[cfg(test)]
     #[allow(dead_code)]
     ExpireWithoutCas,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    RestoreAtLastPosition,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    RestoreWithoutOutcome,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    UndeleteAtRootPosition,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    UndeleteWithoutOutcomes,
 }
 
 #[cfg_attr(test, allow(dead_code))]

@@ -34,6 +34,7 @@ struct Protocol {
     has_collection: bool,
     has_reads: bool,
     has_trim_damage: bool,
+    has_retention: bool,
     goal: fn(&State) -> bool,
     mutation: Option<Mutation>,
 }
@@ -98,7 +99,6 @@ const NO_BUDGET: Budget = Budget {
     deletes: 0,
     erasures: 0,
     packs: 0,
-    restores: 0,
 };
 
 const BASE: Protocol = Protocol {
@@ -107,6 +107,7 @@ const BASE: Protocol = Protocol {
     has_collection: true,
     has_reads: false,
     has_trim_damage: false,
+    has_retention: false,
     goal: |_| false,
     mutation: None,
 };
@@ -281,9 +282,10 @@ fn trim_replacement_races_with_a_takeover_and_collection() {
 #[test]
 fn restore_and_undelete_race_with_a_takeover_and_an_expiry() {
     let takeovers = [[1, 0], [1, 0], [0, 0]];
-    let budget = Budget { checkpoints: 1, restores: 1, deletes: 1, ..NO_BUDGET };
+    let budget = Budget { checkpoints: 1, deletes: 1, ..NO_BUDGET };
     let protocol = Protocol {
         budget: Budget { segments: [2, 0, 0], takeovers, ..budget },
+        has_retention: true,
         goal: |State { tenants: [Tenant { observed, .. }, _], .. }| {
             let records = (1..=observed.length).map(|position| observed.get_record(position));
             records
@@ -297,5 +299,9 @@ fn restore_and_undelete_race_with_a_takeover_and_an_expiry() {
         Mutation::RestoreBeforeConfirmation,
         Mutation::CollectRetainingTombstone,
         Mutation::ExpireWithoutCas,
+        Mutation::RestoreAtLastPosition,
+        Mutation::RestoreWithoutOutcome,
+        Mutation::UndeleteAtRootPosition,
+        Mutation::UndeleteWithoutOutcomes,
     ]);
 }

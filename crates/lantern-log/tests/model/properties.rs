@@ -40,6 +40,9 @@ pub fn list_safety_properties() -> Vec<Property<Protocol>> {
                         .any(|(node, tenant)| may_answer_read(protocol, state, node, tenant))
             },
         ),
+        Property::always("P5: a resent restore takes effect once", |_, state: &State| {
+            state.tenants.iter().all(|tenant| tenant.manifest.restore_count <= 1)
+        }),
         Property::always("an undamaged bucket never looks corrupt", |_, state: &State| {
             !state.has_false_corruption
         }),

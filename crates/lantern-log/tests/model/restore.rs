@@ -1,6 +1,7 @@
 //! Restores, deletions under a retention, undeletes, and the expiry of a tombstone.
 //!
 //! A restore and an undelete take the next position with a manifest write, and no log record.
+//! The client may resend its restore to every owner at any time.
 
 use crate::{
     Mutation,
@@ -13,29 +14,31 @@ use crate::{
 pub const RESTORE_FLAG: u8 = 8;
 
 impl Successors<'_> {
-    pub fn has_retention(&self) -> bool {
-        self.protocol.budget.restores > 0
-    }
-
     /// `closed` is the owner's checkpoint of its confirmed records, without a binding.
     pub fn add_restore(&mut self, node: usize, index: usize, closed: Manifest) {
         let session = self.state.tenants[index].sessions[node];
-        if self.state.budget.restores == 0
+        if closed.has_restore_outcome
             || closed.root.is_none()
             || (closed.checkpoint != session.history
                 && !self.is_mutated(Mutation::RestoreBeforeConfirmation))
         {
             return;
         }
+        let reuses_position = self.is_mutated(Mutation::RestoreAtLastPosition);
+        let last_position = closed.checkpoint.length.saturating_sub(reuses_position.into());
         let manifest = Manifest {
             lifecycle: Lifecycle::Released,
-            checkpoint: closed.checkpoint.append(RESTORE_FLAG | closed.epoch),
+            has_restore_outcome: !self.is_mutated(Mutation::RestoreWithoutOutcome),
+            restore_count: closed.restore_count + 1,
+            checkpoint: closed
+                .checkpoint
+                .truncate(last_position)
+                .append(RESTORE_FLAG | closed.epoch),
             run: closed.root,
             root: session.manifest.run,
             ..closed
         };
         self.add("restore", (node, index), |next| {
-            next.budget.restores -= 1;
             send_manifest(&mut next.tenants[index], node, manifest);
             next.tenants[index].sessions[node].phase = Phase::Closing;
         });
@@ -56,6 +59,12 @@ impl Successors<'_> {
         if self.state.budget.takeovers[node][index] > 0 {
             let (epoch, first_slot) =
                 (manifest.epoch + 1, self.get_first_replay_slot(node, index, u8::MAX));
+            if self.is_mutated(Mutation::UndeleteAtRootPosition)
+                && let Some(root) = manifest.root
+            {
+                manifest.checkpoint = manifest.checkpoint.truncate(root.position);
+            }
+            manifest.has_restore_outcome &= !self.is_mutated(Mutation::UndeleteWithoutOutcomes);
             manifest.checkpoint = manifest.checkpoint.append(RESTORE_FLAG | epoch);
             self.add("undelete", (node, index), |next| {
                 next.budget.takeovers[node][index] -= 1;

@@ -101,6 +101,10 @@ pub struct Manifest {
     pub run: Option<Record>,
     /// The run of an earlier checkpoint, which the history keeps.
     pub root: Option<Record>,
+    /// Whether the checkpoint has the outcome of the one request id that every restore uses.
+    pub has_restore_outcome: bool,
+    /// How often that request has taken effect. No step reads this.
+    pub restore_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -222,7 +226,6 @@ pub struct Budget {
     pub deletes: u8,
     pub erasures: u8,
     pub packs: u8,
-    pub restores: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

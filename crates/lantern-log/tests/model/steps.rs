@@ -188,7 +188,11 @@ impl Successors<'_> {
             checkpoint: session.history.truncate(position),
             closed_extents: [None; 2],
             run: Some(Record { epoch: session.manifest.epoch, position }),
-            root: session.manifest.root.or(session.manifest.run).filter(|_| self.has_retention()),
+            root: session
+                .manifest
+                .root
+                .or(session.manifest.run)
+                .filter(|_| self.protocol.has_retention),
             ..session.manifest
         };
         if budget.checkpoints > 0 && position > session.manifest.checkpoint.length {
@@ -219,7 +223,7 @@ impl Successors<'_> {
         }
         if budget.deletes > 0 {
             (manifest.lifecycle, manifest.was_deleted) = (Lifecycle::Deleted, true);
-            manifest.run = manifest.run.filter(|_| self.has_retention());
+            manifest.run = manifest.run.filter(|_| self.protocol.has_retention);
             self.add("delete_tenant", (node, index), |next| {
                 next.budget.deletes -= 1;
                 send_manifest(&mut next.tenants[index], node, manifest);
