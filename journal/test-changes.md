@@ -408,3 +408,9 @@ No limit, timing, workload or seed changed. No second reader has checked these y
 |---|---|---|
 | `pause_detection_keeps_the_abandoned_requests…`: "a copy took effect" | The owner paused during a delete. The client timed out, that attempt deleted the tenant on the successor, and the same call's retry got 404. Only `Lantern-Incarnation` promises the first reply | A delete may get 404 only without that header, and after an attempt of the same call with an unknown outcome. The control without pause detection still fails |
 | Seed 7101882: "a row was lost" | The load ended during a restore, which took effect between the auditor's two reads | From when a restore is sent until it is answered, it excuses the loss of rows that are newer than its position, and nothing else |
+
+## The feed at a restore across a field drop
+
+`restores.rs` expected `snapshot_expired` with `resume_position` at such a restore, which the feed now describes. The test instead requires the change, and that the whole feed
+reproduces the tenant. `restore_above_32_mib_spans_pages_that_have_only_the_differences` keeps the assertion on the error, for a consumer without a cursor.
+The simulation's consumer now passes a cursor, so that shrunk thresholds split its restores.

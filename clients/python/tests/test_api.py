@@ -262,8 +262,10 @@ def test_history(create_client, cluster):
     tenant.commit(Transaction().delete("a"))
     [change] = tenant.get_changes(tenant.get_history()["earliest_position"], limit=1)["changes"]
     assert change["operations"] == [{"op": "upsert", "id": "a", "fields": {}}]
+    assert tenant.get_changes(position, cursor="")["cursor"] == ""
     assert tenant.query({"type": "count"}, at_time=datetime(2999, 1, 1, tzinfo=UTC))["position"] == position + 1
     tenant.copy(copy.name, position=position)
+    assert tenant.get_usage()["history_bytes"] > 0
     assert tenant.query({"type": "count"})["results"][0]["count"] == 0
     assert tenant.restore(position=position) == {"position": position + 2}
     tenant.delete()

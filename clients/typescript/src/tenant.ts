@@ -88,10 +88,12 @@ export class Tenant {
 
   /** Returns the changes after the position `after`. It waits up to `waitMs` if there are none. */
   async getChanges(after: number, options: api.ChangeOptions = {}): Promise<api.ChangePage> {
-    const { limit = 1000, waitMs = 0, vectorEncoding } = options;
+    const { limit = 1000, waitMs = 0, vectorEncoding, cursor } = options;
     const timeoutMs = this.#client.timeoutMs + waitMs;
-    const encoding = vectorEncoding ? `&vector_encoding=${encodeURIComponent(vectorEncoding)}` : "";
-    return this.#sendCall("GET", `/changes?after=${after}&limit=${limit}&wait_ms=${waitMs}${encoding}`, { timeoutMs });
+    const parameters = new URLSearchParams({ after: `${after}`, limit: `${limit}`, wait_ms: `${waitMs}` });
+    if (vectorEncoding) parameters.set("vector_encoding", vectorEncoding);
+    if (cursor !== undefined) parameters.set("cursor", cursor);
+    return this.#sendCall("GET", `/changes?${parameters.toString()}`, { timeoutMs });
   }
 
   /** Returns the range of positions that can be read and restored. */

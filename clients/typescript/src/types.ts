@@ -167,6 +167,7 @@ export interface TenantSettings {
 export interface TenantUsage {
   logical_bytes: number;
   stored_bytes: number;
+  history_bytes: number;
   row_count: number;
   edge_count: number;
   commit_count: number;
@@ -212,6 +213,8 @@ export interface Resolution {
 }
 
 export interface ChangeOptions {
+  /** The last page's `cursor`, or an empty one. With it, the change of a large restore spans several pages. */
+  cursor?: string;
   limit?: number;
   waitMs?: number;
   vectorEncoding?: "array" | "base64";
@@ -227,6 +230,8 @@ export interface Change extends PositionResponse {
 /** `position` is the `after` of the next page. */
 export interface ChangePage extends PositionResponse {
   changes: Change[];
+  /** The `cursor` of the next page, if the request had one. Unless it is empty, that continues the last change. */
+  cursor?: string;
 }
 
 export interface CompactResponse extends PositionResponse {

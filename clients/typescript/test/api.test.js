@@ -198,7 +198,9 @@ test("history", async () => {
   const { changes } = await tenant.getChanges(after, { limit: 1, vectorEncoding: "base64" });
   assert.deepEqual(changes[0].operations, [{ op: "upsert", id: "a", fields: {} }]);
   assert.equal((await tenant.query([{ type: "count" }], { at_time: new Date("2999") })).position, position + 1);
+  assert.equal((await tenant.getChanges(position, { cursor: "" })).cursor, "");
   await tenant.copy("history-copy", { position });
+  assert.ok((await tenant.getUsage()).history_bytes > 0);
   await assert.rejects(tenant.copy("history-copy"), { code: "tenant_exists" });
   assert.equal((await tenant.query([{ type: "count" }])).results[0].count, 0);
   assert.deepEqual(await tenant.restore({ position }), { position: position + 2 });

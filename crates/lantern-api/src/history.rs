@@ -127,11 +127,14 @@ pub struct HistoryRange {
 }
 
 /// Selects a page of the change feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ChangesRequest {
     /// The page starts after this position.
     pub after: Position,
+    /// The last page's `cursor`, or an empty one. With it, a restore's change may span pages.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
     /// The maximum number of changes: 1,000 by default.
     pub limit: usize,
     /// How long to wait while the tenant is at `after`.
@@ -145,6 +148,7 @@ impl Default for ChangesRequest {
     fn default() -> Self {
         Self {
             after: Position(0),
+            cursor: None,
             limit: crate::DEFAULT_LIMIT,
             wait_ms: 0,
             vector_encoding: VectorEncoding::Array,
@@ -168,6 +172,10 @@ pub struct ChangePage {
     pub changes: Vec<CommittedChange>,
     /// The `after` of the next page.
     pub position: Position,
+    /// The `cursor` of the next page, if the request had one. Unless it is empty, the next page
+    /// continues this one's last change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
 }
 
 /// The operations that turn the state before `position` into the state at it.

@@ -102,6 +102,10 @@ pub struct TenantUsage {
     pub logical_bytes: u64,
     /// The size of the tenant's present runs in the bucket.
     pub stored_bytes: u64,
+    /// What the retention keeps in the bucket besides those: records and replaced runs.
+    #[serde(default)]
+    #[schema(required)]
+    pub history_bytes: u64,
     pub row_count: u64,
     pub edge_count: u64,
     /// Committed transactions. Exact, also after a crash.

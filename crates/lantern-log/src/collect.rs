@@ -246,8 +246,9 @@ impl Log {
                 let store = &log.0.store;
                 sleep(SWEEP_DELAY).await;
                 let max_delay = SWEEP_DELAY.mul_f64(log.0.runtime.random_fraction() / 2.0);
-                let mut keys =
-                    log.0.blob_listing.list_keys(&get_blob_prefix(&tenant), max_delay).await?;
+                let sizes =
+                    log.0.blob_listing.list_sizes(&get_blob_prefix(&tenant), max_delay).await?;
+                let mut keys = Vec::from_iter(sizes.into_keys());
                 if !keys.is_empty()
                     && let Some(manifest) =
                         store.read_manifest(&tenant, Priority::Background).await?

@@ -12,7 +12,7 @@ use tokio::{sync::oneshot, time::timeout};
 #[derive(Default)]
 struct Waiters {
     next_id: u64,
-    senders: BTreeMap<(String, u64), oneshot::Sender<Vec<String>>>,
+    senders: BTreeMap<(String, u64), oneshot::Sender<BTreeMap<String, u64>>>,
 }
 
 /// Combines the background listings of prefixes under `root`.
@@ -27,12 +27,13 @@ impl SharedListing {
         Self { bucket, root, waiters: Mutex::default() }
     }
 
-    /// Returns the keys under `prefix`, from a listing that starts within `max_delay` after the call.
-    pub async fn list_keys(
+    /// Returns the size of each object under `prefix` by its key, from a listing that starts within
+    /// `max_delay` after the call.
+    pub async fn list_sizes(
         &self,
         prefix: &str,
         max_delay: Duration,
-    ) -> Result<Vec<String>, BucketError> {
+    ) -> Result<BTreeMap<String, u64>, BucketError> {
         let (sender, mut receiver) = oneshot::channel();
         let key = {
             let mut waiters = self.waiters.lock();
@@ -41,20 +42,20 @@ impl SharedListing {
             waiters.senders.insert(key.clone(), sender);
             key
         };
-        if let Ok(Ok(keys)) = timeout(max_delay, &mut receiver).await {
-            return Ok(keys);
+        if let Ok(Ok(sizes)) = timeout(max_delay, &mut receiver).await {
+            return Ok(sizes);
         }
         self.waiters.lock().senders.retain(|_, sender| !sender.is_closed());
         let has_followers = self.waiters.lock().senders.range(&key..).nth(1).is_some();
         if has_followers {
             self.distribute_page(prefix).await?;
         }
-        if let Ok(keys) = receiver.try_recv() {
-            return Ok(keys);
+        if let Ok(sizes) = receiver.try_recv() {
+            return Ok(sizes);
         }
         self.waiters.lock().senders.remove(&key);
         let objects = self.bucket.list(prefix, Priority::Background).await?;
-        Ok(objects.into_iter().map(|object| object.key).collect())
+        Ok(objects.into_iter().map(|object| (object.key, object.size)).collect())
     }
 
     /// Lists one page from `first_prefix` on, and answers the earlier calls whose keys are all in it.
@@ -63,7 +64,8 @@ impl SharedListing {
         let start_after = Some(first_prefix.to_owned());
         let request = ListRequest { start_after, ..ListRequest::new(self.root) };
         let page = self.bucket.list_page(&request, Priority::Background).await?;
-        let keys = Vec::from_iter(page.objects.into_iter().map(|object| object.key));
+        let (keys, sizes): (Vec<_>, Vec<_>) =
+            page.objects.into_iter().map(|object| (object.key, object.size)).unzip();
         let is_complete = |prefix: &String| {
             page.next_page_token.is_none()
                 || keys.last().is_some_and(|last| last > prefix && !last.starts_with(prefix))
@@ -74,8 +76,9 @@ impl SharedListing {
                 *id < first_later_id && is_complete(prefix)
             });
         for ((prefix, _), sender) in answered {
-            let keys = keys[keys.partition_point(|key| *key < prefix)..].iter();
-            let _ = sender.send(keys.take_while(|key| key.starts_with(&prefix)).cloned().collect());
+            let start = keys.partition_point(|key| *key < prefix);
+            let keys = keys[start..].iter().take_while(|key| key.starts_with(&prefix)).cloned();
+            let _ = sender.send(keys.zip(sizes[start..].iter().copied()).collect());
         }
         Ok(())
     }
@@ -102,8 +105,8 @@ mod tests {
         let check_prefix = async |index: u64| {
             let (prefix, max_delay) =
                 (format_prefix(index), Duration::from_secs(1 + index * 7 % 300));
-            let keys = listing.list_keys(&prefix, max_delay).await.unwrap();
-            assert_eq!(keys, store.inspect_keys(&prefix));
+            let keys = listing.list_sizes(&prefix, max_delay).await.unwrap().into_keys();
+            assert_eq!(Vec::from_iter(keys), store.inspect_keys(&prefix));
         };
         futures::future::join_all((0..300).map(&check_prefix)).await;
         let list_count = store.get_statistics().requests.list;

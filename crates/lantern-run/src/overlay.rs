@@ -93,7 +93,7 @@ impl PatchOverlay {
     }
 
     /// Returns at least the rows whose sequence of patches differs from that in `old_entries`.
-    pub(crate) fn find_changed_rows(&self, mut old_entries: &[OverlayEntry]) -> RoaringBitmap {
+    pub fn find_changed_rows(&self, mut old_entries: &[OverlayEntry]) -> RoaringBitmap {
         let mut rows = RoaringBitmap::new();
         for entry in &self.entries {
             let is_counterpart = |old: &OverlayEntry| {

@@ -53,6 +53,11 @@ impl Row {
         self.vectors.iter().find(|(id, _)| *id == field_id).map(|(_, vector)| vector)
     }
 
+    /// Returns false only if `fields` has none of the top-level `names`.
+    pub fn has_any_field(&self, names: &[&str]) -> bool {
+        !matches!(remove_fields(&self.fields, names), Ok(None))
+    }
+
     /// Returns the size of the id, the fields and the vectors.
     pub fn get_byte_count(&self) -> usize {
         let vector_bytes: usize = self.vectors.iter().map(|(_, vector)| vector.len()).sum();

@@ -13,6 +13,7 @@ use roaring::RoaringBitmap;
 
 use crate::edge_marks::{DeletionBatch, EdgeMarks};
 use crate::part::SharedPartState;
+use crate::restore::get_run_key;
 use crate::{Part, PartId, Snapshot};
 
 const MISSING_PART: RunError =
@@ -30,18 +31,23 @@ impl Drop for Reservation {
 }
 
 /// A finished merge, ready to be installed by [`Snapshot::replace_parts`].
+#[derive(Clone)]
 pub struct MergeOutput {
     /// The position of the snapshot that was merged.
     position: Position,
     input_ids: Vec<PartId>,
     inputs: Vec<BuildInput>,
-    maps: OrdinalMaps,
+    maps: Arc<OrdinalMaps>,
     part: Option<Part>,
     request_part: Option<Part>,
     request_horizon_ms: Option<u64>,
 }
 
 impl MergeOutput {
+    pub fn get_input_ids(&self) -> &[PartId] {
+        &self.input_ids
+    }
+
     /// Returns the new runs: usually one, none if nothing in the inputs was live, and a second if
     /// the request ids were many.
     pub fn list_runs(&self) -> impl Iterator<Item = &Run> {
@@ -85,11 +91,29 @@ impl Snapshot {
             position: self.0.position,
             input_ids: part_ids.to_vec(),
             inputs,
-            maps: output.maps,
+            maps: Arc::new(output.maps),
             part: output.run.map(create_part),
             request_part: output.request_run.map(create_part),
             request_horizon_ms: output.request_horizon_ms,
         })
+    }
+
+    /// Returns `merge`, whose inputs are stored runs, for this snapshot although that was opened
+    /// apart from the merged one. Returns `None` if this snapshot lacks an input.
+    pub async fn adopt_merge(&self, merge: &MergeOutput) -> Result<Option<MergeOutput>, RunError> {
+        let parts = self.load_parts().await?;
+        let find_id = |input: &BuildInput| {
+            let key = &input.data.get_run()?.get_reference().key;
+            parts.iter().find(|part| get_run_key(part) == Some(key)).map(|part| part.id)
+        };
+        let create_part = |part: &Part| self.0.lineage.create_part(part.data.clone());
+        let input_ids: Option<_> = merge.inputs.iter().map(find_id).collect();
+        Ok(input_ids.map(|input_ids| MergeOutput {
+            input_ids,
+            part: merge.part.as_ref().map(create_part),
+            request_part: merge.request_part.as_ref().map(create_part),
+            ..merge.clone()
+        }))
     }
 
     /// Returns this snapshot with the inputs of `merge` replaced by its run, in which the rows and

@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use lantern_run::{DeadEdges, PartData, PartSummary, Run, RunError, TenantSchema};
+use futures::future::try_join_all;
+use lantern_run::{CompactString, DeadEdges, PartData, PartSummary, Run, RunError, TenantSchema};
 use roaring::RoaringBitmap;
 
 use crate::{Part, Snapshot, edge_marks::EdgeMarks};
 
-fn get_run_key(part: &Part) -> Option<&str> {
+pub(crate) fn get_run_key(part: &Part) -> Option<&str> {
     part.data.get_run().map(|run| run.get_reference().key.as_str())
 }
 
@@ -32,6 +33,8 @@ impl Snapshot {
             };
             if !data.get_summary().is_empty() {
                 let Part { id, data, shared, .. } = state.lineage.create_part(data);
+                let dead_edge_count = source_part.shared.dead_edge_count.load(Ordering::Relaxed);
+                shared.dead_edge_count.store(dead_edge_count, Ordering::Relaxed);
                 let mut part = Part { id, shared, ..source_part.clone() };
                 if let PartData::Run(run) = data {
                     part.replace_run(run);
@@ -52,6 +55,44 @@ impl Snapshot {
         }
         state.schema = schema;
         Ok(state.into_snapshot())
+    }
+
+    /// Returns the first `limit` ids above `after`, in order. It leaves out the rows that `other`
+    /// reads from the same run in the same way, which are equal.
+    pub async fn list_unshared_ids(
+        &self,
+        other: Option<&Self>,
+        after: &str,
+        limit: usize,
+    ) -> Result<Vec<CompactString>, RunError> {
+        let (min_id, mut reads) = (&[after.as_bytes(), &[0]].concat(), Vec::new());
+        for part in self.load_parts().await? {
+            let mut rows = part.compute_live_rows();
+            if let (Some(other), key @ Some(_)) = (other, get_run_key(part))
+                && let Some(run) = part.data.get_run()
+                && let Some(shared) =
+                    other.load_parts().await?.iter().find(|shared| get_run_key(shared) == key)
+                && part.data.get_masked_fields(self.get_schema())
+                    == shared.data.get_masked_fields(other.get_schema())
+            {
+                let patched_rows =
+                    run.get_overlay().find_changed_rows(shared.get_overlay_entries());
+                let mut unshared_rows = (*shared.dead_rows).clone();
+                unshared_rows.extend(patched_rows.into_iter().map(|ordinal| ordinal as usize));
+                rows.intersect_with(&unshared_rows);
+            }
+            if !rows.is_clear() {
+                reads.push(async move {
+                    rows.remove_range(..part.find_lower_bound(min_id).await? as usize);
+                    let ordinals = Vec::from_iter(rows.ones().take(limit).map(|row| row as u32));
+                    part.get_ids(&ordinals).await
+                });
+            }
+        }
+        let mut ids = try_join_all(reads).await?.concat();
+        ids.sort();
+        ids.truncate(limit);
+        Ok(ids)
     }
 
     /// Returns this snapshot with each object's key replaced by the key of its copy.

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use lantern_api::{PinnedSnapshot, Position};
 use lantern_bucket::Priority;
 use lantern_scheduler::Class;
+use lantern_snapshot::list_state_objects;
 
 use crate::{
     TenantContext,
     checkpoint_state::PinHolders,
     collection::{create_object_key, strip_key_suffix},
     error::Result,
+    history::CLEANING_PIN_ID,
     merge_schedule::MergeSchedule,
     objects::{ObjectRegistry, ObjectSet},
     scope::TenantScope,
@@ -28,7 +30,8 @@ pub(crate) struct Pin {
 impl Pin {
     pub fn list_holders(&self) -> impl Iterator<Item = PinnedSnapshot> {
         let position = self.view.get_position();
-        (self.holders.iter()).map(move |(id, &expires_at)| PinnedSnapshot {
+        let holders = self.holders.iter().filter(|(id, _)| id.as_deref() != Some(CLEANING_PIN_ID));
+        holders.map(move |(id, &expires_at)| PinnedSnapshot {
             id: id.clone(),
             position,
             expires_at,
@@ -120,6 +123,19 @@ impl Checkpoint {
     /// Call if the history of the manifest that opened this epoch is not empty.
     pub fn retain_linked_objects(&mut self) {
         self.retained_keys.extend(self.linked_objects.iterate_keys().map(str::to_owned));
+    }
+
+    /// Returns the size of the objects of `published_snapshot` that this checkpoint, which must be
+    /// encoded, leaves to the history.
+    pub fn count_retained_bytes(&self, published_snapshot: &[u8]) -> Result<u64> {
+        let (mut objects, (_, current)) =
+            (list_state_objects(published_snapshot)?, self.get_encoding());
+        let current_keys = BTreeSet::from_iter(current.iterate_keys());
+        objects.retain(|object| {
+            let key = object.handle.get_key();
+            self.retained_keys.contains(key) && !current_keys.contains(key)
+        });
+        Ok(objects.iter().map(|object| object.handle.get_size()).sum())
     }
 
     /// Call when this checkpoint has become a root of the history.

@@ -54,6 +54,8 @@ pub(crate) struct StateTrailer {
     pub ended_pin_hashes: Vec<u64>,
     /// The last calls that have changed a pin, the oldest first, each with its pin's position.
     pub pin_calls: Vec<(PinCall, Position)>,
+    /// [`History::object_bytes`], as of the last encoding.
+    pub history_bytes: u64,
 }
 
 /// The requests since the tenant's creation.
@@ -96,7 +98,9 @@ impl CheckpointState {
     }
 
     pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_extend(&(self, &self.trailer), vec![FORMAT_VERSION]);
+        let history_bytes = self.history.as_ref().map_or(0, |history| history.object_bytes);
+        let trailer = self.trailer.clone().map(|trailer| StateTrailer { history_bytes, ..trailer });
+        let bytes = postcard::to_extend(&(self, trailer), vec![FORMAT_VERSION]);
         bytes.expect("postcard can encode a checkpoint state").into()
     }
 
@@ -108,9 +112,13 @@ impl CheckpointState {
         let state = match version {
             1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
             FORMAT_VERSION => postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
-                // A zero byte stands for a missing trailer, or for each of its missing last lists.
-                let trailer = postcard::from_bytes(&[rest, &[0, 0]].concat()).ok()?;
-                Some(Self { trailer, ..state })
+                // A zero byte stands for a missing trailer, or for each of its missing last fields.
+                let trailer = postcard::from_bytes(&[rest, &[0; 3]].concat()).ok()?;
+                let mut state = Self { trailer, ..state };
+                if let (Some(history), Some(trailer)) = (&mut state.history, &state.trailer) {
+                    history.object_bytes = trailer.history_bytes;
+                }
+                Some(state)
             }),
             _ => None,
         };

@@ -1,6 +1,7 @@
 //! Writes the memtable as runs, and publishes them in the manifest.
 
 mod history;
+mod run_replacement;
 
 use std::{
     collections::BTreeMap,
@@ -309,6 +310,15 @@ impl Checkpointer {
         pins: BTreeMap<Position, Pin>,
     ) -> Result<()> {
         let state = self.create_manifest_state(checkpoint, &pins).await?;
+        self.publish_state(checkpoint, pins, state).await
+    }
+
+    async fn publish_state(
+        self: &Arc<Self>,
+        checkpoint: &mut Checkpoint,
+        pins: BTreeMap<Position, Pin>,
+        state: CheckpointState,
+    ) -> Result<()> {
         let result = self.log.publish_checkpoint(checkpoint.get_position(), state.encode()).await;
         // The write may have won, so this epoch no longer knows what the manifest references.
         result.inspect_err(|_| {
@@ -368,6 +378,7 @@ impl Checkpointer {
                 age_ms: self.get_age().as_millis() as u64,
                 ended_pin_hashes,
                 pin_calls: self.get_pin_calls(),
+                ..Default::default()
             }),
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),

@@ -3,7 +3,10 @@
 //! A crash or a failed build leaves such orphans. Listings only propose candidates: whether one
 //! is deleted depends on its epoch and on a manifest that this process has read or written.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -57,20 +60,18 @@ pub(crate) async fn list_retained_names(
 }
 
 impl TenantContext {
-    /// Lists the objects of `tenant` whose epoch is at most `max_epoch`, after up to `max_delay`.
+    /// Lists the sizes of the objects of `tenant` up to `max_epoch`, after up to `max_delay`.
     async fn list_objects(
         &self,
         tenant: &TenantName,
         max_epoch: Epoch,
         max_delay: Duration,
-    ) -> Result<Vec<String>, BucketError> {
+    ) -> Result<BTreeMap<String, u64>, BucketError> {
         let prefix = format_object_prefix(tenant);
-        let keys = self.object_listing.list_keys(&prefix, max_delay).await?;
-        let objects = keys.into_iter().filter_map(|key| {
-            let (epoch, _) = key.strip_prefix(&prefix)?.split_once('-')?;
-            Some((Epoch(epoch.parse().ok()?), key))
-        });
-        Ok(objects.filter(|(epoch, _)| *epoch <= max_epoch).map(|(_, key)| key).collect())
+        let mut sizes = self.object_listing.list_sizes(&prefix, max_delay).await?;
+        let parse_epoch = |key: &str| key.strip_prefix(&prefix)?.split_once('-')?.0.parse().ok();
+        sizes.retain(|key, _| parse_epoch(key).is_some_and(|epoch| Epoch(epoch) <= max_epoch));
+        Ok(sizes)
     }
 
     /// Lists the objects of `tenant` up to `epoch` that the tombstone with `state` does not need.
@@ -87,9 +88,8 @@ impl TenantContext {
         for object in list_state_objects(&state.snapshot)? {
             names.insert(get_object_name(object.handle.get_key()).to_owned());
         }
-        let mut keys = self.list_objects(tenant, epoch, Duration::ZERO).await?;
-        keys.retain(|key| !names.contains(get_object_name(key)));
-        Ok(keys)
+        let keys = self.list_objects(tenant, epoch, Duration::ZERO).await?.into_keys();
+        Ok(keys.filter(|key| !names.contains(get_object_name(key))).collect())
     }
 
     /// Removes `tenant` from this node's cache, and deletes the objects up to `epoch` that `state`
@@ -127,8 +127,8 @@ pub(crate) fn create_object_key(scope: &TenantScope) -> String {
     format!("{prefix}{}-{:016x}", scope.get_epoch(), scope.get_runtime().random_u64())
 }
 
-/// Lists the objects of this epoch and earlier ones, after `orphan_collection_delay`.
-pub(crate) async fn list_orphan_candidates(scope: &TenantScope) -> Vec<String> {
+/// Lists the sizes of the objects of this epoch and earlier ones, after `orphan_collection_delay`.
+pub(crate) async fn list_orphan_candidates(scope: &TenantScope) -> BTreeMap<String, u64> {
     let tenant = scope.get_tenant();
     // The jitter spreads the listings of tenants that were taken over together.
     let delay = scope.get_options().orphan_collection_delay;
@@ -136,7 +136,7 @@ pub(crate) async fn list_orphan_candidates(scope: &TenantScope) -> Vec<String> {
     loop {
         tokio::time::sleep(delay).await;
         match scope.get_context().list_objects(tenant, scope.get_epoch(), jitter).await {
-            Ok(keys) => return keys,
+            Ok(sizes) => return sizes,
             Err(error) => tracing::warn!(%tenant, %error, "listing objects failed"),
         }
     }

@@ -182,6 +182,13 @@ impl Cursors {
         self.state.lock().snapshots.get(&key).map(|snapshot| snapshot.view.clone())
     }
 
+    /// Replaces the view at the position of `view`, if there is one. Both must have the same contents.
+    pub fn replace_view(&self, view: View) {
+        if let Some(snapshot) = self.state.lock().snapshots.get_mut(&view.get_position()) {
+            snapshot.view = view;
+        }
+    }
+
     /// Returns the view at `position`, and restarts its retention period.
     pub fn renew_view(&self, position: Position) -> Option<View> {
         let mut state = self.state.lock();

@@ -138,6 +138,10 @@ impl Engine {
         Ok(TenantUsage {
             logical_bytes: usage.logical_bytes,
             stored_bytes: runs.map(|run| run.summary.byte_count).sum(),
+            history_bytes: self
+                .checkpointer
+                .get_history()
+                .map_or(0, |history| history.count_bytes()),
             row_count: view.snapshot.get_row_count(),
             edge_count: usage.edge_count,
             commit_count: view.commit_count,

@@ -92,7 +92,9 @@ impl Tenant {
             });
         }
         engine.sequencer.start_quota_copy_repair();
-        Ok(Self { engine: Arc::new(engine), _cancellation_guard: Arc::new(guard) })
+        let engine = Arc::new(engine);
+        engine.start_copy_cleaning();
+        Ok(Self { engine, _cancellation_guard: Arc::new(guard) })
     }
 
     pub fn get_log(&self) -> &TenantLog {

@@ -38,7 +38,8 @@ struct Transcript {
     events: BTreeMap<Position, Event>,
     /// Each has the position of the original tenant that it must show.
     reads: Vec<QueryResponse>,
-    copies: Vec<TenantName>,
+    /// Each target, with the position that it has copied, if any.
+    copies: BTreeMap<TenantName, Option<Position>>,
 }
 
 pub(crate) struct HistoryClient {
@@ -223,18 +224,23 @@ impl HistoryClient {
     async fn copy_position(&self) {
         let (target, position) =
             (TenantName::new(&self.draw_id()).expect("the name is valid"), self.draw_position());
-        self.transcript.lock().copies.push(target.clone());
+        self.transcript.lock().copies.insert(target.clone(), None);
         let body = json!({"request_id": "copy", "target": target, "position": position});
         if parse_position(
             &self.call_via(&target, CopyFrom { source: self.name.clone() }, body).await,
         )
         .is_some()
         {
-            let reply = self.send_request(&target, &Query, &create_query(None)).await;
-            let results = from_value(reply["results"].clone()).unwrap_or_default();
-            self.transcript.lock().reads.push(QueryResponse { position, results });
+            self.read_copy(&target, position).await;
+            self.transcript.lock().copies.insert(target, Some(position));
             self.cluster.recorder.add_count("copies", 1);
         }
+    }
+
+    async fn read_copy(&self, target: &TenantName, position: Position) {
+        let reply = self.send_request(target, &Query, &create_query(None)).await;
+        let results = from_value(reply["results"].clone()).unwrap_or_default();
+        self.transcript.lock().reads.push(QueryResponse { position, results });
     }
 
     /// Checks the transcript and the bucket, and erases the tenants.
@@ -243,14 +249,26 @@ impl HistoryClient {
         let first_position =
             *self.transcript.lock().events.keys().next().expect("one commit is sent first");
         let (mut changes, mut after) = (Vec::new(), Position(first_position.0 - 1));
+        let mut cursor = Some(String::new());
         while !self.is_expiring
             && let Ok(page) = from_value::<ChangePage>(
-                self.call_tenant(GetChanges, json!({"after": after, "limit": 20})).await,
+                self.call_tenant(
+                    GetChanges,
+                    json!({"after": after, "cursor": cursor, "limit": 20}),
+                )
+                .await,
             )
             && !page.changes.is_empty()
         {
-            after = page.position;
+            (after, cursor) = (page.position, page.cursor);
             changes.extend(page.changes);
+        }
+        let copies = self.transcript.lock().copies.clone();
+        // Their runs have been rewritten since the first read.
+        for (target, position) in &copies {
+            if let Some(position) = position {
+                self.read_copy(target, *position).await;
+            }
         }
         if let Err(difference) = self.find_difference(changes) {
             self.cluster
@@ -258,8 +276,7 @@ impl HistoryClient {
                 .record_failure(format!("history differs from the model: {difference}"));
         }
         self.cluster.verify_tenants(vec![self.name.clone()]).await;
-        let copies = self.transcript.lock().copies.clone();
-        for tenant in [&self.name].into_iter().chain(&copies) {
+        for tenant in [&self.name].into_iter().chain(copies.keys()) {
             self.send_request(tenant, &Delete, &json!({"purge": true})).await;
         }
     }
@@ -276,8 +293,10 @@ impl HistoryClient {
                 Event::Restore(source_position) => _ = model.restore_position(*source_position),
             }
         }
-        for CommittedChange { position, operations, .. } in changes {
-            let operations = operations.into_iter().filter_map(|operation| match operation {
+        for parts in changes.chunk_by(|left, right| left.position == right.position) {
+            let position = parts[0].position;
+            let operations = parts.iter().flat_map(|part| part.operations.clone());
+            let operations = operations.filter_map(|operation| match operation {
                 ChangeOperation::Data(operation) => Some(operation),
                 ChangeOperation::Schema(_) => None,
             });

@@ -210,10 +210,21 @@ class BaseTenant:
 
     @define_method
     def get_changes(
-        self, after: int, *, limit: int = 1000, wait_ms: int = 0, vector_encoding: Literal["array", "base64"] = "array"
+        self,
+        after: int,
+        *,
+        cursor: str | None = None,
+        limit: int = 1000,
+        wait_ms: int = 0,
+        vector_encoding: Literal["array", "base64"] = "array",
     ) -> Call[ChangePage]:
-        """Returns the changes after the position `after`. It waits up to `wait_ms` if there are none."""
+        """Returns the changes after the position `after`. It waits up to `wait_ms` if there are none.
+
+        With the last page's `cursor`, or an empty one, the change of a large restore spans several pages.
+        """
         path = f"/changes?after={after:d}&limit={limit:d}&wait_ms={wait_ms:d}"
+        if cursor is not None:
+            path += f"&{urlencode({'cursor': cursor})}"
         if vector_encoding != "array":
             path += f"&{urlencode({'vector_encoding': vector_encoding})}"
         call = self._create_call("GET", path)

@@ -219,6 +219,7 @@ class TenantSettings(TypedDict):
 class TenantUsage(TypedDict):
     logical_bytes: int
     stored_bytes: int
+    history_bytes: int
     row_count: int
     edge_count: int
     commit_count: int
@@ -275,9 +276,10 @@ class Change(PositionResponse):
 
 
 class ChangePage(PositionResponse):
-    """`position` is the `after` of the next page."""
+    """`position` is the `after` of the next page, and `cursor` its `cursor`."""
 
     changes: list[Change]
+    cursor: NotRequired[str]
 
 
 class CompactResponse(PositionResponse):

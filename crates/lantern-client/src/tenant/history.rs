@@ -30,6 +30,7 @@ impl TenantClient {
             ("limit", request.limit.to_string()),
             ("wait_ms", request.wait_ms.to_string()),
         ];
+        call.parameters.extend(request.cursor.map(|cursor| ("cursor", cursor)));
         if request.vector_encoding == VectorEncoding::Base64 {
             call.parameters.push(("vector_encoding", "base64".to_owned()));
         }

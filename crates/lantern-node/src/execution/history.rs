@@ -24,7 +24,7 @@ impl Executor {
         request: ChangesRequest,
     ) -> Result<Bytes, TenantError> {
         tenant.charge_rate_quota(Class::Query)?;
-        match tenant.read_changes(request).await {
+        match tenant.read_changes(request.clone()).await {
             Err(TenantError::Api(error)) if error.code == ErrorCode::LimitExceeded => {
                 let _guard = (self.oversized_change_lock.try_lock())
                     .map_err(|_| ApiError::overloaded(Gate::Memory, error.message))?;
@@ -71,6 +71,9 @@ impl Executor {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
     ) -> Result<Position, TenantError> {
+        if !is_purge(request) {
+            open.tenant.prepare_deletion().await?;
+        }
         let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
         let (ownership, open, is_purge) = (self.ownership.clone(), open.clone(), is_purge(request));
         if is_purge && request.conditions.is_operator {

@@ -171,6 +171,7 @@ async fn usage_counts_live_data_and_commits_through_a_compaction_and_a_crash() {
 
     let mut expected = json!({
         "logical_bytes": 500 + 13 + 6, "stored_bytes": 0, "row_count": 2, "edge_count": 2,
+        "history_bytes": 0,
         "commit_count": 2, "query_count": 1,
     });
     assert_eq!(read_route(&cluster, GetUsage).await, expected);

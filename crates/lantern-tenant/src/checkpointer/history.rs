@@ -69,6 +69,8 @@ impl Checkpointer {
         let (scope, is_changed) = (self.scope.clone(), !checkpoint.is_published());
         let root =
             RootCandidate { position, schema, encoded_snapshot, time_ms: scope.get_unix_time_ms() };
+        let published_snapshot = self.get_published_checkpoint().0.encoded_snapshot;
+        let retained_bytes = checkpoint.count_retained_bytes(&published_snapshot)?;
         let advance = async move {
             let Some((history, records)) = continuation else {
                 return Ok(History::start(&scope, &root).await?);
@@ -77,6 +79,7 @@ impl Checkpointer {
             if history.get_start().0 < purge_position {
                 return Ok(history.purge_before(&scope, purge_position, records, root).await?);
             }
+            history.object_bytes += retained_bytes;
             history.advance(&scope, records, root, is_changed).await?;
             Ok(history)
         };
@@ -122,8 +125,21 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// Checkpoints only add to [`History::object_bytes`]. This takes the `object_bytes` that a
+    /// listing has found for `measured_history`, and keeps what has been added since.
+    async fn correct_history_bytes(&self, measured_history: &History, object_bytes: u64) {
+        let _checkpoint = self.checkpoint.lock().await;
+        if let Some(history) = &mut self.progress.lock().history
+            && history.get_start() == measured_history.get_start()
+        {
+            let added_bytes = history.object_bytes.saturating_sub(measured_history.object_bytes);
+            Arc::make_mut(history).object_bytes = object_bytes + added_bytes;
+        }
+    }
+
     pub(super) async fn collect_orphans(self: Arc<Self>) -> Result<()> {
-        let mut candidates = list_orphan_candidates(&self.scope).await;
+        let mut sizes = list_orphan_candidates(&self.scope).await;
+        let mut candidates = Vec::from_iter(sizes.keys().cloned());
         loop {
             let checkpoint = self.checkpoint.lock().await;
             // The last manifest of an epoch, such as that of a restore, names objects that nothing holds.
@@ -136,9 +152,18 @@ impl Checkpointer {
             let predecessors = self.progress.lock().predecessors.clone();
             drop(checkpoint);
             let reader = ValueReader::from_scope(&self.scope, Priority::Background);
-            let result = list_retained_names(&reader, history.as_deref(), &predecessors).await;
+            let result = futures::try_join!(
+                list_retained_names(&reader, history.as_deref(), &[]),
+                list_retained_names(&reader, None, &predecessors)
+            );
             if !matches!(result, Err(RunError::Bucket(_))) {
-                let retained_names = result?;
+                let (history_names, mut retained_names) = result?;
+                if let Some(history) = history.filter(|_| !sizes.is_empty()) {
+                    let (keys, sizes) = (held_keys.iter().chain(&keys), std::mem::take(&mut sizes));
+                    let keys = keys.filter(|key| history_names.contains(get_object_name(key)));
+                    self.correct_history_bytes(&history, keys.map(|key| sizes[key]).sum()).await;
+                }
+                retained_names.extend(history_names);
                 let is_orphan = |key: &String| !retained_names.contains(get_object_name(key));
                 keys.retain(is_orphan);
                 self.scope.get_objects().hold_objects(keys).unlink_except(&ObjectSet::default());

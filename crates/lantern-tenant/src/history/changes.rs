@@ -1,5 +1,6 @@
 //! The change feed: turns archived records into the operations that reproduce them.
 
+mod diff;
 mod page;
 mod undo;
 
@@ -12,8 +13,12 @@ use lantern_scheduler::yield_if_due;
 use lantern_snapshot::Effect;
 use lantern_threshold::Threshold;
 
-use self::page::{ChangeContents, PageEncoder};
+use self::{
+    diff::DiffCursor,
+    page::{ChangeContents, PageEncoder},
+};
 use super::{
+    Retention,
     archive::{Restoration, decode_reserved_record, get_record_time_ms},
     timeline::Timeline,
 };
@@ -27,7 +32,13 @@ const MAX_PAGE_RECORD_BYTES: Threshold = Threshold::new(4 << 20, 256..=4096);
 
 impl Timeline<'_> {
     /// Returns the JSON of a page, which is empty only if there is no change after `request.after`.
-    pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
+    pub async fn read_changes(
+        &self,
+        retention: &Retention,
+        request: ChangesRequest,
+    ) -> Result<Bytes> {
+        let decode_cursor = |text| DiffCursor::decode(text, request.after);
+        let mut cursor = request.cursor.as_deref().map(decode_cursor).transpose()?;
         let mut page = PageEncoder::new(request.vector_encoding)?;
         let (mut last_position, mut byte_count) = (request.after, 0);
         'page: loop {
@@ -40,20 +51,29 @@ impl Timeline<'_> {
                 let time_ms = get_record_time_ms(record);
                 byte_count += measure_expanded_record(record) as usize;
                 if let Some(restoration) = Restoration::decode_record(record) {
-                    let (undo, snapshot) = match self.describe_restore(restoration, position).await
-                    {
+                    let undo = self.describe_restore(
+                        retention,
+                        restoration,
+                        position,
+                        &schema,
+                        cursor.clone(),
+                    );
+                    let (undo, new_schema) = match Box::pin(undo).await {
                         Err(_) if page.get_change_count() > 0 => break 'page,
                         result => result?,
                     };
                     byte_count += undo.byte_count;
-                    let new_schema = snapshot.get_schema();
-                    let names = list_changed_fields(&schema, new_schema);
-                    let contents = ChangeContents {
-                        schema_operations: describe_schema_change(&schema, new_schema, names),
-                        effects: &undo.effects,
-                        ..Default::default()
-                    };
-                    page.write_change(position, time_ms, contents, new_schema).await?;
+                    let mut contents =
+                        ChangeContents { effects: &undo.effects, ..Default::default() };
+                    if cursor.as_ref().is_none_or(DiffCursor::is_at_start) {
+                        let names = list_changed_fields(&schema, &new_schema);
+                        contents.schema_operations =
+                            describe_schema_change(&schema, &new_schema, names);
+                    }
+                    page.write_change(position, time_ms, contents, &new_schema).await?;
+                    if let Some(cursor) = undo.next_cursor {
+                        return Ok(page.finish(last_position, Some(&cursor.encode(last_position)))?);
+                    }
                 } else {
                     let (change, _reservation) = decode_reserved_record(position, record)?;
                     let commit = (change.request.as_ref())
@@ -75,7 +95,7 @@ impl Timeline<'_> {
                         page.write_change(position, time_ms, contents, &schema).await?;
                     }
                 }
-                last_position = position;
+                (last_position, cursor) = (position, cursor.map(|_| DiffCursor::START));
                 let is_full = MAX_PAGE_RECORD_BYTES.is_reached_by(byte_count)
                     || page.get_byte_count() >= MAX_PAGE_BYTES
                     || page.get_change_count() >= request.limit;
@@ -85,7 +105,7 @@ impl Timeline<'_> {
                 yield_if_due().await;
             }
         }
-        Ok(page.finish(last_position)?)
+        Ok(page.finish(last_position, cursor.map(|_| ""))?)
     }
 }
 

@@ -1,19 +1,18 @@
 //! Builds the first checkpoint state of a copy. The two tenants share no object.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-
 use lantern_api::{ApiError, ErrorCode, Position, RestoreRequest, TenantName};
 use lantern_bucket::Priority;
-use lantern_cache::ReadOptions;
 use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{PartStatistics, Snapshot};
+use lantern_threshold::Threshold;
 
 use super::{
     History, RootCandidate, ValueReader,
+    copy_cleaning::{CLEANING_PIN_ID, list_runs_with_dead_data},
     restore::{
         PreparedRestore, create_request_change, find_earlier_restore, rewrite_parts, store_snapshot,
     },
@@ -24,54 +23,45 @@ use crate::{
     engine::Engine, error::Result, scope::TenantScope,
 };
 
+/// Up to this size of runs with dead data is rewritten before the reply, in a second or two.
+const MAX_UNDEFERRED_BYTES: Threshold = Threshold::new(32 << 20, 64..=2048);
+/// What exceeds this size is too. One busy core rewrites the rest in three minutes, which leaves
+/// time for a crash and for the collection within the 15 minutes of an erasure of the source.
+const MAX_DEFERRED_BYTES: Threshold = Threshold::new(8 << 30, 1024..=8192);
+
 /// Returns the key that a copy of the object `key` has in the epoch after `tombstone`.
 pub fn format_copied_key(tombstone: &Manifest, key: &str) -> String {
     let unique_suffix = key.rsplit('-').next().unwrap_or(key);
     format!("{}{}-{unique_suffix}", format_object_prefix(&tombstone.tenant), tombstone.epoch.next())
 }
 
-/// Returns the keys of the runs of `snapshot` that hold request ids, or removed rows, edges or values.
-async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<BTreeSet<String>> {
-    let parts = snapshot.load_parts().await?;
-    let options = ReadOptions { priority: Priority::Checkpoint, retain_in_memory: false };
-    let mut reads = Vec::new();
-    for part in parts {
-        reads.push(async move {
-            snapshot.resolve_edge_deletions(part.get_id(), options.priority).await?;
-            let Some(run) = part.get_data().get_run() else { return Ok(false) };
-            run.has_request_table(options).await
-        });
-    }
-    let parts = parts.iter().zip(try_join_all(reads).await?);
-    let dead_parts =
-        parts.zip(snapshot.get_part_statistics()).filter(|((_, has_requests), part)| {
-            *has_requests
-                || part.dead_row_count > 0
-                || part.dead_edge_count > 0
-                || part.overlay_size.row_count > 0
-                || part.has_masked_fields
-        });
-    let runs = dead_parts.filter_map(|((part, _), _)| part.get_data().get_run());
-    Ok(runs.map(|run| run.get_reference().key.clone()).collect())
-}
-
-/// Returns the rows and edges of `source` in objects of the scope's tenant. No erasure of the source
-/// reaches those, so runs with dead data are rewritten. The store copies the others.
+/// Returns the rows and edges of `source` in objects of the scope's tenant, and whether they need a
+/// cleaning. No erasure of the source reaches those objects, so none may keep its dead data.
 async fn copy_live_data(
     scope: &TenantScope,
     source: &Snapshot,
     schema: Arc<TenantSchema>,
     tombstone: &Manifest,
-) -> Result<Snapshot> {
-    let rewritten_keys = list_runs_with_dead_data(source).await?;
+) -> Result<(Snapshot, bool)> {
     let empty_snapshot = Snapshot::new(source.get_store().clone(), source.get_position());
     let snapshot = empty_snapshot.restore_data(source, schema).await?;
-    let (mut rewritten_ids, mut copied_keys) = (Vec::new(), Vec::new());
+    let mut runs = list_runs_with_dead_data(&snapshot).await?;
+    runs.sort_by_key(|run| std::cmp::Reverse(run.summary.byte_count));
+    let sizes = runs.iter().map(|run| run.summary.byte_count as usize);
+    let may_defer = MAX_UNDEFERRED_BYTES.is_exceeded_by(sizes.clone().sum());
+    let (mut rewritten_ids, mut deferred_bytes) = (Vec::new(), 0);
+    for (run, size) in runs.iter().zip(sizes) {
+        match may_defer && !MAX_DEFERRED_BYTES.is_exceeded_by(deferred_bytes + size) {
+            true => deferred_bytes += size,
+            false => rewritten_ids.push(run.id),
+        }
+    }
+    let mut copied_keys = Vec::new();
     for part in snapshot.load_parts().await? {
-        match part.get_data().get_run().map(|run| run.get_reference()) {
-            Some(run) if rewritten_keys.contains(&run.key) => rewritten_ids.push(part.get_id()),
-            Some(run) => copied_keys.extend(run.get_object_keys()),
-            None => {}
+        if let Some(run) = part.get_data().get_run()
+            && !rewritten_ids.contains(&part.get_id())
+        {
+            copied_keys.extend(run.get_reference().get_object_keys());
         }
     }
     // This leaves the key of a rewritten run as it is.
@@ -85,7 +75,7 @@ async fn copy_live_data(
     };
     let is_rewritten = |part: &PartStatistics| rewritten_ids.contains(&part.id);
     let rewrite = rewrite_parts(scope, snapshot, Priority::Background, is_rewritten);
-    Ok(futures::try_join!(rewrite, copy)?.0.rename_objects(format_key))
+    Ok((futures::try_join!(rewrite, copy)?.0.rename_objects(format_key), deferred_bytes > 0))
 }
 
 impl Engine {
@@ -140,7 +130,8 @@ impl TenantContext {
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
         let (settings, trailer) = self.inherit_name(&scope, Some(tombstone)).await?;
         let schema = Arc::new(settings.restore_fields(source_snapshot.get_schema(), true));
-        let snapshot = copy_live_data(&scope, &source_snapshot, schema.clone(), tombstone).await?;
+        let (snapshot, needs_cleaning) =
+            copy_live_data(&scope, &source_snapshot, schema.clone(), tombstone).await?;
         let position = tombstone.checkpoint_position.next();
         let change =
             create_request_change(&scope, request, Some(&source.manifest.tenant), position)?;
@@ -148,6 +139,10 @@ impl TenantContext {
         let mut state =
             CheckpointState::new(encoded_snapshot.clone(), &schema.get_declarations(), trailer);
         state.last_write_position = position;
+        if needs_cleaning {
+            let holders = [(Some(CLEANING_PIN_ID.into()), u64::MAX)].into();
+            state.pins.push((position, holders, encoded_snapshot.clone()));
+        }
         if schema.get_retention_ms() > 0 {
             let root = RootCandidate {
                 position,

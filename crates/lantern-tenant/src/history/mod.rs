@@ -10,6 +10,7 @@ mod archive;
 mod backup;
 mod changes;
 mod copy;
+mod copy_cleaning;
 mod index;
 mod predecessors;
 mod purge;
@@ -33,8 +34,9 @@ use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    archive::UnarchivedRecords, predecessors::Predecessor, reminders::store_reminder,
-    retention::Retention, store::ValueReader, tombstone::encode_final_state,
+    archive::UnarchivedRecords, copy_cleaning::CLEANING_PIN_ID, predecessors::Predecessor,
+    reminders::store_reminder, retention::Retention, store::ValueReader,
+    tombstone::encode_final_state,
 };
 use self::{
     archive::{Archive, Restoration, estimate_replay_cost, get_record_time_ms},
@@ -70,17 +72,21 @@ pub(crate) struct RootCandidate {
     pub time_ms: u64,
 }
 
+/// Returns the names of the runs and dead marks of `encoded_snapshot`.
+fn list_root_names(encoded_snapshot: &[u8]) -> Result<Vec<String>, RunError> {
+    let objects = list_state_objects(encoded_snapshot)?;
+    let names = objects.iter().map(|object| get_object_name(object.handle.get_key()));
+    Ok(BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect())
+}
+
 impl RootCandidate {
     fn create_leaf(&self, value: ValueLocation) -> Result<Entry, RunError> {
-        let objects = list_state_objects(&self.encoded_snapshot)?;
-        let names = objects.iter().map(|object| get_object_name(object.handle.get_key()));
-        let object_names = BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect();
         Ok(Entry {
             position: self.position,
             time_ms: self.time_ms,
             level: 0,
             value,
-            object_names,
+            object_names: list_root_names(&self.encoded_snapshot)?,
             replay_cost: None,
         })
     }
@@ -120,6 +126,9 @@ pub(crate) struct History {
     /// Since the tenant was opened.
     #[serde(skip)]
     thinned_root_count: u64,
+    /// The size of the objects that only this history keeps. The state's trailer stores it.
+    #[serde(skip)]
+    pub object_bytes: u64,
 }
 
 impl History {
@@ -131,6 +140,7 @@ impl History {
     fn from_root(root: &RootCandidate, value: ValueLocation) -> Result<Self, RunError> {
         Ok(Self {
             retention_ms: root.schema.get_retention_ms(),
+            object_bytes: value.get_object_size(),
             roots: PagedIndex::from_leaf(root.create_leaf(value)?),
             archives: PagedIndex::default(),
             tail: Archive::new(root.position, root.schema.clone()),
@@ -161,6 +171,11 @@ impl History {
     /// Returns whether the checkpoint is the last root.
     pub fn ends_with_root(&self) -> bool {
         self.change_time_ms.is_none()
+    }
+
+    /// Returns what this history adds to the bucket.
+    pub fn count_bytes(&self) -> u64 {
+        self.object_bytes + self.tail.count_bytes() as u64
     }
 
     pub fn get_last_time_ms(&self) -> u64 {
@@ -245,6 +260,7 @@ impl History {
             write_value(scope, &root.encoded_snapshot),
             self.archive_tail(scope)
         )?;
+        self.object_bytes += value.get_object_size();
         self.thin_roots();
         let leaf = Entry { replay_cost, ..root.create_leaf(value)? };
         self.roots.push_leaf(scope, leaf, thinning::RECENT_ROOT_COUNT.get_value()).await?;
@@ -263,6 +279,7 @@ impl History {
         let uploads = stream::iter(archives).map(|archive| write_archive(scope, archive));
         for leaf in uploads.buffered(UPLOAD_CONCURRENCY).try_collect::<Vec<_>>().await? {
             self.replay_archive_count += 1;
+            self.object_bytes += leaf.value.get_object_size();
             self.archives.push_leaf(scope, leaf, 0).await?;
         }
         Ok(())

@@ -127,7 +127,8 @@ impl Retention {
     }
 
     pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
-        let read = async { self.get_timeline_after(request.after)?.read_changes(request).await };
+        let read =
+            async { self.get_timeline_after(request.after)?.read_changes(self, request).await };
         self.detect_expiry(read).await
     }
 

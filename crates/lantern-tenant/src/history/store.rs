@@ -38,6 +38,10 @@ impl ValueLocation {
         Self::Inline(encode_value(value, Vec::new()).into())
     }
 
+    pub fn get_object_size(&self) -> u64 {
+        if let Self::Object { size, .. } = self { *size } else { 0 }
+    }
+
     pub fn get_size(&self) -> u64 {
         match self {
             Self::Inline(bytes) => bytes.len() as u64,

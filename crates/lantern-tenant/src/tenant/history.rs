@@ -35,6 +35,18 @@ impl Tenant {
         self.end_epoch(async move { engine.release_restored(restore).await }).await
     }
 
+    /// Call before a deletion without a purge, whose tombstone would keep the runs of a new copy as
+    /// they are. The tenant stays available meanwhile.
+    pub async fn prepare_deletion(&self) -> Result<()> {
+        if self.engine.head.lock_state().get_schema().get_retention_ms() == 0 {
+            return Ok(());
+        }
+        match self.run_task(|engine| async move { engine.clean_copy().await }).await {
+            Err(error) if error.get_unreadable_data_error().is_some() => Ok(()),
+            result => result,
+        }
+    }
+
     /// Writes the tombstone and returns the last position. Unless the tenant has a retention, its
     /// runs are deleted in the background.
     pub async fn delete(&self) -> Result<Position> {
@@ -62,6 +74,7 @@ impl Tenant {
     pub async fn purge(&self, drop_generation: u64) -> Result<CompactResponse> {
         let position = self
             .run_task(|engine| async move {
+                engine.clean_copy().await?;
                 let _purge_guard = engine.retention.lock_purge().await;
                 let purge_position = engine.sequencer.sequence_purge(drop_generation).await?;
                 let position = engine.maintenance.compact().await?;

@@ -146,3 +146,33 @@ async fn retention_of_zero_erases_the_history_although_the_owner_leaves() {
         DAY_SECONDS
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn usage_has_the_bytes_of_the_history_until_that_expires() {
+    let tenant = TestTenant::start(4000).await;
+    let read_history_bytes = async || {
+        let (usage, store) =
+            (tenant.call_operation(GetUsage, json!({})).await, &tenant.cluster.store);
+        let [stored_bytes, history_bytes] =
+            ["stored_bytes", "history_bytes"].map(|key| usage[key].as_u64().unwrap());
+        let objects =
+            store.inspect_keys("runs/").into_iter().flat_map(|key| store.inspect_object(&key));
+        let bucket_bytes: u64 = objects.map(|object| object.len() as u64).sum();
+        assert_eq!(stored_bytes + history_bytes, bucket_bytes);
+        history_bytes
+    };
+    for id in ["a", "b", "c"] {
+        tenant.upsert_row(id, &"x".repeat(100_000)).await;
+        tenant.call_operation(Compact, json!({})).await;
+        // Runs that no root names are deleted by then, but no listing has started.
+        sleep_seconds(100).await;
+        let history_bytes = read_history_bytes().await;
+        tenant.crash_node().await;
+        assert_eq!(read_history_bytes().await, history_bytes);
+        // The checkpoint becomes a root.
+        sleep_seconds(1200).await;
+    }
+    assert!(read_history_bytes().await > 300_000);
+    sleep_seconds(8000).await;
+    assert!(read_history_bytes().await < 1000);
+}

@@ -3,6 +3,7 @@
 use lantern_api::{TenantGeneration, TenantOperation::*};
 use lantern_cluster::VersionRange;
 use lantern_node::Layout;
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::{Value, json};
 
 use super::{DAY_SECONDS, TestTenant};
@@ -13,14 +14,37 @@ async fn read_change(tenant: &TestTenant, position: u64) -> Value {
     tenant.call_operation(GetChanges, request).await["changes"][0].take()
 }
 
-/// Applies the whole feed of `tenant` to a new tenant, and compares the two.
-async fn assert_feed_reproduces(tenant: &TestTenant) {
+/// Reads the whole feed of `tenant` as one page, without a cursor.
+pub(super) async fn assert_feed_reproduces(tenant: &TestTenant) {
+    let page = tenant.call_operation(GetChanges, json!({})).await;
+    assert_changes_reproduce(tenant, page["changes"].as_array().unwrap()).await;
+}
+
+/// Reads the feed with a cursor. The node crashes within the first change that spans pages.
+async fn read_paged_changes(tenant: &TestTenant, after: u64) -> Vec<Value> {
+    let (mut request, mut changes, mut has_crashed) =
+        (json!({"after": after, "cursor": ""}), Vec::new(), false);
+    loop {
+        let mut page = tenant.call_operation(GetChanges, request).await;
+        if page["changes"] == json!([]) {
+            return changes;
+        }
+        if page["cursor"] != "" && !std::mem::replace(&mut has_crashed, true) {
+            tenant.crash_node().await;
+            let request = json!({"after": u32::MAX, "cursor": page["cursor"]});
+            assert_eq!(tenant.get_error_code(GetChanges, request).await, "invalid_request");
+        }
+        changes.append(page["changes"].as_array_mut().unwrap());
+        request = json!({"after": page["position"], "cursor": page["cursor"]});
+    }
+}
+
+/// Applies `changes` to a new tenant, and compares that with `tenant`.
+async fn assert_changes_reproduce(tenant: &TestTenant, changes: &[Value]) {
     let replica = tenant.with_name("replica");
     let mut start =
         tenant.call_operation(DescribeAt { position: Default::default() }, json!({})).await;
     replica.call_operation(PutSchema, start["schema"].take()).await;
-    let page = tenant.call_operation(GetChanges, json!({})).await;
-    let changes = page["changes"].as_array().unwrap();
     for operation in changes.iter().flat_map(|change| change["operations"].as_array().unwrap()) {
         match operation["op"].as_str().unwrap() {
             "put_schema" => {
@@ -101,6 +125,69 @@ async fn feed_applies_across_restores_between_conflicting_uses_of_a_field() {
         tenant.restore_position(positions[index]).await;
     }
     assert_feed_reproduces(&tenant).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_above_32_mib_spans_pages_that_have_only_the_differences() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let (ids, text) = (Vec::from_iter((10..50).map(|id| id.to_string())), " ".repeat(900_000));
+    for id in &ids {
+        tenant.upsert_row(id, &text).await;
+    }
+    let position = tenant.upsert_row("unchanged", "x").await;
+    let after =
+        tenant.commit_operations(ids.iter().map(|id| json!({"op": "delete", "id": id}))).await;
+    tenant.call_operation(Compact, json!({})).await;
+    let position = tenant.restore_position(position).await;
+
+    let error = &tenant.send_request(GetChanges, json!({"after": after})).await["error"];
+    assert_eq!(
+        json!([error["code"], error["resume_position"]]),
+        json!(["snapshot_expired", position])
+    );
+    let changes = read_paged_changes(&tenant, after).await;
+    assert!(changes.len() >= 5 && changes.iter().all(|change| change["position"] == position));
+    let operations = changes.iter().flat_map(|change| change["operations"].as_array().unwrap());
+    let fields = json!({"text": text, "vector": [1.0, 2.0]});
+    assert!(
+        operations
+            .cloned()
+            .eq(ids.iter().map(|id| json!({"op": "upsert", "id": id, "fields": fields})))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn paged_feed_reproduces_random_restores_across_patches_and_field_drops() {
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    let mut tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.cluster.options.tenant.min_bulk_patch_row_count = 1;
+    tenant.crash_node().await;
+    let draw = |count: u64| tenant.cluster.runtime.random_u64() % count;
+    let mut position = 0;
+    for _ in 0..8 {
+        for _ in 0..25 {
+            let ([id, target], n) = ([draw(30), draw(3)].map(|id| id.to_string()), draw(3));
+            let fields = json!({"n": n, "note": "x".repeat(400), "vector": [n, 1]});
+            let operation = match draw(6) {
+                0 => json!({"op": "delete", "id": id}),
+                1 => json!({"op": "patch_where", "filter": {"n": n}, "set": {"m": position}}),
+                2 => {
+                    json!({"op": "upsert_edge", "source": id, "label": "", "target": target, "fields": {"n": n}})
+                }
+                _ => json!({"op": "upsert", "id": id, "fields": fields}),
+            };
+            position = tenant.commit_operations([operation]).await;
+            let name = ["note", "vector", "m"][n as usize].into();
+            match draw(16) {
+                0 => _ = tenant.call_operation(DropField { name }, json!({})).await,
+                1..4 => _ = tenant.call_operation(Checkpoint, json!({})).await,
+                _ => {}
+            }
+        }
+        tenant.restore_position(position - draw(position.min(40))).await;
+        assert_changes_reproduce(&tenant, &read_paged_changes(&tenant, 0).await).await;
+        tenant.with_name("replica").call_operation(Delete, json!({"purge": true})).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Past reads, restores, copies, the change feed, backups and the erasure of history.
 
 mod backups;
+mod copy_cleaning;
 mod erasure;
 mod feed;
 mod leaks;

@@ -89,12 +89,9 @@ async fn restore_brings_back_a_dropped_field_and_takes_effect_once() {
     ] {
         assert_eq!(tenant.get_error_code(Restore, request).await, expected_code);
     }
-    let error =
-        tenant.send_request(GetChanges, json!({"after": undone_position})).await["error"].take();
-    assert_eq!(
-        (&error["code"], &error["resume_position"]),
-        (&json!("snapshot_expired"), &reply["position"])
-    );
+    let page = tenant.call_operation(GetChanges, json!({"after": undone_position})).await;
+    assert_eq!(page["changes"][0]["position"], reply["position"]);
+    super::feed::assert_feed_reproduces(&tenant).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -49,8 +49,10 @@ impl PageEncoder {
     }
 
     /// Returns the page, which stays reserved until the current request ends.
-    pub fn finish(mut self, position: Position) -> Result<Bytes> {
-        self.write_text(&format!(r#"],"position":{position}}}"#))?;
+    pub fn finish(mut self, position: Position, cursor: Option<&str>) -> Result<Bytes> {
+        self.write_text(&format!(r#"],"position":{position}"#))?;
+        self.write_members([("cursor", cursor)])?;
+        self.write_text("}")?;
         Ok(self.output.transfer_to_account())
     }
 

@@ -1,26 +1,36 @@
 //! Finds the effects that turn the state before a restore into the state after it.
+//!
+//! A few undone records name the rows and edges that may differ. Otherwise the states are compared.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position};
+use lantern_query::count_matching_rows;
 use lantern_run::{CompactString, Direction, Edge, EdgeScan, TenantSchema};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 use lantern_snapshot::{Effect, Snapshot};
 use lantern_threshold::Threshold;
 
+use super::{diff::DiffCursor, list_changed_fields};
 use crate::{
     TenantError,
     error::Result,
     evaluation::collect_vector_fields,
     history::{
+        Retention,
         archive::{DECODED_EFFECT_BYTES, Restoration, decode_reserved_record},
         timeline::Timeline,
     },
 };
 
-/// A restore is one change, so this bounds both the records that it undoes and the data it brings back.
+/// A change within one page undoes at most this size of records, and brings back as much data.
 const MAX_RESTORE_BYTES: usize = 32 << 20;
+/// The same for a consumer that accepts several pages.
+const MAX_UNSPLIT_RESTORE_BYTES: Threshold = Threshold::new(MAX_RESTORE_BYTES, 64..=2048);
 const ROW_BATCH_SIZE: Threshold = Threshold::new(256, 1..=4);
 const EDGE_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=2);
 
@@ -41,51 +51,98 @@ pub(super) struct UndoEffects {
     pub effects: Vec<Effect>,
     /// The size of their rows and edges.
     pub byte_count: usize,
+    /// Whether the consumer accepts several pages.
+    pub has_cursor: bool,
+    /// Where the next page continues, if these are not the last effects.
+    pub next_cursor: Option<DiffCursor>,
     reservation: Reservation,
 }
 
 fn report_discontinuity(position: Position) -> ApiError {
     let message = format!(
-        "the tenant's state was replaced at position {position}, which one change cannot \
-         describe; read the tenant at that position, and continue after it"
+        "the tenant's state was replaced at position {position}, which one page cannot \
+         describe; pass an empty cursor, or read the tenant at that position and continue after it"
     );
     ApiError::new(ErrorCode::SnapshotExpired, message).with_detail("resume_position", position.0)
 }
 
+pub(super) fn count_edge_bytes(edge: &Edge) -> usize {
+    edge.source.len() + edge.label.len() + edge.target.len() + edge.fields.len()
+}
+
 impl Timeline<'_> {
-    /// Returns the effects of the restore at `position`, and the snapshot there.
+    /// Returns the effects of the restore at `position` from `cursor` on, and the schema there.
+    /// Without a `cursor`, it fails unless one page has them all.
     pub(super) async fn describe_restore(
         &self,
+        retention: &Retention,
         restoration: Restoration,
         position: Position,
-    ) -> Result<(UndoEffects, Snapshot)> {
-        let mut reservation = MemoryAccount::get_current().record_bytes(0);
-        let writes = match self.collect_undone_writes(restoration, position, &mut reservation).await
-        {
-            Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => None,
+        old_schema: &TenantSchema,
+        cursor: Option<DiffCursor>,
+    ) -> Result<(UndoEffects, Arc<TenantSchema>)> {
+        let source_position = restoration.source_position.ok_or(report_discontinuity(position))?;
+        let view = self.load_view(position).await?;
+        let (snapshot, schema) = (&view.snapshot, view.snapshot.get_schema().clone());
+        // The consumer drops these fields, so it needs their rows also if those have not changed.
+        let mut dropped_names = Vec::new();
+        for name in list_changed_fields(old_schema, &schema) {
+            let filter = Filter::Field { path: name.to_owned(), condition: Condition::Exists };
+            if count_matching_rows(snapshot, &filter).await? > 0 {
+                dropped_names.push(name);
+            }
+        }
+        if dropped_names.is_empty() && cursor.as_ref().is_none_or(DiffCursor::is_at_start) {
+            let mut undo = UndoEffects::new(position, cursor.is_some());
+            match self.undo_records(&mut undo, source_position, snapshot).await {
+                Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => {}
+                result => return result.map(|()| (undo, schema)),
+            }
+        }
+        // Each page needs this view, which the tenant keeps.
+        let old_view = match retention.read_view(Position(position.0 - 1)).await {
+            Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => {
+                return Err(report_discontinuity(position).into());
+            }
             result => result?,
         };
-        let writes = writes.ok_or_else(|| report_discontinuity(position))?;
-        let view = self.load_view(position).await?;
-        let mut undo = UndoEffects { position, effects: Vec::new(), byte_count: 0, reservation };
-        undo.add_rows(&view.snapshot, &writes.row_ids).await?;
-        for (selector, targets) in writes.edges {
-            undo.add_edges(&view.snapshot, selector, targets).await?;
-            yield_if_due().await;
+        let mut undo = UndoEffects::new(position, cursor.is_some());
+        let cursor = cursor.unwrap_or(DiffCursor::START);
+        undo.add_differences([&old_view.snapshot, snapshot], &dropped_names, cursor).await?;
+        if undo.next_cursor.is_some() && !undo.has_cursor {
+            return Err(report_discontinuity(position).into());
         }
-        Ok((undo, view.snapshot))
+        Ok((undo, schema))
     }
 
-    /// Returns `None` if the writes are too many, or if one of them may have changed every row.
+    async fn undo_records(
+        &self,
+        undo: &mut UndoEffects,
+        source_position: Position,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let writes = self.collect_undone_writes(source_position, undo).await?;
+        let writes = writes.ok_or_else(|| report_discontinuity(undo.position))?;
+        let ids = Vec::from_iter(writes.row_ids.iter().map(CompactString::as_str));
+        for ids in ids.chunks(ROW_BATCH_SIZE.get_limit_for(ids.len())) {
+            undo.add_rows(snapshot, ids).await?;
+            undo.check_size(undo.byte_count)?;
+        }
+        for (selector, targets) in writes.edges {
+            undo.add_edges(snapshot, selector, targets).await?;
+            yield_if_due().await;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if a write may have changed every row.
     async fn collect_undone_writes(
         &self,
-        restoration: Restoration,
-        position: Position,
-        reservation: &mut Reservation,
+        mut min_position: Position,
+        undo: &mut UndoEffects,
     ) -> Result<Option<WriteSet>> {
-        let Some(mut min_position) = restoration.source_position else { return Ok(None) };
         let (mut writes, mut byte_count) = (WriteSet::default(), 0);
-        let mut ranges = vec![(min_position, Position(position.0 - 1))];
+        let mut ranges = vec![(min_position, Position(undo.position.0 - 1))];
         while let Some((start, end)) = ranges.pop() {
             if start >= end {
                 continue;
@@ -93,7 +150,8 @@ impl Timeline<'_> {
             let (mut archives, _reservation) = self.read_archives(start, start.next()).await?;
             let archive = archives[0].split_until(end);
             byte_count += archive.count_bytes();
-            if byte_count > MAX_RESTORE_BYTES || archive.records.is_empty() {
+            undo.check_size(byte_count)?;
+            if archive.records.is_empty() {
                 return Ok(None);
             }
             ranges.push((archive.get_last_position(), end));
@@ -105,7 +163,7 @@ impl Timeline<'_> {
                 } else if !writes.add_record(position, record, &archive.schema)? {
                     return Ok(None);
                 }
-                reservation
+                undo.reservation
                     .grow_to(DECODED_EFFECT_BYTES * (writes.row_ids.len() + writes.edges.len()))?;
             }
             yield_if_due().await;
@@ -151,24 +209,43 @@ impl WriteSet {
 }
 
 impl UndoEffects {
-    fn add_effect(&mut self, effect: Effect, byte_count: usize) -> Result<(), ApiError> {
-        self.byte_count += byte_count;
-        if self.byte_count > MAX_RESTORE_BYTES {
-            return Err(report_discontinuity(self.position));
+    fn new(position: Position, has_cursor: bool) -> Self {
+        let reservation = MemoryAccount::get_current().record_bytes(0);
+        Self {
+            position,
+            effects: Vec::new(),
+            byte_count: 0,
+            has_cursor,
+            next_cursor: None,
+            reservation,
         }
+    }
+
+    /// Fails if `byte_count` is too much for a change within one page.
+    pub fn check_size(&self, byte_count: usize) -> Result<(), ApiError> {
+        let is_too_large = match self.has_cursor {
+            true => MAX_UNSPLIT_RESTORE_BYTES.is_exceeded_by(byte_count),
+            false => byte_count > MAX_RESTORE_BYTES,
+        };
+        if is_too_large { Err(report_discontinuity(self.position)) } else { Ok(()) }
+    }
+
+    pub fn add_effect(&mut self, effect: Effect) -> Result<(), ApiError> {
+        let byte_count = match &effect {
+            Effect::PutRow(row) => row.get_byte_count(),
+            Effect::PutEdge(edge) => count_edge_bytes(edge),
+            _ => 0,
+        };
+        self.byte_count += byte_count;
         self.effects.push(effect);
         self.reservation.grow(DECODED_EFFECT_BYTES + byte_count)
     }
 
-    async fn add_rows(&mut self, snapshot: &Snapshot, ids: &BTreeSet<CompactString>) -> Result<()> {
-        let batch_size = ROW_BATCH_SIZE.get_limit_for(ids.len());
+    /// Puts the rows of `ids` that `snapshot` has, and deletes the others.
+    pub async fn add_rows(&mut self, snapshot: &Snapshot, ids: &[&str]) -> Result<()> {
         let vector_fields = collect_vector_fields(snapshot.get_schema());
-        for ids in Vec::from_iter(ids.iter().map(CompactString::as_str)).chunks(batch_size) {
-            for (&id, row) in ids.iter().zip(snapshot.get_rows(ids, &vector_fields).await?) {
-                let byte_count = row.as_ref().map_or(0, |row| row.get_byte_count());
-                let effect = row.map_or_else(|| Effect::DeleteRow(id.into()), Effect::PutRow);
-                self.add_effect(effect, byte_count)?;
-            }
+        for (&id, row) in ids.iter().zip(snapshot.get_rows(ids, &vector_fields).await?) {
+            self.add_effect(row.map_or_else(|| Effect::DeleteRow(id.into()), Effect::PutRow))?;
         }
         Ok(())
     }
@@ -184,7 +261,7 @@ impl UndoEffects {
         for written_target in targets.iter().take(if has_all_targets { 1 } else { usize::MAX }) {
             let [source, label, target] = selector.clone();
             let target = target.or(written_target.clone());
-            self.add_effect(Effect::DeleteEdges { source, label, target }, 0)?;
+            self.add_effect(Effect::DeleteEdges { source, label, target })?;
         }
         let [source, label, target] = selector.each_ref().map(Option::as_deref);
         let direction = if source.is_some() { Direction::Outgoing } else { Direction::Incoming };
@@ -203,11 +280,10 @@ impl UndoEffects {
                 edges.last().filter(|_| EDGE_BATCH_SIZE.is_reached_by(edges.len())).cloned();
             for edge in edges {
                 if has_all_targets || targets.contains(&Some(edge.target.clone())) {
-                    let key_bytes = edge.source.len() + edge.label.len() + edge.target.len();
-                    let byte_count = key_bytes + edge.fields.len();
-                    self.add_effect(Effect::PutEdge(edge), byte_count)?;
+                    self.add_effect(Effect::PutEdge(edge))?;
                 }
             }
+            self.check_size(self.byte_count)?;
             if last_edge.is_none() {
                 return Ok(());
             }

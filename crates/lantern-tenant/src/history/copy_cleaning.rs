@@ -1,0 +1,149 @@
+//! Removes the source's dead data and request ids from a copy, after the copy has been acknowledged.
+//!
+//! The copy's first manifest has a pin of its first state that never expires. That pin is the durable
+//! obligation: the cluster gives every tenant with a pin an owner, and each owner goes on rewriting
+//! the pinned runs. All later states derive from the first, so they can all use the rewritten runs.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lantern_api::Position;
+use lantern_bucket::Priority;
+use lantern_cache::ReadOptions;
+use lantern_scheduler::Class;
+use lantern_snapshot::{PartId, PartKind, PartStatistics, Snapshot};
+
+use super::{
+    History, ValueReader, index::PagedIndex, list_root_names, store::write_value,
+    thinning::RECENT_ROOT_COUNT,
+};
+use crate::{
+    TenantError,
+    collection::create_object_key,
+    engine::Engine,
+    error::Result,
+    merges::{MergeSize, PendingMerges},
+    scope::TenantScope,
+    view::View,
+};
+
+/// No request can name this pin, because of the slash.
+pub(crate) const CLEANING_PIN_ID: &str = "copy-/cleaning";
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns the runs of `snapshot` whose objects hold removed rows, edges, values or request ids.
+pub(super) async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<Vec<PartStatistics>> {
+    let options = ReadOptions { priority: Priority::Checkpoint, retain_in_memory: false };
+    let mut reads = Vec::new();
+    for part in snapshot.load_parts().await? {
+        reads.push(async move {
+            snapshot.resolve_edge_deletions(part.get_id(), options.priority).await?;
+            let Some(run) = part.get_data().get_run() else { return Ok(false) };
+            run.has_request_table(options).await
+        });
+    }
+    let parts = try_join_all(reads).await?.into_iter().zip(snapshot.get_part_statistics());
+    let dead_parts = parts.filter(|(has_request_table, part)| {
+        (*has_request_table && part.summary.request_count == 0)
+            || part.dead_row_count > 0
+            || part.dead_edge_count > 0
+            || part.overlay_size.row_count > 0
+            || part.has_masked_fields
+    });
+    Ok(dead_parts.map(|(_, part)| part).filter(|part| part.kind == PartKind::Stored).collect())
+}
+
+impl Engine {
+    fn find_cleaning_view(&self) -> Option<View> {
+        let (mut pins, id) =
+            (self.checkpointer.get_published_pins().into_values(), Some(CLEANING_PIN_ID.into()));
+        pins.find(|pin| pin.holders.contains_key(&id)).map(|pin| pin.view)
+    }
+
+    /// Starts the cleaning, if the tenant needs one. Only corruption ends its retries.
+    pub fn start_copy_cleaning(self: &Arc<Self>) {
+        if self.find_cleaning_view().is_none() {
+            return;
+        }
+        let engine = self.clone();
+        self.scope.spawn_task(Class::Log, async move {
+            while let Err(error) = engine.clean_copy().await {
+                engine.scope.report_failure("CopyCleaning", &error);
+                if matches!(error, TenantError::NotOwner)
+                    || error.get_unreadable_data_error().is_some()
+                {
+                    break;
+                }
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            Ok(())
+        });
+    }
+
+    /// Returns once the manifest names no run with dead data of the copy's source.
+    pub async fn clean_copy(&self) -> Result<()> {
+        if self.find_cleaning_view().is_none() {
+            return Ok(());
+        }
+        let _purge_guard = self.retention.lock_purge().await;
+        let Some(view) = self.find_cleaning_view() else { return Ok(()) };
+        let snapshot = view.snapshot.clone();
+        let list_runs = async move { list_runs_with_dead_data(&snapshot).await };
+        let mut rewrites = Vec::new();
+        for run in self.scope.spawn_task(Class::Checkpoint, list_runs).await? {
+            rewrites.push(self.rewrite_copied_run(&view, run.id));
+        }
+        try_join_all(rewrites).await?;
+        self.checkpointer.start_orphan_collection();
+        self.pins.remove_pins(|_, id| id == Some(CLEANING_PIN_ID), None).await
+    }
+
+    /// Each run has its own manifest write, so a crash loses only the unfinished ones.
+    async fn rewrite_copied_run(&self, view: &View, part_id: PartId) -> Result<()> {
+        let (objects, key) = (self.scope.get_objects(), create_object_key(&self.scope));
+        // This keeps the orphan collection away from the output.
+        let _output = objects.hold_objects([&key]);
+        let merge = {
+            let size = MergeSize::estimate(&self.scope, view, &[part_id]);
+            let pending_merge = PendingMerges::default().add_merge(&self.scope, size);
+            let _permit = pending_merge.acquire_permit().await;
+            self.checkpointer.write_run(view, vec![part_id], key, Priority::Background).await?
+        };
+        self.checkpointer.replace_run(&merge).await?;
+        for (view, _) in self.cursors.list_views() {
+            if let Some(merge) = view.snapshot.adopt_merge(&merge).await? {
+                self.cursors.replace_view(view.replace_parts(objects, &[merge])?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl History {
+    /// Replaces each root for whose position and encoded snapshot `encode_root` yields another one.
+    pub async fn replace_roots<F: Future<Output = Result<Option<Bytes>>>>(
+        &mut self,
+        scope: &TenantScope,
+        encode_root: impl Fn(Position, Bytes) -> F,
+    ) -> Result<()> {
+        let (reader, encode_root) =
+            (&ValueReader::from_scope(scope, Priority::Checkpoint), &encode_root);
+        let mut replacements = Vec::new();
+        for mut root in self.roots.list_range(reader, None, Position(u64::MAX)).await?.0 {
+            replacements.push(async move {
+                let old_state = reader.read_value(&root.value).await?;
+                if let Some(state) = encode_root(root.position, old_state).await? {
+                    root.object_names = list_root_names(&state)?;
+                    root.value = write_value(scope, &state).await?;
+                }
+                Result::<_>::Ok(root)
+            });
+        }
+        self.roots = PagedIndex::default();
+        for root in try_join_all(replacements).await? {
+            self.roots.push_leaf(scope, root, RECENT_ROOT_COUNT.get_value()).await?;
+        }
+        Ok(())
+    }
+}
