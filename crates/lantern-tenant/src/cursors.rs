@@ -184,7 +184,7 @@ impl Cursors {
 
     /// Replaces the view at the position of `view`, if there is one. Both must have the same contents.
     pub fn replace_view(&self, view: View) {
-        if let Some(snapshot) = self.state.lock().snapshots.get_mut(&view.get_position()) {
+        if let Some(snapshot) = self.state.lock().snapshots.get_mut(&(view.get_position(), 0)) {
             snapshot.view = view;
         }
     }
