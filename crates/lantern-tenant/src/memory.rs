@@ -19,8 +19,8 @@ pub(crate) const MEMTABLE_MEMORY_FACTOR: u64 = 2;
 const ENTRY_BYTES: usize = 64;
 /// A value's index keys, for each comma and colon of a row.
 const KEY_BYTES: usize = 32;
-/// An analyzed term and its position.
-const TERM_BYTES: usize = 12;
+/// An analyzed term, its position and its entry in an `OccurrenceIndex`.
+const TERM_BYTES: usize = 20;
 
 /// The two objects that a build fills and four that it uploads.
 const MAX_OUTPUT_BUFFER_BYTES: u64 = 96 << 20;

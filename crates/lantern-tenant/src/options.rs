@@ -35,6 +35,7 @@ pub struct TenantOptions {
     /// the work that the next read has to do.
     pub apply_record_count: usize,
     /// A query that finds this many unindexed rows has them frozen into an indexed run in memory.
+    /// For fewer, a freeze costs more than it saves until the next checkpoint (`journal/query-work.md`).
     pub freeze_row_count: u64,
     /// A `patch_where` of fewer rows logs them whole. That uploads about 1 MB, and spares the
     /// next query the rebuild of a dictionary for each run.
@@ -74,7 +75,7 @@ impl Default for TenantOptions {
             max_merge_count: 8,
             settle_delay: Duration::from_secs(30),
             apply_record_count: 512,
-            freeze_row_count: 2500,
+            freeze_row_count: 100_000,
             min_bulk_patch_row_count: 128,
             compaction: CompactionPolicy::default(),
             request_retention: Duration::from_secs(24 * 3600),

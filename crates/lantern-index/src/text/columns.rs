@@ -1,12 +1,13 @@
 //! The lengths and term filters of one field of the rows that are in no run.
 //!
 //! They are copied out of the rows into columns, so that a query reads one consecutive word of
-//! each row for a term, and follows a pointer only to the rows that probably have it.
+//! each row for a term, and follows a pointer only to the rows that probably have it. Many
+//! rows have an [`OccurrenceIndex`] instead of the filters.
 
 use std::sync::Arc;
 
 use super::analyzed::{FILTER_WORD_COUNT, find_first_term, get_filter_bits};
-use super::{AnalyzedText, CountedRows, FieldStatistics, RowPosting, Term};
+use super::{AnalyzedText, CountedRows, FieldStatistics, OccurrenceIndex, RowPosting, Term};
 use crate::dispatch::dispatch;
 use crate::prefetch::{prefetch, prefetch_line, prefetch_prefix};
 
@@ -40,17 +41,19 @@ pub struct TextColumns {
     rows: Vec<RowTerms>,
     /// Of all rows, dead or live.
     statistics: FieldStatistics,
-    /// The first filter word of every row, then the second, and so on.
+    /// The first filter word of every row, then the second, and so on. Empty if `index` is set.
     filter_words: Vec<u64>,
+    index: Option<OccurrenceIndex>,
 }
 
 impl TextColumns {
-    /// `texts` has the rows with the field, by ascending ordinal.
-    pub fn new(texts: &[(u32, &AnalyzedText)]) -> Self {
-        let mut filter_words = vec![0; texts.len() * FILTER_WORD_COUNT];
+    /// `texts` has the rows with the field, by ascending ordinal. `index` was built from the same.
+    pub fn new(texts: &[(u32, &AnalyzedText)], index: Option<OccurrenceIndex>) -> Self {
+        let word_count = if index.is_some() { 0 } else { FILTER_WORD_COUNT };
+        let mut filter_words = vec![0; texts.len() * word_count];
         let mut statistics = FieldStatistics::default();
         for (row_index, (_, text)) in texts.iter().enumerate() {
-            for (index, &word) in text.filter.iter().enumerate() {
+            for (index, &word) in text.filter[..word_count].iter().enumerate() {
                 filter_words[index * texts.len() + row_index] = word;
             }
             text.terms.first().inspect(|term| prefetch_line(*term));
@@ -61,7 +64,7 @@ impl TextColumns {
             length: text.get_length(),
             terms: text.terms.clone(),
         };
-        Self { rows: texts.iter().map(create_row).collect(), statistics, filter_words }
+        Self { rows: texts.iter().map(create_row).collect(), statistics, filter_words, index }
     }
 
     pub fn compute_statistics(&self, rows: CountedRows) -> FieldStatistics {
@@ -91,15 +94,33 @@ impl TextColumns {
     }
 
     fn get_column(&self, term: Term) -> &[u64] {
-        &self.filter_words[get_filter_bits(term).0 * self.rows.len()..][..self.rows.len()]
+        let length = self.filter_words.len() / FILTER_WORD_COUNT;
+        &self.filter_words[get_filter_bits(term).0 * length..][..length]
     }
 
-    /// Starts loading what [`Self::visit_candidates`] will read.
-    pub fn prefetch_column(&self, term: Term) {
-        prefetch_prefix(self.get_column(term));
+    /// Starts loading what [`Self::visit_candidates`] or [`Self::find_indexed_postings`] will read.
+    pub fn prefetch_term(&self, term: Term) {
+        match &self.index {
+            Some(index) => index.prefetch_term(term),
+            None => prefetch_prefix(self.get_column(term)),
+        }
     }
 
-    /// Calls `visit` with all rows that have `term`, and a few others, by ascending ordinal.
+    /// With an index, yields the postings of `term` by ascending ordinal.
+    pub fn find_indexed_postings(
+        &self,
+        term: Term,
+        clause_index: usize,
+    ) -> impl Iterator<Item = RowPosting> {
+        let rows = self.index.iter().flat_map(move |index| index.find_rows(term));
+        rows.map(move |(row_index, frequency)| {
+            let RowTerms { ordinal, length, .. } = self.rows[row_index];
+            RowPosting { clause_index, ordinal, frequency, length }
+        })
+    }
+
+    /// Without an index, calls `visit` with all rows that have `term`, and a few others, by
+    /// ascending ordinal.
     #[inline]
     pub fn visit_candidates<'a>(&'a self, term: Term, mut visit: impl FnMut(&'a RowTerms)) {
         let (column, bits) = (self.get_column(term), get_filter_bits(term).1);

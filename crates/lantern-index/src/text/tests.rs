@@ -120,7 +120,11 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
     let rows = generate_rows(&mut random, 1000);
     let get_text = |ordinal: usize| Some(&rows[ordinal]).filter(|_| !ordinal.is_multiple_of(7));
     let texts = (0..rows.len()).filter_map(|ordinal| Some((ordinal as u32, get_text(ordinal)?)));
-    let columns = TextColumns::new(&Vec::from_iter(texts));
+    let texts = Vec::from_iter(texts);
+    let mut builder = OccurrenceIndexBuilder::new(&texts);
+    while builder.run_step() {}
+    let indexed_columns = TextColumns::new(&texts, Some(builder.finish()));
+    let columns = TextColumns::new(&texts, None);
 
     let mut dead = FixedBitSet::with_capacity(rows.len());
     dead.extend((0..rows.len()).step_by(3));
@@ -139,6 +143,19 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
         assert!(candidates.len() <= expected.len() + rows.len() / 10);
         candidates.retain(has_term);
         assert_eq!(candidates, expected);
+
+        let postings = Vec::from_iter(indexed_columns.find_indexed_postings(term, 0));
+        assert_eq!(Vec::from_iter(postings.iter().map(|posting| posting.ordinal)), expected);
+        for RowPosting { ordinal, frequency, length, .. } in postings {
+            let text = &rows[ordinal as usize];
+            assert_eq!(
+                (frequency, length),
+                (text.get_positions(term).len() as u32, text.get_length())
+            );
+        }
+        for other_term in [term ^ 1, term ^ 1 << 63] {
+            assert_eq!(indexed_columns.find_indexed_postings(other_term, 0).count(), 0);
+        }
     }
 }
 

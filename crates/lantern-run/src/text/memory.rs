@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch, prefetch_line};
-use lantern_index::text::{Clause, CountedRows, RowPosting, TextColumns};
+use lantern_index::text::{Clause, CountedRows, OccurrenceIndexBuilder, RowPosting, TextColumns};
 use lantern_scheduler::{Reservation, yield_if_due};
 use lantern_threshold::Threshold;
 
@@ -11,6 +11,9 @@ use crate::{FieldId, MemoryPart, RunError, TenantSchema};
 
 /// The clauses whose rows are loaded together, so that their cache misses overlap.
 const CLAUSE_BATCH_SIZE: Threshold = Threshold::new(4, 1..=2);
+
+/// The index of a part costs as much as 30 searches without it. A smaller part is merged too soon.
+const MIN_INDEXED_ROW_COUNT: Threshold = Threshold::new(512, 2..=8);
 
 /// A posting, and its score while those of a row are summed.
 const POSTING_BYTES: usize = 2 * size_of::<RowPosting>();
@@ -38,10 +41,18 @@ impl MemoryPart {
             }
             yield_if_due().await;
         }
-        Ok(self.field_caches.text.insert_value(field_id, TextColumns::new(&texts)))
+        let mut index = None;
+        if MIN_INDEXED_ROW_COUNT.is_reached_by(texts.len()) {
+            let mut builder = OccurrenceIndexBuilder::new(&texts);
+            while builder.run_step() {
+                yield_if_due().await;
+            }
+            index = Some(builder.finish());
+        }
+        Ok(self.field_caches.text.insert_value(field_id, TextColumns::new(&texts, index)))
     }
 
-    /// Returns the postings of `clauses` in `counted_rows`, by clause and then by ordinal.
+    /// Returns the postings of `clauses` in `counted_rows`, those of each clause by ordinal.
     /// `fields` has the columns of each field that the clauses refer to. `memory` grows by
     /// the size of the result.
     pub async fn find_postings(
@@ -58,9 +69,12 @@ impl MemoryPart {
         for start in (0..clauses.len()).step_by(batch_size) {
             let batch = (start..).zip(&clauses[start..]).take(batch_size);
             for (_, clause) in batch.clone() {
-                fields[clause.field_index].prefetch_column(clause.term);
+                fields[clause.field_index].prefetch_term(clause.term);
             }
             for (clause_index, clause) in batch {
+                (fields[clause.field_index].find_indexed_postings(clause.term, clause_index))
+                    .filter(|posting| counted_rows.contains_row(posting.ordinal))
+                    .for_each(|posting| postings.push(posting));
                 fields[clause.field_index].visit_candidates(clause.term, |row| {
                     prefetch_line(row);
                     candidates.push((clause_index, row));

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_cache::StoredObject;
-use lantern_run::RunError;
+use lantern_run::{PartData, RunError};
 use lantern_scheduler::{Class, WorkContext};
 use lantern_snapshot::{Change, list_state_objects};
 use parking_lot::Mutex;
@@ -96,6 +96,17 @@ impl Generation {
         self.replica.get_view().snapshot.prefetch_headers().await?;
         self.replica.apply_confirmed().await?;
         self.replica.clone().freeze_memtable().await?;
+        let snapshot = self.replica.get_view().snapshot;
+        let schema = snapshot.get_schema();
+        for part in snapshot.load_parts().await? {
+            let PartData::Memory(rows) = part.get_data() else { continue };
+            for field in schema.text.values() {
+                rows.load_text_columns(schema, field.id).await?;
+            }
+            for field in schema.vectors.values() {
+                rows.load_coarse_blocks(schema, field.id).await;
+            }
+        }
         self.replica.prepare_query_view().await.map(drop)
     }
 }
