@@ -67,21 +67,25 @@ impl TableDirectory {
         self.find_last_block(|separator| compare_keys(separator, key).is_le())
     }
 
-    /// Narrows each range of blocks to the only one that can hold its key. The binary searches
-    /// advance together, so that their cache misses overlap.
-    pub fn narrow_block_ranges<'a>(
+    /// Narrows each range of items to the only one that can hold its key. An item is a block or a
+    /// filter. The binary searches advance together, so that their cache misses overlap.
+    pub fn narrow_ranges<'a>(
         &self,
         searches: &mut [(usize, Range<usize>)],
+        get_first_block: impl Fn(usize) -> usize,
         get_key: impl Fn(usize) -> &'a [u8],
     ) {
-        while searches.iter().any(|(_, blocks)| blocks.len() > 1) {
-            for (_, blocks) in searches.iter() {
-                prefetch(self.get_separator(blocks.start.midpoint(blocks.end)));
+        let get_separator = |items: &Range<usize>| {
+            self.get_separator(get_first_block(items.start.midpoint(items.end)))
+        };
+        while searches.iter().any(|(_, items)| items.len() > 1) {
+            for (_, items) in searches.iter().filter(|(_, items)| items.len() > 1) {
+                prefetch(get_separator(items));
             }
-            for (index, blocks) in searches.iter_mut().filter(|(_, blocks)| blocks.len() > 1) {
-                let middle = blocks.start.midpoint(blocks.end);
-                let is_low = compare_keys(self.get_separator(middle), get_key(*index)).is_le();
-                *blocks = select_unpredictable(is_low, middle..blocks.end, blocks.start..middle);
+            for (index, items) in searches.iter_mut().filter(|(_, items)| items.len() > 1) {
+                let middle = items.start.midpoint(items.end);
+                let is_low = compare_keys(get_separator(items), get_key(*index)).is_le();
+                *items = select_unpredictable(is_low, middle..items.end, items.start..middle);
             }
         }
     }
@@ -113,10 +117,10 @@ impl TableDirectory {
         &self.separators[range.start as usize..range.end as usize]
     }
 
-    /// Returns the index of the filter block that covers all of `blocks`, if one does.
-    pub fn find_filter(&self, blocks: &Range<usize>) -> Option<usize> {
-        let index = self.filter_ends.partition_point(|&end| end as usize <= blocks.start);
-        (*self.filter_ends.get(index)? as usize >= blocks.end).then_some(index)
+    /// Returns the blocks that the filter block `filter_index` covers.
+    pub fn get_filtered_blocks(&self, filter_index: usize) -> Range<usize> {
+        let blocks = get_range(&self.filter_ends, filter_index);
+        blocks.start as usize..blocks.end as usize
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -149,6 +153,12 @@ impl Section for TableDirectory {
         directory.filter_blocks = BlockList::decode(reader)?;
         for _ in 0..directory.filter_blocks.len() {
             directory.filter_ends.push(reader.read_varint_u32()?);
+        }
+        let ends = &directory.filter_ends;
+        if !std::iter::once(&0).chain(ends).is_sorted_by(|left, right| left < right)
+            || ends.last().is_some_and(|&end| end as usize != directory.blocks.len())
+        {
+            return Err(DecodeError("table filters do not partition the blocks"));
         }
         Ok(directory)
     }

@@ -25,7 +25,7 @@ pub(crate) const MIN_TRACKED_READ_BYTES: Threshold = Threshold::new(256 << 10, 1
 /// Which Bloom filters a lookup consults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FilterUse {
-    /// Only those in the run header, so that a cold lookup takes a single round trip.
+    /// Only those in the run header or in the cache, so that a cold lookup takes a single round trip.
     Inline,
     /// Also the filter blocks of a large run, which pays for a steady stream of lookups.
     All,
@@ -144,16 +144,15 @@ impl<'a> TableReader<'a> {
         directory.extend_over_prefix(directory.find_block_by_key(prefix), prefix)
     }
 
-    /// Returns whether only this block can hold a key that starts with `prefix`.
-    fn is_prefix_within_block(&self, prefix: &[u8], block_index: usize) -> bool {
+    /// Returns whether only `blocks` can hold a key that starts with `prefix`.
+    fn is_prefix_within_blocks(&self, prefix: &[u8], blocks: &Range<usize>) -> bool {
         let Some(directory) = self.get_directory() else { return true };
         let is_above = |separator: &[u8]| {
             let length = separator.len().min(prefix.len());
             compare_keys(&separator[..length], prefix).is_gt()
         };
-        (block_index + 1 == directory.blocks.len()
-            || is_above(directory.get_separator(block_index + 1)))
-            && compare_keys(directory.get_separator(block_index), prefix).is_le()
+        (blocks.end == directory.blocks.len() || is_above(directory.get_separator(blocks.end)))
+            && compare_keys(directory.get_separator(blocks.start), prefix).is_le()
     }
 
     /// Returns false only if the table has no entry with this filter `hash`. Reads nothing.
@@ -291,61 +290,71 @@ impl<'a> TableReader<'a> {
         probes: &[Probe<'_>],
         filter_use: FilterUse,
     ) -> Result<Vec<(usize, Range<usize>)>, RunError> {
-        let mut candidates: Vec<(usize, Range<usize>)> = Vec::new();
+        let mut candidates = Vec::new();
         let batches = probes.chunks(ROW_PREFETCH_DISTANCE);
         for (first_index, batch) in (0..).step_by(ROW_PREFETCH_DISTANCE).zip(batches) {
             batch.iter().for_each(|probe| prefetch_hash(self.get_inline_filter(), probe.hash));
-            let start = candidates.len();
-            let previous_block = candidates.last().map(|(_, blocks)| blocks.start);
-            for (index, probe) in (first_index..).zip(batch) {
-                if self.may_contain(probe.hash) {
-                    // A sorted batch has many probes for each block.
-                    let block = previous_block
-                        .filter(|&block| self.is_prefix_within_block(probe.key, block));
-                    candidates.push((
-                        index,
-                        block.map_or(0..self.get_block_count(), |block| block..block + 1),
-                    ));
-                }
-            }
-            let Some(directory) = self.get_directory() else { continue };
-            directory.narrow_block_ranges(&mut candidates[start..], |index| probes[index].key);
-            for (index, blocks) in &mut candidates[start..] {
-                if probes[*index].is_prefix {
-                    *blocks = directory.extend_over_prefix(blocks.start, probes[*index].key);
-                }
-            }
+            let matches =
+                (first_index..).zip(batch).filter(|(_, probe)| self.may_contain(probe.hash));
+            candidates.extend(matches.map(|(index, _)| (index, 0..self.get_block_count())));
         }
-        if filter_use == FilterUse::All {
-            self.apply_filter_blocks(probes, &mut candidates).await?;
+        let Some(directory) = self.get_directory() else { return Ok(candidates) };
+        if !directory.filter_blocks.is_empty() {
+            self.apply_filter_blocks(probes, filter_use, &mut candidates).await?;
+        }
+        let mut previous_block = None;
+        for batch in candidates.chunks_mut(ROW_PREFETCH_DISTANCE) {
+            // A sorted batch has many probes for each block.
+            for (index, blocks) in batch.iter_mut() {
+                let is_within = |block: &_| self.is_prefix_within_blocks(probes[*index].key, block);
+                let Some(block) = previous_block.clone().filter(is_within) else { break };
+                *blocks = block;
+            }
+            directory.narrow_ranges(batch, |block| block, |index| probes[index].key);
+            previous_block = batch.last().map(|(_, blocks)| blocks.clone());
+            for (index, blocks) in batch.iter_mut().filter(|(index, _)| probes[*index].is_prefix) {
+                *blocks = directory.extend_over_prefix(blocks.start, probes[*index].key);
+            }
         }
         Ok(candidates)
     }
 
-    /// Removes the `candidates` (probe index, block range) that a filter block rules out.
+    /// Removes the `candidates` (probe index, block range) that a filter block rules out, and
+    /// narrows the others to the blocks of their filter.
     async fn apply_filter_blocks(
         &self,
         probes: &[Probe<'_>],
+        filter_use: FilterUse,
         candidates: &mut Vec<(usize, Range<usize>)>,
     ) -> Result<(), RunError> {
         let Storage::Run { run, directory, options } = &self.0 else { return Ok(()) };
-        let mut indexes: Vec<usize> =
-            candidates.iter().filter_map(|(_, blocks)| directory.find_filter(blocks)).collect();
+        candidates.iter_mut().for_each(|(_, filters)| *filters = 0..directory.filter_blocks.len());
+        let get_first_block = |filter_index| directory.get_filtered_blocks(filter_index).start;
+        for batch in candidates.chunks_mut(ROW_PREFETCH_DISTANCE) {
+            directory.narrow_ranges(batch, get_first_block, |index| probes[index].key);
+        }
+        let mut indexes: Vec<usize> = candidates.iter().map(|(_, filters)| filters.start).collect();
         indexes.sort_unstable();
         indexes.dedup();
+        if filter_use == FilterUse::Inline {
+            indexes.retain(|&index| run.is_block_cached(directory.filter_blocks[index]));
+        }
         let addresses = select_blocks(&directory.filter_blocks, &indexes);
         // Unlike a table block, a filter is needed again by the next batch.
         let options = ReadOptions { retain_in_memory: true, ..*options };
         let filters = run.read_blocks(&addresses, options).await?;
-        let find_filter = |blocks: &Range<usize>| {
-            let slot =
-                directory.find_filter(blocks).and_then(|index| indexes.binary_search(&index).ok());
-            slot.map_or(&[][..], |slot| &filters[slot])
+        let find_filter = |filter_index: &usize| {
+            indexes.binary_search(filter_index).map_or(&[][..], |slot| &filters[slot])
         };
-        for (index, blocks) in candidates.iter() {
-            prefetch_hash(find_filter(blocks), probes[*index].hash);
+        for (index, filters) in candidates.iter() {
+            prefetch_hash(find_filter(&filters.start), probes[*index].hash);
         }
-        candidates.retain(|(index, blocks)| may_contain(find_filter(blocks), probes[*index].hash));
+        candidates.retain_mut(|(index, range)| {
+            let (Probe { key, is_prefix, hash }, filter) =
+                (&probes[*index], find_filter(&range.start));
+            *range = directory.get_filtered_blocks(range.start);
+            may_contain(filter, *hash) || (*is_prefix && !self.is_prefix_within_blocks(key, range))
+        });
         Ok(())
     }
 
