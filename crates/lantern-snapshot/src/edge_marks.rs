@@ -1,9 +1,10 @@
 //! The dead edges of a part, resolved lazily.
 //!
 //! Finding the edges that a deletion covers reads the part's edge tables, so `apply` only links
-//! the deletions to the previous marks. A scan checks the edges that it finds against a short
-//! chain. A checkpoint, a merge, or a scan that finds a long chain resolves the chain in one batch
-//! and stores the result for every later snapshot.
+//! the deletions to the previous marks. A short scan checks the edges that it finds against the
+//! chain, whose newest links it merges so that their number stays logarithmic. A checkpoint, a
+//! merge or a long scan resolves the chain in one batch and stores the result for every later
+//! snapshot.
 
 use std::sync::{Arc, OnceLock};
 
@@ -18,25 +19,45 @@ use parking_lot::Mutex;
 const MIN_RESOLVING_ENTRY_COUNT: Threshold = Threshold::new(64, 1..=8);
 /// Resolving this many deletions in a part costs about as much as one entry without a hint.
 const DELETIONS_PER_CHECKED_ENTRY: usize = 16;
+/// The length of a chain whose links cannot be merged, because cursors hold their snapshots.
+const MAX_CHECKED_BATCH_COUNT: usize = 32;
 
-/// The edge deletions of one `apply`.
+/// The edge deletions of one `apply`, or of several consecutive batches.
+#[derive(Default)]
 pub(crate) struct DeletionBatch {
     /// Each with the position of its change.
     pub deletions: Vec<(Position, EdgePattern)>,
-    pattern_set: OnceLock<EdgePatternSet>,
+    /// From newest to oldest. A batch that has these has no `deletions`.
+    merged_batches: Vec<Arc<Self>>,
+    deletion_count: usize,
+    pattern_set: OnceLock<Arc<EdgePatternSet>>,
 }
 
 impl DeletionBatch {
     pub fn new(deletions: Vec<(Position, EdgePattern)>) -> Self {
-        Self { deletions, pattern_set: OnceLock::new() }
+        Self { deletion_count: deletions.len(), deletions, ..Self::default() }
     }
 
-    pub fn list_patterns(&self) -> impl Iterator<Item = &EdgePattern> {
-        self.deletions.iter().map(|(_, pattern)| pattern)
+    /// Yields the batch of each `apply`, from oldest to newest.
+    pub fn iterate_original_batches(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Self>> {
+        let mut stack = vec![self];
+        let visit_next = move || stack.pop().inspect(|batch| stack.extend(&batch.merged_batches));
+        std::iter::from_fn(visit_next).filter(|batch| batch.merged_batches.is_empty())
     }
 
-    pub fn get_pattern_set(&self) -> &EdgePatternSet {
-        self.pattern_set.get_or_init(|| self.list_patterns().cloned().collect())
+    pub fn list_patterns(self: &Arc<Self>) -> impl Iterator<Item = &EdgePattern> {
+        let deletions = self.iterate_original_batches().flat_map(|batch| &batch.deletions);
+        deletions.map(|(_, pattern)| pattern)
+    }
+
+    fn get_pattern_set(self: &Arc<Self>) -> &Arc<EdgePatternSet> {
+        self.pattern_set.get_or_init(|| {
+            let subsets = self.merged_batches.iter().map(Self::get_pattern_set);
+            Arc::new(match self.merged_batches.is_empty() {
+                true => self.list_patterns().cloned().collect(),
+                false => EdgePatternSet::from_subsets(subsets.cloned().collect()),
+            })
+        })
     }
 }
 
@@ -56,7 +77,7 @@ pub(crate) struct MarkChain {
 
 impl MarkChain {
     pub fn count_deletions(&self) -> usize {
-        self.batches.iter().map(|batch| batch.deletions.len()).sum()
+        self.batches.iter().map(|batch| batch.deletion_count).sum()
     }
 
     /// Returns whether a scan should check its `entry_count` entries against the batches instead of
@@ -67,7 +88,7 @@ impl MarkChain {
     /// checkpoint, and no query waits for the edge tables to be downloaded.
     pub fn is_cheaper_to_check(&self, entry_count: usize) -> bool {
         let deletion_count = self.count_deletions();
-        self.batches.len() <= 4 + deletion_count / 512
+        self.batches.len() <= MAX_CHECKED_BATCH_COUNT + deletion_count / 512
             && !MIN_RESOLVING_ENTRY_COUNT.is_reached_by(
                 entry_count.saturating_sub(deletion_count / DELETIONS_PER_CHECKED_ENTRY),
             )
@@ -77,7 +98,11 @@ impl MarkChain {
         EdgeScanner {
             part,
             dead_edges: &self.resolved,
-            pending_deletions: self.batches.iter().map(|batch| batch.get_pattern_set()).collect(),
+            pending_deletions: self
+                .batches
+                .iter()
+                .map(|batch| &**batch.get_pattern_set())
+                .collect(),
             options: QUERY_READ_OPTIONS,
         }
     }
@@ -106,17 +131,37 @@ impl EdgeMarks {
     }
 
     pub fn get_chain(&self) -> MarkChain {
-        let mut batches = Vec::new();
-        let mut state = self.get_state();
-        loop {
-            match state {
-                State::Resolved(resolved) => return MarkChain { resolved, batches },
-                State::Pending { previous, batch } => {
-                    batches.push(batch);
-                    state = previous.get_state();
-                }
+        let (mut batches, mut state) = (Vec::new(), self.get_state());
+        // The number of links to merge, their deletion count, and the link before them.
+        let mut merge = None;
+        let (mut newer_count, mut can_merge) = (0, true);
+        let resolved = loop {
+            let (previous, batch) = match state {
+                State::Resolved(resolved) => break resolved,
+                State::Pending { previous, batch } => (previous, batch),
+            };
+            newer_count += batch.deletion_count;
+            // A link that a snapshot holds may yet be resolved, so the chain has to keep it.
+            // The two other references are its successor's and `previous`.
+            let is_previous_private = Arc::strong_count(&previous) == 2;
+            state = previous.get_state();
+            // Each merge triples the oldest of its batches.
+            if can_merge && newer_count >= 3 * batch.deletion_count {
+                merge = Some((batches.len() + 1, newer_count, previous));
+            }
+            can_merge &= is_previous_private;
+            batches.push(batch);
+        };
+        if let Some((link_count, deletion_count, previous)) = merge {
+            let merged_batches = batches.drain(..link_count).collect();
+            let batch =
+                Arc::new(DeletionBatch { merged_batches, deletion_count, ..Default::default() });
+            batches.insert(0, batch.clone());
+            if let Some(state @ State::Pending { .. }) = &mut *self.0.lock() {
+                *state = State::Pending { previous, batch };
             }
         }
+        MarkChain { resolved, batches }
     }
 
     fn get_state(&self) -> State {

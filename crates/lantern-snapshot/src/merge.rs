@@ -180,7 +180,7 @@ fn transfer_patches(merge: &MergeOutput, inputs: &[&Part]) -> PatchOverlay {
 
 fn transfer_edge_marks(merge: &MergeOutput, inputs: &[&Part]) -> Arc<EdgeMarks> {
     let mut dead_edges = DeadEdges::default();
-    let mut pending_batches = Vec::new();
+    let (mut pending_batches, mut pending_count) = (Vec::new(), 0);
     for (index, part) in inputs.iter().enumerate() {
         let chain = part.edge_marks.get_chain();
         let (now, before) = (&chain.resolved, &merge.inputs[index].dead_edges);
@@ -189,17 +189,17 @@ fn transfer_edge_marks(merge: &MergeOutput, inputs: &[&Part]) -> Arc<EdgeMarks> 
         dead_edges.incoming |= remap(&now.incoming - &before.incoming, &maps.incoming_edges[index]);
         // Every chain is a suffix of the snapshot's sequence of batches, and applying a deletion
         // twice is harmless.
-        if chain.batches.len() > pending_batches.len() {
-            pending_batches = chain.batches;
+        if chain.count_deletions() > pending_count {
+            (pending_count, pending_batches) = (chain.count_deletions(), chain.batches);
         }
     }
     // A deletion up to the merged position is already reflected in the run, and must not remove
     // an edge that another input has from after it.
     let is_after_merge = |(position, _): &(Position, _)| *position > merge.position;
     let mut marks = EdgeMarks::new(dead_edges);
-    for batch in pending_batches.into_iter().rev() {
+    for batch in pending_batches.iter().rev().flat_map(DeletionBatch::iterate_original_batches) {
         if batch.deletions.iter().all(is_after_merge) {
-            marks = marks.add_batch(batch);
+            marks = marks.add_batch(batch.clone());
         } else if batch.deletions.iter().any(is_after_merge) {
             let later = batch.deletions.iter().filter(|deletion| is_after_merge(deletion));
             marks = marks.add_batch(Arc::new(DeletionBatch::new(later.cloned().collect())));

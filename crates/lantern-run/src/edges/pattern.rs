@@ -1,11 +1,15 @@
 //! The sets of edges that deletions name.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
-use lantern_index::bloom::hash_key;
+use lantern_index::bloom::{build_filter, hash_key, may_contain};
 use lantern_index::edge::{append_components, encode_components, get_prefix};
 use smallvec::SmallVec;
 
 use super::{Direction, Edge, EdgeScan};
+
+const FILTER_BITS_PER_PATTERN: usize = 16;
 
 /// A set of edges that lies in one key range of one of the tables.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +50,10 @@ impl EdgePattern {
         Self { direction, prefix, required_target: None, node_hash }
     }
 
+    fn compute_filter_hash(&self) -> u64 {
+        hash_key(&self.prefix) ^ self.required_target.as_deref().map_or(0, hash_key).rotate_left(1)
+    }
+
     /// Returns whether the pattern matches the edge with this `key`, which starts with its prefix.
     pub(super) fn matches_key(&self, key: &[u8]) -> bool {
         let target = self.required_target.as_deref();
@@ -55,12 +63,42 @@ impl EdgePattern {
 
 /// Deletions that have not been turned into dead marks, indexed so that a scan can check the edges
 /// that it finds against them.
-#[derive(Debug)]
-pub struct EdgePatternSet(HashSet<EdgePattern>);
+#[derive(Debug, Default)]
+pub struct EdgePatternSet {
+    patterns: HashSet<EdgePattern>,
+    /// The filter hash of each of `patterns`.
+    hashes: Vec<u64>,
+    /// The sets that hold the other patterns, and a Bloom filter of those patterns.
+    subsets: Vec<Arc<Self>>,
+    subset_filter: Vec<u8>,
+}
 
 impl FromIterator<EdgePattern> for EdgePatternSet {
     fn from_iter<T: IntoIterator<Item = EdgePattern>>(patterns: T) -> Self {
-        Self(patterns.into_iter().collect())
+        let patterns: HashSet<_> = patterns.into_iter().collect();
+        let hashes = patterns.iter().map(EdgePattern::compute_filter_hash).collect();
+        Self { patterns, hashes, ..Self::default() }
+    }
+}
+
+impl EdgePatternSet {
+    /// Returns the union of `subsets`, without copying their patterns.
+    pub fn from_subsets(subsets: Vec<Arc<Self>>) -> Self {
+        let mut hashes = Vec::new();
+        subsets.iter().for_each(|set| set.append_hashes(&mut hashes));
+        let subset_filter = build_filter(&hashes, FILTER_BITS_PER_PATTERN);
+        Self { subsets, subset_filter, ..Self::default() }
+    }
+
+    fn append_hashes(&self, hashes: &mut Vec<u64>) {
+        hashes.extend(&self.hashes);
+        self.subsets.iter().for_each(|set| set.append_hashes(hashes));
+    }
+
+    fn contains_pattern(&self, pattern: &EdgePattern, filter_hash: u64) -> bool {
+        self.patterns.contains(pattern)
+            || may_contain(&self.subset_filter, filter_hash)
+                && self.subsets.iter().any(|set| set.contains_pattern(pattern, filter_hash))
     }
 }
 
@@ -92,5 +130,9 @@ pub(super) fn is_scan_deleted(sets: &[&EdgePatternSet], scan: &EdgeScan) -> bool
 }
 
 fn contains_any(sets: &[&EdgePatternSet], mut patterns: impl Iterator<Item = EdgePattern>) -> bool {
-    !sets.is_empty() && patterns.any(|pattern| sets.iter().any(|set| set.0.contains(&pattern)))
+    !sets.is_empty()
+        && patterns.any(|pattern| {
+            let filter_hash = pattern.compute_filter_hash();
+            sets.iter().any(|set| set.contains_pattern(&pattern, filter_hash))
+        })
 }

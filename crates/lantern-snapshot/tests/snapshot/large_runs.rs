@@ -114,3 +114,28 @@ async fn large_batch_is_divided_into_parts() {
     assert_eq!(parts.iter().map(|part| part.summary.row_count).collect::<Vec<_>>(), [16, 16, 8]);
     assert_eq!(count_edges(&snapshot, Direction::Outgoing, "a").await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_scans_leave_edge_deletions_to_the_checkpoint() {
+    let fixture = Fixture::new();
+    let ids: Vec<String> = (0..300).map(format_id).collect();
+    let effects = ids.iter().map(|id| put_edge(id, "x", "target")).collect();
+    let mut snapshot = fixture.compact(&commit(&fixture.create_snapshot(), effects).await, 0).await;
+    let mut checkpointed = snapshot.clone();
+    for (index, [id, next_id]) in ids.array_windows().enumerate() {
+        snapshot = commit(&snapshot, vec![delete_edges(Some(id), None)]).await;
+        for (node, expected_count) in [(&ids[index / 2], 0), (id, 0), (next_id, 1)] {
+            assert_eq!(count_edges(&snapshot, Direction::Outgoing, node).await, expected_count);
+        }
+        if index == 99 {
+            checkpointed = snapshot.clone();
+        }
+    }
+    assert_eq!(snapshot.get_part_statistics()[0].dead_edge_count, 0);
+
+    let options = fixture.create_build_options(0);
+    let merge = checkpointed.merge_parts(&list_part_ids(&checkpointed), &options).await.unwrap();
+    let snapshot = snapshot.replace_parts(&merge).unwrap();
+    assert_eq!(count_edges(&snapshot, Direction::Incoming, "target").await, 1);
+    assert_eq!(fixture.reopen(&snapshot).await.get_part_statistics()[0].dead_edge_count, 199);
+}
