@@ -15,7 +15,7 @@ from .checks import check_record
 from .faults import FAULT_KINDS, PARTITION_FAULT_KINDS, SIMULATOR_FAULT_KINDS
 from .placement import PLACEMENT_FAULT_KINDS
 from .readers import READER_FAULT_KINDS
-from .record import Record
+from .record import Record, Report
 from .resending import CLIENT_KINDS, STEP_WEIGHTS
 from .scenario import Options, run_scenario
 
@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket of a clean run too")
     parser.add_argument("--record", type=Path, help="check this record.json instead of starting a cluster")
+    parser.add_argument("--check-processes", type=int, default=4, help="processes that check the record")
     arguments = parser.parse_args()
     fault_kinds = FAULT_KINDS + LARGE_FAULT_KINDS if arguments.large_tenants else FAULT_KINDS
     if arguments.peer_partitions:
@@ -66,6 +67,27 @@ def parse_arguments() -> argparse.Namespace:
     if unsupported_kinds := set(arguments.faults) - set(fault_kinds):
         parser.error(f"--faults {' '.join(sorted(unsupported_kinds))} requires --large-tenants or --peer-partitions")
     return arguments
+
+
+def print_summary(record: Record, report: Report) -> None:
+    commits = [exchange for exchange in record.exchanges if exchange.route == "/commit" and exchange.label != "reuse"]
+    outcomes = Counter(
+        "committed" if commit.status == 200 else "refused" if commit.is_refused() else commit.get_error("outcome")
+        for commit in commits
+    )
+    outcomes["unanswered"] = outcomes.pop(None, 0)
+    print(f"{len(record.exchanges)} exchanges, {len(record.faults)} faults; commit attempts: {dict(outcomes)}")
+    call_outcomes = Counter(call.outcomes[-1] for call in record.calls)
+    copy_counts = Counter(node_state for call in record.calls for node_state in call.abandoned_copies)
+    print(f"{len(record.calls)} calls: {dict(call_outcomes)}; abandoned copies by node state: {dict(copy_counts)}")
+    print(f"Longest time without a commit, in seconds: {report.longest_gaps}")
+    print(f"Longest time without a probe: {report.longest_stall_seconds:.1f} s")
+    print(f"{len(record.backups)} backups; errors: {[backup.error for backup in record.backups if backup.error]}")
+    metrics = {name: value for name, value in record.peak_metrics.items() if re.search(FEATURE_METRICS, name)}
+    print(f"Highest values on one node: {metrics}")
+    if record.large_tenants:
+        print(f"Observed moves, by placement rule: {record.move_counts}")
+    print(report.format_verdicts(), flush=True)
 
 
 def main() -> int:
@@ -98,28 +120,17 @@ def main() -> int:
             endpoint = os.environ["LANTERN_TEST_S3_ENDPOINT"]
             options.store_flags = ["--store-endpoint", endpoint, "--store-bucket", f"s3://lantern/{directory.name}"]
         record = run_scenario(options)
-        record.save(directory / "record.json")
-    report = check_record(record)
-    commits = [exchange for exchange in record.exchanges if exchange.route == "/commit" and exchange.label != "reuse"]
-    outcomes = Counter(
-        "committed" if commit.status == 200 else "refused" if commit.is_refused() else commit.get_error("outcome")
-        for commit in commits
-    )
-    outcomes["unanswered"] = outcomes.pop(None, 0)
-    print(f"{len(record.exchanges)} exchanges, {len(record.faults)} faults; commit attempts: {dict(outcomes)}")
-    call_outcomes = Counter(call.outcomes[-1] for call in record.calls)
-    copy_counts = Counter(node_state for call in record.calls for node_state in call.abandoned_copies)
-    print(f"{len(record.calls)} calls: {dict(call_outcomes)}; abandoned copies by node state: {dict(copy_counts)}")
-    print(f"Longest time without a commit, in seconds: {report.longest_gaps}")
-    print(f"{len(record.backups)} backups; errors: {[backup.error for backup in record.backups if backup.error]}")
-    metrics = {name: value for name, value in record.peak_metrics.items() if re.search(FEATURE_METRICS, name)}
-    print(f"Highest values on one node: {metrics}")
-    if record.large_tenants:
-        print(f"Observed moves, by placement rule: {record.move_counts}")
-    print(report.format_verdicts())
-    if directory and not (arguments.keep or report.get_violated_promises()):
-        shutil.rmtree(directory)
-    return 1 if report.get_violated_promises() else 0
+    is_clean = False
+    try:
+        report = check_record(record, arguments.check_processes)
+        print_summary(record, report)
+        is_clean = not report.get_violated_promises()
+    finally:
+        if directory and is_clean and not arguments.keep:
+            shutil.rmtree(directory)
+        elif directory:
+            record.save(directory / "record.json")
+    return 0 if is_clean else 1
 
 
 if __name__ == "__main__":

@@ -5,6 +5,8 @@ or not at all. The model stores one representative row for each class. A row tha
 """
 
 import functools
+import heapq
+import itertools
 import json
 import zlib
 from collections import Counter
@@ -43,6 +45,15 @@ def get_representative_ids() -> dict[str, str]:
 
 
 @functools.cache
+def get_class_members() -> dict[str, list[str]]:
+    """Maps each representative's id to the sorted ids of its class."""
+    members: dict[str, list[str]] = {}
+    for row_id, representative_id in get_representative_ids().items():
+        members.setdefault(representative_id, []).append(row_id)
+    return members
+
+
+@functools.cache
 def get_class_sizes() -> Counter[str]:
     return Counter(get_representative_ids().values())
 
@@ -73,18 +84,18 @@ def build_class_queries() -> list[Json]:
     return [{"type": "get", "ids": list(get_class_sizes())}, {"type": "count", "group_by": "kind"}]
 
 
+def filter_rows(rows: dict[str, Json], row_filter: Json) -> dict[str, Json]:
+    return {row_id: row for row_id, row in rows.items() if match_filter(row["fields"], row_filter)}
+
+
 class BulkState(State):
     def count_rows(self, row_ids: Iterable[str]) -> int:
         return sum(get_class_sizes().get(row_id, 1) for row_id in row_ids)
 
     def find_read_difference(self, read: Exchange) -> str | None:
-        all_rows = self.rows | self.receipts
+        visible_rows = filter_rows(self.rows | self.receipts, read.request.get("filter", {}))
         for query, result in zip(read.request["queries"], read.reply["results"], strict=True):
-            filters: list[Json] = [
-                read.request.get("filter", {}),
-                query.get("filter", {}) if query["type"] == "count" else {},
-            ]
-            rows = {key: row for key, row in all_rows.items() if all(match_filter(row["fields"], f) for f in filters)}
+            rows = filter_rows(visible_rows, query.get("filter", {})) if query["type"] == "count" else visible_rows
             actual, expected = self.build_comparison(query, result, rows)
             for key in actual | expected:
                 if actual.get(key) != expected.get(key):
@@ -106,12 +117,13 @@ class BulkState(State):
         if query["type"] == "search":
             # Each `body` is one term, so all scores are equal, and the smallest ids are returned.
             rows = {key: row for key, row in rows.items() if row["fields"].get("body") == query["text"]["query"]}
-            candidate_ids = [*representative_ids]
+            candidate_ids: Iterable[str] = heapq.merge(*(get_class_members()[row_id] for row_id in rows))
         elif query["type"] == "scan":
             candidate_ids = [f"{query['filter']['$id']['$prefix']}{suffix:02}" for suffix in range(100)]
         else:
             candidate_ids = query["ids"]
-        expected_ids = [row_id for row_id in candidate_ids if representative_ids[row_id] in rows][: query.get("limit")]
+        matching_ids = (row_id for row_id in candidate_ids if representative_ids[row_id] in rows)
+        expected_ids = list(itertools.islice(matching_ids, query.get("limit")))
         keys = ("id", "version", "fields")
         actual = {row["id"]: normalize_row({key: row[key] for key in keys}) for row in result["rows"]}
         expected = {row_id: rows[representative_ids[row_id]] for row_id in expected_ids}

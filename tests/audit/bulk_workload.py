@@ -134,7 +134,7 @@ class BulkClient(HistoryClient):
     def run_copy_checks(self) -> None:
         """Leaves a few copies idle until their release, then reads, patches and exports them. Purges all copies."""
         idle_copies: deque[tuple[float, str]] = deque()
-        while not self.state.stop_event.wait(1):
+        while not self.state.stop_flag.wait(1):
             while self.tenant.copy_names:
                 name = self.tenant.copy_names.pop()
                 if len(idle_copies) < MAX_IDLE_COPY_COUNT:

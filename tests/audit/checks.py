@@ -9,18 +9,23 @@ import itertools
 import math
 from collections import defaultdict
 from dataclasses import dataclass, replace
+from functools import partial
 
 from .bulk_model import BULK_TENANT
 from .call_checks import check_calls
-from .history_checks import check_histories
+from .client import SHORT_TIMEOUT
+from .history_checks import build_history_checks
 from .lifecycle import check_lifecycles, is_answered
 from .model import Abort, Model
 from .outcomes import Watermark, get_outcome
+from .parallel_checks import run_checks
 from .record import NOT_DELIVERED, Backup, Exchange, Json, Record, Report
 from .workload import ACCOUNT_IDS, BALANCE_QUERY, INITIAL_BALANCE
 
 MAX_UNAVAILABLE_SECONDS = 10
 MAX_DRAIN_SECONDS = 30
+# Includes the interval of up to 0.4 s between a tenant's probes.
+MAX_STALL_SECONDS = 2
 
 
 @dataclass
@@ -244,18 +249,34 @@ class TenantChecker:
             self.report.check("abort-cause", False, f"no cause from position {abort[0]}", abort[2])
 
 
+def compute_gap(record: Record, start_time: float, end_time: float) -> float:
+    """Returns the length of the part of an interval that follows the last outage of all nodes or of the bucket."""
+    outage_end_times = (fault.outage_end_time for fault in record.faults if fault.start_time < end_time)
+    return end_time - max([start_time, *outage_end_times])
+
+
+def check_probe_intervals(record: Record, exchanges: list[Exchange], report: Report) -> None:
+    """Bounds the time from the reply or timeout of a tenant's probe to the start of its next one."""
+    for probe, next_probe in itertools.pairwise(exchange for exchange in exchanges if exchange.label == "probe"):
+        start_time, end_time = min(probe.end_time, probe.start_time + SHORT_TIMEOUT), next_probe.start_time
+        stall_seconds = compute_gap(record, start_time, end_time)
+        message = f"the audit sent {probe.tenant} no probe from {start_time:.1f} to {end_time:.1f} s"
+        report.check("audit-stall", stall_seconds <= MAX_STALL_SECONDS, message)
+        report.longest_stall_seconds = max(report.longest_stall_seconds, stall_seconds)
+
+
 def check_availability(record: Record, exchanges: list[Exchange], report: Report) -> None:
     """Bounds the time between a tenant's consecutive acknowledgements of new commits."""
     times = [exchange.end_time for exchange in exchanges if exchange.reply.get("replayed") is False]
     times = [time for time in times if record.load_start_time < time < record.load_end_time]
     for start_time, end_time in itertools.pairwise([record.load_start_time, *sorted(times), record.load_end_time]):
         faults = [fault for fault in record.faults if fault.start_time < end_time]
-        gap = end_time - max([start_time, *(fault.outage_end_time for fault in faults)])
+        gap = compute_gap(record, start_time, end_time)
         message = f"{exchanges[0].tenant} acknowledged no commit from {start_time:.1f} to {end_time:.1f} s"
         report.check("P5-10s", gap <= MAX_UNAVAILABLE_SECONDS, message)
         kind = faults[-1].kind if faults else "none"
         gap = end_time - start_time if kind == "hostile" else gap
-        report.longest_gaps[kind] = max(report.longest_gaps.get(kind, 0.0), round(gap, 1))
+        report.add_gap(kind, gap)
 
 
 def check_errors(record: Record, report: Report) -> None:
@@ -291,23 +312,30 @@ def check_backup_commands(record: Record, report: Report) -> None:
             report.check("backup", not backup.error, f"at {backup.end_time:.1f} s, {backup.error}")
 
 
-def check_record(record: Record) -> Report:
-    report = Report()
-    for tenant in record.tenants + record.sparse_tenants:
-        exchanges = [exchange for exchange in record.exchanges if exchange.tenant == tenant]
-        exchanges.sort(key=lambda exchange: exchange.start_time)
-        checker = TenantChecker(exchanges, report)
-        checker.check_commit_order()
-        checker.check_read_positions()
-        checker.replay_log(record.backups)
-        if tenant in record.tenants:
-            check_availability(record, exchanges, report)
-    check_lifecycles(record, report)
-    check_calls(record, report)
-    check_histories(record, report)
-    check_backup_commands(record, report)
-    check_errors(record, report)
+def check_observations(record: Record, report: Report) -> None:
     for observation in record.observations:
         message = "at {time:.1f} s, {subject} is {actual}, expected one of {allowed}".format_map(vars(observation))
         report.check(observation.promise, observation.actual in observation.allowed, message)
-    return report
+
+
+def check_tenant(record: Record, exchanges: list[Exchange], report: Report) -> None:
+    checker = TenantChecker(exchanges, report)
+    checker.check_commit_order()
+    checker.check_read_positions()
+    checker.replay_log(record.backups)
+    if exchanges[0].tenant in record.tenants:
+        check_availability(record, exchanges, report)
+        check_probe_intervals(record, exchanges, report)
+
+
+def check_record(record: Record, process_count: int = 1) -> Report:
+    by_tenant = defaultdict(list)
+    for exchange in sorted(record.exchanges, key=lambda exchange: exchange.start_time):
+        by_tenant[exchange.tenant].append(exchange)
+    record_checks = (check_lifecycles, check_calls, check_backup_commands, check_errors, check_observations)
+    checks = [
+        *(partial(check_tenant, record, by_tenant[tenant]) for tenant in record.tenants + record.sparse_tenants),
+        *build_history_checks(record),
+        *(partial(check, record) for check in record_checks),
+    ]
+    return run_checks(checks, process_count)

@@ -1,7 +1,6 @@
 """The requests that the workload's clients have in common."""
 
 import random
-import threading
 import time
 import uuid
 from collections.abc import Sequence
@@ -9,6 +8,7 @@ from dataclasses import dataclass, field
 
 from .cluster import Cluster, Node, Recorder
 from .record import Exchange, Json, Observation
+from .stop_flag import StopFlag
 
 # The node holds a request for 8 s and a commit for 20 s; the long timeout also outlasts a 30 s pause.
 SHORT_TIMEOUT = 3.0
@@ -25,7 +25,7 @@ PADDING_OPERATIONS: list[Json] = [
 class SharedState:
     cluster: Cluster
     recorder: Recorder
-    stop_event: threading.Event = field(default_factory=threading.Event)
+    stop_flag: StopFlag = field(default_factory=StopFlag)
     # The highest position that any client has seen, for each tenant.
     positions: dict[str, int] = field(default_factory=dict)
     # The index of the `note` field that writers set and that is dropped next.
@@ -118,5 +118,5 @@ class Client:
             if page.status != 200 or not (cursor := page.reply["results"][0].get("next_cursor")):
                 break
             query = query | {"cursor": cursor}
-            self.state.stop_event.wait(page_interval)
+            self.state.stop_flag.wait(page_interval)
         return page.status == 200

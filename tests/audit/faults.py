@@ -300,7 +300,7 @@ class Injector(Workload):
                     rows = [{"op": "upsert", "id": row_id, "fields": {"value": row_id}} for row_id in row_ids]
                     commit = {"request_id": f"load-{batch_index}", "operations": rows}
                     self.send_until_answered(tenant, "POST", "/commit", commit)
-        with apply_query_load(self, 20 * tenants + 2 * self.state.recorder.record.tenants):
+        with apply_query_load(self.state.cluster, 20 * tenants + 2 * self.state.recorder.record.tenants):
             time.sleep(4)
             yield
             time.sleep(8)
@@ -327,7 +327,7 @@ class Injector(Workload):
             status = self.send(name, method, route, body).status
             self.record_observation("creation", f"the status of {method} {name}{route}", status, [200, 201])
 
-        with apply_query_load(self, 8 * [name, target]):
+        with apply_query_load(self.state.cluster, 8 * [name, target]):
             send_once("PUT", "", {})
             self.send_conditionally(name, "PUT", "/settings", {"retention_seconds": 86_400})
             send_once("POST", "/copy", {"request_id": "copy", "target": target})

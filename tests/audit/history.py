@@ -244,12 +244,12 @@ class HistoryClient(Workload):
             self.run_concurrent_phase()
             run_step()
             self.export_tenant(name, {})
-            if self.state.stop_event.is_set():
+            if self.state.stop_flag.is_set():
                 break
         for _ in range(10 * MAX_ATTEMPT_COUNT):
             if not self.read_feed_page():
                 break
-        if not self.state.stop_event.is_set():
+        if not self.state.stop_flag.is_set():
             self.purge_source()
 
     def purge_source(self) -> None:

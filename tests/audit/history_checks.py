@@ -3,13 +3,14 @@
 import bisect
 import math
 from collections import defaultdict
+from functools import partial
 
 from .bulk_model import BULK_TENANT, BulkState
 from .history import COPY_SEPARATOR, HISTORY_PREFIX
 from .lifecycle import is_answered
 from .model import Abort, State, list_declared_fields
 from .outcomes import Watermark, get_outcome
-from .record import Exchange, Json, Record, Report
+from .record import Check, Exchange, Json, Record, Report
 
 # For each label: its promise and the allowed statuses.
 EXPECTED_STATUSES = {
@@ -42,6 +43,8 @@ class HistoryChecker:
         # The positions of a deleted tenant, and those at which a resent change without an id may have taken effect.
         self.undefined_positions: set[int] = set()
         self.time_positions: dict[str, int] = {}
+        # The positions of the restores that undo a field drop, or another of these restores.
+        self.feed_interruptions: set[int] = set()
         for answer in self.answers:
             if "at_time" in answer.request and answer.status == 200:
                 self.time_positions.setdefault(answer.request["at_time"], answer.reply["position"])
@@ -112,8 +115,11 @@ class HistoryChecker:
                 holds = not isinstance(result, Abort) and self.affected_counts.get(position, result) == result
                 self.report.check("serializable", holds, f"the model gives {result}", event)
             elif event.route == "/restore":
-                point = self.get_point(event.request)
-                state = state if point is None else self.get_state(point)
+                if (point := self.get_point(event.request)) is not None:
+                    state = self.get_state(point)
+                    undone_events = ((p, other) for p, other in self.events.items() if point < p < position)
+                    if any(other.label == "history-drop" or p in self.feed_interruptions for p, other in undone_events):
+                        self.feed_interruptions.add(position)
             elif event.label == "history-drop":
                 state.drop_field(event.route.removeprefix("/fields/"), position)
             else:
@@ -159,21 +165,12 @@ class HistoryChecker:
             actual = (list_declared_fields(reply.get("schema", {})), reply.get("row_count"))
             self.report.check("past-read", actual == expected, f"expected {expected}", description)
 
-    def may_interrupt_feed(self, position: int) -> bool:
-        """Whether `position` is a restore that undoes a field drop or such an interruption."""
-        if not (event := self.events.get(position)):
-            return False
-        if event.route != "/restore" or (point := self.get_point(event.request)) is None:
-            return False
-        undone_positions = [other for other in self.events if point < other < position]
-        return any(self.events[p].label == "history-drop" or self.may_interrupt_feed(p) for p in undone_positions)
-
     def check_feed_page(self, page: Exchange) -> None:
         after = page.request["after"]
         if page.status != 200:
             position = page.get_error("resume_position") or 0
             skipped = [other for other in self.events if after < other < position]
-            holds = position > after and not skipped and self.may_interrupt_feed(position)
+            holds = position > after and not skipped and position in self.feed_interruptions
             self.report.check("feed", holds, f"an interruption without a cause, or one that omits {skipped}", page)
             return
         end_position, changes = page.reply["position"], page.reply["changes"]
@@ -226,15 +223,22 @@ class HistoryChecker:
                 self.check_feed_page(answer)
 
 
-def check_histories(record: Record, report: Report) -> None:
+def build_history_checks(record: Record) -> list[Check]:
+    """Returns one check for each tenant with a retention, which includes its copies."""
     by_tenant, copies = defaultdict(list), defaultdict(list)
     for exchange in sorted(record.exchanges, key=lambda exchange: exchange.start_time):
         if exchange.tenant.startswith(HISTORY_PREFIX):
             by_tenant[exchange.tenant].append(exchange)
             if exchange.route == "/copy" and not exchange.label:
                 copies[exchange.request["target"]].append(exchange)
-    checkers = {name: HistoryChecker(record, by_tenant[name], report) for name in by_tenant if name not in copies}
-    for name, checker in checkers.items():
+
+    def check_history(name: str, report: Report) -> None:
+        checker = HistoryChecker(record, by_tenant[name], report)
         checker.check_tenant(BulkState() if name == BULK_TENANT else State())
+        for target in targets_by_source[name]:
+            checker.check_copy(copies[target], by_tenant[target])
+
+    targets_by_source: dict[str, list[str]] = {name: [] for name in by_tenant if name not in copies}
     for target, attempts in copies.items():
-        checkers[attempts[0].tenant].check_copy(attempts, by_tenant[target])
+        targets_by_source[attempts[0].tenant].append(target)
+    return [partial(check_history, name) for name in targets_by_source]

@@ -74,13 +74,13 @@ class Lifecycle(Client):
             for label, method, route, body in build_steps(marker):
                 for _ in range(MAX_ATTEMPT_COUNT):
                     exchange = self.send(tenant, method, route, body, label)
-                    self.state.stop_event.wait(0.3 * self.random.random())
+                    self.state.stop_flag.wait(0.3 * self.random.random())
                     if is_answered(exchange) or not (route == "/query" or exchange.is_refused()):
                         break
                 if not is_answered(exchange):
                     return
             self.state.deleted_markers.append(marker)
-            if self.state.stop_event.is_set():
+            if self.state.stop_flag.is_set():
                 return
 
 

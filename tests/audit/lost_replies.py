@@ -128,7 +128,7 @@ class LostReplyClient(Client):
 
     def run_repetitions(self) -> None:
         for kind in ("restore", "copy", "pin", "commit"):
-            if not self.state.stop_event.is_set():
+            if not self.state.stop_flag.is_set():
                 name = f"repeated-{kind}-{self.random.getrandbits(48):x}"
                 getattr(self, f"repeat_{kind}")(name)
                 self.send_conditionally(name, "DELETE", "?purge=true")

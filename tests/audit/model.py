@@ -27,13 +27,14 @@ def list_values(fields: Json, name: str) -> list[Any]:
 
 def match_filter(fields: Json, row_filter: Json) -> bool:
     """Tests a conjunction of equalities and `$in` conditions."""
-    return all(
-        any(
-            value in operand["$in"] if isinstance(operand, dict) else value == operand
-            for value in list_values(fields, name)
-        )
-        for name, operand in row_filter.items()
-    )
+    for name, operand in row_filter.items():
+        allowed_values = operand["$in"] if isinstance(operand, dict) else (operand,)
+        for value in list_values(fields, name):
+            if value in allowed_values:
+                break
+        else:
+            return False
+    return True
 
 
 class Model:

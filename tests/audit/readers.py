@@ -1,7 +1,6 @@
 """Faults while one tenant has so many queries that other nodes serve them as its readers."""
 
 import contextlib
-import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +11,7 @@ from .corpus import TEXT_FIELD
 from .large_workload import LargeWorkload
 from .placement import PlacementInjector
 from .record import Fault
+from .stop_flag import StopFlag
 
 READER_FAULT_KINDS = ["fail_reader", "fail_owner_of_readers"]
 # It takes much CPU time for a small reply. It is only load, and is not recorded.
@@ -21,10 +21,10 @@ READER_TIMEOUT = 30
 
 
 class ReaderInjector(PlacementInjector):
-    def run_hot_client(self, tenant: str, index: int, stop_event: threading.Event) -> None:
+    def run_hot_client(self, tenant: str, index: int, stop_flag: StopFlag) -> None:
         client = LargeWorkload(self.state, f"{self.random.random()}", LONG_TIMEOUT)
         for _ in range(MAX_REQUEST_COUNT):
-            if stop_event.is_set():
+            if stop_flag.is_set():
                 return
             if index % 4:
                 path = f"/v1/tenants/{tenant}/query"
@@ -39,10 +39,10 @@ class ReaderInjector(PlacementInjector):
     @contextlib.contextmanager
     def apply_hot_load(self) -> Iterator[tuple[int, int]]:
         """Yields the indexes of the tenant's owner and of the node that has answered most queries as a reader."""
-        tenant, nodes, stop_event = self.choose_tenant(), self.state.cluster.nodes, threading.Event()
+        tenant, nodes, stop_flag = self.choose_tenant(), self.state.cluster.nodes, StopFlag()
         initial_counts = [node.read_metrics()["reader_queries_total"] for node in nodes]
         with ThreadPoolExecutor(16) as executor:
-            futures = [executor.submit(self.run_hot_client, tenant, index, stop_event) for index in range(16)]
+            futures = [executor.submit(self.run_hot_client, tenant, index, stop_flag) for index in range(16)]
             try:
                 for _ in range(READER_TIMEOUT):
                     time.sleep(1)
@@ -54,7 +54,7 @@ class ReaderInjector(PlacementInjector):
                 yield [node.get_advertised_url() for node in nodes].index(owner), counts.index(max(counts))
                 time.sleep(4)
             finally:
-                stop_event.set()
+                stop_flag.set()
         for future in futures:
             future.result()
 

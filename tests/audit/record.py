@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -205,6 +206,7 @@ PROMISES = {
     "sigterm": "no commit fails during a drain, and the node exits within 30 s",
     "moves": "no commit fails while tenants move for the sake of the caches",
     "errors": "no crash, internal error or corruption, and every commit error has an outcome",
+    "audit-stall": "the audit itself never stops probing a tenant for more than 2 s, which would invalidate P5-10s",
 }
 
 
@@ -214,12 +216,24 @@ class Report:
     def __init__(self) -> None:
         self.verdicts = {promise: Verdict() for promise in PROMISES}
         self.longest_gaps: dict[str, float] = {}
+        self.longest_stall_seconds = 0.0
 
     def check(self, promise: str, holds: bool, message: str, exchange: Exchange | Call | None = None) -> None:
         verdict = self.verdicts[promise]
         verdict.check_count += 1
         if not holds:
             verdict.violations.append(f"{message}: {exchange.format_summary()}" if exchange else message)
+
+    def merge_report(self, other: "Report") -> None:
+        for promise, verdict in other.verdicts.items():
+            self.verdicts[promise].check_count += verdict.check_count
+            self.verdicts[promise].violations += verdict.violations
+        for kind, gap in other.longest_gaps.items():
+            self.add_gap(kind, gap)
+        self.longest_stall_seconds = max(self.longest_stall_seconds, other.longest_stall_seconds)
+
+    def add_gap(self, fault_kind: str, seconds: float) -> None:
+        self.longest_gaps[fault_kind] = max(self.longest_gaps.get(fault_kind, 0.0), round(seconds, 1))
 
     def get_violated_promises(self) -> set[str]:
         return {promise for promise, verdict in self.verdicts.items() if verdict.violations}
@@ -232,3 +246,6 @@ class Report:
             lines.append(f"{state:8} {promise:12} {counts:>9}  {PROMISES[promise]}")
             lines += [f"    {violation[:700]}" for violation in verdict.violations[:3]]
         return "\n".join(lines)
+
+
+Check = Callable[[Report], None]

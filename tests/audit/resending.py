@@ -100,7 +100,7 @@ def run_tenant_clients(state: SharedState, kind: str, steps: list[str], generato
             client.record_call("create")
             for step in client_generator.choices(steps, [STEP_WEIGHTS[step] for step in steps], k=STEP_COUNT):
                 client.run_step(step, client_generator)
-                if state.stop_event.wait(0.3 * client_generator.random()):
+                if state.stop_flag.wait(0.3 * client_generator.random()):
                     return
 
     with ThreadPoolExecutor(CLIENTS_PER_TENANT) as executor:

@@ -104,7 +104,7 @@ def build_client_loops(
 def run_client_loop(state: SharedState, run_iteration: Callable[[], None], interval: float) -> None:
     for _ in range(MAX_ITERATION_COUNT):
         run_iteration()
-        if state.stop_event.wait(random.uniform(0, 2 * interval)):
+        if state.stop_flag.wait(random.uniform(0, 2 * interval)):
             return
 
 
@@ -126,7 +126,7 @@ def apply_load_and_faults(state: SharedState, injector: Injector, backup_cluster
                     pending_kinds = [schedule_random.choice(options.fault_kinds)]
         finally:
             recorder.record.load_end_time = recorder.get_time()
-            state.stop_event.set()
+            state.stop_flag.set()
     for future in futures:
         future.result()
 

@@ -15,7 +15,7 @@ from .scenario import Options, run_scenario
 from .workload import RECEIPT_SCAN
 
 # These depend on the speed of the machine, so only `python3 -m tests.audit` enforces them.
-TIMED_PROMISES = {"P5-10s", "sigterm"}
+TIMED_PROMISES = {"P5-10s", "sigterm", "audit-stall"}
 UNUSED_POSITION = 10**6
 
 
@@ -116,6 +116,13 @@ def save_refused_commit(record: Record) -> None:
 
 def extend_outage(record: Record) -> None:
     record.load_end_time += 60
+    record.faults = []
+
+
+def delay_probe(record: Record) -> None:
+    probe = edit_last(record, lambda exchange: exchange.label == "probe")
+    probe.start_time += 3
+    probe.end_time += 3
     record.faults = []
 
 
@@ -252,6 +259,7 @@ FALSIFICATIONS: dict[Callable[[Record], None], str] = {
     commit_twice: "P5",
     save_refused_commit: "P5-refused",
     extend_outage: "P5-10s",
+    delay_probe: "audit-stall",
     resolve_committed_id_as_aborted: "resolve",
     accept_reused_id: "reuse",
     commit_in_the_past: "real-time",
@@ -273,6 +281,13 @@ FALSIFICATIONS: dict[Callable[[Record], None], str] = {
     add_row_to_pinned_snapshot: "pins",
     count_hidden_row_in_score: "filter-score",
 }
+
+
+def test_parallel_check_gives_the_same_report(record: Record) -> None:
+    falsified = dataclasses.replace(record, exchanges=list(record.exchanges))
+    for falsify in (lose_commit, extend_outage, delay_probe, fail_internally):
+        falsify(falsified)
+    assert vars(check_record(falsified, process_count=3)) == vars(check_record(falsified))
 
 
 def test_every_promise_has_a_falsification() -> None:

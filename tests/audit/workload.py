@@ -183,7 +183,7 @@ class Workload(Client):
 
     def send_probe(self, tenant: str) -> None:
         """Commits through a node without a fault; the gaps between acknowledgements measure availability."""
-        self.send(tenant, "POST", "/commit", self.build_commit([]), node=self.choose_node(impaired_probability=0))
+        self.send(tenant, "POST", "/commit", self.build_commit([]), "probe", self.choose_node(impaired_probability=0))
 
     def start_burst(self, node: Node) -> list[threading.Thread]:
         """Sends a commit and two reads for each tenant to `node`, without waiting for the replies."""
