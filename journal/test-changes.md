@@ -115,7 +115,7 @@ of the 12 visible rows, computed from the formula.
 
 ## Tests that changed with the handling of partial failures
 
-No second reader has checked these yet.
+[A second reader](#a-second-reading-of-the-remaining-changes) has checked these.
 
 | Test | Why it was wrong | Replacement |
 |---|---|---|
@@ -145,7 +145,7 @@ where the table has a column border. The pattern now accepts the border, and sti
 
 ## Cache tests and the planner
 
-No second reader has checked these yet. They were rewritten with the placement that they describe, before they ran against it.
+[A second reader](#a-second-reading-of-the-remaining-changes) has checked these. They were rewritten with the placement that they describe, before they ran against it.
 
 | Test | Change |
 |---|---|
@@ -392,7 +392,7 @@ A second reader found these in the difference between the two versions of each t
 
 | Change | Verdict |
 |---|---|
-| `standbys_shorten_the_first_searches_after_a_takeover` | **Wrong.** Its gain of 1 s came from the time of the crash. Without standbys it measured 3.12, 3.22 and 2.16 s for a crash after 0, 8 and 11 s; with them, 2.76 and 2.16 s after 8 and 11 s. Its replacement, `standbys_save_the_index_misses…`, counts the misses of text searches: 72 against 84, which is one for each tenant. A hybrid search misses 387 against 408 blocks. No test shows a gain in search latency. Nobody else has checked the replacement |
+| `standbys_shorten_the_first_searches_after_a_takeover` | **Wrong.** Its gain of 1 s came from the time of the crash. Without standbys it measured 3.12, 3.22 and 2.16 s for a crash after 0, 8 and 11 s; with them, 2.76 and 2.16 s after 8 and 11 s. Its replacement, `standbys_save_the_index_misses…`, counts the misses of text searches: 72 against 84, which is one for each tenant. A hybrid search misses 387 against 408 blocks. No test shows a gain in search latency |
 | `simultaneous_cold_queries…` | Right: the old upper bound of 299 assumed separate GETs. The lower bound is stricter, timeouts are now forbidden, and the checks on the other tenants are the same |
 | `commits_get_all_cpu_time…` | Right, and stricter: the old test required more admissions than the CPU could execute. This one bounds goodput on both sides, and latency |
 | `member_of_version_1_reads_of_its_eviction…` expects `CURRENT.max` | As strict: that field is the highest version of the executable, which rose to 3. The write version must still be exactly 2 |
@@ -402,7 +402,7 @@ A second reader found these in the difference between the two versions of each t
 
 ## Two false failures of the resending client
 
-No limit, timing, workload or seed changed. No second reader has checked these yet.
+No limit, timing, workload or seed changed. [A second reader](#a-second-reading-of-the-remaining-changes) has checked these.
 
 | Failure | Cause | Check now |
 |---|---|---|
@@ -414,3 +414,37 @@ No limit, timing, workload or seed changed. No second reader has checked these y
 `restores.rs` expected `snapshot_expired` with `resume_position` at such a restore, which the feed now describes. The test instead requires the change, and that the whole feed
 reproduces the tenant. `restore_above_32_mib_spans_pages_that_have_only_the_differences` keeps the assertion on the error, for a consumer without a cursor.
 The simulation's consumer now passes a cursor, so that shrunk thresholds split its restores.
+
+## A second reading of the remaining changes
+
+A model that had not written them compared the versions of each test, as of `05741b2`, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The SDKs' lookup; declared fields of an import; mutated version bytes; the failed node in `lantern status` | As strict |
+| Scores under a permission filter | Stricter: the score now comes from the formula |
+| The two tests of an even split | As strict: the counts of moves are exact, and latency gains a bound of 7 s |
+| `unanswered_forward_is_unknown…` | As strict. Its fault changed too: it blocks all links but one, instead of one |
+| `late_segment_is_deleted…`, `flooding_tenant_is_refused…` | As strict: each keeps its assertions, including the one that proves that its case occurred |
+| `unconditional_change_that_waited…` | As strict: the added creation precedes the recreation, and nothing may change after the node resumes |
+| `successors_pass_cold_tenants…` is removed | Right, but **weaker**: no test asserts any more that `cold_bytes` returns to 0, and moves stop, after a takeover without standbys |
+| `node_sheds_the_tenants…` | Still exact, but **narrower**: it describes the moved tenants, and no longer queries them |
+| `node_with_an_unusable_disk…` | As strict: a node that counted its disk would get two tenants, and fail |
+| The CPU scheduler's tests | Stricter on goodput, which must be within 2% instead of 15% below the capacity, and on neighbours' latency. **Weaker** for staggered cold queries, which may now time out instead of being refused |
+| `tail_that_takes_longer…`, `bulk_reads_fill_a_link…` | As strict. The second adds a slow link and a bound on duplicates |
+| The simulation deletes its recreated tenant once | Stricter |
+| `erasure_outlasts_stale_and_failing_listings` | Stricter on stale listings, but **narrower**: no test combines them with a damaged tenant, which was the bug's case |
+| 1.5 s in `slow_node_ends…`, 30 s for a reader, 64 clients | Restored as described |
+| `standbys_save_the_index_misses…` | **Weaker** than a test of latency, and it bounds the sum of the misses, not each tenant's |
+| The resending client's excused 404 and pending restore | Right, and as strict as the API allows. After that 404 the client also skips its read of the deleted tenant, which it need not |
+
+## The audit's own stalls
+
+No second reader has checked these yet. No limit, seed, request or client count changed. [The measurements](independent-check.md#stalls-of-the-audit) show that the test was wrong.
+
+| Change | Effect |
+|---|---|
+| The load loops poll a flag instead of waiting on a shared `threading.Event` | The same intervals, without the lock convoy |
+| The unrecorded query clients run in another process | The same closed loops, no longer slowed by the recorded ones. They learn of a node's failure about 50 ms later |
+| The verdict `audit-stall` | New: a run fails if a tenant gets no probe for 2 s. It excuses no gap of `P5-10s` |
+| Tenants are checked in parallel, and three computations of the model are faster | Every verdict has the same counts of checks and violations on a record of 131,611 exchanges |
