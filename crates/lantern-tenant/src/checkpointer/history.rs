@@ -13,7 +13,7 @@ use crate::{
     checkpoint_state::CheckpointState,
     collection::{get_object_name, list_orphan_candidates, list_retained_names},
     error::Result,
-    history::{History, Predecessor, RootCandidate, ValueReader, store_reminder},
+    history::{CLEANING_PIN_ID, History, Predecessor, RootCandidate, ValueReader, store_reminder},
     objects::ObjectSet,
 };
 
@@ -111,7 +111,9 @@ impl Checkpointer {
         &self,
         state: &mut CheckpointState,
     ) -> Result<(), RunError> {
-        if self.is_collecting_orphans() || self.is_history_shortened(state) {
+        let needs_cleaning =
+            state.pins.iter().any(|pin| pin.1.contains_key(&Some(CLEANING_PIN_ID.into())));
+        if needs_cleaning || self.is_collecting_orphans() || self.is_history_shortened(state) {
             return store_reminder(&self.scope, self.scope.get_unix_time_ms()).await;
         }
         if let Some(time_ms) = self.find_predecessor_due_time_ms() {

@@ -1,8 +1,9 @@
 //! Removes the source's dead data and request ids from a copy, after the copy has been acknowledged.
 //!
 //! The copy's first manifest has a pin of its first state that never expires. That pin is the durable
-//! obligation: the cluster gives every tenant with a pin an owner, and each owner goes on rewriting
-//! the pinned runs. All later states derive from the first, so they can all use the rewritten runs.
+//! obligation. Each owner goes on rewriting the pinned runs, and the tenant gets a new owner after a
+//! crash, by the sweep, and after a release, by a reminder. All later states derive from the first, so
+//! they can all use the rewritten runs.
 
 use std::{sync::Arc, time::Duration};
 

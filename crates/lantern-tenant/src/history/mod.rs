@@ -175,7 +175,10 @@ impl History {
 
     /// Returns what this history adds to the bucket.
     pub fn count_bytes(&self) -> u64 {
-        self.object_bytes + self.tail.count_bytes() as u64
+        let values = self.archives.get_entries().iter().map(|entry| &entry.value);
+        let inline_bytes: u64 =
+            values.map(|value| value.get_size() - value.get_object_size()).sum();
+        self.object_bytes + inline_bytes + self.tail.count_bytes() as u64
     }
 
     pub fn get_last_time_ms(&self) -> u64 {
