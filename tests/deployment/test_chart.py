@@ -11,8 +11,9 @@ import urllib.request
 import pytest
 import yaml
 
+from lantern_client import Client
 from local_cluster import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, create_credentials
-from programs import run_program
+from programs import find_program, run_program
 
 CHART = REPOSITORY / "deploy/helm/lantern"
 MINIMAL_VALUES = {"bucket": "s3://lantern/chart", "auth": {"enabled": False}, "cache": {"persistent": False}}
@@ -21,7 +22,9 @@ FULL_VALUES = {
     "tls": {"secretName": "lantern-tls", "caKey": "tls.crt"},
     "serviceAccount": {"annotations": {"eks.amazonaws.com/role-arn": "arn:aws:iam::1:role/lantern"}},
     "metrics": {"podMonitor": True, "prometheusRule": True, "dashboard": True, "labels": {"release": "monitoring"}},
+    "backup": {"bucket": "s3://lantern/backup", "region": "eu-west-1", "credentialsSecretName": "backup-keys"},
 }
+CREDENTIALS = {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret"}
 
 
 def render_chart(values):
@@ -42,19 +45,25 @@ def start_server(arguments, environment):
             process.kill()
 
 
+def start_simulator():
+    return start_server(["s3sim", "--listen=127.0.0.1:0", "--in-memory", "--profile=none"], {})
+
+
+def create_environment(container, pod_name):
+    return {variable["name"]: variable.get("value", pod_name) for variable in container["env"]} | CREDENTIALS
+
+
 def start_pod(pod, name, directory):
     """Runs the container's arguments with its volumes under `directory` and its DNS name on loopback."""
     (container,) = pod["containers"]
     secrets = {volume["name"]: volume["secret"]["secretName"] for volume in pod["volumes"] if "secret" in volume}
     with socket.create_server(("127.0.0.1", 0)) as reservation:
         address = f"127.0.0.1:{reservation.getsockname()[1]}"
-    hosts = r"0\.0\.0\.0|\$\(POD_NAME\)\.db-lantern-nodes\.default\.svc\.cluster\.local"
+    hosts = r"\[::\]|\$\(POD_NAME\)\.db-lantern-nodes\.default\.svc\.cluster\.local"
     arguments = re.sub(f"({hosts}):{container['ports'][0]['containerPort']}", address, "\n".join(container["args"]))
     for mount in container["volumeMounts"]:
         arguments = arguments.replace(mount["mountPath"], str(directory / secrets.get(mount["name"], name)))
-    environment = {variable["name"]: variable.get("value", name) for variable in container["env"]}
-    environment |= {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret"}
-    return start_server(arguments.splitlines(), environment)
+    return start_server(arguments.splitlines(), create_environment(container, name))
 
 
 def create_certificate(directory):
@@ -74,9 +83,15 @@ def test_dockerfile_and_chart_pass_their_linters():
 def test_rendered_objects_refer_to_each_other():
     objects = render_chart(FULL_VALUES)
     template = objects["StatefulSet"]["spec"]["template"]
+    backup_labels = objects["CronJob"]["spec"]["jobTemplate"]["spec"]["template"]["metadata"]["labels"]
     for kind in ["StatefulSet", "PodDisruptionBudget", "PodMonitor", "Service"]:
         selector = objects[kind]["spec"]["selector"]
         assert selector.get("matchLabels", selector).items() <= template["metadata"]["labels"].items()
+        assert not selector.get("matchLabels", selector).items() <= backup_labels.items()
+    constraints = template["spec"]["topologySpreadConstraints"]
+    assert {constraint["topologyKey"]: constraint["labelSelector"] for constraint in constraints} == dict.fromkeys(
+        ["topology.kubernetes.io/zone", "kubernetes.io/hostname"], objects["StatefulSet"]["spec"]["selector"]
+    )
     assert objects["Service"]["metadata"]["name"] == objects["StatefulSet"]["spec"]["serviceName"]
     assert objects["ServiceAccount"]["metadata"]["name"] == template["spec"]["serviceAccountName"]
     assert objects["ServiceAccount"]["metadata"]["annotations"] == FULL_VALUES["serviceAccount"]["annotations"]
@@ -96,8 +111,7 @@ def test_nodes_with_the_rendered_arguments_form_a_cluster(values, tmp_path):
             return json.load(reply)
 
     with contextlib.ExitStack() as processes:
-        simulator = start_server(["s3sim", "--listen=127.0.0.1:0", "--in-memory", "--profile=none"], {})
-        objects = render_chart(values | {"endpoint": processes.enter_context(simulator)})
+        objects = render_chart(values | {"endpoint": processes.enter_context(start_simulator())})
         pod = objects["StatefulSet"]["spec"]["template"]["spec"]
         urls = [processes.enter_context(start_pod(pod, f"db-{index}", tmp_path)) for index in range(2)]
         for probe in ["startupProbe", "livenessProbe", "readinessProbe"]:
@@ -110,3 +124,27 @@ def test_nodes_with_the_rendered_arguments_form_a_cluster(values, tmp_path):
             commit = {"request_id": url, "operations": [{"op": "upsert", "id": url, "fields": {}}]}
             call_route("POST", f"{url}/v1/tenants/t/commit", json.dumps(commit).encode())
         assert [call_route("GET", f"{url}/v1/tenants/t")["row_count"] for url in urls] == [2, 2]
+
+
+@pytest.mark.parametrize(
+    "setting", ["replicas=5", "tls.secret=a", "retention=7", "cache.volumeSize=100GiB", "backup.bucket=b", "cores=0"]
+)
+def test_schema_names_an_invalid_value(setting):
+    command = [find_program("helm"), "template", CHART, "--set", f"bucket=s3://lantern/chart,{setting}"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1 and re.split("[.=]", setting)[-2] in result.stderr
+
+
+def test_job_with_the_rendered_arguments_backs_up_to_another_store(tmp_path):
+    with start_simulator() as endpoint, start_simulator() as backup_endpoint:
+        backup_values = FULL_VALUES["backup"] | {"endpoint": backup_endpoint}
+        objects = render_chart(MINIMAL_VALUES | {"endpoint": endpoint, "backup": backup_values})
+        pod = objects["StatefulSet"]["spec"]["template"]["spec"]
+        with start_pod(pod, "db-0", tmp_path) as url, Client(url, timeout=TIMEOUT_SECONDS) as client:
+            client.get_tenant("t").put_schema()
+        (container,) = objects["CronJob"]["spec"]["jobTemplate"]["spec"]["template"]["spec"]["containers"]
+        assert container["envFrom"] == [{"prefix": "LANTERN_BACKUP_", "secretRef": {"name": "backup-keys"}}]
+        environment = create_environment(container, "backup")
+        subprocess.check_call([EXECUTABLE, *container["args"], "--listing-lag=0"], env=environment)
+        location = ["--bucket", backup_values["bucket"], "--endpoint", backup_endpoint]
+        subprocess.check_call([EXECUTABLE, "verify", *location, "--tenant=t"], env=environment)

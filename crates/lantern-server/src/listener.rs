@@ -36,7 +36,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+    // `[::]` stands for all addresses, also on a kernel without IPv6.
+    if socket.is_err() && address.ip() == std::net::Ipv6Addr::UNSPECIFIED {
+        return bind_socket(([0; 4], address.port()).into());
+    }
+    let socket = socket?;
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     socket.bind(address)?;

@@ -17,6 +17,20 @@ replicaCount: 3
 # --retention: how long a new tenant can be restored. With 0, nothing can be undone, and deleted data leaves the bucket in 15 minutes.
 retention: 7d
 
+backup:
+  # Where a CronJob backs the database up to, as s3://NAME/PREFIX. Empty creates no CronJob.
+  bucket: ""
+  # Empty selects those of the database.
+  region: ""
+  endpoint: ""
+  # A Secret like credentialsSecretName. Empty selects the nodes' credentials.
+  credentialsSecretName: ""
+  schedule: "17 */6 * * *"
+  # --keep: how long each run's state stays restorable after the next run.
+  keep: 7d
+  resources:
+    requests: { cpu: 1, memory: 2Gi }
+
 # Credentials for the bucket: a workload identity, or else a Secret with static keys.
 serviceAccount:
   create: true
@@ -61,8 +75,15 @@ extraEnv: []
 service:
   type: ClusterIP
   port: 7700
+  ipFamilyPolicy: PreferDualStack
   annotations: {}
 clusterDomain: cluster.local
+
+# What the scheduler does if it cannot spread the nodes evenly: ScheduleAnyway or DoNotSchedule.
+# Empty removes a constraint. Remove that of zones if the hosts have no label topology.kubernetes.io/zone.
+topologySpread:
+  zone: ScheduleAnyway
+  host: ScheduleAnyway
 
 podDisruptionBudget:
   maxUnavailable: 1

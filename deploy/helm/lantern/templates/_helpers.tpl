@@ -20,3 +20,44 @@ app.kubernetes.io/managed-by: {{ .Release.Service }}
 {{- define "lantern.serviceAccountName" -}}
 {{- .Values.serviceAccount.name | default (ternary (include "lantern.name" .) "default" .Values.serviceAccount.create) -}}
 {{- end }}
+
+{{/* The part of a pod's spec that nodes and backups share. */}}
+{{- define "lantern.podSettings" -}}
+serviceAccountName: {{ include "lantern.serviceAccountName" . }}
+# A service named lantern would set LANTERN_* variables.
+enableServiceLinks: false
+imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+nodeSelector: {{ toJson .Values.nodeSelector }}
+tolerations: {{ toJson .Values.tolerations }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: { type: RuntimeDefault }
+{{- end }}
+
+{{/* The part of a container that nodes and backups share. */}}
+{{- define "lantern.containerSettings" -}}
+image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+env:
+  - name: POD_NAME
+    valueFrom: { fieldRef: { fieldPath: metadata.name } }
+  - name: AWS_REGION
+    value: {{ quote .Values.region }}
+  {{- range .Values.extraEnv }}
+  - {{ toJson . }}
+  {{- end }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: { drop: [ALL] }
+{{- end }}
+
+{{- define "lantern.bucketArguments" -}}
+- {{ required "set bucket to s3://NAME/PREFIX" .Values.bucket | printf "--bucket=%s" | quote }}
+{{- with .Values.endpoint }}
+- {{ printf "--endpoint=%s" . | quote }}
+{{- end }}
+{{- end }}

@@ -6,6 +6,7 @@ metadata:
   annotations: {{ toJson .Values.service.annotations }}
 spec:
   type: {{ .Values.service.type }}
+  ipFamilyPolicy: {{ .Values.service.ipFamilyPolicy }}
   selector: {{- include "lantern.selectorLabels" . | nindent 4 }}
   ports:
     - { name: api, port: {{ .Values.service.port }}, targetPort: api }

@@ -16,39 +16,28 @@ spec:
       labels: {{- merge (include "lantern.labels" . | fromYaml) .Values.podLabels | toYaml | nindent 8 }}
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
-      serviceAccountName: {{ include "lantern.serviceAccountName" . }}
+      {{- include "lantern.podSettings" . | nindent 6 }}
       # A drain takes at most 30 s, and runs during the grace period.
       terminationGracePeriodSeconds: {{ add (max 30 .Values.shutdownGraceSeconds) 10 }}
-      # A service named lantern would set LANTERN_* variables.
-      enableServiceLinks: false
-      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
-      nodeSelector: {{ toJson .Values.nodeSelector }}
-      tolerations: {{ toJson .Values.tolerations }}
       affinity: {{ toJson .Values.affinity }}
       topologySpreadConstraints:
+        {{- range $domain, $key := dict "zone" "topology.kubernetes.io/zone" "host" "kubernetes.io/hostname" }}
+        {{- with get $.Values.topologySpread $domain }}
         - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
-          whenUnsatisfiable: ScheduleAnyway
+          topologyKey: {{ $key }}
+          whenUnsatisfiable: {{ . }}
           labelSelector:
-            matchLabels: {{- include "lantern.selectorLabels" . | nindent 14 }}
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 65532
-        fsGroup: 65532
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: { type: RuntimeDefault }
+            matchLabels: {{- include "lantern.selectorLabels" $ | nindent 14 }}
+        {{- end }}
+        {{- end }}
       containers:
         - name: lantern
-          image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
-          imagePullPolicy: {{ .Values.image.pullPolicy }}
+          {{- include "lantern.containerSettings" . | nindent 10 }}
           args:
             - serve
-            - {{ required "set bucket to s3://NAME/PREFIX" .Values.bucket | printf "--bucket=%s" | quote }}
+            {{- include "lantern.bucketArguments" . | nindent 12 }}
             - {{ print "--retention=" .Values.retention | quote }}
-            {{- with .Values.endpoint }}
-            - {{ printf "--endpoint=%s" . | quote }}
-            {{- end }}
-            - --listen=0.0.0.0:7700
+            - "--listen=[::]:7700"
             - --advertise={{ $scheme }}://$(POD_NAME).{{ $name }}-nodes.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}:7700
             - --cache-dir=/var/cache/lantern
             - --cache-limit={{ .Values.cache.limit }}
@@ -69,14 +58,6 @@ spec:
             {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}
-            {{- end }}
-          env:
-            - name: POD_NAME
-              valueFrom: { fieldRef: { fieldPath: metadata.name } }
-            - name: AWS_REGION
-              value: {{ quote .Values.region }}
-            {{- range .Values.extraEnv }}
-            - {{ toJson . }}
             {{- end }}
           {{- with .Values.credentialsSecretName }}
           envFrom:
@@ -100,10 +81,6 @@ spec:
             timeoutSeconds: 2
             failureThreshold: 2
           resources: {{ toJson .Values.resources }}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: cache, mountPath: /var/cache/lantern }
             {{- if .Values.auth.enabled }}
