@@ -45,7 +45,9 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The 99th percentile of commit latency is above 500 ms" }
       - alert: LanternOverloaded
-        expr: rate(lantern_overloaded_total[5m]) > 0.01 * rate(lantern_commits_total[5m])
+        expr: >
+          rate(lantern_overloaded_total[5m])
+            > 0.01 * (rate(lantern_commits_total[5m]) + rate(lantern_queries_total[5m]))
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} refuses more than 1% of its requests" }

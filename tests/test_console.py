@@ -5,14 +5,17 @@ import contextlib
 import json
 import os
 import re
+import signal
+import subprocess
 import threading
+import time
 import urllib.request
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from lantern_client import Client, LanternError, Transaction
-from local_cluster import TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
+from local_cluster import EXECUTABLE, TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
 from programs import find_program
 
 BROWSER_FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
@@ -120,6 +123,10 @@ def get_node_rows(page, text):
     return get_section(page, "Nodes").locator("tbody tr", has_text=text)
 
 
+def run_shown_command(section):
+    return run_lantern(*section.locator("code").first.inner_text().split()[1:])
+
+
 def sign_in(page, token):
     page.get_by_label("Token").fill(token)
     page.get_by_role("button", name="Sign in").click()
@@ -148,7 +155,8 @@ def test_bucket_outage_gives_a_verdict_and_an_error_rate(open_console, private_c
         expect(get_section(page, "Verdict")).to_contain_text("DownNo node has reached the bucket")
         expect(get_node_rows(page, "no bucket")).to_have_count(3)
         expect(get_statistic(page, "Commit errors").locator("data")).to_have_text("100%")
-        assert run_lantern("status", "--url", url).startswith("Down: No node has reached the bucket")
+        result = subprocess.run([EXECUTABLE, "status", "--url", url], capture_output=True, text=True)
+        assert result.returncode == 1 and result.stdout.startswith("Down: No node has reached the bucket")
         private_cluster.set_bucket_profile(unreachable=False)
     expect(get_section(page, "Verdict")).to_contain_text("Healthy")
 
@@ -173,6 +181,11 @@ def test_failed_node_stays_listed_with_all_its_tenants(open_console, private_clu
     assert sorted(failures.get_by_role("link").all_inner_texts()) == names
     failures.get_by_role("link", name=names[0]).click()
     expect(get_section(page, "History")).to_contain_text(f"{get_host(failed_url)} stopped answering. The outage of")
+    page.go_back()
+    (stopped_url,) = set(private_cluster.urls) - {failed_url, console_url}
+    os.kill(private_cluster.pids[stopped_url], signal.SIGINT)
+    expect(get_node_rows(page, get_host(stopped_url))).to_contain_text("stoppedfor")
+    expect(failures.get_by_role("button")).to_contain_text("partial: at least")
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
@@ -246,6 +259,121 @@ def test_tenant_page_shows_restore_points(open_console, cluster):
         page = open_console(cluster.urls[0], "#/tenants/restorable")
         expect(get_section(page, "History")).to_contain_text("Restorable to any position from 1")
         tenant.delete(purge=True)
+
+
+def test_deletion_is_found_and_undone_behind_a_proxy(open_console, proxy_url, papers):
+    papers.put_settings({"retention_seconds": 3600})
+    papers.commit(Transaction().delete("a").delete("b"))
+    for index in range(25):
+        papers.commit(Transaction().upsert("later", {"index": index}))
+    page = open_console(proxy_url, f"#/tenants/{papers.name}/changes")
+    rows = get_section(page, "Changes").locator("tbody tr")
+    expect(rows).to_have_count(20)
+    page.get_by_role("button", name="Show earlier changes").click()
+    expect(rows).to_have_count(26)
+    page.get_by_label("Show", exact=True).select_option("Deletions")
+    expect(rows).to_have_text([re.compile(r"\d:\d\d:\d\d.*2 rows deleted")])
+    rows.get_by_role("link", name="Undo").click()
+    undo = page.get_by_role("region", name="Undo the change")
+    expect(undo).to_contain_text("its 4 rows")
+    run_shown_command(undo)
+    page.get_by_role("tab", name="Rows").click()
+    expect(page.locator(".row-id")).to_have_text(["a", "b", "c", "d/../?&#"])
+
+    papers.delete()
+    page.goto(f"{proxy_url}/console#/tenants?search={papers.name}")
+    get_section(page, "Deleted tenants").get_by_role("link", name=papers.name).click()
+    run_shown_command(get_section(page, "This tenant is deleted"))
+    expect(get_statistic(page, "Rows").locator("data")).to_have_text("4")
+    expect(get_statistic(page, "History size").locator("data")).to_have_text(POSITIVE_NUMBER)
+
+
+def test_overview_follows_the_tenant_or_is_marked_stale(open_console, cluster, papers):
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
+    history, notice = get_section(page, "History"), page.get_by_text("These figures are stale")
+    expect(history).to_contain_text("Now at position 1")
+    papers.commit(Transaction().delete("a"))
+    expect(history).to_contain_text("Now at position 2")
+    held_routes = []
+    with page.expect_request(f"**/tenants/{papers.name}"):
+        page.route(f"**/tenants/{papers.name}", lambda route: held_routes.append(route))
+    page.clock.set_fixed_time(time.time() + 60)
+    expect(notice).to_be_visible()
+    held_routes[0].continue_()
+    expect(notice).to_be_hidden()
+
+
+def test_enter_opens_the_tenant_with_the_typed_name(open_console, cluster, tenant):
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        for index in range(11):
+            client.get_tenant(f"0-{index}-{tenant.name}").put_schema()
+    tenant.put_schema()
+    page = open_console(cluster.urls[0])
+    for keys, expected_name in [([], tenant.name), (["ArrowDown", "ArrowDown"], f"0-0-{tenant.name}")]:
+        page.get_by_placeholder("Go to tenant").fill(tenant.name)
+        expect(page.get_by_role("option")).to_have_count(10)
+        for key in [*keys, "Enter"]:
+            page.keyboard.press(key)
+        expect(page.get_by_role("heading", level=1)).to_have_text(expected_name)
+
+
+def test_focused_link_keeps_its_tenant_when_the_ranking_changes(open_console, cluster):
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        status = client.get_cluster_status()
+
+    def set_ranking(*names):
+        figures = {"owner": "", "commits_per_second": 1, "queries_per_second": 1, "memtable_bytes": 1}
+        status["busiest_tenants"] = [{"name": name, **figures} for name in names]
+
+    set_ranking("first", "second")
+    page = open_console(cluster.urls[0])
+    page.route("**/v1/cluster", lambda route: route.fulfill(json=status))
+    page.get_by_role("link", name="first").focus()
+    set_ranking("newcomer", "second")
+    expect(page.get_by_role("link", name="newcomer")).to_be_visible()
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("heading", level=1)).to_have_text("first")
+
+
+def test_filter_matches_any_type_by_default(open_console, cluster, tenant):
+    tenant.put_schema()
+    transaction = Transaction().upsert("x", {"n": 7}).upsert("y", {"n": "7"}).upsert("z", {"n": True})
+    for index in range(20):
+        transaction.upsert(str(index), {})
+    tenant.commit(transaction)
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/rows")
+    page.get_by_role("button", name="Add filter").click()
+    for field, operator, value, expected_count in [
+        ("n", "$eq", "7", "2 of 2"),
+        ("n", "$eq", "true", "1 of 1"),
+        ("n", "$ne", "7", "20 of 21"),
+        ("$id", "$eq", "7", "1 of 1"),
+        ("$version", "$gte", "1", "20 of 23"),
+    ]:
+        page.get_by_placeholder("Field, or $id").fill(field)
+        page.get_by_label("Operator").select_option(operator)
+        page.get_by_label("Filter value").fill(value)
+        page.keyboard.press("Enter")
+        expect(get_section(page, "Results")).to_contain_text(f"{expected_count} row")
+
+
+def test_pages_fit_a_phone(open_console, cluster, papers):
+    papers.put_settings({"quotas": {"logical_bytes": 2 * papers.get_usage()["logical_bytes"]}})
+    page = open_console(cluster.urls[0])
+    page.set_viewport_size({"width": 360, "height": 740})
+    list_scrolling_elements = """[...document.querySelectorAll("html, main :has(> table)")]
+        .filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.textContent)"""
+    for fragment, expected_text in [
+        ("", "Busiest tenants"),
+        (f"tenants?search={papers.name}", "euclidean"),
+        (f"tenants/{papers.name}", "50%"),
+        (f"tenants/{papers.name}/rows", "Leases"),
+        (f"tenants/{papers.name}/graph", "cites"),
+    ]:
+        page.goto(f"{cluster.urls[0]}/console#/{fragment}")
+        expect(page.get_by_role("main")).to_contain_text(expected_text)
+        assert page.evaluate(list_scrolling_elements) == []
+    assert min(label.bounding_box()["height"] for label in page.locator(".graph text").all()) >= 11
 
 
 def test_search_highlights_matches_and_survives_a_reload(open_console, cluster, papers):

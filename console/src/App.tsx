@@ -48,7 +48,7 @@ function Layout(): ReactNode {
           <NavLink href="#/" label="Cluster" leftSection={<Activity size={18} />} active={isClusterPage} />
         )}
         <NavLink href="#/tenants" label="Tenants" leftSection={<Database size={18} />} active={!isClusterPage} />
-        <Stack mt="auto" gap="xs">
+        <Stack className="sidebar-footer" gap="xs">
           {getToken() && (
             <Button variant="default" leftSection={<LogOut size={16} />} onClick={() => endSession()}>
               Sign out

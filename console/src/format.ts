@@ -25,8 +25,9 @@ export function formatDuration(milliseconds: number | null): string {
   return `${formatNumber(milliseconds / 60_000)} min`;
 }
 
-export function formatTime(unixMilliseconds: number): string {
-  return TIME_FORMAT.format(unixMilliseconds);
+/** `time` is a Unix time in milliseconds, or an RFC 3339 timestamp. */
+export function formatTime(time: number | string): string {
+  return TIME_FORMAT.format(new Date(time));
 }
 
 export function formatHost(url: string): string {

@@ -10,7 +10,7 @@ export interface Route {
   parameters: URLSearchParams;
 }
 
-export type TenantTab = "overview" | "rows" | "graph" | "request";
+export type TenantTab = "overview" | "changes" | "rows" | "graph" | "request";
 
 export interface TabProps {
   tenant: Tenant;

@@ -54,6 +54,7 @@ tests:
       - { series: 'lantern_http_request_duration_seconds_bucket{route="commit", le="+Inf"}', values: 0+60x20 }
       - { series: lantern_overloaded_total, values: 0+60x20 }
       - { series: lantern_commits_total, values: 0+600x20 }
+      - { series: lantern_queries_total, values: 0+600x20 }
       - { series: lantern_bucket_throttled_total, values: 0+60x20 }
       - { series: lantern_bucket_requests_total, values: 0+600x20 }
       - { series: lantern_tail_bytes, values: 1e11+0x20 }

@@ -176,6 +176,8 @@ export interface TenantUsage {
 
 export interface TenantList {
   tenants: string[];
+  /** The deleted tenants that can still be restored. The times are RFC 3339 timestamps. */
+  deleted_tenants?: { name: string; deleted_at: string; restorable_until: string }[];
   next_cursor?: string | null;
 }
 

@@ -7,6 +7,9 @@ import type { QueryResponse } from "./types";
 /** Longer than a takeover followed by a query with the default timeout. */
 const REQUEST_TIMEOUT_MS = 30_000;
 
+/** A 429 is retried, since the console shares a tenant's quota with its application. */
+const [MAX_ATTEMPT_COUNT, MAX_RETRY_DELAY_MS] = [20, 400];
+
 /** A browser opens six HTTP/1.1 connections to a host. Tenants that wait must leave one for the cluster status. */
 const limitTenantRequests = createLimiter(4);
 
@@ -14,15 +17,24 @@ export class ApiError extends Error {
   constructor(
     readonly status: number,
     message: string,
+    /** The error object of the reply. */
+    readonly details: Record<string, unknown>,
   ) {
     super(message);
   }
 }
 
 /** Sends a GET, or a POST of `body`. A 401 ends the session, with the server's reason. */
-export function fetchJson<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
+export async function fetchJson<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
   const startRequest = (): Promise<T> => sendRequest(path, signal, body);
-  return path.startsWith("/v1/tenants") ? limitTenantRequests(startRequest) : startRequest();
+  for (let attemptCount = 1; ; attemptCount++) {
+    try {
+      return await (path.startsWith("/v1/tenants") ? limitTenantRequests(startRequest) : startRequest());
+    } catch (error) {
+      if (!(error instanceof ApiError && error.status === 429 && attemptCount < MAX_ATTEMPT_COUNT)) throw error;
+      await new Promise((resolve) => setTimeout(resolve, MAX_RETRY_DELAY_MS * Math.random()));
+    }
+  }
 }
 
 async function sendRequest<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
@@ -42,17 +54,23 @@ async function sendRequest<T>(path: string, signal: AbortSignal, body?: string):
   if (response.ok) return parseJson(text) as T;
   // A proxy's error page is not JSON.
   const isJson = response.headers.get("Content-Type") === "application/json";
-  const message: string = (isJson && JSON.parse(text).error?.message) || `HTTP status ${response.status}`;
+  const details = (isJson && JSON.parse(text).error) || {};
+  const message: string = details.message ?? `HTTP status ${response.status}`;
   if (response.status === 401 && token === getToken()) endSession(token ? message : undefined);
-  throw new ApiError(response.status, message);
+  throw new ApiError(response.status, message, details);
 }
 
 export function getTenantPath(tenant: string, suffix = ""): string {
   return `/v1/tenants/${encodeURIComponent(tenant)}${suffix}`;
 }
 
-export function runQueries(tenant: string, queries: object[], signal: AbortSignal): Promise<QueryResponse> {
-  return fetchJson(getTenantPath(tenant, "/query"), signal, stringifyJson({ queries }));
+export function runQueries(
+  tenant: string,
+  queries: object[],
+  signal: AbortSignal,
+  at_time?: string,
+): Promise<QueryResponse> {
+  return fetchJson(getTenantPath(tenant, "/query"), signal, stringifyJson({ queries, at_time }));
 }
 
 export function isForbidden(error: unknown): boolean {

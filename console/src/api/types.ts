@@ -10,7 +10,9 @@ export interface ClusterStatus {
   traffic: { window_seconds: number; commits: RequestStatistics; queries: RequestStatistics };
   nodes: NodeStatus[];
   evicted_nodes: { url: string; failed_at_ms: number }[];
+  stopped_nodes: { url: string; stopped_at_ms: number }[];
   failures: Failure[];
+  quota_refusals: { tenant: string; quota: string; refusals_per_second: number }[];
   busiest_tenants: TenantStatus[];
   unavailable_tenants: { name: string; node: string; reason: string }[];
 }
@@ -28,6 +30,7 @@ export interface NodeStatus {
   id: string;
   state: "healthy" | "draining" | "unreachable" | "failed";
   details: NodeDetails | null;
+  bucket_error_percent: number | null;
 }
 
 export interface NodeDetails {
@@ -51,6 +54,7 @@ export interface Failure {
   started_at_ms: number;
   detected_at_ms: number;
   takeovers: Takeover[];
+  is_partial: boolean;
 }
 
 export interface Takeover {
@@ -89,9 +93,23 @@ export interface Tenant {
   row_count: number;
 }
 
+export interface DeletedTenant {
+  name: string;
+  deleted_at: string;
+  restorable_until: string;
+}
+
+export interface TenantList {
+  tenants: string[];
+  deleted_tenants?: DeletedTenant[];
+  next_cursor?: string;
+}
+
 export interface Usage {
   logical_bytes: number;
   stored_bytes: number;
+  /** Absent if the owner runs an earlier release. */
+  history_bytes?: number;
   row_count: number;
   edge_count: number;
   commit_count: number;
@@ -140,4 +158,12 @@ export interface QueryResponse {
 export interface HistoryRange {
   earliest_position: number;
   earliest_time: string | null;
+  position: number;
+}
+
+export interface Change {
+  position: number;
+  time: string;
+  request_id?: string;
+  operations: { op: string }[];
 }

@@ -1,4 +1,4 @@
-import { Stack } from "@mantine/core";
+import { Alert, Stack } from "@mantine/core";
 import type { ReactNode } from "react";
 
 import type { ClusterStatus, TenantStatus } from "../api/types";
@@ -17,6 +17,12 @@ const UNAVAILABLE_COLUMNS: Column<ClusterStatus["unavailable_tenants"][number]>[
   { title: "Reason", renderCell: ({ reason }) => reason },
 ];
 
+const QUOTA_COLUMNS: Column<ClusterStatus["quota_refusals"][number]>[] = [
+  { title: "Tenant", renderCell: ({ tenant }) => <TenantLink name={tenant} /> },
+  { title: "Quota", renderCell: ({ quota }) => quota },
+  { title: "Refused/s", isNumeric: true, renderCell: (entry) => formatNumber(entry.refusals_per_second) },
+];
+
 const BUSIEST_COLUMNS: Column<TenantStatus>[] = [
   { title: "Tenant", renderCell: ({ name }) => <TenantLink name={name} /> },
   { title: "Owner", renderCell: ({ owner }) => formatHost(owner) },
@@ -29,13 +35,34 @@ export function ClusterPage(): ReactNode {
   const cluster = useCluster();
   if (!cluster) return null;
   const { status, isStale } = cluster;
+  const silentHosts = status.nodes.filter(({ details }) => !details).map(({ url }) => formatHost(url));
   return (
     <Stack className={isStale ? "stale" : undefined}>
+      {silentHosts.length > 0 && (
+        <Alert color="gray">
+          These figures are partial: they lack the requests and tenants of {silentHosts.join(", ")}.
+        </Alert>
+      )}
       <TrafficSummary cluster={cluster} />
       <TrafficCharts cluster={cluster} />
       {status.unavailable_tenants.length > 0 && (
         <Section title="Unavailable tenants">
-          <DataTable columns={UNAVAILABLE_COLUMNS} items={status.unavailable_tenants} maxHeight={320} />
+          <DataTable
+            columns={UNAVAILABLE_COLUMNS}
+            items={status.unavailable_tenants}
+            getKey={({ name, node }) => `${name} ${node}`}
+            maxHeight={320}
+          />
+        </Section>
+      )}
+      {status.quota_refusals.length > 0 && (
+        <Section title="Tenants over a quota" note="These refusals do not count as errors of the cluster">
+          <DataTable
+            columns={QUOTA_COLUMNS}
+            items={status.quota_refusals}
+            getKey={({ tenant, quota }) => `${tenant} ${quota}`}
+            maxHeight={320}
+          />
         </Section>
       )}
       <Section
@@ -48,7 +75,12 @@ export function ClusterPage(): ReactNode {
         <FailureList failures={status.failures} />
       </Section>
       <Section title="Busiest tenants">
-        <DataTable columns={BUSIEST_COLUMNS} items={status.busiest_tenants} emptyMessage="No tenant is open." />
+        <DataTable
+          columns={BUSIEST_COLUMNS}
+          items={status.busiest_tenants}
+          getKey={({ name }) => name}
+          emptyMessage="No tenant is open."
+        />
       </Section>
     </Stack>
   );

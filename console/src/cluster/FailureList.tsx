@@ -51,11 +51,13 @@ export const FailureList = memo(function FailureList({ failures }: { failures: F
                   {describeFailure(failure)}
                 </Text>
                 <Badge variant="light" color="gray">
+                  {failure.is_partial && "partial: at least "}
                   {formatCount(failure.takeovers.length, "tenant")}
                 </Badge>
                 {longest && (
                   <Badge variant="light" color="red">
-                    longest outage {formatOutage(failure, longest)}
+                    longest outage {failure.is_partial && "at least "}
+                    {formatDuration(longest.outage_ms)}
                   </Badge>
                 )}
                 <Text size="sm" c="dimmed" ml="auto">
@@ -73,9 +75,12 @@ export const FailureList = memo(function FailureList({ failures }: { failures: F
 
 function TakeoverTable({ failure }: { failure: Failure }): ReactNode {
   const [longest] = failure.takeovers;
-  if (!longest) return <EmptyMessage>No tenant has been taken over from it.</EmptyMessage>;
+  const partialNote = failure.is_partial && (
+    <EmptyMessage>Takeovers by nodes that have stopped since, or that do not answer, are missing.</EmptyMessage>
+  );
+  if (!longest) return partialNote || <EmptyMessage>No tenant has been taken over from it.</EmptyMessage>;
   const renderPhases = (takeover: Takeover): ReactNode => (
-    <Progress.Root size="lg" miw={320} bg="transparent">
+    <Progress.Root size="lg" className="wide-bar" bg="transparent">
       {PHASES.map(({ label, color, getDurationMs }) => (
         <Progress.Section
           key={label}
@@ -102,7 +107,13 @@ function TakeoverTable({ failure }: { failure: Failure }): ReactNode {
           </Badge>
         ))}
       </Group>
-      <DataTable columns={columns} items={failure.takeovers} maxHeight={400} />
+      <DataTable
+        columns={columns}
+        items={failure.takeovers}
+        getKey={({ tenant, epoch }) => `${tenant} ${epoch}`}
+        maxHeight={400}
+      />
+      {partialNote}
     </>
   );
 }

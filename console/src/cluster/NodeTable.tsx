@@ -12,6 +12,8 @@ const STATE_COLORS = {
   unreachable: "orange",
   failed: "red",
   "no bucket": "red",
+  "bucket errors": "orange",
+  stopped: "gray",
   unknown: "gray",
 };
 
@@ -22,8 +24,9 @@ interface NodeRow {
   details: NodeDetails | null;
 }
 
-function createMemberRow({ url, state, details }: NodeStatus): NodeRow {
+function createMemberRow({ url, state, details, bucket_error_percent }: NodeStatus): NodeRow {
   if (details?.bucket_stall_ms) return { url, details, state: "no bucket", stateDurationMs: details.bucket_stall_ms };
+  if (bucket_error_percent && state === "healthy") return { url, details, state: "bucket errors" };
   return { url, details, state: state === "healthy" && !details ? "unreachable" : state };
 }
 
@@ -51,13 +54,17 @@ function renderState({ state, stateDurationMs }: NodeRow): ReactNode {
 }
 
 export function NodeTable({ cluster: { status, isStale } }: { cluster: Cluster }): ReactNode {
-  const evictedRows = status.evicted_nodes.map(({ url, failed_at_ms }): NodeRow => ({
+  const createAbsentRow = (url: string, state: NodeRow["state"], timeMs: number): NodeRow => ({
     url,
-    state: "failed",
-    stateDurationMs: status.reported_at_ms - failed_at_ms,
+    state,
+    stateDurationMs: Math.max(0, status.reported_at_ms - timeMs),
     details: null,
-  }));
-  const rows = [...status.nodes.map(createMemberRow), ...evictedRows]
+  });
+  const rows = [
+    ...status.nodes.map(createMemberRow),
+    ...status.evicted_nodes.map((node) => createAbsentRow(node.url, "failed", node.failed_at_ms)),
+    ...status.stopped_nodes.map((node) => createAbsentRow(node.url, "stopped", node.stopped_at_ms)),
+  ]
     .map((row): NodeRow => (isStale ? { url: row.url, details: row.details, state: "unknown" } : row))
     .sort((left, right) => left.url.localeCompare(right.url, "en", { numeric: true }));
   const maxLoad = Math.max(1, ...rows.map(({ details }) => details?.load ?? 0));

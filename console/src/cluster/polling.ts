@@ -43,7 +43,13 @@ export function useClusterPolling(): { cluster?: Cluster | null; error: Error | 
     queryKey: ["cluster"],
     queryFn: async ({ client, queryKey, signal }) => {
       try {
-        return extendHistory(await fetchJson("/v1/cluster", signal), client.getQueryData(queryKey));
+        // During an upgrade, a load balancer may select a node that lacks these keys.
+        const {
+          stopped_nodes = [],
+          quota_refusals = [],
+          ...status
+        } = await fetchJson<ClusterStatus>("/v1/cluster", signal);
+        return extendHistory({ ...status, stopped_nodes, quota_refusals }, client.getQueryData(queryKey));
       } catch (error) {
         if (isForbidden(error)) return null;
         throw error;

@@ -11,35 +11,30 @@ const OPERATOR_OPTIONS = Object.entries(OPERATOR_LABELS).map(([value, label]) =>
 
 export const SUGGESTION_PROPS = { limit: 15, withScrollArea: false };
 
-/** The entry of `VALUE_TYPES` for each dotted path. */
-export type FieldTypes = Map<string, string>;
-
-/** Most fields are undeclared, so their names and types come from a sample of rows. */
-export function useFieldTypes(tenant: string): FieldTypes {
+/** Most fields are undeclared, so the suggested paths come from a sample of rows. */
+export function useFieldPaths(tenant: string): string[] {
   const { data } = useQuery({
     queryKey: ["tenant", tenant, "sample"],
     queryFn: ({ signal }) => runQueries(tenant, [{ type: "scan", limit: SAMPLE_ROW_COUNT }], signal),
   });
   const rows = data?.results[0]?.rows ?? [];
-  return new Map([["$id", "text"], ...rows.flatMap((row) => listFieldTypes([], row.fields)), ["$version", "number"]]);
+  return [...new Set(["$id", ...rows.flatMap((row) => listFieldPaths([], row.fields)), "$version"])];
 }
 
-function listFieldTypes(path: string[], value: Json): [string, string][] {
-  if (value === null) return [];
-  if (Array.isArray(value)) return listFieldTypes(path, value[0] ?? null);
-  if (typeof value === "object")
-    return Object.entries(value).flatMap(([key, item]) => listFieldTypes([...path, key], item));
-  return [[path.join("."), typeof value === "string" ? "text" : typeof value === "boolean" ? "JSON" : "number"]];
+function listFieldPaths(path: string[], value: Json): string[] {
+  if (Array.isArray(value)) return listFieldPaths(path, value[0] ?? null);
+  if (typeof value !== "object" || value === null) return [path.join(".")];
+  return Object.entries(value).flatMap(([key, item]) => listFieldPaths([...path, key], item));
 }
 
 interface ConditionInputsProps {
   condition: Condition;
-  fieldTypes: FieldTypes;
+  fieldPaths: string[];
   onChange: (condition: Condition) => void;
   onRemove: () => void;
 }
 
-export function ConditionInputs({ condition, fieldTypes, onChange, onRemove }: ConditionInputsProps): ReactNode {
+export function ConditionInputs({ condition, fieldPaths, onChange, onRemove }: ConditionInputsProps): ReactNode {
   return (
     <Group gap="xs">
       <Autocomplete
@@ -47,9 +42,9 @@ export function ConditionInputs({ condition, fieldTypes, onChange, onRemove }: C
         aria-label="Filter field"
         placeholder="Field, or $id"
         required
-        data={[...fieldTypes.keys()]}
+        data={fieldPaths}
         value={condition.field}
-        onChange={(field) => onChange({ ...condition, field, type: fieldTypes.get(field) ?? condition.type })}
+        onChange={(field) => onChange({ ...condition, field })}
       />
       <NativeSelect
         aria-label="Operator"

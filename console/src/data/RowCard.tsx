@@ -1,18 +1,15 @@
 import { Anchor, Badge, Button, Group, Paper, Text } from "@mantine/core";
-import { useClipboard } from "@mantine/hooks";
-import { Copy, ScanSearch, Waypoints } from "lucide-react";
+import { ScanSearch, Waypoints } from "lucide-react";
 import { Fragment, type ReactNode } from "react";
 
 import { stringifyJson } from "../api/json";
 import type { Row, Tenant } from "../api/types";
+import { ACTION_PROPS, CopyButton } from "../components/Command";
 import { Identifier } from "../components/Identifier";
 import { JsonValue } from "../components/JsonValue";
 import { createTenantLink } from "../route";
 
-const ACTION_PROPS = { variant: "subtle", size: "compact-sm", fz: "xs" };
-
 export function RowCard({ tenant, row }: { tenant: Tenant; row: Row }): ReactNode {
-  const clipboard = useClipboard();
   const graphLink = createTenantLink(tenant.name, "graph", { id: row.id });
   const vectorFields = Object.keys(tenant.schema.vectors);
   const highlights = new Map(Object.entries(row.highlights ?? {}));
@@ -50,16 +47,7 @@ export function RowCard({ tenant, row }: { tenant: Tenant; row: Row }): ReactNod
           <Button {...ACTION_PROPS} component="a" href={graphLink} leftSection={<Waypoints size={14} />}>
             Edges
           </Button>
-          {/* Browsers have no clipboard interface on a page without TLS, except on loopback. */}
-          {isSecureContext && (
-            <Button
-              {...ACTION_PROPS}
-              leftSection={<Copy size={14} />}
-              onClick={() => clipboard.copy(stringifyJson(row, 2))}
-            >
-              {clipboard.copied ? "Copied" : "Copy JSON"}
-            </Button>
-          )}
+          <CopyButton label="Copy JSON" getText={() => stringifyJson(row, 2)} />
         </Group>
       </Group>
       <dl className="row-fields">

@@ -6,7 +6,7 @@ import type { Tenant } from "../api/types";
 import { QueryView } from "../components/QueryView";
 import { formatCount } from "../format";
 import type { TabProps } from "../route";
-import { useFieldTypes } from "./ConditionInputs";
+import { useFieldPaths } from "./ConditionInputs";
 import { RowCard } from "./RowCard";
 import { decodeSearch, MAX_LIMIT, runSearch, type Search } from "./search";
 import { SearchForm } from "./SearchForm";
@@ -15,10 +15,10 @@ const INITIAL_LIMIT = 20;
 
 export function RowsTab({ tenant, parameters }: TabProps): ReactNode {
   const search = decodeSearch(parameters);
-  const fieldTypes = useFieldTypes(tenant.name);
+  const fieldPaths = useFieldPaths(tenant.name);
   return (
     <Fragment key={parameters.toString()}>
-      <SearchForm tenant={tenant} initialSearch={search} fieldTypes={fieldTypes} />
+      <SearchForm tenant={tenant} initialSearch={search} fieldPaths={fieldPaths} />
       <SearchResults tenant={tenant} search={search} />
     </Fragment>
   );

@@ -6,8 +6,8 @@ import { submitLink } from "../api/hooks";
 import type { Tenant } from "../api/types";
 import { Identifier } from "../components/Identifier";
 import { createTenantLink } from "../route";
-import { ConditionInputs, SUGGESTION_PROPS, type FieldTypes } from "./ConditionInputs";
-import { encodeSearch, type Search } from "./search";
+import { ConditionInputs, SUGGESTION_PROPS } from "./ConditionInputs";
+import { ANY_TYPE, encodeSearch, type Search } from "./search";
 
 const MATCH_OPTIONS = [
   { value: "any", label: "Any word" },
@@ -18,15 +18,15 @@ const DIRECTION_OPTIONS = [
   { value: "asc", label: "Ascending" },
   { value: "desc", label: "Descending" },
 ];
-const EMPTY_CONDITION = { field: "", operator: "$eq", type: "text", value: "" };
+const EMPTY_CONDITION = { field: "", operator: "$eq", type: ANY_TYPE, value: "" };
 
 interface SearchFormProps {
   tenant: Tenant;
   initialSearch: Search;
-  fieldTypes: FieldTypes;
+  fieldPaths: string[];
 }
 
-export function SearchForm({ tenant, initialSearch, fieldTypes }: SearchFormProps): ReactNode {
+export function SearchForm({ tenant, initialSearch, fieldPaths }: SearchFormProps): ReactNode {
   const [search, setSearch] = useState(initialSearch);
   const { conditions } = search;
   const textFields = Object.keys(tenant.schema.text);
@@ -85,7 +85,7 @@ export function SearchForm({ tenant, initialSearch, fieldTypes }: SearchFormProp
           <ConditionInputs
             key={index}
             condition={condition}
-            fieldTypes={fieldTypes}
+            fieldPaths={fieldPaths}
             onChange={(changed) => updateSearch({ conditions: conditions.with(index, changed) })}
             onRemove={() => updateSearch({ conditions: conditions.toSpliced(index, 1) })}
           />
@@ -104,7 +104,7 @@ export function SearchForm({ tenant, initialSearch, fieldTypes }: SearchFormProp
                 {...SUGGESTION_PROPS}
                 aria-label="Order by"
                 placeholder="Order by field"
-                data={[...fieldTypes.keys()]}
+                data={fieldPaths}
                 value={search.orderBy}
                 onChange={(orderBy) => updateSearch({ orderBy })}
               />

@@ -15,7 +15,9 @@ export const OPERATOR_LABELS = {
   exists: "exists",
   missing: "is missing",
 };
-export const VALUE_TYPES = ["text", "number", "JSON"];
+/** Rows may hold different types in one field, so by default a value matches as text and as what it spells in JSON. */
+export const ANY_TYPE = "any type";
+export const VALUE_TYPES = [ANY_TYPE, "text", "number", "JSON"];
 /** The largest `limit` of a query. */
 export const MAX_LIMIT = 10_000;
 
@@ -46,7 +48,7 @@ export function decodeSearch(parameters: URLSearchParams): Search {
   const conditions = parameters.getAll("field").map((field, index) => ({
     field,
     operator: parameters.getAll("operator")[index] ?? "$eq",
-    type: parameters.getAll("type")[index] ?? "text",
+    type: parameters.getAll("type")[index] ?? ANY_TYPE,
     value: parameters.getAll("value")[index] ?? "",
   }));
   const search = { ...DEFAULT_OPTIONS, conditions };
@@ -81,12 +83,25 @@ function parseOperand({ field, type, value }: Condition): Json {
   return operand;
 }
 
+function listOperands(condition: Condition): Json[] {
+  const { field, operator, type, value } = condition;
+  if (type !== ANY_TYPE) return [parseOperand(condition)];
+  if (field === "$version") return [parseOperand({ ...condition, type: "number" })];
+  if (field === "$id" || operator === "$prefix") return [value];
+  try {
+    return [value, parseJson(value)];
+  } catch {
+    return [value];
+  }
+}
+
 function createFilter(conditions: Condition[]): object | undefined {
-  const filters = conditions.map((condition) => ({
-    [condition.field]: hasOperand(condition)
-      ? { [condition.operator]: parseOperand(condition) }
-      : { $exists: condition.operator === "exists" },
-  }));
+  const filters = conditions.map((condition) => {
+    const { field, operator } = condition;
+    if (!hasOperand(condition)) return { [field]: { $exists: operator === "exists" } };
+    const comparisons = listOperands(condition).map((operand) => ({ [field]: { [operator]: operand } }));
+    return { [operator === "$ne" ? "$and" : "$or"]: comparisons };
+  });
   return filters.length > 0 ? { $and: filters } : undefined;
 }
 

@@ -30,15 +30,19 @@ export function TenantHistory({ tenant }: { tenant: Tenant }): ReactNode {
   const error = [pins.error, range.error, creation.error].find((error) => error && !isForbidden(error));
   const entries = [
     describePresent(tenant),
-    ...(range.data ? [describeRestorePoints(range.data)] : []),
-    ...listPins(pins.data?.snapshots ?? []),
+    ...(range.isSuccess ? [describeRestorePoints(range.data)] : []),
+    ...listPins(pins.isSuccess ? pins.data.snapshots : []),
     ...listTakeovers(tenant, cluster?.status.failures ?? []),
-    ...(creation.data ? [describeCreation(creation.data.incarnation)] : []),
+    ...(creation.isSuccess ? [describeCreation(creation.data.incarnation)] : []),
   ];
   return (
     <Section
       title="History"
-      note={cluster ? "With the takeovers of the last 24 hours" : "Takeovers need a token with admin on all tenants"}
+      note={
+        cluster
+          ? "With the takeovers of 24 hours, as the running nodes remember them"
+          : "Takeovers need a token with admin on all tenants"
+      }
     >
       {error && <PendingResult error={error} />}
       <Timeline active={entries.length} bulletSize={24} lineWidth={2} mt="md">
@@ -71,7 +75,7 @@ function describeRestorePoints({ earliest_position, earliest_time }: HistoryRang
     Icon: History,
     color: "violet",
     title: `Restorable to any position from ${earliest_position}`,
-    detail: `Or to any time since ${formatTime(Date.parse(earliest_time))}`,
+    detail: `Or to any time since ${formatTime(earliest_time)}. The tab Changes finds the position before a mistake`,
   };
 }
 

@@ -4,14 +4,18 @@ import { useQueries } from "@tanstack/react-query";
 import { Search } from "lucide-react";
 import { memo, useEffect, type ReactNode } from "react";
 
-import { defineTenantQuery, useTenantNames } from "../api/hooks";
-import type { Tenant } from "../api/types";
+import { defineTenantQuery, useTenantList } from "../api/hooks";
+import type { DeletedTenant, Tenant, Usage } from "../api/types";
+import { Command } from "../components/Command";
 import { DataTable, type Column } from "../components/DataTable";
 import { Identifier } from "../components/Identifier";
+import { PolledContent } from "../components/PolledContent";
 import { QueryView } from "../components/QueryView";
+import { Section } from "../components/Section";
 import { TenantLink } from "../components/TenantLink";
-import { formatCount, formatHost, formatNumber } from "../format";
+import { formatBytes, formatCount, formatHost, formatNumber, formatTime, NO_VALUE } from "../format";
 import { createTenantLink, replaceLink, useRoute } from "../route";
+import { findMatches } from "./TenantFinder";
 
 const PAGE_SIZE = 20;
 /** Describing a tenant opens it, so the matches of an unfinished search are not described. */
@@ -20,7 +24,16 @@ const SEARCH_DELAY_MS = 300;
 interface TenantRow {
   name: string;
   tenant?: Tenant;
+  usage?: Usage;
   error?: Error | null;
+}
+
+function defineUsageColumn(title: string, key: keyof Usage, formatValue: (value: number) => string): Column<TenantRow> {
+  return {
+    title,
+    isNumeric: true,
+    renderCell: ({ usage }) => (usage?.[key] === undefined ? NO_VALUE : formatValue(usage[key])),
+  };
 }
 
 const COLUMNS: Column<TenantRow>[] = [
@@ -37,8 +50,19 @@ const COLUMNS: Column<TenantRow>[] = [
       ),
   },
   { title: "Owner", renderCell: ({ tenant }) => tenant && formatHost(tenant.owner) },
-  { title: "Rows", isNumeric: true, renderCell: ({ tenant }) => tenant && formatNumber(tenant.row_count) },
   { title: "Position", isNumeric: true, renderCell: ({ tenant }) => tenant?.position },
+  defineUsageColumn("Rows", "row_count", formatNumber),
+  defineUsageColumn("Logical size", "logical_bytes", formatBytes),
+  defineUsageColumn("Stored size", "stored_bytes", formatBytes),
+  defineUsageColumn("History size", "history_bytes", formatBytes),
+  defineUsageColumn("Commits", "commit_count", formatNumber),
+  defineUsageColumn("Queries", "query_count", formatNumber),
+];
+
+const DELETED_COLUMNS: Column<DeletedTenant>[] = [
+  { title: "Tenant", renderCell: ({ name }) => <TenantLink name={name} /> },
+  { title: "Deleted", renderCell: (tenant) => formatTime(tenant.deleted_at) },
+  { title: "Restorable until", renderCell: (tenant) => formatTime(tenant.restorable_until) },
 ];
 
 function showPage(search: string, page: number): void {
@@ -51,15 +75,19 @@ export const TenantListPage = memo(function TenantListPage({
 }: {
   opensOnlyTenant: boolean;
 }): ReactNode {
-  const names = useTenantNames();
+  const list = useTenantList();
+  const names = list.data?.names ?? [];
   const { parameters } = useRoute();
   const search = parameters.get("search") ?? "";
-  const [searchTerm] = useDebouncedValue(search.trim().toLowerCase(), SEARCH_DELAY_MS);
-  const onlyName = opensOnlyTenant && names.data?.length === 1 ? names.data[0] : undefined;
+  const [searchTerm] = useDebouncedValue(search, SEARCH_DELAY_MS);
+  const onlyName = opensOnlyTenant && names.length === 1 ? names[0] : undefined;
   useEffect(() => {
     if (onlyName) replaceLink(createTenantLink(onlyName));
   }, [onlyName]);
-  const matches = (names.data ?? []).filter((name) => name.toLowerCase().includes(searchTerm));
+  const matches = findMatches(names, searchTerm);
+  const deletedMatches = (list.data?.deletedTenants ?? [])
+    .filter(({ name }) => findMatches([name], searchTerm).length > 0)
+    .sort((left, right) => right.deleted_at.localeCompare(left.deleted_at));
   const pageCount = Math.ceil(matches.length / PAGE_SIZE);
   const page = Math.max(1, Math.min(Number(parameters.get("page")) || 1, pageCount));
   return (
@@ -76,7 +104,7 @@ export const TenantListPage = memo(function TenantListPage({
         value={search}
         onChange={(event) => showPage(event.target.value, 1)}
       />
-      <QueryView query={names}>
+      <QueryView query={list}>
         {() => (
           <Paper withBorder p="md">
             <TenantTable names={matches.slice((page - 1) * PAGE_SIZE, page * PAGE_SIZE)} />
@@ -96,14 +124,30 @@ export const TenantListPage = memo(function TenantListPage({
           </Paper>
         )}
       </QueryView>
+      {deletedMatches.length > 0 && (
+        <Section title="Deleted tenants" note="Open one for the command that restores it">
+          <DataTable columns={DELETED_COLUMNS} items={deletedMatches} maxHeight={400} />
+        </Section>
+      )}
+      <Section title="Usage of all tenants" note="Largest first, with totals">
+        <Command text="usage --all-tenants" />
+      </Section>
     </>
   );
 });
 
 function TenantTable({ names }: { names: string[] }): ReactNode {
   const results = useQueries({ queries: names.map((name) => defineTenantQuery<Tenant>(name)) });
-  const rows = names.map((name, index) => ({ name, tenant: results[index]?.data, error: results[index]?.error }));
-  return <DataTable columns={COLUMNS} items={rows} emptyMessage="No tenant matches." />;
+  const usages = useQueries({ queries: names.map((name) => defineTenantQuery<Usage>(name, "/usage")) });
+  const rows = names.map((name, index) => {
+    const error = results[index]?.error ?? usages[index]?.error;
+    return error ? { name, error } : { name, tenant: results[index]?.data, usage: usages[index]?.data };
+  });
+  return (
+    <PolledContent>
+      <DataTable columns={COLUMNS} items={rows} emptyMessage="No tenant matches." />
+    </PolledContent>
+  );
 }
 
 function FieldBadges({ tenant: { schema } }: { tenant: Tenant }): ReactNode {

@@ -1,19 +1,25 @@
-import { Button, Group, Tabs, Title } from "@mantine/core";
-import { useIsFetching } from "@tanstack/react-query";
-import { Braces, Info, RefreshCw, Rows3, Waypoints } from "lucide-react";
+import { Button, Group, Tabs, Text, Title } from "@mantine/core";
+import { useMutation } from "@tanstack/react-query";
+import { Braces, History, Info, RefreshCw, Rows3, Waypoints } from "lucide-react";
 import { memo, type ReactNode } from "react";
 
 import { refreshTenant, useTenantResource } from "../api/hooks";
+import { ApiError } from "../api/http";
 import type { Tenant } from "../api/types";
+import { ChangesTab } from "../changes/ChangesTab";
+import { Command } from "../components/Command";
 import { QueryView } from "../components/QueryView";
+import { Section } from "../components/Section";
 import { GraphTab } from "../data/GraphTab";
 import { RequestTab } from "../data/RequestTab";
 import { RowsTab } from "../data/RowsTab";
+import { formatTime } from "../format";
 import { createTenantLink, openLink, useRoute, type TenantTab } from "../route";
 import { OverviewTab } from "./OverviewTab";
 
 const TABS = [
   { name: "overview", label: "Overview", Icon: Info, Content: OverviewTab },
+  { name: "changes", label: "Changes", Icon: History, Content: ChangesTab },
   { name: "rows", label: "Rows", Icon: Rows3, Content: RowsTab },
   { name: "graph", label: "Graph", Icon: Waypoints, Content: GraphTab },
   { name: "request", label: "JSON query", Icon: Braces, Content: RequestTab },
@@ -21,21 +27,23 @@ const TABS = [
 
 export const TenantPage = memo(function TenantPage({ name }: { name: string }): ReactNode {
   const { segments, parameters } = useRoute();
-  const description = useTenantResource<Tenant>(name);
-  const isFetching = useIsFetching({ queryKey: ["tenant", name] }) > 0;
   const tab = TABS.find((tab) => tab.name === segments[2]) ?? TABS[0];
+  // On the other tabs, a failed poll would discard what the user has typed.
+  const description = useTenantResource<Tenant>(name, "", tab.name === "overview");
+  const refresh = useMutation({ mutationFn: () => refreshTenant(name), networkMode: "always" });
+  const restorableUntil = description.error instanceof ApiError && description.error.details.restorable_until;
   return (
     <>
       <Group justify="space-between">
-        <Title order={1} size="h2">
+        <Title order={1} size="h2" miw={0}>
           {name}
         </Title>
         <Button
           variant="default"
           size="xs"
           leftSection={<RefreshCw size={14} />}
-          loading={isFetching}
-          onClick={() => refreshTenant(name)}
+          loading={refresh.isPending}
+          onClick={() => refresh.mutate()}
         >
           Refresh
         </Button>
@@ -49,7 +57,16 @@ export const TenantPage = memo(function TenantPage({ name }: { name: string }): 
           ))}
         </Tabs.List>
       </Tabs>
-      <QueryView query={description}>{(tenant) => <tab.Content tenant={tenant} parameters={parameters} />}</QueryView>
+      {typeof restorableUntil === "string" ? (
+        <Section title="This tenant is deleted">
+          <Text size="sm" mb="xs">
+            Until {formatTime(restorableUntil)}, this command brings back its last state:
+          </Text>
+          <Command text={`undelete --tenant ${name}`} />
+        </Section>
+      ) : (
+        <QueryView query={description}>{(tenant) => <tab.Content tenant={tenant} parameters={parameters} />}</QueryView>
+      )}
     </>
   );
 });

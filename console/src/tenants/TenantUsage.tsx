@@ -1,16 +1,16 @@
-import { Progress } from "@mantine/core";
+import { Group, Progress } from "@mantine/core";
 import { useQuery } from "@tanstack/react-query";
 import type { ReactNode } from "react";
 
-import { useTenantResource } from "../api/hooks";
+import { TENANT_POLL_INTERVAL_MS, useTenantResource } from "../api/hooks";
 import { fetchJson, getTenantPath } from "../api/http";
-import type { Quotas, Usage } from "../api/types";
+import type { ClusterStatus, Quotas, Usage } from "../api/types";
+import { useCluster } from "../cluster/polling";
 import { DataTable, type Column } from "../components/DataTable";
 import { QueryView } from "../components/QueryView";
 import { Section, Statistic } from "../components/Section";
 import { formatBytes, formatNumber, NO_VALUE } from "../format";
 
-const POLL_INTERVAL_MS = 2000;
 const WARNING_PERCENT = 90;
 
 interface UsageSample extends Usage {
@@ -23,6 +23,8 @@ interface UsageSample extends Usage {
 interface QuotaRow {
   name: string;
   used?: number;
+  /** Undefined if the token may not see the cluster. */
+  refusalRate?: number;
   limit: number | bigint | null;
   formatValue: (value: number | bigint) => string;
 }
@@ -39,13 +41,23 @@ const QUOTA_COLUMNS: Column<QuotaRow>[] = [
     isNumeric: true,
     renderCell: ({ limit, formatValue }) => (limit === null ? "none" : formatValue(limit)),
   },
+  {
+    title: "Refused/s",
+    isNumeric: true,
+    renderCell: ({ refusalRate }) => (refusalRate === undefined ? NO_VALUE : formatNumber(refusalRate)),
+  },
   { title: "Share of the limit", renderCell: renderShare },
 ];
 
 function renderShare({ name, used, limit }: QuotaRow): ReactNode {
   if (used === undefined || limit === null) return NO_VALUE;
   const percent = used >= limit ? 100 : (100 * used) / Number(limit);
-  return <Progress aria-label={name} value={percent} color={percent >= WARNING_PERCENT ? "red" : "blue"} miw={240} />;
+  return (
+    <Group gap="xs" wrap="nowrap" className="wide-bar">
+      <Progress aria-label={name} value={percent} color={percent >= WARNING_PERCENT ? "red" : "blue"} flex={1} />
+      {Math.floor(percent)}%
+    </Group>
+  );
 }
 
 function createSample(usage: Usage, previous?: UsageSample): UsageSample {
@@ -58,26 +70,29 @@ function createSample(usage: Usage, previous?: UsageSample): UsageSample {
   return { ...usage, timeMs, commitRate: getRate("commit_count"), queryRate: getRate("query_count") };
 }
 
-function listQuotas(quotas: Quotas, usage?: UsageSample): QuotaRow[] {
+function listQuotas(quotas: Quotas, refusals?: ClusterStatus["quota_refusals"], usage?: UsageSample): QuotaRow[] {
+  const createRow = (name: string, key: keyof Quotas, used?: number, formatValue = formatNumber): QuotaRow => {
+    const refusalRate = refusals && (refusals.find(({ quota }) => quota === key)?.refusals_per_second ?? 0);
+    return { name, used, refusalRate, limit: quotas[key], formatValue };
+  };
   return [
-    {
-      name: "Commits per second",
-      used: usage?.commitRate,
-      limit: quotas.commits_per_second,
-      formatValue: formatNumber,
-    },
-    { name: "Queries per second", used: usage?.queryRate, limit: quotas.queries_per_second, formatValue: formatNumber },
-    { name: "Logical size", used: usage?.logical_bytes, limit: quotas.logical_bytes, formatValue: formatBytes },
+    createRow("Commits per second", "commits_per_second", usage?.commitRate),
+    createRow("Queries per second", "queries_per_second", usage?.queryRate),
+    createRow("Logical size", "logical_bytes", usage?.logical_bytes, formatBytes),
   ];
 }
 
 export function TenantUsage({ name }: { name: string }): ReactNode {
+  const cluster = useCluster();
+  const refusals = cluster?.isStale
+    ? undefined
+    : cluster?.status.quota_refusals.filter(({ tenant }) => tenant === name);
   const settings = useTenantResource<{ quotas: Quotas }>(name, "/settings");
   const usage = useQuery<UsageSample>({
-    queryKey: ["usage", name],
+    queryKey: ["tenant", name, "usage sample"],
     queryFn: async ({ client, queryKey, signal }) =>
       createSample(await fetchJson(getTenantPath(name, "/usage"), signal), client.getQueryData(queryKey)),
-    refetchInterval: POLL_INTERVAL_MS,
+    refetchInterval: TENANT_POLL_INTERVAL_MS,
   });
   return (
     <>
@@ -92,6 +107,9 @@ export function TenantUsage({ name }: { name: string }): ReactNode {
             <Statistic title="Stored size" note="of runs in the bucket">
               {formatBytes(sample.stored_bytes)}
             </Statistic>
+            <Statistic title="History size" note="kept for the retention">
+              {sample.history_bytes === undefined ? NO_VALUE : formatBytes(sample.history_bytes)}
+            </Statistic>
             <Statistic title="Commits" note="since its creation">
               {formatNumber(sample.commit_count)}
             </Statistic>
@@ -104,7 +122,10 @@ export function TenantUsage({ name }: { name: string }): ReactNode {
       <Section title="Quotas">
         <QueryView query={settings}>
           {({ quotas }) => (
-            <DataTable columns={QUOTA_COLUMNS} items={listQuotas(quotas, usage.isSuccess ? usage.data : undefined)} />
+            <DataTable
+              columns={QUOTA_COLUMNS}
+              items={listQuotas(quotas, refusals, usage.isSuccess ? usage.data : undefined)}
+            />
           )}
         </QueryView>
       </Section>

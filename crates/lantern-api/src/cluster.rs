@@ -20,6 +20,12 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// The nodes of `failures` at whose URL there is no member.
     pub evicted_nodes: Vec<EvictedNode>,
+    /// The nodes that have left after a drain in the last 24 hours, at whose URL there is no member.
+    #[serde(default)]
+    pub stopped_nodes: Vec<StoppedNode>,
+    /// The 100 quotas that refuse the most commits and queries, in the window of `traffic`.
+    #[serde(default)]
+    pub quota_refusals: Vec<QuotaRefusals>,
     /// Up to 20 failures of the last 24 hours that running nodes remember, newest first.
     pub failures: Vec<FailureStatus>,
     /// The open tenants with the highest load, busiest first.
@@ -44,7 +50,8 @@ pub struct Verdict {
 pub enum VerdictLevel {
     #[default]
     Healthy,
-    /// A node or a tenant has a fault, or at least 1% of the commits or queries get an error.
+    /// A node or a tenant has a fault, the bucket fails many requests, or commits or queries are
+    /// slow, or at least 1% of them get an error.
     Degraded,
     /// No node reaches the bucket, or at least half of the commits or queries fail.
     Down,
@@ -65,7 +72,7 @@ pub struct RequestStatistics {
     pub successes_per_second: f64,
     /// Replies with a 5xx status, and requests that their client abandoned after a second or more.
     pub errors_per_second: f64,
-    /// Replies with the status 429.
+    /// Replies with the status 429, apart from the refusals of a quota.
     pub overloaded_per_second: f64,
     /// The latency of the successes, forwarding included, and at most 4% too high.
     pub p50_ms: Option<f64>,
@@ -80,6 +87,23 @@ pub struct EvictedNode {
     pub failed_at_ms: u64,
 }
 
+/// A node that has handed its tenants over and left.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoppedNode {
+    pub url: String,
+    /// A Unix time in milliseconds.
+    pub stopped_at_ms: u64,
+}
+
+/// The requests that one quota of one tenant refuses.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QuotaRefusals {
+    pub tenant: TenantName,
+    /// A key of the tenant's `quotas`.
+    pub quota: String,
+    pub refusals_per_second: f64,
+}
+
 /// One failure of a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FailureStatus {
@@ -92,6 +116,9 @@ pub struct FailureStatus {
     pub detected_at_ms: u64,
     /// The tenants that have been taken over from it, longest outage first.
     pub takeovers: Vec<TakeoverStatus>,
+    /// Whether `takeovers` may lack those of a node that has stopped since or does not answer.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -129,6 +156,8 @@ pub struct NodeStatus {
     pub max_protocol_version: u8,
     /// Absent if the node did not answer in time.
     pub details: Option<NodeDetails>,
+    /// The share of its bucket requests that failed in the last 10 s, if that is 20% or more.
+    pub bucket_error_percent: Option<u64>,
 }
 
 /// What a node reports about itself. Counts are totals since its start; rates cover the last second.

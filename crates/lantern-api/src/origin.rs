@@ -7,15 +7,22 @@ use http::{header, request::Parts, uri::Authority};
 use crate::{ApiError, ErrorCode, abbreviate_text};
 
 /// Browsers name the page's origin in every request that is not a plain GET. No reply has CORS
-/// headers, so a page of another origin cannot read the reply to a GET.
+/// headers, so a page of another origin cannot read the reply to a GET. A proxy may rewrite `Host`,
+/// so the browser's own comparison in `Sec-Fetch-Site`, which no page can set, counts too.
 pub fn check_origin(request: &Parts) -> Result<(), ApiError> {
     let Some(origin) = request.headers.get(header::ORIGIN) else { return Ok(()) };
+    if request.headers.get("sec-fetch-site").is_some_and(|site| site == "same-origin") {
+        return Ok(());
+    }
     let origin = origin.to_str().unwrap_or_default();
     match (origin.split_once("://"), get_host(request)) {
         (Some((_, origin_host)), Some(host)) if origin_host.eq_ignore_ascii_case(host) => Ok(()),
         _ => Err(ApiError::new(
             ErrorCode::Forbidden,
-            format!("requests from the origin {:?} are not accepted", abbreviate_text(origin)),
+            format!(
+                "requests from the origin {:?} are not accepted; a proxy must pass the Host header on unchanged",
+                abbreviate_text(origin)
+            ),
         )),
     }
 }

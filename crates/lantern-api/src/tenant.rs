@@ -83,9 +83,20 @@ pub struct TenantDescription {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TenantList {
     pub tenants: Vec<TenantName>,
+    /// The deleted tenants in this page's range of names that can still be restored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deleted_tenants: Vec<DeletedTenant>,
     /// The `cursor` parameter of the next page, while more names may remain.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<String>,
+}
+
+/// A deleted tenant that can be restored. Its times are RFC 3339 timestamps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeletedTenant {
+    pub name: TenantName,
+    pub deleted_at: String,
+    pub restorable_until: String,
 }
 
 /// The log position at which an operation took effect.

@@ -4,7 +4,7 @@
 //! requests may work, the poll also tests a transfer of that size, and so do the polls of all peers:
 //! a node counts as working only if it can do what the stalled one cannot.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use futures::future::OptionFuture;
 use lantern_bucket::{BucketError, RequestCounts};
@@ -18,6 +18,12 @@ use crate::{Cluster, ClusterError, cluster::State, membership::POLL_INTERVAL};
 /// sign of a brown-out.
 const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
 const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
+
+/// The status reports failed attempts over this many samples, or 10 s, from this percentage and
+/// count. An idle node makes one request a second.
+const ERROR_SAMPLE_COUNT: usize = 40;
+const MIN_REPORTED_ERROR_PERCENT: u64 = 20;
+const MIN_REPORTED_ERROR_COUNT: u64 = 5;
 
 /// While other requests succeed, a stall rests on one test. It starts this much later, so that the
 /// test outlasts the 2.3 s that a lost attempt and a lost hedge take.
@@ -39,17 +45,29 @@ pub(crate) struct BucketState {
     /// The stall as of the last sample. It grows by one interval a sample, so that it does not
     /// include a pause of this process.
     pub counted_stall: Duration,
-    /// The totals as of the last sample.
-    attempt_count: u64,
-    failure_count: u64,
+    /// The totals of attempts and of failures at the latest samples, newest first.
+    totals: VecDeque<[u64; 2]>,
 }
 
 type TestTask = AbortOnDrop<Result<(), BucketError>>;
+
+fn subtract_totals(later: &[u64; 2], earlier: &[u64; 2]) -> [u64; 2] {
+    [0, 1].map(|index| later[index].saturating_sub(earlier[index]))
+}
 
 impl Cluster {
     /// Returns how long this node has been unable to use the bucket.
     pub fn get_bucket_stall(&self) -> Duration {
         self.measure_bucket_stall(&self.0.state.lock())
+    }
+
+    /// Returns the percentage of this node's recent attempts that have failed, if it is high.
+    pub fn find_bucket_error_percent(&self) -> Option<u64> {
+        let totals = &self.0.state.lock().bucket.totals;
+        let [attempt_count, failure_count] = subtract_totals(totals.front()?, totals.back()?);
+        let percent = (100 * failure_count).checked_div(attempt_count.max(failure_count))?;
+        (failure_count >= MIN_REPORTED_ERROR_COUNT && percent >= MIN_REPORTED_ERROR_PERCENT)
+            .then_some(percent)
     }
 
     /// A poll that is merely unlucky does not count while other requests succeed.
@@ -123,14 +141,13 @@ impl Cluster {
         state.counted_stall = stall.min(state.counted_stall + step);
 
         let RequestCounts { put, get, head, list, delete } = metrics.requests;
-        let take_increase = |previous: &mut u64, total| total - std::mem::replace(previous, total);
-        let attempt_count =
-            take_increase(&mut state.attempt_count, put + get + head + list + delete);
         // A timeout reports on the bucket as it was seconds ago; the poll shows a present stall.
-        let failure_count = take_increase(
-            &mut state.failure_count,
-            metrics.throttled_count + metrics.failure_count - metrics.timeout_count,
-        );
+        let failure_total = metrics.throttled_count + metrics.failure_count - metrics.timeout_count;
+        let totals = [put + get + head + list + delete, failure_total];
+        let [attempt_count, failure_count] =
+            subtract_totals(&totals, state.totals.front().unwrap_or(&[0; 2]));
+        state.totals.truncate(ERROR_SAMPLE_COUNT);
+        state.totals.push_front(totals);
         // The extra attempts keep one failure on an idle node from counting.
         if failure_count * 100 > (attempt_count + 2) * MAX_HEALTHY_FAILURE_PERCENT
             || state.pending_poll_start.is_some_and(|start| now - start > MAX_HEALTHY_LATENCY)

@@ -1,7 +1,7 @@
 //! The handle through which a node takes part in the cluster.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
@@ -130,6 +130,8 @@ pub(crate) struct State {
     restart_expiry: Duration,
     /// When this process first joined the member list.
     join_time: Option<Duration>,
+    /// The members at that time from which no probe has arrived yet.
+    pub silent_members: BTreeSet<NodeId>,
     /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
     suspicion_times: BTreeMap<NodeId, Duration>,
     plan: Arc<Plan>,
@@ -180,7 +182,11 @@ impl Cluster {
         }));
         cluster.add_local_member().await.inspect_err(|_| cluster.stop())?;
         let runtime = &cluster.0.runtime;
-        cluster.0.state.lock().join_time = Some(runtime.now());
+        {
+            let mut state = cluster.0.state.lock();
+            state.join_time = Some(runtime.now());
+            state.silent_members = state.peers.keys().copied().collect();
+        }
         cluster.0.state.lock().tasks = vec![
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
@@ -214,6 +220,13 @@ impl Cluster {
     /// Returns a receiver that is notified when a member joins, leaves, drains or changes health.
     pub fn subscribe_view(&self) -> watch::Receiver<Arc<ClusterView>> {
         self.0.view.subscribe()
+    }
+
+    /// Returns whether each node that was a member when this one joined has reached it, or has
+    /// failed. After a restart, DNS caches may hold the previous process's IP address for a while.
+    pub fn is_reached_by_members(&self) -> bool {
+        let (view, state) = (self.get_view(), self.0.state.lock());
+        state.silent_members.iter().all(|id| view.get_health(*id) == Health::Failed)
     }
 
     /// Completes as soon as `id` is not healthy.

@@ -81,6 +81,7 @@ impl Cluster {
             ClusterMessage::Probe(probe) => {
                 // A received probe is no evidence that the sender is reachable: the link may be one-way.
                 self.record_report(probe.sender, probe.report);
+                self.0.state.lock().silent_members.remove(&probe.sender);
                 let reply = self.create_probe_message(probe.list_version);
                 if probe.list_version > reply.list_version {
                     // The reply to a probe has the list, which saves each member a bucket read.

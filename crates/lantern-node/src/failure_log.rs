@@ -1,4 +1,4 @@
-//! What one node remembers about failures and takeovers, and how the records of all are joined.
+//! What one node remembers about failures, stops and takeovers, and how the records of all are joined.
 
 use std::{
     cmp::Reverse,
@@ -7,8 +7,10 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{FailureCause, FailureStatus, TakeoverStatus, TenantName};
-use lantern_cluster::{Cluster, Health, MemberView, NodeId};
+use lantern_api::{
+    FailureCause, FailureStatus, NodeState, NodeStatus, StoppedNode, TakeoverStatus, TenantName,
+};
+use lantern_cluster::{Cluster, ClusterView, Health, MemberView, NodeId};
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,7 @@ pub(crate) const MIN_BUCKET_STALL: Duration = Duration::from_secs(2);
 
 const RETENTION_MS: u64 = 24 * 3600 * 1000;
 const MAX_FAILURE_COUNT: usize = 20;
+const MAX_STOP_COUNT: usize = 100;
 
 /// Enough for one node to take over every tenant of a cluster of the design size.
 const MAX_TAKEOVER_COUNT: usize = 4096;
@@ -40,24 +43,54 @@ struct TakeoverRecord {
     takeover: TakeoverStatus,
 }
 
+/// The fields of a [`FailureStatus`] that nodes exchange.
+#[derive(Clone, Serialize, Deserialize)]
+struct FailureRecord {
+    node: String,
+    node_id: String,
+    cause: FailureCause,
+    started_at_ms: u64,
+    detected_at_ms: u64,
+    /// Empty until [`FailureRecords::join_records`].
+    takeovers: Vec<TakeoverStatus>,
+}
+
 /// The failures that nodes have observed and the takeovers that they have made.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FailureRecords {
-    failures: VecDeque<FailureStatus>,
+    failures: VecDeque<FailureRecord>,
     takeovers: VecDeque<TakeoverRecord>,
+    /// A report has these in its supplement.
+    #[serde(skip)]
+    pub stops: VecDeque<StoppedNode>,
 }
 
 impl FailureRecords {
     pub fn add_records(&mut self, other: Self) {
         self.failures.extend(other.failures);
         self.takeovers.extend(other.takeovers);
+        self.stops.extend(other.stops);
+    }
+
+    /// Returns the last time at which a node ran whose records are missing, other than `failed_id`.
+    fn find_last_missing_time(&self, members: &[NodeStatus], failed_id: &str) -> Option<u64> {
+        let has_reported =
+            |id: &str| members.iter().any(|node| node.id == id && node.details.is_some());
+        let is_missing = |id: &str| id != failed_id && !has_reported(id);
+        let silent_members =
+            members.iter().filter(|node| node.state != NodeState::Failed && is_missing(&node.id));
+        let failures = self.failures.iter().filter(|failure| is_missing(&failure.node_id));
+        (silent_members.map(|_| u64::MAX))
+            .chain(failures.map(|failure| failure.started_at_ms))
+            .chain(self.stops.iter().map(|stop| stop.stopped_at_ms))
+            .max()
     }
 
     /// Returns each failure once, newest first, with its takeovers and their outages.
-    pub fn join_records(mut self) -> Vec<FailureStatus> {
-        let mut failures = Vec::<FailureStatus>::new();
+    pub fn join_records(mut self, members: &[NodeStatus]) -> Vec<FailureStatus> {
+        let mut failures = Vec::<FailureRecord>::new();
         self.failures.make_contiguous().sort_by_key(|failure| failure.detected_at_ms);
-        for observed in self.failures {
+        for observed in &self.failures {
             match failures.iter_mut().find(|failure| {
                 failure.node_id == observed.node_id
                     && observed.started_at_ms <= failure.detected_at_ms + MAX_CLOCK_SKEW_MS
@@ -66,19 +99,19 @@ impl FailureRecords {
                     failure.started_at_ms =
                         observed.started_at_ms.clamp(failure.started_at_ms, failure.detected_at_ms);
                 }
-                None => failures.push(observed),
+                None => failures.push(observed.clone()),
             }
         }
         let get_start =
             |takeover: &TakeoverStatus| takeover.finished_at_ms.saturating_sub(takeover.outage_ms);
         self.takeovers.make_contiguous().sort_by_key(|record| get_start(&record.takeover));
-        for TakeoverRecord { previous_owner, mut takeover } in self.takeovers {
+        for TakeoverRecord { previous_owner, mut takeover } in self.takeovers.drain(..) {
             let (node_id, start_ms) = (previous_owner.to_string(), get_start(&takeover));
             let index = failures.iter().rposition(|failure| {
                 failure.node_id == node_id && failure.started_at_ms <= takeover.finished_at_ms
             });
             let index = index.unwrap_or_else(|| {
-                failures.push(FailureStatus {
+                failures.push(FailureRecord {
                     node: takeover.from.clone(),
                     node_id,
                     cause: FailureCause::Unknown,
@@ -96,11 +129,39 @@ impl FailureRecords {
         }
         failures.sort_by_key(|failure| Reverse(failure.started_at_ms));
         failures.truncate(MAX_FAILURE_COUNT);
-        for failure in &mut failures {
-            failure.takeovers.sort_by_key(|takeover| Reverse(takeover.outage_ms));
-        }
-        failures
+        let describe_failure = |failure| {
+            let FailureRecord {
+                node,
+                node_id,
+                cause,
+                started_at_ms,
+                detected_at_ms,
+                mut takeovers,
+            } = failure;
+            takeovers.sort_by_key(|takeover| Reverse(takeover.outage_ms));
+            let is_partial = cause == FailureCause::Unknown
+                || self.find_last_missing_time(members, &node_id) > Some(detected_at_ms);
+            FailureStatus {
+                node,
+                node_id,
+                cause,
+                started_at_ms,
+                detected_at_ms,
+                takeovers,
+                is_partial,
+            }
+        };
+        failures.into_iter().map(describe_failure).collect()
     }
+}
+
+/// Returns whether `member`, of an earlier view, has left by itself. One that asks for a sweep of
+/// its objects is among the evicted nodes.
+fn has_stopped(member: &MemberView, view: &ClusterView) -> bool {
+    let was_draining = member.health == Health::Healthy && member.report.is_draining;
+    view.find_member(member.peer.id).is_none()
+        && member.health != Health::Failed
+        && (was_draining || !view.evicted_nodes.contains(&member.peer.id))
 }
 
 /// One node's records, newest first. They are in memory only.
@@ -116,20 +177,32 @@ impl FailureLog {
         Arc::new(Self { runtime, records: Mutex::default(), first_attempt_times: Mutex::default() })
     }
 
-    /// Records every other member that fails.
+    /// Records every other member that fails or stops.
     pub async fn watch_members(self: Arc<Self>, cluster: Cluster) {
         let mut views = cluster.subscribe_view();
         let mut previous = views.borrow_and_update().clone();
         loop {
             let _ = timeout(VIEW_SAMPLE_INTERVAL, views.changed()).await;
             let view = views.borrow_and_update().clone();
-            (view.iterate_new_failures(&previous))
-                .filter(|member| member.peer != *cluster.get_local())
-                // A node that has itself failed has an outdated view of the others.
-                .filter(|_| view.get_health(cluster.get_local().id) != Health::Failed)
-                .for_each(|member| self.record_failure(member));
+            // A node that has itself failed has an outdated view of the others.
+            if view.get_health(cluster.get_local().id) != Health::Failed {
+                let members = previous.members.iter();
+                members
+                    .filter(|member| has_stopped(member, &view))
+                    .for_each(|member| self.record_stop(member));
+                (view.iterate_new_failures(&previous))
+                    .filter(|member| !has_stopped(member, &view))
+                    .for_each(|member| self.record_failure(member));
+            }
             previous = view;
         }
+    }
+
+    fn record_stop(&self, member: &MemberView) {
+        let (url, stopped_at_ms) = (member.peer.address.to_string(), self.get_unix_time_ms());
+        let stops = &mut self.records.lock().stops;
+        stops.truncate(MAX_STOP_COUNT - 1);
+        stops.push_front(StoppedNode { url, stopped_at_ms });
     }
 
     fn record_failure(&self, member: &MemberView) {
@@ -145,7 +218,7 @@ impl FailureLog {
         let detected_at_ms = self.get_unix_time_ms();
         let failures = &mut self.records.lock().failures;
         failures.truncate(MAX_FAILURE_COUNT - 1);
-        failures.push_front(FailureStatus {
+        failures.push_front(FailureRecord {
             node: member.peer.address.to_string(),
             node_id: member.peer.id.to_string(),
             cause,
@@ -179,6 +252,7 @@ impl FailureLog {
         let mut records = self.records.lock();
         records.failures.retain(|failure| failure.detected_at_ms >= min_time_ms);
         records.takeovers.retain(|record| record.takeover.finished_at_ms >= min_time_ms);
+        records.stops.retain(|stop| stop.stopped_at_ms >= min_time_ms);
         records.clone()
     }
 

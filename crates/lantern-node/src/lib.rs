@@ -51,3 +51,4 @@ pub use metrics::{NodeMetrics, RunMetrics};
 pub use node::Node;
 pub use options::{Layout, NodeOptions};
 pub use request::{NodeReply, NodeRequest};
+pub use traffic::RequestTimer;

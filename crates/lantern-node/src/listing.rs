@@ -16,7 +16,7 @@ use crate::{
 const LIST_READ_CONCURRENCY: usize = 64;
 
 impl NodeContext {
-    /// Returns one page of names, without the deleted tenants.
+    /// Returns one page of tenants, with the restorable ones apart.
     pub async fn list_tenants(
         &self,
         prefix: &str,
@@ -38,7 +38,10 @@ impl NodeContext {
                 Ok(Some(manifest)) if manifest.state != ManifestState::Deleted => {
                     tenants.push(name)
                 }
-                Ok(_) => {}
+                Ok(Some(tombstone)) => page
+                    .deleted_tenants
+                    .extend(self.tenant_context.describe_deleted_tenant(&tombstone)),
+                Ok(None) => {}
                 Err(error) if error.retryable => return Err(error),
                 // A corrupt manifest must not hide the other tenants.
                 Err(_) => tenants.push(name),
@@ -69,7 +72,7 @@ impl NodeContext {
             request.page_token = page.next_page_token;
             if !tenants.is_empty() || request.page_token.is_none() {
                 let next_cursor = request.page_token.and(tenants.last().map(TenantName::to_string));
-                return Ok(TenantList { tenants, next_cursor });
+                return Ok(TenantList { tenants, next_cursor, ..TenantList::default() });
             }
         }
     }

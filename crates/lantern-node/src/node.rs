@@ -116,9 +116,10 @@ impl Node {
         Ok(node)
     }
 
-    /// Returns whether the node is a healthy member, reaches the bucket and is not draining.
+    /// Returns whether the node is a healthy member that the others have reached, reaches the bucket
+    /// and is not draining.
     pub fn is_ready(&self) -> bool {
-        self.0.context.is_ready()
+        self.0.context.is_ready() && self.0.context.cluster.is_reached_by_members()
     }
 
     pub fn get_ledger(&self) -> &MemoryLedger {
@@ -144,8 +145,8 @@ impl Node {
         self.0.router.handle_request(request)
     }
 
-    /// Returns up to `limit` tenant names that start with `prefix` and follow `cursor`. A page that
-    /// contained deleted tenants is shorter.
+    /// Returns up to `limit` tenant names that start with `prefix` and follow `cursor`. Deleted
+    /// tenants count towards `limit`.
     pub async fn list_tenants(
         &self,
         prefix: &str,
@@ -238,7 +239,7 @@ impl Node {
                 self.0.router.record_incarnation(&tenant, incarnation);
                 envelope.encode_message(&(), &[])
             }
-            Message::GetStatus => envelope.encode_message(&self.create_report(), &[]),
+            Message::GetStatus => self.create_report().encode_reply(envelope),
         }
     }
 }

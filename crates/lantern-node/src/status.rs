@@ -2,14 +2,20 @@
 
 mod verdict;
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use lantern_api::{
-    ClusterStatus, EvictedNode, FailureCause, NodeDetails, NodeState, NodeStatus, TenantOperation,
-    TenantStatus, UnavailableTenant,
+    ClusterStatus, EvictedNode, FailureCause, NodeDetails, NodeState, NodeStatus, StoppedNode,
+    TenantOperation, TenantStatus, UnavailableTenant,
 };
-use lantern_cluster::{Health, MemberView};
+use lantern_cluster::{Envelope, Health, MemberView};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -19,7 +25,7 @@ use crate::{
     failure_log::{FailureRecords, MIN_BUCKET_STALL},
     message::Message,
     ownership::OpenTenant,
-    traffic::{RequestTimer, TrafficCounts},
+    traffic::{QuotaCounts, RequestTimer, TrafficCounts},
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,6 +43,30 @@ pub(crate) struct NodeReport {
     unavailable_tenants: Vec<UnavailableTenant>,
     failures: FailureRecords,
     traffic: TrafficCounts,
+    #[serde(skip)]
+    bucket_error_percent: Option<u64>,
+}
+
+/// The fields that a report of protocol version 2 lacks. They are the body of the reply, which a
+/// node of that version ignores or leaves empty.
+type Supplement = (VecDeque<StoppedNode>, QuotaCounts, Option<u64>);
+
+impl NodeReport {
+    pub fn encode_reply(&self, envelope: Envelope) -> Bytes {
+        let supplement: Supplement = (
+            self.failures.stops.clone(),
+            self.traffic.quota_counts.clone(),
+            self.bucket_error_percent,
+        );
+        let body = postcard::to_stdvec(&supplement).expect("a Vec accepts every write");
+        envelope.encode_message(self, &body)
+    }
+
+    fn attach_supplement(mut self, body: &[u8]) -> Self {
+        (self.failures.stops, self.traffic.quota_counts, self.bucket_error_percent) =
+            postcard::from_bytes::<Supplement>(body).unwrap_or_default();
+        self
+    }
 }
 
 impl Node {
@@ -58,6 +88,8 @@ impl Node {
         };
         let (mut failures, mut traffic) = (FailureRecords::default(), TrafficCounts::default());
         for (member, report) in view.members.iter().zip(reports) {
+            let bucket_error_percent =
+                report.as_ref().and_then(|report| report.bucket_error_percent);
             let details = report.map(|report| {
                 status.busiest_tenants.extend(report.busiest_tenants);
                 status.unavailable_tenants.extend(report.unavailable_tenants);
@@ -79,14 +111,17 @@ impl Node {
                 min_protocol_version: member.versions.min,
                 max_protocol_version: member.versions.max,
                 details,
+                bucket_error_percent,
             });
         }
         status.nodes.sort_by(|left, right| left.url.cmp(&right.url));
         keep_busiest_tenants(&mut status.busiest_tenants);
         status.unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
         status.traffic = traffic.compute_status();
-        status.failures = failures.join_records();
-        status.evicted_nodes = list_evicted_nodes(&status);
+        status.quota_refusals = traffic.list_quota_refusals();
+        let stops = failures.stops.clone();
+        status.failures = failures.join_records(&status.nodes);
+        add_former_members(&mut status, &stops);
         status.recent_takeovers =
             status.failures.iter().flat_map(|failure| failure.takeovers.clone()).collect();
         status.recent_takeovers.sort_by_key(|takeover| Reverse(takeover.finished_at_ms));
@@ -100,7 +135,8 @@ impl Node {
             return Some(self.create_report());
         }
         let call = self.0.context.call_peer(&member.peer, &Message::GetStatus, &[]);
-        Some(timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?.0)
+        let (report, body) = timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?;
+        Some(NodeReport::attach_supplement(report, &body))
     }
 
     pub(crate) fn create_report(&self) -> NodeReport {
@@ -111,8 +147,8 @@ impl Node {
                 owner: self.0.context.get_local().address.to_string(),
                 epoch: open.tenant.get_log().get_epoch(),
                 load: activity.load,
-                commits_per_second: activity.latest_commit_rate,
-                queries_per_second: activity.latest_query_rate,
+                commits_per_second: activity.acknowledged_commit_rate,
+                queries_per_second: activity.answered_query_rate,
                 memtable_bytes: open.tenant.get_statistics().memtable_bytes,
             }
         };
@@ -150,21 +186,28 @@ impl Node {
             unavailable_tenants,
             failures: self.0.context.failures.get_records(),
             traffic: self.0.traffic.sum_window(),
+            bucket_error_percent: self.0.context.cluster.find_bucket_error_percent(),
         }
     }
 }
 
-fn list_evicted_nodes(status: &ClusterStatus) -> Vec<EvictedNode> {
+/// Lists each URL without a member as evicted or as stopped, whichever happened last.
+fn add_former_members(status: &mut ClusterStatus, stops: &VecDeque<StoppedNode>) {
+    let failures = status.failures.iter().filter(|failure| failure.cause != FailureCause::Unknown);
+    let mut events: Vec<_> = (failures.map(|failure| (failure.started_at_ms, &failure.node, true)))
+        .chain(stops.iter().map(|stop| (stop.stopped_at_ms, &stop.url, false)))
+        .collect();
+    events.sort();
     let mut listed_urls: BTreeSet<_> = status.nodes.iter().map(|node| &node.url).collect();
-    (status.failures.iter())
-        .filter(|failure| {
-            failure.cause != FailureCause::Unknown && listed_urls.insert(&failure.node)
-        })
-        .map(|failure| EvictedNode {
-            url: failure.node.clone(),
-            failed_at_ms: failure.started_at_ms,
-        })
-        .collect()
+    for (time_ms, url, has_failed) in
+        events.into_iter().rev().filter(|(_, url, _)| listed_urls.insert(url))
+    {
+        let url = url.clone();
+        match has_failed {
+            true => status.evicted_nodes.push(EvictedNode { url, failed_at_ms: time_ms }),
+            false => status.stopped_nodes.push(StoppedNode { url, stopped_at_ms: time_ms }),
+        }
+    }
 }
 
 fn keep_busiest_tenants(tenants: &mut Vec<TenantStatus>) {

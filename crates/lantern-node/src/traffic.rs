@@ -2,10 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lantern_api::{RequestStatistics, TenantOperation, TrafficStatus};
+use lantern_api::{
+    ErrorResponse, QuotaRefusals, RequestStatistics, TenantName, TenantOperation, TrafficStatus,
+};
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::NodeReply;
 
 /// A report covers this many complete seconds.
 const WINDOW_SECONDS: u64 = 3;
@@ -15,6 +19,11 @@ const BUCKET_RATIO: f64 = 1.04;
 
 /// A client that disconnects after waiting this long has timed out, which counts as an error.
 const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+const MAX_LISTED_QUOTA_COUNT: usize = 100;
+
+/// The refusals by tenant and quota.
+pub(crate) type QuotaCounts = BTreeMap<(TenantName, String), u64>;
 
 /// The results of one kind of request. Those of several seconds or nodes can be added.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,7 +66,6 @@ impl RequestCounts {
             })?;
             Some(BUCKET_RATIO.powi((*bucket).into()).round() / 1000.0)
         };
-        let get_rate = |count: u64| count as f64 / WINDOW_SECONDS as f64;
         RequestStatistics {
             successes_per_second: get_rate(success_count),
             errors_per_second: get_rate(self.error_count),
@@ -68,17 +76,39 @@ impl RequestCounts {
     }
 }
 
+fn get_rate(count: u64) -> f64 {
+    count as f64 / WINDOW_SECONDS as f64
+}
+
 /// The results of commits and queries.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct TrafficCounts {
     commits: RequestCounts,
     queries: RequestCounts,
+    /// A report has these in its supplement.
+    #[serde(skip)]
+    pub quota_counts: QuotaCounts,
 }
 
 impl TrafficCounts {
     pub fn add_counts(&mut self, other: &Self) {
         self.commits.add_counts(&other.commits);
         self.queries.add_counts(&other.queries);
+        for (quota, count) in &other.quota_counts {
+            *self.quota_counts.entry(quota.clone()).or_default() += count;
+        }
+    }
+
+    pub fn list_quota_refusals(self) -> Vec<QuotaRefusals> {
+        let mut counts = Vec::from_iter(self.quota_counts);
+        counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+        (counts.into_iter().take(MAX_LISTED_QUOTA_COUNT))
+            .map(|((tenant, quota), count)| QuotaRefusals {
+                tenant,
+                quota,
+                refusals_per_second: get_rate(count),
+            })
+            .collect()
     }
 
     pub fn compute_status(&self) -> TrafficStatus {
@@ -110,6 +140,7 @@ impl TrafficMeter {
             is_commit,
             start_time: self.runtime.now(),
             http_status: None,
+            exceeded_quota: None,
         })
     }
 
@@ -131,9 +162,20 @@ pub struct RequestTimer<'a> {
     is_commit: bool,
     start_time: Duration,
     http_status: Option<u16>,
+    exceeded_quota: Option<(TenantName, String)>,
 }
 
 impl RequestTimer<'_> {
+    /// If `reply` is the refusal of a quota, counts the request for `tenant` instead of the cluster.
+    pub fn record_quota_refusal(&mut self, tenant: TenantName, reply: &NodeReply) {
+        if let 413 | 429 = reply.status
+            && let Ok(ErrorResponse { error }) = serde_json::from_slice(&reply.body)
+            && let Some(quota) = error.details.get("quota").and_then(|quota| quota.as_str())
+        {
+            self.exceeded_quota = Some((tenant, quota.to_owned()));
+        }
+    }
+
     pub fn record_reply(mut self, http_status: u16) {
         self.http_status = Some(http_status);
     }
@@ -149,6 +191,10 @@ impl Drop for RequestTimer<'_> {
         let (second, counts) = &mut seconds[(now.as_secs() % (WINDOW_SECONDS + 1)) as usize];
         if *second < now.as_secs() {
             (*second, *counts) = (now.as_secs(), TrafficCounts::default());
+        }
+        if let Some(quota) = self.exceeded_quota.take() {
+            *counts.quota_counts.entry(quota).or_default() += 1;
+            return;
         }
         let counts = if self.is_commit { &mut counts.commits } else { &mut counts.queries };
         counts.record_reply(http_status, latency);

@@ -152,6 +152,13 @@ impl Server {
         &self.listen_url
     }
 
+    /// Waits up to a second for `/readyz` to pass, which takes a probe from each member.
+    pub async fn wait_for_readiness(&self) {
+        for _ in (0..100).take_while(|_| !self.state.node.is_ready()) {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    }
+
     /// Fails `/readyz`, hands the tenants over, and answers the requests in progress. New requests
     /// are forwarded until `grace_period` completes, since a load balancer takes time to notice.
     pub async fn stop(self, grace_period: impl Future) {

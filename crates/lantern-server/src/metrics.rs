@@ -136,7 +136,11 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
             node.reader_fallbacks_total,
         ),
         ("forwards", "Attempts sent to another node", node.forwards_total),
-        ("overloaded", "Requests refused with overloaded", node.refusals_total.iter().sum()),
+        (
+            "overloaded",
+            "Requests refused with overloaded, other than by a quota",
+            node.refusals_total.iter().sum::<u64>() - node.refusals_total[Gate::Quota as usize],
+        ),
         ("takeovers", "Tenants taken over from a failed owner", node.takeovers_total),
         ("moves", "Tenants handed to another node", node.moves_total),
         ("idle_releases", "Tenants released because they were idle", node.idle_releases_total),

@@ -14,12 +14,12 @@ use axum::{
     response::Response,
     routing::{MethodFilter, MethodRouter, get, on, post},
 };
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 use lantern_api::{
     ApiError, ErrorCode, RequestConditions, SettingsUpdate, TenantList, TenantName,
     TenantOperation, abbreviate_text, limits::MAX_REQUEST_BYTES,
 };
-use lantern_node::NodeRequest;
+use lantern_node::{NodeRequest, RequestTimer};
 use serde::Deserialize;
 
 use crate::{
@@ -107,7 +107,7 @@ async fn report_readiness(state: axum::extract::State<Arc<ServerState>>) -> Resp
     if state.node.is_ready() && !state.is_stopping.load(Ordering::Relaxed) {
         return create_json_response(&serde_json::json!({"status": "ok"}));
     }
-    let message = "the node is draining, or cannot reach the bucket or its peers";
+    let message = "the node is draining, cannot reach the bucket, or is not connected to its peers in both directions";
     convert_error(ApiError::new(ErrorCode::Unavailable, message))
 }
 
@@ -116,9 +116,9 @@ async fn handle_request(state: Arc<ServerState>, route: Route, request: Request)
     let start_time = Instant::now();
     let trace_id: u128 = rand::random();
     let (mut request, mut body) = request.into_parts();
-    let timer =
+    let mut timer =
         route.find_operation().and_then(|operation| state.node.start_request_timer(&operation));
-    let execution = execute_route(&state, route, &mut request, &mut body, trace_id);
+    let execution = execute_route(&state, route, &mut request, &mut body, trace_id, timer.as_mut());
     let result = AssertUnwindSafe(execution).catch_unwind().await.unwrap_or_else(|_| {
         Err(ApiError::new(ErrorCode::Internal, "the handler panicked; see the node's log"))
     });
@@ -158,6 +158,7 @@ async fn execute_route(
     request: &mut Parts,
     body: &mut Body,
     trace_id: u128,
+    timer: Option<&mut RequestTimer<'_>>,
 ) -> Result<Response, ApiError> {
     // The console's files hold no data, and its sign-in page has to load without a token.
     if let Route::Console(file) = route {
@@ -184,7 +185,11 @@ async fn execute_route(
             let uri = &request.uri;
             let mut request = NodeRequest { tenant, operation, body, conditions, trace_id };
             crate::history::adapt_request(&mut request, uri, &claims)?;
+            let tenant = request.tenant.clone();
             let mut reply = execution_account.attach_to(state.node.handle_request(request)).await;
+            if let Some(timer) = timer {
+                timer.record_quota_refusal(tenant, &reply);
+            }
             let body = std::mem::take(&mut reply.body);
             Ok(attach_body(convert_reply(reply), body, account))
         }
@@ -252,14 +257,16 @@ async fn list_tenants(
     let mut remaining_names = names.iter().filter(|name| Some(name.as_str()) > cursor.as_deref());
     let page_names: Vec<TenantName> = remaining_names.by_ref().take(limit).cloned().collect();
     let next_cursor = remaining_names.next().and(page_names.last()).map(ToString::to_string);
-    let tenants = futures::stream::iter(page_names)
+    let mut pages = futures::stream::iter(page_names)
         .map(|name| async move {
-            let page = state.node.list_tenants(name.as_str(), None, MAX_TENANT_PAGE_SIZE).await?;
-            Ok::<_, ApiError>(page.tenants.contains(&name).then_some(name))
+            (state.node.list_tenants(name.as_str(), None, MAX_TENANT_PAGE_SIZE).await, name)
         })
-        .buffered(16)
-        .try_filter_map(async |name| Ok(name))
-        .try_collect()
-        .await?;
-    Ok(TenantList { tenants, next_cursor })
+        .buffered(16);
+    let mut list = TenantList { next_cursor, ..TenantList::default() };
+    while let Some((page, name)) = pages.next().await {
+        let TenantList { tenants, deleted_tenants, .. } = page?;
+        list.tenants.extend(tenants.into_iter().find(|other| *other == name));
+        list.deleted_tenants.extend(deleted_tenants.into_iter().find(|other| other.name == name));
+    }
+    Ok(list)
 }

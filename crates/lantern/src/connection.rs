@@ -62,4 +62,21 @@ impl<T: Args> TenantCommand<T> {
     pub async fn run(self, command: impl AsyncFnOnce(TenantClient, T) -> Result<()>) -> Result<()> {
         command(self.connection.create_client()?.get_tenant(self.tenant), self.arguments).await
     }
+
+    /// Also passes the flags with which a suggested command reaches this tenant, apart from the token.
+    pub async fn run_with_flags(
+        self,
+        command: impl AsyncFnOnce(TenantClient, T, &str) -> Result<()>,
+    ) -> Result<()> {
+        let quote_argument = |text: String| format!("'{}'", text.replace('\'', r"'\''"));
+        let mut flags = format!(
+            "--tenant {} --url {}",
+            self.tenant,
+            quote_argument(self.connection.url.join(","))
+        );
+        if let Some(path) = &self.connection.tls_ca {
+            flags += &format!(" --tls-ca {}", quote_argument(path.display().to_string()));
+        }
+        self.run(async |tenant, arguments| command(tenant, arguments, &flags).await).await
+    }
 }

@@ -4,6 +4,7 @@
 
 mod allocator;
 mod backup;
+mod changes;
 mod check_store;
 mod connection;
 #[cfg(feature = "tools")]
@@ -11,9 +12,11 @@ mod dev;
 mod output;
 mod process;
 mod query;
+mod rollback;
 mod serve;
 mod settings;
 mod status;
+mod tenants;
 mod token;
 
 use std::process::ExitCode;
@@ -56,9 +59,17 @@ enum Command {
     Query(TenantCommand<query::QueryArguments>),
     /// Print a tenant's settings, or change its retention and quotas
     Settings(TenantCommand<settings::SettingsArguments>),
-    /// Print a tenant's size, and its commits and queries so far
-    Usage(TenantCommand<settings::UsageArguments>),
-    /// Show the nodes, the busiest tenants and recent takeovers
+    /// List the tenants, or the deleted ones that can be restored
+    Tenants(tenants::TenantsArguments),
+    /// Print the size of one tenant or of all, and their commits and queries so far
+    Usage(tenants::UsageArguments),
+    /// List a tenant's recent changes with their times and row counts, to find a mistake
+    Changes(TenantCommand<changes::ChangesArguments>),
+    /// Return a tenant to an earlier state, which undoes every change since
+    Rollback(TenantCommand<rollback::RollbackArguments>),
+    /// Bring a deleted tenant back with its last state
+    Undelete(TenantCommand<rollback::UndeleteArguments>),
+    /// Show the verdict, the nodes and recent failures; the exit status is 1 if the cluster is down
     Status(status::StatusArguments),
     /// Run a workload, check every answer, and report latency, cost and CPU
     #[cfg(feature = "tools")]
@@ -108,7 +119,11 @@ fn run_command(command: Command) -> Result<()> {
         Command::Export(command) => run_async(command.run(lantern_transfer::export_tenant)),
         Command::Query(command) => run_async(command.run(query::run_query)),
         Command::Settings(command) => run_async(command.run(settings::run_settings_command)),
-        Command::Usage(command) => run_async(command.run(settings::print_usage)),
+        Command::Tenants(arguments) => run_async(tenants::print_tenants(arguments)),
+        Command::Usage(arguments) => run_async(tenants::print_usage(arguments)),
+        Command::Changes(command) => run_async(command.run_with_flags(changes::print_changes)),
+        Command::Rollback(command) => run_async(command.run_with_flags(rollback::roll_back_tenant)),
+        Command::Undelete(command) => run_async(command.run(rollback::undelete_tenant)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
         #[cfg(feature = "tools")]
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),

@@ -220,6 +220,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
             server = Server::start(options, runtime, bucket) => server?,
             () = &mut termination => return Ok(()),
         };
+        server.wait_for_readiness().await;
         println!("listening on {}", server.get_listen_url());
         termination.await;
         tracing::info!("received a termination signal; handing the tenants over");

@@ -1,4 +1,4 @@
-//! `lantern settings` and `lantern usage`.
+//! `lantern settings`.
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -26,9 +26,6 @@ pub struct SettingsArguments {
     #[arg(long, value_name = "SIZE", value_parser = parse_size_quota)]
     logical_bytes: Option<Quota>,
 }
-
-#[derive(Args)]
-pub struct UsageArguments {}
 
 /// Returns a duration in seconds.
 pub fn parse_retention(text: &str) -> Result<u64> {
@@ -59,8 +56,4 @@ pub async fn run_settings_command(
         false => tenant.put_settings(&update).await?,
     };
     Ok(print_json(&settings)?)
-}
-
-pub async fn print_usage(tenant: TenantClient, _: UsageArguments) -> Result<()> {
-    Ok(print_json(&tenant.get_usage().await?)?)
 }

@@ -5,12 +5,12 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use lantern_api::{
     ClusterStatus, FailureCause, FailureStatus, NodeStatus, RequestStatistics, TakeoverStatus,
-    TenantStatus,
+    TenantStatus, VerdictLevel,
 };
 
 use crate::{
@@ -32,9 +32,12 @@ pub struct StatusArguments {
 
 pub async fn print_status(arguments: StatusArguments) -> Result<()> {
     let status: ClusterStatus = arguments.connection.create_client()?.get_cluster_status().await?;
-    if arguments.json {
-        return Ok(print_json(&status)?);
-    }
+    let output = if arguments.json { print_json(&status) } else { print_tables(&status) };
+    ensure!(status.verdict.level != VerdictLevel::Down, "the cluster is down");
+    Ok(output?)
+}
+
+fn print_tables(status: &ClusterStatus) -> io::Result<()> {
     writeln!(io::stdout(), "{:?}: {}\n", status.verdict.level, status.verdict.reason)?;
     print_table(
         ["requests", "succeeded/s", "failed/s", "overloaded/s", "p50 ms", "p99 ms"],
@@ -42,9 +45,14 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
             .into_iter()
             .map(format_requests),
     )?;
+    if status.nodes.iter().any(|node| node.details.is_none()) {
+        writeln!(io::stdout(), "These figures are partial: not every node has answered.")?;
+    }
     writeln!(io::stdout())?;
     let evicted_rows =
         status.evicted_nodes.iter().map(|node| vec![node.url.clone(), "failed".to_owned()]);
+    let stopped_rows =
+        status.stopped_nodes.iter().map(|node| vec![node.url.clone(), "stopped".to_owned()]);
     print_table(
         [
             "node",
@@ -57,7 +65,7 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
             "tail",
             "memory",
         ],
-        status.nodes.iter().map(format_node).chain(evicted_rows),
+        status.nodes.iter().map(format_node).chain(evicted_rows).chain(stopped_rows),
     )?;
     writeln!(io::stdout(), "\nWrite version: {}", status.write_version)?;
     print_section(
@@ -65,6 +73,18 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
         &["tenant", "node", "reason"],
         &status.unavailable_tenants,
         |tenant| vec![tenant.name.to_string(), tenant.node.clone(), tenant.reason.clone()],
+    )?;
+    print_section(
+        "Tenants over a quota",
+        &["tenant", "quota", "refused/s"],
+        &status.quota_refusals,
+        |entry| {
+            vec![
+                entry.tenant.to_string(),
+                entry.quota.clone(),
+                format!("{:.1}", entry.refusals_per_second),
+            ]
+        },
     )?;
     print_section(
         "Busiest tenants",
@@ -78,7 +98,7 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
         &status.failures,
         format_failure,
     )?;
-    Ok(print_section(
+    print_section(
         "Recent takeovers (ms)",
         &[
             "finished", "tenant", "from", "to", "claim", "recover", "lease", "open", "total",
@@ -86,7 +106,7 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
         ],
         &status.recent_takeovers,
         format_takeover,
-    )?)
+    )
 }
 
 fn print_section<T>(
@@ -112,9 +132,10 @@ fn format_requests((kind, requests): (&str, &RequestStatistics)) -> Vec<String> 
 }
 
 fn format_node(node: &NodeStatus) -> Vec<String> {
+    let errors = node.bucket_error_percent.map(|percent| format!(", {percent}% bucket errors"));
     let state = match node.details.as_ref().and_then(|details| details.bucket_stall_ms) {
         Some(_) => "no bucket".to_owned(),
-        None => format!("{:?}", node.state).to_lowercase(),
+        None => format!("{:?}", node.state).to_lowercase() + &errors.unwrap_or_default(),
     };
     let mut cells = vec![
         node.url.clone(),
@@ -155,12 +176,14 @@ fn format_failure(failure: &FailureStatus) -> Vec<String> {
         FailureCause::BucketUnreachable => "no bucket",
         FailureCause::Unknown => "unknown",
     };
+    let prefix = if failure.is_partial { "at least " } else { "" };
+    let outage_ms = failure.takeovers.first().map_or(0, |takeover| takeover.outage_ms);
     vec![
         format_unix_time(failure.started_at_ms),
         failure.node.clone(),
         cause.to_owned(),
-        failure.takeovers.len().to_string(),
-        failure.takeovers.first().map_or(0, |takeover| takeover.outage_ms).to_string(),
+        format!("{prefix}{}", failure.takeovers.len()),
+        format!("{prefix}{outage_ms}"),
     ]
 }
 

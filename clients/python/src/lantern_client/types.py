@@ -226,8 +226,15 @@ class TenantUsage(TypedDict):
     query_count: int
 
 
+class DeletedTenant(TypedDict):
+    name: str
+    deleted_at: str
+    restorable_until: str
+
+
 class TenantList(TypedDict):
     tenants: list[str]
+    deleted_tenants: NotRequired[list[DeletedTenant]]
     next_cursor: NotRequired[str | None]
 
 

@@ -163,6 +163,7 @@ impl Executor {
             };
         let response = tenant.confirm_commit(commit).await?;
         self.context.counters.commits.increment();
+        open.activity.lock().acknowledged_commit_count += 1;
         encode_response(&response)
     }
 
@@ -203,6 +204,7 @@ impl Executor {
         result.inspect(|_| {
             tenant.record_answered_query();
             self.context.counters.queries.increment();
+            open.activity.lock().answered_query_count += 1;
         })
     }
 

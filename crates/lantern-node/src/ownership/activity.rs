@@ -1,6 +1,6 @@
 //! The recent traffic of an open tenant.
 
-use std::time::Duration;
+use std::{mem::take, time::Duration};
 
 use lantern_tenant::TenantStatistics;
 
@@ -33,9 +33,15 @@ pub(crate) struct Activity {
     pub last_query_time: Option<Duration>,
     /// In commits of one chunk a second.
     pub load: f64,
-    /// The rates of the latest sample alone, which the cluster status shows.
+    /// The rates of the latest sample alone, with the requests that have yet to succeed.
     pub latest_commit_rate: f64,
     pub latest_query_rate: f64,
+    /// The commits and queries that have succeeded since the latest sample.
+    pub acknowledged_commit_count: u64,
+    pub answered_query_count: u64,
+    /// Their rates in the latest sample, which the cluster status shows.
+    pub acknowledged_commit_rate: f64,
+    pub answered_query_rate: f64,
     sample_time: Duration,
     sample_count: u32,
     /// The record count, record bytes and query count at `sample_time`.
@@ -66,6 +72,8 @@ impl Activity {
         let weight = 1.0 / f64::from(self.sample_count);
         self.load += (load - self.load) * weight;
         (self.latest_commit_rate, self.latest_query_rate) = (commit_rate, query_rate);
+        self.acknowledged_commit_rate = take(&mut self.acknowledged_commit_count) as f64 / seconds;
+        self.answered_query_rate = take(&mut self.answered_query_count) as f64 / seconds;
         self.recent_query_count *= (-seconds / QUERY_RETENTION.as_secs_f64()).exp();
         self.recent_query_count += (totals[2] - self.totals[2]) as f64;
         if query_rate > 0.0 {

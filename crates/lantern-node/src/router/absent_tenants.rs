@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use lantern_api::{
-    ApiError, Epoch, ErrorCode, PositionResponse, TenantGeneration, TenantName, TenantOperation,
+    ApiError, DeletedTenant, Epoch, ErrorCode, PositionResponse, TenantGeneration, TenantName,
+    TenantOperation,
 };
 use lantern_log::{LogError, StoredManifest};
-use lantern_tenant::{has_history, is_retaining_tombstone};
+use lantern_tenant::{TenantContext, has_history, is_retaining_tombstone};
 use serde::Serialize;
 
 use super::Router;
@@ -36,6 +37,7 @@ impl Router {
 /// Returns the reply for a tenant that does not exist, or `None` if `request` may create it.
 /// `tombstone_age` is a lower bound of the time since the deletion.
 pub(crate) fn answer_absent_tenant(
+    context: &TenantContext,
     request: &NodeRequest,
     tombstone: Option<&StoredManifest>,
     tombstone_age: Option<Duration>,
@@ -58,6 +60,14 @@ pub(crate) fn answer_absent_tenant(
         (operation, ..) => {
             let message = format!("tenant {} does not exist", request.tenant);
             let mut error = ApiError::new(ErrorCode::TenantNotFound, message);
+            if let Some(DeletedTenant { name, deleted_at, restorable_until }) =
+                tombstone.and_then(|tombstone| context.describe_deleted_tenant(tombstone))
+            {
+                error.message = format!(
+                    "tenant {name} was deleted at {deleted_at}; `lantern undelete` restores it until {restorable_until}"
+                );
+                error = error.with_detail("restorable_until", restorable_until);
+            }
             if let Some(tombstone) = tombstone.filter(|tombstone| has_history(tombstone)) {
                 error = error.with_detail("retained_incarnation", tombstone.incarnation.0);
             }

@@ -203,7 +203,8 @@ impl Router {
     ) -> Option<AttemptResult> {
         let tenant = &request.tenant;
         let age = tombstone.as_ref().and_then(|old| self.ownership.find_tombstone_age(old));
-        if let Some(reply) = answer_absent_tenant(request, tombstone.as_deref(), age) {
+        let context = &self.context.tenant_context;
+        if let Some(reply) = answer_absent_tenant(context, request, tombstone.as_deref(), age) {
             if let Some(tombstone) = tombstone
                 && reply.status == 200
                 && crate::execution::is_purge(request)

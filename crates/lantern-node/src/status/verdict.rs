@@ -9,6 +9,12 @@ const MIN_DOWN_PERCENT: f64 = 50.0;
 /// Keeps a few timeouts in an idle cluster from counting as an outage.
 const MIN_DOWN_ERRORS_PER_SECOND: f64 = 3.0;
 
+/// Twice the longest that a request budget delays a commit.
+const MIN_SLOW_MEDIAN_MS: f64 = 2000.0;
+
+/// Keeps a few expensive queries in an idle cluster from counting as slow service.
+const MIN_SLOW_QUERIES_PER_SECOND: f64 = 3.0;
+
 /// A replacement may have another URL, so an evicted node affects the verdict only for this long.
 const EVICTION_RELEVANCE_MS: u64 = 10 * 60 * 1000;
 
@@ -43,6 +49,23 @@ fn find_degradation(status: &ClusterStatus) -> Option<String> {
         let tenant = status.unavailable_tenants.first()?;
         Some(format!("Tenant {} is unavailable: {}", tenant.name, tenant.reason))
     };
+    let find_bucket_errors = || {
+        let nodes = status.nodes.iter();
+        let (percent, url) =
+            nodes.filter_map(|node| Some((node.bucket_error_percent?, &node.url))).max()?;
+        Some(format!("The bucket refuses or fails {percent}% of the requests of node {url}."))
+    };
+    let find_slow_requests = || {
+        let kinds = [
+            ("commits", &status.traffic.commits, 0.0),
+            ("queries", &status.traffic.queries, MIN_SLOW_QUERIES_PER_SECOND),
+        ];
+        kinds.into_iter().find_map(|(kind, requests, min_rate)| {
+            let median_ms = requests.p50_ms?;
+            (median_ms >= MIN_SLOW_MEDIAN_MS && requests.successes_per_second >= min_rate)
+                .then(|| format!("Half of the {kind} take {:.1} s or more.", median_ms / 1000.0))
+        })
+    };
     let find_errors = || {
         describe_share(
             status,
@@ -52,7 +75,7 @@ fn find_degradation(status: &ClusterStatus) -> Option<String> {
         )
     };
     let find_overload = || {
-        let result = "are refused for overload or a quota";
+        let result = "are refused for overload";
         describe_share(
             status,
             MIN_DEGRADED_PERCENT,
@@ -69,8 +92,10 @@ fn find_degradation(status: &ClusterStatus) -> Option<String> {
         ))
     };
     (find_faulty_member(status).or_else(find_unavailable_tenant))
+        .or_else(find_bucket_errors)
         .or_else(find_errors)
         .or_else(find_overload)
+        .or_else(find_slow_requests)
         .or_else(find_eviction)
 }
 
@@ -114,7 +139,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn level_follows_the_share_of_failed_requests() {
+    fn level_follows_the_share_of_failed_requests_and_their_latency() {
         let node = NodeStatus {
             url: String::new(),
             id: String::new(),
@@ -122,6 +147,7 @@ mod tests {
             min_protocol_version: 2,
             max_protocol_version: 2,
             details: Some(NodeDetails::default()),
+            bucket_error_percent: None,
         };
         let mut status = ClusterStatus { nodes: vec![node], ..ClusterStatus::default() };
         for (rates, level, reason) in [
@@ -140,6 +166,16 @@ mod tests {
             ] = rates;
             let verdict = compute_verdict(&status);
             assert!(verdict.level == level && verdict.reason.starts_with(reason), "{verdict:?}");
+        }
+        for (successes_per_second, reason) in
+            [(1.0, "Every node"), (9.0, "Half of the queries take 3.0 s")]
+        {
+            status.traffic.queries = RequestStatistics {
+                successes_per_second,
+                p50_ms: Some(3000.0),
+                ..Default::default()
+            };
+            assert!(compute_verdict(&status).reason.starts_with(reason), "{reason}");
         }
     }
 }

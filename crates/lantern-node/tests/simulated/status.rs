@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use lantern_api::{ClusterStatus, FailureCause, TenantOperation, VerdictLevel};
-use lantern_bucket::Connectivity;
+use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_node::Layout;
 use tokio::time::sleep;
 
@@ -140,4 +140,79 @@ async fn traffic_covers_all_nodes_and_only_the_latest_seconds() {
     assert_eq!((traffic.queries.errors_per_second, traffic.queries.p50_ms), (1.0, None));
     sleep_seconds(3).await;
     assert_eq!(get_status(&cluster).await.traffic.commits, Default::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_and_tenant_rates_count_only_acknowledged_commits() {
+    let (cluster, _traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
+    (0..3).for_each(|index| {
+        cluster.get_node(index).store.set_connectivity(Connectivity::Unreachable)
+    });
+    let mut commits = Vec::new();
+    for index in 0..300 {
+        let sender = cluster.clone();
+        let commit = async move { sender.commit_row(0, "tenant0", &format!("r{index}")).await };
+        commits.push(cluster.runtime.spawn(commit));
+        sleep(Duration::from_millis(10)).await;
+    }
+    for node in get_status(&cluster).await.nodes {
+        assert_eq!(node.details.unwrap().commits_per_second, 0.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_is_not_healthy_while_the_bucket_refuses_most_requests() {
+    let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
+    for throttle_probability in [0.5, 0.8, 0.01] {
+        cluster.store.set_profile(FaultProfile { throttle_probability, ..FaultProfile::STANDARD });
+        sleep_seconds(15).await;
+        for _ in 0..10 {
+            sleep_seconds(1).await;
+            let verdict = get_status(&cluster).await.verdict;
+            assert_eq!(
+                verdict.level == VerdictLevel::Healthy,
+                throttle_probability < 0.5,
+                "{verdict:?}"
+            );
+        }
+    }
+    traffic.finish().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_node_is_ready_only_once_every_member_reaches_it() {
+    for (node_count, blocked_count) in [(2, 1), (3, 1), (3, 2)] {
+        let cluster = TestCluster::start(node_count, create_options(Layout::Shared)).await;
+        cluster.drain_and_stop_node(0).await;
+        // These members still resolve its name to the IP address of the previous process.
+        (1..=blocked_count)
+            .for_each(|index| cluster.network.block_link(&get_address(index), &get_address(0)));
+        cluster.start_nodes([0]).await;
+        for _ in 0..30 {
+            assert!(!cluster.get_node(0).node.is_ready(), "{blocked_count} of {node_count}");
+            sleep_seconds(1).await;
+        }
+        cluster.network.heal_partitions();
+        sleep_seconds(3).await;
+        assert!((0..node_count).all(|index| cluster.get_node(index).node.is_ready()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stopped_node_is_no_failure_and_makes_earlier_ones_partial() {
+    let cluster = TestCluster::start(3, create_options(Layout::Dedicated)).await;
+    cluster.kill_node(0);
+    sleep_seconds(5).await;
+    cluster.start_nodes([0]).await;
+    // A node with dedicated streams asks for a sweep when it leaves.
+    while cluster.create_tenant(0, &format!("t{}", cluster.runtime.random_u64())).await != 0 {}
+    assert!(!get_status(&cluster).await.failures[0].is_partial);
+    cluster.drain_and_stop_node(0).await;
+    let status = get_status(&cluster).await;
+    assert_eq!(Vec::from_iter(status.failures.iter().map(|failure| failure.is_partial)), [true]);
+    assert_eq!(
+        Vec::from_iter(status.stopped_nodes.iter().map(|node| &node.url)),
+        [&get_address(0)]
+    );
+    assert_eq!(status.verdict.level, VerdictLevel::Healthy);
 }

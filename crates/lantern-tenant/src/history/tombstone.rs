@@ -4,7 +4,7 @@
 //! an empty snapshot with the quotas, and the predecessors; without either, it has no state.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Position, SettingKey};
+use lantern_api::{ApiError, DeletedTenant, Position, SettingKey, format_time_ms};
 use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{Snapshot, encode_empty_state};
@@ -73,6 +73,17 @@ impl TenantContext {
             trailer.predecessors.retain(|other| self.is_in_future(other.erasure_time_ms));
         }
         Ok(state)
+    }
+
+    /// Returns the tenant that `tombstone` has deleted, while it can be restored.
+    pub fn describe_deleted_tenant(&self, tombstone: &Manifest) -> Option<DeletedTenant> {
+        let history = self.decode_unexpired_state(tombstone).ok()?.history?;
+        let erasure_time_ms = history.get_erasure_time_ms();
+        Some(DeletedTenant {
+            name: tombstone.tenant.clone(),
+            deleted_at: format_time_ms(erasure_time_ms.saturating_sub(history.retention_ms)),
+            restorable_until: format_time_ms(erasure_time_ms),
+        })
     }
 
     fn decode_schema(&self, state: &CheckpointState) -> Result<TenantSchema, RunError> {

@@ -184,6 +184,7 @@ async fn web_pages_cannot_use_an_anonymous_node() {
     for (headers, expected_status) in [
         (vec![("origin", "https://example.org")], 403),
         (vec![("origin", "null")], 403),
+        (vec![("origin", "http://127.0.0.1:1"), ("sec-fetch-site", "same-site")], 403),
         (vec![("origin", "http://rebound.example"), ("host", "rebound.example")], 403),
         (vec![("origin", own_origin)], 201),
     ] {

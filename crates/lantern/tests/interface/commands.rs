@@ -1,9 +1,9 @@
-//! `lantern dev`, `query` and `status`.
+//! `lantern dev`, `query`, `status`, and the commands that find and undo a mistake.
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, create_command, run_command};
+use crate::harness::{TestCluster, create_command, run_command, send_request};
 use crate::support::wait_until;
 
 #[tokio::test]
@@ -63,4 +63,69 @@ async fn query_and_status_print_tables_and_json() {
         status.contains(cluster.processes.get_node_url(0)) && status.contains("healthy"),
         "{status}"
     );
+}
+
+#[tokio::test]
+async fn quota_refusals_are_counted_for_their_tenant_and_not_for_the_cluster() {
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 2, Vec::new()).await;
+    cluster.call_route("PUT /v1/tenants/t", Value::Null).await;
+    cluster.run_lantern("settings --tenant t --queries-per-second 0").await.unwrap();
+    let query = json!({"queries": [{"type": "count"}]});
+    let status = wait_until("another node reports the refusals", async || {
+        let request = cluster.create_request(1, "POST /v1/tenants/t/query", &query);
+        assert_eq!(send_request(request).await.0, 429);
+        let (_, status) = cluster.call_route("GET /v1/cluster", Value::Null).await;
+        (status["quota_refusals"][0]["tenant"] == "t").then_some(status)
+    })
+    .await;
+    assert_eq!(status["quota_refusals"][0]["quota"], "queries_per_second");
+    assert_eq!(status["verdict"]["level"], "healthy");
+    for node in 0..2 {
+        let reply =
+            cluster.create_request(node, "GET /metrics", &Value::Null).send().await.unwrap();
+        assert!(reply.text().await.unwrap().contains("\nlantern_overloaded_total 0"));
+    }
+}
+
+#[tokio::test]
+async fn deletions_are_found_and_undone_with_the_printed_commands() {
+    let cluster =
+        TestCluster::start_in(tempfile::tempdir().unwrap(), 1, vec!["--retention=1h".into()]).await;
+    let run_lantern = async |arguments: &str| cluster.run_lantern(arguments).await.unwrap();
+    let run_suggestion = async |output: &str| {
+        run_lantern(&output.rsplit_once("lantern ").unwrap().1.replace('\'', "")).await
+    };
+    let count_rows = async |tenant: &str| {
+        let usages = run_lantern("usage --all-tenants --json").await;
+        serde_json::from_str::<Value>(&usages).unwrap()[tenant]["row_count"].as_u64()
+    };
+    cluster.write_file("rows.csv", "id\na\nb\nc\nd");
+    run_lantern("import --tenant t rows.csv").await;
+    for (request_id, operation) in [
+        ("bad", json!({"op": "delete_where", "filter": {"$id": {"$lt": "d"}}})),
+        ("small", json!({"op": "delete", "id": "d"})),
+        ("later", json!({"op": "upsert", "id": "e"})),
+    ] {
+        let commit = json!({"request_id": request_id, "operations": [operation]});
+        assert_eq!(cluster.call_route("POST /v1/tenants/t/commit", commit).await.0, 200);
+    }
+    let output = run_lantern("changes --tenant t --deletions 2 --limit 1 --since 1d").await;
+    assert!(output.contains("rows deleted: 3") && !output.contains("small"), "{output}");
+    run_suggestion(&format!("{output} --as before")).await;
+    assert_eq!([count_rows("t").await, count_rows("before").await], [Some(1), Some(4)]);
+    let output = run_suggestion(&output).await;
+    assert_eq!(count_rows("t").await, Some(4));
+    run_suggestion(&output).await;
+
+    assert!(cluster.run_lantern("undelete --tenant t").await.unwrap_err().contains("not deleted"));
+    cluster.call_route("DELETE /v1/tenants/t", Value::Null).await;
+    cluster.call_route("DELETE /v1/tenants/before?purge=true", Value::Null).await;
+    let output = run_lantern("tenants --deleted").await;
+    assert!(output.contains(" t ") && !output.contains("before"), "{output}");
+    assert!(
+        cluster.run_lantern("usage --tenant t").await.unwrap_err().contains("lantern undelete")
+    );
+    run_lantern("undelete --tenant t").await;
+    assert_eq!((run_lantern("tenants").await.as_str(), count_rows("t").await), ("t", Some(1)));
+    assert!(run_lantern("changes --tenant t --until 0s").await.contains("bad"));
 }
