@@ -15,8 +15,9 @@ it skips the six faults that need the simulator, and the erasure check.
 
 It prints a verdict for each promise and exits with 1 on a violation, leaving the record, the logs and the
 bucket in a directory that it names. `--record FILE` checks a saved record again. The seed fixes the order
-of the faults and each client's random choices, not the timing. All faults take about 7 minutes, and the
-wait for deleted bytes up to 15 more; `--erasure-timeout 0` skips it. The record takes about 350 MB of
+of the faults and each client's random choices, not the timing. A run of all faults takes about 10 minutes with its check,
+or 20 with large tenants and partitions. `--check-processes` sets the check's parallelism. The wait for deleted bytes
+takes up to 15 more; `--erasure-timeout 0` skips it. The record takes about 350 MB of
 memory for each minute of load, and several times that with `--large-tenants`.
 
 ## The promises
@@ -56,6 +57,7 @@ memory for each minute of load, and several times that with `--large-tenants`.
 | `pins` | Each holder has its own pin, which ends with the tenant | A pinned read returns the rows at the pin's creation, in the same order of calls |
 | `filter-score` | Hidden rows count in no BM25 statistic | A search under a permission filter has the scores of the rows that a scan in the same request returns |
 | `errors` | No crash, `internal` or `corruption`; commit errors have an outcome | Every reply |
+| `audit-stall` | None of the product's: the audit [kept measuring](#stalls-of-the-audit) `P5-10s` | A tenant's next probe starts within 2 s of the last one's reply or timeout |
 
 Checked by hand, once: every route, key, default, limit, error code and scope of the API reference, the
 flags and variables of `dev`, `serve` and `s3sim`, a cursor after 590 s, and erasure after `/compact`.
@@ -78,9 +80,9 @@ A general linearizability search was not needed. After the last `resolve` every 
 aborted, so the checker replays the commits in position order on two dictionaries and compares each read
 with them. The cost is linear, and every byte of a reply is checked.
 
-`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 57 ways, at least one for
+`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 58 ways, at least one for
 each verdict but `bulk`, which `test_bulk_model.py` covers; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
-enforces neither of the two verdicts that depend on the machine's speed.
+enforces none of the three verdicts that depend on the machine's speed.
 
 ### Resent requests
 
@@ -254,7 +256,7 @@ Each ran once, up to three clusters side by side, at a load average of 2 to 64 (
    fault succeeded within 1.4 s. But for 36 s the 30 probe loops spent a median of 8 s between requests, where they wait on the `stop_event` that all
    clients share. Loops with a timeout of 0 slowed from 5 ms to 3.8 s too. That matches a convoy on the event's lock, which was reproduced without Lantern:
    with 120 loops and 6 busy threads, holding the lock once for 0.3 s raised the median wait from 0.2 to 5.3 s, measured 8 to 20 s later. Busy threads alone did not.
-   So the bound was not measured in those 36 s. The audit is unchanged; an event for each loop would remove the shared lock.
+   So the bound was not measured in those 36 s. The audit [has been repaired](#stalls-of-the-audit) since.
 3. By reading: each restart extended the wait for restarting nodes, without a limit. In a simulated cluster, ten staggered restarts blocked commits for
    16.5 s, and a crash loop beside a dead node for 18.3 s. `879a7b1` limits the wait to 6 s, and the longest outage of 200 seeds was 8.9 s.
    The test's crash loop ends at the dead node's eviction. A longer one kills successors, which starts the bound again, and took 13 to 17 s in 3 of 30 seeds.
@@ -271,6 +273,33 @@ no violation, including of `schema` and `P5-10s`. The check of its bulk tenant w
 
 The audit does not check staggered restarts, the daily sweep, the bound on 100 Mbit/s links,
 the feed's `resolutions` and `base64` vectors, or that a copy holds no deleted rows.
+
+### Stalls of the audit
+
+These runs used the simulator of `f51facf` and nodes of a later release build, at a load average of 27 to 105.
+Seed 213 ran with large tenants and only the rolling restart under overload, once before the [repair](test-changes.md#the-audits-own-stalls) and once after it.
+
+| | Before | After |
+|---|---|---|
+| Threads that waited for an `Event`'s lock, in stack samples every 2 s | 0 for 110 s, then 82 to 104 until the overload ended | No lock |
+| Longest gap between commits | 9.7 s | 1.0 s |
+| Longest time without a probe | Not recorded | 0.6 s |
+| Exchanges; violations | 30,155; none | 43,564; none |
+
+That confirms the convoy. Before it formed, the audit was slow too: drains that took 1.1 to 1.3 s by the nodes' logs were recorded as exits after
+20 to 25 s, which includes starting the burst's threads. So the 92 added clients moved to another process. The gain of each change was not measured.
+With large tenants the audit's process still uses a whole core, and faults last longer than their nominal time.
+
+**The whole of seed 213 still has no verdict.** It ran all its faults, but the machine ran out of memory during the final reads, and the record was lost.
+
+### The time of the check
+
+Seed 216 with the bulk tenant took 547 s for 25 faults and 131,611 exchanges. Its longest gap was 5.7 s. It violated only `errors`: a paused node
+died in the second in which the shell that had started the audit exited. A stopped `sleep` gets SIGHUP in the same situation.
+
+The check of that record took 76 s; the 12 minutes of earlier runs were not reproduced. Of the histories' CPU time, 93% went to the expected results of bulk
+searches, each of which scanned 200,000 ids for the first ten. They now merge the classes' sorted ids. The causes of feed interruptions are computed once
+instead of by an exponential recursion, and tenants are checked in parallel. Four processes take 22 s, of which 15 s load the saved record.
 
 ## Runs
 

@@ -120,17 +120,12 @@ def main() -> int:
             endpoint = os.environ["LANTERN_TEST_S3_ENDPOINT"]
             options.store_flags = ["--store-endpoint", endpoint, "--store-bucket", f"s3://lantern/{directory.name}"]
         record = run_scenario(options)
-    is_clean = False
-    try:
-        report = check_record(record, arguments.check_processes)
-        print_summary(record, report)
-        is_clean = not report.get_violated_promises()
-    finally:
-        if directory and is_clean and not arguments.keep:
-            shutil.rmtree(directory)
-        elif directory:
-            record.save(directory / "record.json")
-    return 0 if is_clean else 1
+        record.save(directory / "record.json")
+    report = check_record(record, arguments.check_processes)
+    print_summary(record, report)
+    if directory and not (arguments.keep or report.get_violated_promises()):
+        shutil.rmtree(directory)
+    return 1 if report.get_violated_promises() else 0
 
 
 if __name__ == "__main__":
