@@ -414,6 +414,7 @@ No limit, timing, workload or seed changed. [A second reader](#a-second-reading-
 `restores.rs` expected `snapshot_expired` with `resume_position` at such a restore, which the feed now describes. The test instead requires the change, and that the whole feed
 reproduces the tenant. `restore_above_32_mib_spans_pages_that_have_only_the_differences` keeps the assertion on the error, for a consumer without a cursor.
 The simulation's consumer now passes a cursor, so that shrunk thresholds split its restores.
+A second reader finds the test stricter. The simulation is **narrower**: it joins adjacent changes of one position without checking for a cursor between them.
 
 ## A second reading of the remaining changes
 
