@@ -11,6 +11,7 @@ import functools
 import http.client
 import json
 import multiprocessing
+import os
 import re
 import resource
 import socket
@@ -155,10 +156,10 @@ class Experiment:
             self.statuses.update(pool.map(lambda body: send_request(self.port, path, body), bodies))
         self.report["seconds"] = round(time.monotonic() - start_time, 2)
 
-    def send_without_reading(self, path: str, content_length: int, body: bytes) -> None:
+    def send_without_reading(self, path: str, content_length: int, body: bytes, method: str = "POST") -> None:
         address = ("127.0.0.1", self.port)
         connection = socket.create_connection(address, REQUEST_TIMEOUT_SECONDS)
-        head = f"POST /v1/tenants/{path} HTTP/1.1\r\nHost: 127.0.0.1:{self.port}\r\n"
+        head = f"{method} /v1/tenants/{path} HTTP/1.1\r\nHost: 127.0.0.1:{self.port}\r\n"
         head += f"Content-Length: {content_length}\r\n\r\n"
         self.stack.enter_context(connection).sendall(head.encode() + body)
 
@@ -435,7 +436,7 @@ def keep_connections_open(experiment: Experiment) -> None:
 
 
 def send_to_paths(experiment: Experiment, method: str, requests: list[tuple[str, bytes]]) -> None:
-    with experiment.measure_tenant(), ThreadPoolExecutor(len(requests)) as pool:
+    with experiment.measure_tenant(), ThreadPoolExecutor(200) as pool:
         send = functools.partial(send_request, experiment.port, method=method)
         experiment.statuses.update(pool.map(lambda request: send(*request), requests))
 
@@ -447,6 +448,117 @@ def read_nested_changes(experiment: Experiment) -> None:
     patches = [{"op": "patch", "id": f"{index:08}", "set": {"n": 2}} for index in range(20)]
     experiment.send_until_accepted("heavy/commit", create_commit(patches))
     send_to_paths(experiment, "GET", [(f"heavy/changes?after={i}", b"") for i in range(3, 20)])
+
+
+def visit_tenants(tenant_count: int, visit_tenant: Callable[[str], None]) -> None:
+    with ThreadPoolExecutor(max(4, tenant_count // 50)) as pool:
+        list(pool.map(visit_tenant, (f"tenant{index}" for index in range(tenant_count))))
+
+
+def retain_snapshots(experiment: Experiment, **query_options: object) -> None:
+    """Each of 45 tenants writes 30 MB, reads one page of it and is checkpointed."""
+    rows = [{"op": "upsert", "id": str(i), "fields": {"data": "x" * 30_000}} for i in range(1000)]
+
+    def prepare_tenant(tenant: str) -> None:
+        experiment.send_until_accepted(tenant, method="PUT")
+        experiment.send_until_accepted(f"{tenant}/settings", {"retention_seconds": 3600}, "PUT")
+        for start in range(0, len(rows), 250):
+            experiment.send_until_accepted(f"{tenant}/commit", create_commit(rows[start : start + 250]))
+        query = {"queries": [{"type": "scan", "limit": 10}], **query_options}
+        experiment.send_until_accepted(f"{tenant}/query", query)
+        experiment.send_until_accepted(f"{tenant}/checkpoint")
+
+    with experiment.measure_tenant():
+        visit_tenants(45, prepare_tenant)
+
+
+@register_load
+def leave_cursors_open(experiment: Experiment) -> None:
+    retain_snapshots(experiment)
+
+
+@register_load
+def read_past_positions(experiment: Experiment) -> None:
+    retain_snapshots(experiment, at_position=5)
+
+
+@register_load
+def send_many_filtered_patches(experiment: Experiment) -> None:
+    """A node on one core gets up to 1,000 concurrent patches of 11 rows each."""
+    experiment.load_rows(11_000, 1000, lambda index: {"group": index // 11})
+    for thread in Path(f"/proc/{experiment.nodes[0].pid}/task").iterdir():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), {max(os.sched_getaffinity(0))})
+    patches = ({"op": "patch_where", "filter": {"group": i % 1000}, "set": {"n": i}} for i in range(10_000))
+    with experiment.measure_tenant(), experiment.measure_tenant("heavy"):
+        experiment.send_concurrently("commit", 1000, lambda: create_commit([next(patches)]), 10)
+
+
+@register_load
+def read_nested_bulk_patch(experiment: Experiment) -> None:
+    experiment.send_until_accepted("heavy/settings", {"retention_seconds": 3600}, "PUT")
+    experiment.load_rows(100_000, 10_000, lambda _: {"kind": 1})
+    fields = {"items": [{"": {"": 0}}] * 40}
+    patch = {"op": "patch_where", "filter": {"kind": 1}, "set": fields, "max_rows": 100_000}
+    experiment.send_until_accepted("heavy/commit", create_commit([patch]))
+    send_to_paths(experiment, "GET", [("heavy/changes?after=12&limit=1", b"")] * 8)
+
+
+@register_load
+def merge_patched_large_rows(experiment: Experiment) -> None:
+    experiment.load_rows(4000, 10, lambda _: {"kind": 1, "data": "x" * 900_000})
+    patch = {"op": "patch_where", "filter": {"kind": 1}, "set": {"is_open": True}, "max_rows": 4000}
+    with experiment.measure_tenant():
+        experiment.send_until_accepted("heavy/commit", create_commit([patch]))
+        experiment.send_until_accepted("heavy/compact")
+
+
+@register_load
+def read_old_changes(experiment: Experiment) -> None:
+    experiment.send_until_accepted("heavy/settings", {"retention_seconds": 3600}, "PUT")
+    experiment.load_rows(4000, 40, lambda _: {"data": "x" * 10_000})
+    experiment.send_until_accepted("heavy/checkpoint")
+    paths = [f"heavy/changes?after={2 + index % 100}&limit=1" for index in range(10_000)]
+    send_to_paths(experiment, "GET", [(path, b"") for path in paths])
+
+
+@register_load
+def keep_long_polls_open(experiment: Experiment) -> None:
+    experiment.send_until_accepted("heavy/settings", {"retention_seconds": 3600}, "PUT")
+    with experiment.measure_tenant():
+        for _ in range(5000):
+            experiment.send_without_reading("heavy/changes?after=2&wait_ms=20000", 0, b"", "GET")
+        time.sleep(5)
+
+
+@register_load
+def take_over_many_tenants(experiment: Experiment) -> None:
+    """A new node recovers 1,500 tenants whose rows are in the log."""
+    rows = [{"op": "upsert", "id": str(i), "fields": {"data": "x" * 3000}} for i in range(20)]
+
+    def prepare_tenant(tenant: str) -> None:
+        experiment.send_until_accepted(tenant, method="PUT")
+        experiment.send_until_accepted(f"{tenant}/commit", create_commit(rows))
+
+    visit_tenants(1500, prepare_tenant)
+    experiment.restart_node()
+    with experiment.measure_tenant():
+        visit_tenants(1500, lambda tenant: experiment.send_until_accepted(f"{tenant}/query", create_scans(1)))
+
+
+@register_load
+def create_large_schemas(experiment: Experiment) -> None:
+    schema = encode_json({"text": {f"t{index:0511}": {} for index in range(256)}})
+    with experiment.measure_tenant():
+        visit_tenants(3000, lambda tenant: experiment.send_until_accepted(tenant, schema, "PUT"))
+
+
+@register_load
+def keep_many_connections_open(experiment: Experiment) -> None:
+    body = create_scans(1) + b" " * 60_000
+    with experiment.measure_tenant():
+        for _ in range(19_000):
+            experiment.send_without_reading("heavy/query", len(body), body)
 
 
 def main() -> int:
