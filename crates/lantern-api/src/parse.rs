@@ -21,17 +21,23 @@ pub fn parse_request<T: DeserializeOwned + Validate>(body: &[u8]) -> Result<T, A
     if body.trim_ascii_start().first() != Some(&b'{') {
         return Err(ApiError::invalid_request("the request body must be a JSON object"));
     }
-    let request: T = serde_json::from_slice(body).map_err(|error| {
-        // Tracking the path costs time, so only a body that has failed is parsed again with it.
-        let mut deserializer = serde_json::Deserializer::from_slice(body);
-        let message = match serde_path_to_error::deserialize::<_, T>(&mut deserializer) {
-            Err(located_error) => located_error.to_string(),
-            Ok(_) => error.to_string(),
-        };
-        ApiError::invalid_request(abbreviate_text(&message))
-    })?;
+    // One check of the whole body is faster than `from_slice`'s check of each string.
+    let request: T = match simdutf8::basic::from_utf8(body).map(serde_json::from_str) {
+        Ok(Ok(request)) => request,
+        _ => parse_with_path(body)
+            .map_err(|message| ApiError::invalid_request(abbreviate_text(&message)))?,
+    };
     request.validate()?;
     Ok(request)
+}
+
+/// Tracking the path of an error costs time, so only a body that has failed is parsed with it.
+#[cold]
+fn parse_with_path<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let request =
+        serde_path_to_error::deserialize(&mut deserializer).map_err(|error| error.to_string())?;
+    deserializer.end().map(|()| request).map_err(|error| error.to_string())
 }
 
 /// Returns an upper estimate of the memory that [`parse_request`] needs for `body`.

@@ -3,6 +3,7 @@
 //! Serde's derived form buffers the whole object first, which doubles the cost of a vector and
 //! loses the name of the key at fault. This form streams when the tag is the first key.
 
+use compact_str::CompactString;
 use serde::de::{Error, MapAccess};
 use serde_json::Value;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
@@ -13,19 +14,19 @@ use crate::Fields;
 pub(crate) fn read_tag<'de, M: MapAccess<'de>>(
     map: &mut M,
     tag_key: &'static str,
-) -> Result<(String, Option<Value>), M::Error> {
+) -> Result<(CompactString, Option<Value>), M::Error> {
     let mut entries = Fields::new();
-    while let Some(key) = map.next_key::<String>()? {
+    while let Some(key) = map.next_key::<CompactString>()? {
         if key == tag_key && entries.is_empty() {
             return Ok((map.next_value()?, None));
         }
-        if entries.contains_key(&key) {
+        if entries.contains_key(key.as_str()) {
             return Err(Error::custom(format_args!("duplicate field `{key}`")));
         }
-        entries.insert(key, map.next_value()?);
+        entries.insert(key.into(), map.next_value()?);
     }
     match entries.remove(tag_key) {
-        Some(Value::String(tag)) => Ok((tag, Some(Value::Object(entries)))),
+        Some(Value::String(tag)) => Ok((tag.into(), Some(Value::Object(entries)))),
         Some(other) => Err(Error::custom(format_args!("`{tag_key}` is {other}, not a string"))),
         None => Err(Error::missing_field(tag_key)),
     }

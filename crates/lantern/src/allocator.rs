@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::time::Duration;
 use std::{io, ptr, thread};
 
+use lantern_index::prefetch::prefetch_address;
 use mimalloc::MiMalloc;
 
 const BLOCK_ALIGNMENT: usize = 16;
@@ -91,6 +92,8 @@ impl ThreadCache {
         let block = Some(list.head.get()).filter(|block| !block.is_null())?;
         // SAFETY: the list owns `block`, and `push_block` has written a pointer to its start.
         list.head.set(unsafe { block.cast::<*mut u8>().read() });
+        // A thread usually wakes with cold CPU caches, so each link would be a dependent miss.
+        prefetch_address(list.head.get().cast());
         list.byte_count.set(list.byte_count.get() - CLASS_LAYOUTS[class_index].size());
         Some(block)
     }

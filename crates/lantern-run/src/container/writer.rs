@@ -185,9 +185,13 @@ impl RunWriter {
         let mut object = match (index_bytes, payload_bytes) {
             (0, 0) => return Ok(()),
             (_, 0) => index.bytes,
+            (0, _) => payload.bytes,
             _ => {
-                let start = OBJECT_PREFIX.len();
-                payload.bytes.splice(start..start, index.get_blocks().iter().copied());
+                // `Vec::splice` would copy byte by byte.
+                let payload_range = OBJECT_PREFIX.len()..payload.bytes.len();
+                payload.bytes.resize(index.bytes.len() + payload_range.len(), 0);
+                payload.bytes.copy_within(payload_range, index.bytes.len());
+                payload.bytes[..index.bytes.len()].copy_from_slice(&index.bytes);
                 payload.bytes
             }
         };
