@@ -18,6 +18,7 @@ use lantern_api::{
 use lantern_runtime::Pool;
 use lantern_scheduler::{
     Class, CpuScheduler, MemoryAccount, MemoryLedger, MemoryUse, Reservation, TaskSize, TenantKey,
+    WorkContext,
 };
 use lantern_tenant::{Tenant, TenantError};
 use serde::de::DeserializeOwned;
@@ -32,19 +33,22 @@ const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Refusals let the I/O threads park, so they count as saturated for this long after the last sign.
+const SATURATION_HOLD_TIME: Duration = Duration::from_secs(1);
+
 pub(crate) struct Admission {
     context: Arc<NodeContext>,
     cpu: CpuScheduler,
     /// How many more bytes of records may await a checkpoint.
     free_log_bytes: AtomicU64,
-    /// Whether even small bodies are parsed by the scheduler. Their backlog would otherwise be in
+    /// Whether even small bodies wait in the CPU queue. Their backlog would otherwise be in
     /// the sockets, where it is neither fair nor visible.
     is_io_saturated: AtomicBool,
     scheduling_delay_micros: AtomicU64,
 }
 
-pub(crate) fn classify_body(body: &[u8]) -> TaskSize {
-    match body.len() {
+pub(crate) fn classify_body(body_bytes: usize) -> TaskSize {
+    match body_bytes {
         ..=MAX_INLINE_BODY_BYTES => TaskSize::Short,
         size if size <= MAX_INTERACTIVE_BODY_BYTES => TaskSize::Unbounded,
         _ => TaskSize::Bulk,
@@ -86,8 +90,23 @@ impl Admission {
         Err(ApiError::overloaded(Gate::Checkpoints, message))
     }
 
-    /// Returns the size of the task that parses `body`, or `None` if the I/O thread should do that,
-    /// which saves two thread switches.
+    /// See [`crate::Node::admit_headers`].
+    pub fn admit_headers(
+        &self,
+        account: &MemoryAccount,
+        operation: &TenantOperation,
+        body_bytes: usize,
+    ) -> Result<Reservation, ApiError> {
+        if *operation == TenantOperation::Commit
+            && let Some((size, tenant)) = self.find_task_size(body_bytes).zip(account.get_tenant())
+            && !self.cpu.admit_task(WorkContext::new(Class::Commit, tenant), size)
+        {
+            return Err(Class::Commit.report_exceeded_share(Gate::Cpu));
+        }
+        account.reserve_bytes(REQUEST_OVERHEAD_BYTES)
+    }
+
+    /// Returns the result of [`Self::find_task_size`], unless the request is refused.
     pub fn admit_body(
         &self,
         tenant: &Tenant,
@@ -95,16 +114,24 @@ impl Admission {
         body: &[u8],
     ) -> Result<Option<TaskSize>, TenantError> {
         tenant.charge_rate_quota(class)?;
-        let size = match classify_body(body) {
-            TaskSize::Short if !self.is_io_saturated.load(Relaxed) => return Ok(None),
-            size => size,
-        };
-        tenant.admit_task(class, size).map(|()| Some(size))
+        let size = self.find_task_size(body.len());
+        size.map_or(Ok(()), |size| tenant.admit_task(class, size)).map(|()| size)
+    }
+
+    /// Returns the size of the task that parses a body of `body_bytes`, or `None` if that bypasses
+    /// the CPU queue.
+    fn find_task_size(&self, body_bytes: usize) -> Option<TaskSize> {
+        let size = classify_body(body_bytes);
+        (size != TaskSize::Short || self.is_io_saturated.load(Relaxed)).then_some(size)
+    }
+
+    fn has_waiting_commits(&self) -> bool {
+        self.cpu.count_waiting_tasks(Class::Commit, TaskSize::Short) > 0
     }
 
     /// Samples whether the I/O threads are saturated.
     pub async fn run_sampling(self: Arc<Self>) {
-        let mut park_count = None;
+        let (mut park_count, mut saturation_end_time) = (None, Duration::ZERO);
         loop {
             let start_time = self.context.runtime.now();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -116,9 +143,10 @@ impl Admission {
             let previous_count =
                 std::mem::replace(&mut park_count, self.context.runtime.get_park_count(Pool::Io));
             let is_busy = park_count.is_some() && park_count == previous_count;
-            if is_busy || self.cpu.count_waiting_tasks(Class::Commit, TaskSize::Short) == 0 {
-                self.is_io_saturated.store(is_busy, Relaxed);
+            if is_busy || (self.is_io_saturated.load(Relaxed) && self.has_waiting_commits()) {
+                saturation_end_time = start_time + duration + SATURATION_HOLD_TIME;
             }
+            self.is_io_saturated.store(start_time + duration < saturation_end_time, Relaxed);
         }
     }
 }

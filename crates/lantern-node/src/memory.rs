@@ -6,7 +6,7 @@ use lantern_tenant::TenantOptions;
 pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 
 /// The node's memory limit in bytes. The cache has 30% of it and the ledger 60%. The rest is for
-/// code, stacks, connections and the allocator.
+/// code, stacks and the allocator.
 ///
 /// Every use can take what the others leave of the ledger. The other percentages say when memory
 /// that can be reclaimed is, so that requests are rarely refused because of it.
@@ -25,6 +25,11 @@ impl MemoryLimit {
     /// Returns the bytes of decoded run headers and dead marks above which headers are freed.
     pub fn get_index_limit(self) -> u64 {
         self.get_share(8)
+    }
+
+    /// Returns the bytes of schemas above which idle tenants are released early.
+    pub fn get_schema_limit(self) -> u64 {
+        self.get_share(5)
     }
 
     /// Returns the size of all memtables above which the largest are checkpointed early.

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{ApiError, TenantList, TenantName};
+use lantern_api::{ApiError, TenantList, TenantName, TenantOperation};
 use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{Cluster, ClusterError, Envelope, PeerTransport};
 use lantern_log::{Log, NodeIdentity};
 use lantern_runtime::{Pool, Runtime};
-use lantern_scheduler::{MemoryAccount, MemoryLedger};
+use lantern_scheduler::{MemoryAccount, MemoryLedger, Reservation};
 use lantern_tenant::TenantContext;
 use serde::Serialize;
 
@@ -129,6 +129,18 @@ impl Node {
     /// Opens an empty account, such as for a body that is arriving or a reply that is being sent.
     pub fn open_request_account(&self, tenant: &TenantName) -> MemoryAccount {
         self.0.admission.open_request_account(tenant)
+    }
+
+    /// Refuses an excess request before its body of at least `body_bytes` is read. The result covers
+    /// the request's memory in `account` until [`Self::reserve_request`] does.
+    pub fn admit_headers(
+        &self,
+        account: &MemoryAccount,
+        operation: &TenantOperation,
+        body_bytes: usize,
+    ) -> Result<Reservation, ApiError> {
+        (self.0.admission.admit_headers(account, operation, body_bytes))
+            .inspect_err(|error| self.0.context.counters.record_refusal(error))
     }
 
     /// Opens the account to attach to a request, and reserves its body in it.

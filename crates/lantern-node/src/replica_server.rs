@@ -59,7 +59,7 @@ impl ReplicaServer {
         &self,
         request: NodeRequest,
     ) -> Result<(QueryRequest, Reservation), TenantError> {
-        let size = classify_body(&request.body);
+        let size = classify_body(request.body.len());
         if size == TaskSize::Short {
             return Ok(self.admission.parse_body(&request)?);
         }

@@ -139,6 +139,12 @@ impl TenantSchema {
         (schema.settings != self.settings).then_some(schema)
     }
 
+    /// Returns an estimate of the heap memory.
+    pub fn get_memory_bytes(&self) -> usize {
+        let names = self.vectors.keys().chain(self.text.keys()).chain(self.dropped_fields.keys());
+        names.map(|name| name.len() + 2 * size_of::<(String, VectorField)>()).sum()
+    }
+
     pub fn is_declared(&self, name: &str) -> bool {
         self.vectors.contains_key(name) || self.text.contains_key(name)
     }

@@ -2,6 +2,7 @@
 
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
+use lantern_api::{ApiError, Gate};
 use lantern_runtime::{Runtime, Task, yield_to_woken_task};
 
 use crate::{
@@ -29,6 +30,16 @@ pub struct CpuUsage {
     pub cpu_time: Duration,
     /// The tasks that wait for a thread.
     pub queue_length: usize,
+}
+
+impl Class {
+    /// Returns the refusal of a request of this class by `gate`, which is `Cpu` or `BucketReads`.
+    pub fn report_exceeded_share(self, gate: Gate) -> ApiError {
+        let requests = if self == Self::Commit { "commits" } else { "queries" };
+        let resource = if gate == Gate::Cpu { "CPU time" } else { "reads from the bucket" };
+        let message = format!("the tenant's {requests} exceed its share of the node's {resource}");
+        ApiError::overloaded(gate, message)
+    }
 }
 
 /// Shares the CPU time of a node among classes and tenants. Clones are cheap.
@@ -70,10 +81,21 @@ impl CpuScheduler {
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        let group = GroupKey::new(context, size);
-        let mut registration = Registration::new(self.threads.clone(), group);
+        let pool = GroupKey::new(context, size).select_pool();
+        self.runtime.spawn_on(pool, self.schedule_future(context, size, future))
+    }
+
+    /// Like [`Self::spawn`], but `future` runs in the caller's task, which must await it at once.
+    pub fn schedule_future<F: Future>(
+        &self,
+        context: WorkContext,
+        size: TaskSize,
+        future: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        let mut registration =
+            Registration::new(self.threads.clone(), GroupKey::new(context, size));
         let runtime = self.runtime.clone();
-        self.runtime.spawn_on(group.select_pool(), async move {
+        async move {
             let mut future = pin!(context.attach_to(future));
             loop {
                 registration.acquire_thread().await;
@@ -98,7 +120,7 @@ impl CpuScheduler {
                     false => futures::pending!(),
                 }
             }
-        })
+        }
     }
 }
 

@@ -51,6 +51,10 @@ pub enum MemoryUse {
     Cursor,
     /// Decoded run headers and dead marks.
     Index,
+    /// The schemas of open tenants.
+    Schema,
+    /// The buffers of open connections.
+    Connection,
     /// The buffers of a build that frees a memtable.
     Checkpoint,
     /// The buffers of any other build.

@@ -17,6 +17,7 @@ mod openapi;
 mod peer;
 mod peer_connections;
 mod reply;
+mod route_table;
 mod routes;
 mod tenant_routes;
 mod tls;
@@ -134,7 +135,7 @@ impl Server {
             Node::start(node_options, runtime.clone(), bucket.clone(), Arc::new(transport)).await?;
         let state = Arc::new(ServerState {
             node,
-            credentials: credentials.clone(),
+            credentials,
             peer_secret,
             metrics: HttpMetrics::default(),
             advertise_url: parsed_url,
@@ -142,8 +143,7 @@ impl Server {
             is_stopping: AtomicBool::new(false),
         });
         runtime.spawn(backup_time::poll_backup_time(bucket, Arc::downgrade(&state)));
-        let listener =
-            Listener::start(&runtime, socket, routes::create_router(state.clone()), credentials);
+        let listener = Listener::start(&runtime, socket, state.clone());
         Ok(Self { state, listener, listen_url })
     }
 

@@ -1,17 +1,28 @@
 //! The accept loop, for HTTP/1.1 and HTTP/2 with or without TLS.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use axum::Router;
+use axum::{body::Body, response::Response};
+use futures::{FutureExt, future::BoxFuture};
+use hyper::{Request, body::Incoming, service::Service};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::{
         conn::auto::Builder,
         graceful::{GracefulShutdown, Watcher},
     },
-    service::TowerToHyperService,
 };
 use lantern_runtime::{Pool, Runtime, Task};
+use lantern_scheduler::{MemoryUse, TenantKey};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -21,7 +32,10 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-use crate::{body::STALL_TIMEOUT, connection::StreamExecutor, credentials::Credentials, tls};
+use crate::{
+    ServerState, body::STALL_TIMEOUT, connection::StreamExecutor, peer::PEER_PATH,
+    routes::dispatch_request, tls,
+};
 
 /// One connection can carry 20,000 commits/s that each wait for up to 0.8 s.
 const MAX_CONCURRENT_STREAM_COUNT: u32 = 16_384;
@@ -29,6 +43,12 @@ pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// An HTTP/1.1 connection keeps its read buffer while it is idle. This also limits a request's head.
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The task and the buffers of an idle connection.
+const CONNECTION_BYTES: usize = 3 * READ_BUFFER_BYTES;
+/// All connections together have the memory share of one tenant. This is not a valid tenant name.
+const CONNECTION_ACCOUNT_NAME: &str = "/connections";
+/// An HTTP/2 connection beyond that share accepts requests for this long.
+const UNRESERVED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
@@ -55,20 +75,15 @@ pub(crate) struct Listener {
 }
 
 impl Listener {
-    pub(crate) fn start(
-        runtime: &Runtime,
-        socket: TcpListener,
-        router: Router,
-        credentials: Arc<Credentials>,
-    ) -> Self {
+    pub(crate) fn start(runtime: &Runtime, socket: TcpListener, state: Arc<ServerState>) -> Self {
         let (stop_sender, stop_receiver) = oneshot::channel();
         let accept_task = runtime.spawn_critical(Pool::Io, async move {
             let shutdown = GracefulShutdown::new();
-            let acceptor = tls::create_acceptor(&credentials);
+            let acceptor = tls::create_acceptor(&state.credentials);
             tokio::select! {
                 _ = stop_receiver => {}
-                () = accept_connections(&socket, &router, acceptor, &shutdown) => {}
-                () = credentials.reload_periodically() => {}
+                () = accept_connections(&socket, &state, acceptor, &shutdown) => {}
+                () = state.credentials.clone().reload_periodically() => {}
             }
             drop(socket);
             if timeout(SHUTDOWN_TIMEOUT, shutdown.shutdown()).await.is_err() {
@@ -87,17 +102,17 @@ impl Listener {
 
 async fn accept_connections(
     socket: &TcpListener,
-    router: &Router,
+    state: &Arc<ServerState>,
     acceptor: Option<TlsAcceptor>,
     shutdown: &GracefulShutdown,
 ) {
     loop {
         match socket.accept().await {
             Ok((stream, _)) => {
-                let (router, acceptor, watcher) =
-                    (router.clone(), acceptor.clone(), shutdown.watcher());
+                let (state, acceptor, watcher) =
+                    (state.clone(), acceptor.clone(), shutdown.watcher());
                 tokio::spawn(async move {
-                    if let Err(error) = serve_socket(stream, acceptor, router, watcher).await {
+                    if let Err(error) = serve_socket(stream, acceptor, state, watcher).await {
                         tracing::debug!(%error, "connection failed");
                     }
                 });
@@ -114,32 +129,55 @@ async fn accept_connections(
 async fn serve_socket(
     stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
-    router: Router,
+    state: Arc<ServerState>,
     watcher: Watcher,
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     match acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            serve_connection(stream, router, watcher).await
+            Box::pin(serve_connection(stream, state, watcher)).await
         }
         None => {
             timeout(IDLE_TIMEOUT, stream.readable()).await??;
-            serve_connection(stream, router, watcher).await
+            Box::pin(serve_connection(stream, state, watcher)).await
         }
+    }
+}
+
+struct RequestService {
+    state: Arc<ServerState>,
+    /// Whether the connection has carried a peer message.
+    is_peer: Arc<AtomicBool>,
+}
+
+impl Service<Request<Incoming>> for RequestService {
+    type Response = Response;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Response, Infallible>>;
+
+    fn call(&self, request: Request<Incoming>) -> Self::Future {
+        if request.uri().path() == PEER_PATH {
+            self.is_peer.store(true, Relaxed);
+        }
+        dispatch_request(self.state.clone(), request.map(Body::new)).map(Ok).boxed()
     }
 }
 
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    router: Router,
+    state: Arc<ServerState>,
     watcher: Watcher,
 ) -> Result<(), axum::BoxError> {
+    let key = TenantKey::from_name(CONNECTION_ACCOUNT_NAME);
+    let account = state.node.get_ledger().open_account(key, MemoryUse::Connection);
+    let reservation = account.reserve_bytes(CONNECTION_BYTES);
     let executor = StreamExecutor::default();
     let mut builder = Builder::new(executor.clone());
     builder
         .http1()
         .timer(TokioTimer::new())
+        .keep_alive(reservation.is_ok())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(READ_BUFFER_BYTES);
     builder
@@ -155,7 +193,23 @@ async fn serve_connection(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));
-    let service = TowerToHyperService::new(router);
+    let (is_reserved, is_peer) = (reservation.is_ok(), Arc::new(AtomicBool::new(false)));
+    let service = RequestService { state: state.clone(), is_peer: is_peer.clone() };
     let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
-    executor.run_connection(watcher.watch(connection)).await
+    let expiry = GracefulShutdown::new();
+    let watcher = if is_reserved { watcher } else { expiry.watcher() };
+    let expire_connection = async {
+        sleep(UNRESERVED_CONNECTION_LIFETIME).await;
+        // A peer could take a closed connection for a failure of this node.
+        while is_peer.load(Relaxed) && !state.is_stopping.load(Relaxed) {
+            sleep(UNRESERVED_CONNECTION_LIFETIME).await;
+        }
+        expiry.shutdown().await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        result = executor.run_connection(watcher.watch(connection)) => result,
+        result = expire_connection, if !is_reserved => result,
+    }
 }

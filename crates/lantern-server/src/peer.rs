@@ -8,7 +8,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::{
     body::{Body, HttpBody},
-    extract::{Request, State},
+    extract::Request,
     http::{HeaderName, HeaderValue},
     response::Response,
 };
@@ -61,10 +61,7 @@ impl PeerSecret {
     }
 }
 
-pub(crate) async fn handle_peer_request(
-    State(state): State<Arc<ServerState>>,
-    request: Request,
-) -> Response {
+pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -> Response {
     let secret = request.headers().get(SECRET_HEADER).map_or(&[][..], HeaderValue::as_bytes);
     if !bool::from(secret.ct_eq(state.peer_secret.0.as_bytes())) {
         let message = "only nodes of this cluster may use this route";

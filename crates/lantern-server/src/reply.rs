@@ -2,7 +2,7 @@
 
 use axum::{
     body::Body,
-    http::{HeaderValue, StatusCode, header},
+    http::{HeaderName, HeaderValue, StatusCode, header},
     response::Response,
 };
 use lantern_api::{ApiError, CLOCK_HEADER};
@@ -10,6 +10,7 @@ use lantern_node::NodeReply;
 use serde::Serialize;
 
 pub(crate) const JSON_CONTENT_TYPE: &str = "application/json";
+const OWNER_HEADER: HeaderName = HeaderName::from_static("lantern-owner");
 
 pub(crate) fn create_response(content_type: &'static str, body: impl Into<Body>) -> Response {
     let mut response = Response::new(body.into());
@@ -28,7 +29,7 @@ pub(crate) fn convert_reply(reply: NodeReply) -> Response {
         StatusCode::from_u16(reply.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
     let headers = response.headers_mut();
     if let Some(owner) = reply.owner.and_then(|owner| HeaderValue::from_str(&owner).ok()) {
-        headers.insert("lantern-owner", owner);
+        headers.insert(OWNER_HEADER, owner);
     }
     if let Some(clock) = reply.clock {
         let value = HeaderValue::try_from(clock.to_string()).expect("digits are a header value");

@@ -7,12 +7,10 @@ use std::{
 };
 
 use axum::{
-    Router,
-    body::Body,
-    extract::{FromRequestParts, Query, RawPathParams, Request},
-    http::{HeaderValue, Method, request::Parts},
+    body::{Body, HttpBody},
+    extract::{Query, Request},
+    http::{HeaderName, HeaderValue, Method, header, request::Parts},
     response::Response,
-    routing::{MethodFilter, MethodRouter, get, on, post},
 };
 use futures::{FutureExt, StreamExt};
 use lantern_api::{
@@ -26,11 +24,10 @@ use crate::{
     ServerState,
     access::authenticate,
     body::{attach_body, discard_body, read_body},
-    console::{CONSOLE_FILES, ConsoleFile},
     metrics,
-    peer::{PEER_PATH, handle_peer_request},
+    peer::handle_peer_request,
     reply::{convert_error, convert_reply, create_json_response, create_response},
-    tenant_routes::{TENANT_ROUTES, TenantRoute},
+    route_table::{Route, decode_parameters, list_allowed_methods, select_route},
     token::{Claims, Scope, TenantSelection},
 };
 
@@ -39,71 +36,24 @@ pub(crate) const MAX_TENANT_PAGE_SIZE: usize = 1000;
 /// Settings are parsed on an I/O thread.
 const MAX_SETTINGS_BYTES: usize = 4 << 10;
 
-/// A route with metrics. All but the console need authentication.
-#[derive(Clone, Copy)]
-enum Route {
-    Tenant(&'static TenantRoute),
-    TenantList,
-    Cluster,
-    Metrics,
-    OpenApi,
-    Console(&'static ConsoleFile),
-    UnknownPath,
-    UnknownMethod,
-}
+const TRACE_ID_HEADER: HeaderName = HeaderName::from_static("lantern-trace-id");
 
-impl Route {
-    /// Returns the operation of a tenant route that has no further parameter.
-    fn find_operation(self) -> Option<TenantOperation> {
-        let Self::Tenant(route) = self else { return None };
-        (route.create_operation)("").ok()
-    }
-
-    fn get_name(self) -> &'static str {
-        match self {
-            Self::Tenant(route) => route.name,
-            Self::TenantList => "list_tenants",
-            Self::Cluster => "get_cluster",
-            Self::Metrics => "get_metrics",
-            Self::OpenApi => "get_openapi",
-            Self::Console(_) => "get_console",
-            Self::UnknownPath | Self::UnknownMethod => "unknown",
-        }
-    }
-}
-
-pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
-    let create_handler = |route: Route| {
-        let state = state.clone();
-        move |request: Request| handle_request(state, route, request)
+pub(crate) async fn dispatch_request(state: Arc<ServerState>, request: Request) -> Response {
+    let (method, path) = (request.method(), request.uri().path());
+    let (route, is_head) = (select_route(method, path), method == Method::HEAD);
+    let mut response = match route {
+        Route::Health => create_json_response(&serde_json::json!({"status": "ok"})),
+        Route::Readiness => report_readiness(&state),
+        Route::Peer => handle_peer_request(&state, request).await,
+        _ => handle_request(&state, route, request).await,
     };
-    let create_method_router = |method: Method, route| -> MethodRouter<_> {
-        on(MethodFilter::try_from(method).expect("a standard method"), create_handler(route))
-    };
-    let tenant_routes = (TENANT_ROUTES.iter())
-        .map(|route| (route.get_path(), route.method.clone(), Route::Tenant(route)));
-    let other_routes = [
-        ("/v1/tenants", Route::TenantList),
-        ("/v1/cluster", Route::Cluster),
-        ("/metrics", Route::Metrics),
-        ("/openapi.json", Route::OpenApi),
-    ];
-    let other_routes = (other_routes.into_iter())
-        .chain(CONSOLE_FILES.iter().map(|file| (file.path, Route::Console(file))))
-        .map(|(path, route)| (path.to_owned(), Method::GET, route));
-    (tenant_routes.chain(other_routes))
-        .fold(Router::new(), |router, (path, method, route)| {
-            router.route(&path, create_method_router(method, route))
-        })
-        .route("/healthz", get(async || create_json_response(&serde_json::json!({"status": "ok"}))))
-        .route("/readyz", get(report_readiness))
-        .route(PEER_PATH, post(handle_peer_request))
-        .fallback(create_handler(Route::UnknownPath))
-        .method_not_allowed_fallback(create_handler(Route::UnknownMethod))
-        .with_state(state.clone())
+    if is_head && let Some(length) = std::mem::take(response.body_mut()).size_hint().exact() {
+        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+    }
+    response
 }
 
-async fn report_readiness(state: axum::extract::State<Arc<ServerState>>) -> Response {
+fn report_readiness(state: &ServerState) -> Response {
     if state.node.is_ready() && !state.is_stopping.load(Ordering::Relaxed) {
         return create_json_response(&serde_json::json!({"status": "ok"}));
     }
@@ -112,13 +62,13 @@ async fn report_readiness(state: axum::extract::State<Arc<ServerState>>) -> Resp
 }
 
 /// Adds what every route shares: the trace id, error replies, metrics and the log line.
-async fn handle_request(state: Arc<ServerState>, route: Route, request: Request) -> Response {
+async fn handle_request(state: &ServerState, route: Route, request: Request) -> Response {
     let start_time = Instant::now();
     let trace_id: u128 = rand::random();
     let (mut request, mut body) = request.into_parts();
     let mut timer =
         route.find_operation().and_then(|operation| state.node.start_request_timer(&operation));
-    let execution = execute_route(&state, route, &mut request, &mut body, trace_id, timer.as_mut());
+    let execution = execute_route(state, route, &mut request, &mut body, trace_id, timer.as_mut());
     let result = AssertUnwindSafe(execution).catch_unwind().await.unwrap_or_else(|_| {
         Err(ApiError::new(ErrorCode::Internal, "the handler panicked; see the node's log"))
     });
@@ -147,8 +97,14 @@ async fn handle_request(state: Arc<ServerState>, route: Route, request: Request)
     } else {
         tracing::debug!(trace_id, route, path, status, duration_ms, "request answered");
     }
-    let trace_id = HeaderValue::try_from(trace_id).expect("hexadecimal digits are a header value");
-    response.headers_mut().insert("lantern-trace-id", trace_id);
+    let mut trace_id =
+        HeaderValue::try_from(trace_id).expect("hexadecimal digits are a header value");
+    // HPACK then does not add the unique value to its table, where it would evict the other headers.
+    trace_id.set_sensitive(true);
+    response.headers_mut().insert(TRACE_ID_HEADER, trace_id);
+    if status == 405 {
+        response.headers_mut().insert(header::ALLOW, list_allowed_methods(path));
+    }
     response
 }
 
@@ -168,16 +124,17 @@ async fn execute_route(
     let describe_request = || format!("{} {}", request.method, abbreviate_text(request.uri.path()));
     match route {
         Route::Tenant(route) => {
-            let parameters = (RawPathParams::from_request_parts(request, &()).await)
-                .map_err(|rejection| ApiError::invalid_request(rejection.body_text()))?;
-            let mut values = parameters.iter().map(|(_, value)| value);
-            let tenant = TenantName::new(values.next().unwrap_or_default())?;
+            let [tenant, parameter] = decode_parameters(route, request.uri.path())?;
+            let tenant = TenantName::new(&tenant)?;
             claims.authorize(route.scope, Some(&tenant))?;
-            let operation = (route.create_operation)(values.next().unwrap_or(tenant.as_str()))?;
+            let operation = (route.create_operation)(&parameter)?;
             let find_header = |name| Some(request.headers.get(name)?.to_str().unwrap_or_default());
             let conditions = RequestConditions::parse_headers(find_header)?;
             let account = state.node.open_request_account(&tenant);
+            let body_bytes = body.size_hint().lower() as usize;
+            let reservation = state.node.admit_headers(&account, &operation, body_bytes)?;
             let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
+            drop(reservation);
             let execution_account = state.node.reserve_request(&tenant, body.len())?;
             if operation == TenantOperation::PutSettings {
                 authorize_settings(&claims, &body)?;
@@ -209,7 +166,9 @@ async fn execute_route(
             Ok(create_response(metrics::CONTENT_TYPE, text))
         }
         Route::OpenApi => Ok(create_json_response(&crate::create_openapi_document())),
-        Route::Console(_) => unreachable!("it is served before authentication"),
+        Route::Console(_) | Route::Health | Route::Readiness | Route::Peer => {
+            unreachable!("it is served before authentication")
+        }
         Route::UnknownPath => {
             Err(ApiError::new(ErrorCode::NotFound, format!("no route for {}", describe_request())))
         }

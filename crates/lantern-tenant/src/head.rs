@@ -10,7 +10,7 @@ use lantern_index::codec::DecodeError;
 use lantern_log::TenantLog;
 use lantern_run::{RequestKey, Row, TenantSchema};
 use lantern_runtime::Runtime;
-use lantern_scheduler::{Class, MemoryLedger};
+use lantern_scheduler::{Class, MemoryLedger, MemoryUse, Reservation};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -20,7 +20,7 @@ use crate::{
     evaluation::{ReadSet, has_filter},
     fingerprint::VectorFieldHistory,
     history::UnarchivedRecords,
-    memory::MemtableSize,
+    memory::{MemtableSize, open_reservation},
     recent::RecentRecords,
     record::{RecordHeader, decode_header, measure_expanded_record},
     record_queue::RecordQueue,
@@ -32,6 +32,9 @@ use crate::{
 /// The newest fork of the applied view that includes unconfirmed records, from which the next one
 /// continues. Each applied view has a slot of its own, so a slow fork cannot outlive it there.
 type ForkSlot = Arc<Mutex<Option<View>>>;
+
+/// Measured: an open tenant also has its schema in its checkpoint and in encoded manifests.
+const SCHEMA_MEMORY_FACTOR: u64 = 5;
 
 /// What a tenant keeps only while it has readers.
 struct FeedState {
@@ -46,6 +49,7 @@ pub(crate) struct HeadState {
     /// The schema at the head, and the position of its last change.
     schema: Arc<TenantSchema>,
     schema_position: Position,
+    schema_memory: Reservation,
     vector_history: VectorFieldHistory,
     /// The position of the last record that has an effect.
     last_write_position: Position,
@@ -60,10 +64,17 @@ pub(crate) struct HeadState {
     deferred: Option<deferred::DeferredState>,
 }
 
+fn estimate_schema_memory(schema: &TenantSchema) -> u64 {
+    SCHEMA_MEMORY_FACTOR * schema.get_memory_bytes() as u64
+}
+
 impl HeadState {
     /// Returns the state of a log that ends at the checkpoint `view`.
     pub fn new(ledger: &MemoryLedger, view: &View, vector_history: VectorFieldHistory) -> Self {
+        let mut schema_memory = open_reservation(ledger, MemoryUse::Schema);
+        schema_memory.set_bytes(estimate_schema_memory(view.snapshot.get_schema()));
         Self {
+            schema_memory,
             fork_slot: Arc::default(),
             recent: RecentRecords::new(view.get_position()),
             schema: view.snapshot.get_schema().clone(),
@@ -174,6 +185,7 @@ impl HeadState {
             }
             RecordHeader::Schema(schema) => {
                 self.vector_history.record_schema(position, &schema.get_declarations());
+                self.schema_memory.set_bytes(estimate_schema_memory(&schema));
                 (self.schema, self.schema_position) = (schema, position);
                 (None, true)
             }

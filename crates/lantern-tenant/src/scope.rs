@@ -93,17 +93,13 @@ impl TenantScope {
     /// or for a query if its cache misses have.
     pub fn admit_task(&self, class: Class, size: TaskSize) -> Result<()> {
         let bucket = self.context.store.cache.get_bucket();
-        let (gate, resource) =
-            if !self.context.cpu.admit_task(WorkContext::new(class, self.tenant_key), size) {
-                (Gate::Cpu, "CPU time")
-            } else if class == Class::Query && !bucket.admit_query(self.tenant_key) {
-                (Gate::BucketReads, "reads from the bucket")
-            } else {
-                return Ok(());
-            };
-        let requests = if class == Class::Commit { "commits" } else { "queries" };
-        let message = format!("the tenant's {requests} exceed its share of the node's {resource}");
-        Err(ApiError::overloaded(gate, message).into())
+        if !self.context.cpu.admit_task(WorkContext::new(class, self.tenant_key), size) {
+            Err(class.report_exceeded_share(Gate::Cpu).into())
+        } else if class == Class::Query && !bucket.admit_query(self.tenant_key) {
+            Err(class.report_exceeded_share(Gate::BucketReads).into())
+        } else {
+            Ok(())
+        }
     }
 
     /// Runs `future` as a part of the current request, whose deadline and memory account it inherits.

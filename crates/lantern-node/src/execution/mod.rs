@@ -135,7 +135,7 @@ impl Executor {
                 Box::pin(self.execute_operation(open, request)).await
             }
             _ => {
-                let size = classify_body(&request.body);
+                let size = classify_body(request.body.len());
                 let (executor, open, request) = (self.clone(), open.clone(), request.clone());
                 let execution = async move { executor.execute_operation(&open, &request).await };
                 self.spawn_request_task(size, execution).await
@@ -153,6 +153,13 @@ impl Executor {
         let (commit, _reservation) =
             match admission.admit_body(tenant, Class::Commit, &request.body)? {
                 None => self.sequence_commit(tenant, request).await?,
+                // Its turn then waits behind the arriving requests on the I/O threads. On another
+                // pool, the queue would drain while the backlog stayed in the sockets.
+                Some(size @ TaskSize::Short) => {
+                    let cpu = self.context.tenant_context.get_cpu_scheduler();
+                    let sequence = self.sequence_commit(tenant, request).boxed();
+                    cpu.schedule_future(WorkContext::get_current(), size, sequence).boxed().await?
+                }
                 Some(size) => {
                     let (executor, task_tenant, request) =
                         (self.clone(), tenant.clone(), request.clone());

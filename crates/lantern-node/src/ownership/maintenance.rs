@@ -6,6 +6,7 @@ use std::{
 };
 
 use lantern_api::{ApiError, ErrorCode, UnavailableTenant};
+use lantern_scheduler::MemoryUse;
 
 use super::{Ownership, table::OpenTenant, tail::BandwidthEstimate};
 
@@ -60,7 +61,12 @@ impl Ownership {
 
     fn release_idle_tenants(self: &Arc<Self>, mut tenants: Vec<Arc<OpenTenant>>) {
         let (now, options) = (self.context.runtime.now(), &self.context.options);
-        let excess_count = tenants.len().saturating_sub(options.max_open_tenant_count);
+        let schema_bytes = self.context.tenant_context.get_ledger().get_bytes(MemoryUse::Schema);
+        let mean_schema_bytes = (schema_bytes / tenants.len().max(1) as u64).max(1);
+        let max_tenant_count =
+            (self.context.memory.get_schema_limit() / mean_schema_bytes) as usize;
+        let excess_count =
+            tenants.len().saturating_sub(options.max_open_tenant_count.min(max_tenant_count));
         tenants.sort_by_cached_key(|open| open.use_tracker.get_state());
         let idle_tenants = tenants.into_iter().enumerate().filter(|(index, open)| {
             let timeout = if *index < excess_count { MIN_IDLE_TIME } else { options.idle_timeout };

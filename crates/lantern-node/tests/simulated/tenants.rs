@@ -174,6 +174,21 @@ async fn corrupt_manifest_affects_only_its_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_tenants_with_large_schemas_are_released_early() {
+    let options = NodeOptions { memory_limit: 128 << 20, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(1, options).await;
+    let fields = (0..256).map(|index| (format!("t{index:0511}"), json!({})));
+    let schema = json!({"text": serde_json::Map::from_iter(fields)});
+    for index in 0..20 {
+        let reply = cluster.send_request(0, &format!("tenant{index}"), PutSchema, &schema).await;
+        assert_eq!(reply.unwrap().status, 201);
+    }
+    sleep_seconds(10).await;
+    assert_eq!(cluster.sum_metric(|metrics| metrics.open_tenant_count), 8);
+    assert_eq!(cluster.commit_row(0, "tenant0", "first").await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_tenants_are_released_and_cost_no_requests() {
     let options = NodeOptions { max_open_tenant_count: 10, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(3, options).await;

@@ -1,6 +1,10 @@
 //! Each limit of the API gives its error under a small memory budget, and the node goes on serving.
 
 use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use crate::harness::{TestCluster, send_request};
 
@@ -67,6 +71,38 @@ async fn every_limit_is_refused_and_changes_nothing() {
     );
     let (status, reply) = cluster.call_route(route, body).await;
     assert_eq!(status, 200, "{reply}");
+}
+
+#[tokio::test]
+async fn connections_beyond_their_memory_share_are_served_and_closed() {
+    let flags = vec!["--memory-limit=128MiB".into()];
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 1, flags).await;
+    let address = cluster.processes.get_node_url(0).replace("http://", "");
+    let mut open_sockets = Vec::new();
+    for _ in 0..500 {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(b"HEAD /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            assert_ne!(socket.read_buf(&mut head).await.unwrap(), 0);
+        }
+        let head = String::from_utf8(head).unwrap();
+        assert!(head.starts_with("HTTP/1.1 200") && head.contains("content-length: 15"), "{head}");
+        open_sockets.extend((!head.contains("connection: close")).then_some(socket));
+    }
+    assert!((300..450).contains(&open_sockets.len()), "{}", open_sockets.len());
+
+    const GOAWAY_FRAME_TYPE: u32 = 7;
+    let mut socket = TcpStream::connect(&address).await.unwrap();
+    socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    let read_until_goaway = async {
+        while let length_and_type = socket.read_u32().await.unwrap()
+            && length_and_type & 0xff != GOAWAY_FRAME_TYPE
+        {
+            socket.read_exact(&mut vec![0; 5 + (length_and_type >> 8) as usize]).await.unwrap();
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), read_until_goaway).await.unwrap();
 }
 
 #[tokio::test]
