@@ -2,8 +2,8 @@
 //! is retained loses only its payload.
 //!
 //! Nothing is synced and nothing read from here is trusted: the caller verifies every block.
-//! Files that were written whole are reused after a restart; the others are deleted. Not every
-//! block's checksum covers its object, so a whole file ends with the object's id.
+//! After a restart, each file is reused up to its first hole, which keeps the indexes of standbys
+//! and readers. Not every block's checksum covers its object, so a file ends with the object's id.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -68,6 +68,12 @@ struct CachedFile {
 }
 
 impl CachedFile {
+    fn mark_written(&self, range: &Range<u64>) {
+        for index in get_page_indexes(range) {
+            self.pages[index / 64].fetch_or(1 << (index % 64), Ordering::Release);
+        }
+    }
+
     fn contains(&self, range: &Range<u64>) -> bool {
         self.is_complete.load(Ordering::Acquire)
             || get_page_indexes(range).all(|index| {
@@ -78,7 +84,7 @@ impl CachedFile {
 }
 
 impl DiskTier {
-    /// Opens `directory` and adopts the complete files in it.
+    /// Opens `directory` and adopts the files in it.
     pub(crate) fn open(directory: PathBuf, limit: u64) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
         let open_file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
@@ -102,14 +108,16 @@ impl DiskTier {
             let object = ObjectHandle::new(key, size);
             let mut usage = tier.usage.lock();
             usage.next_file_number = usage.next_file_number.max(number + 1);
-            let charge = object.size.next_multiple_of(ALLOCATION_UNIT);
-            if extension == COMPLETE_EXTENSION
+            let is_complete = extension == COMPLETE_EXTENSION;
+            let end = recover_prefix(&path, &object, is_complete).unwrap_or(0);
+            let charge = end.next_multiple_of(ALLOCATION_UNIT);
+            if end > 0
                 && tier.get_size() + charge <= limit
                 && !usage.files_by_key.contains_key(&object.key)
-                && read_object_id(&path, size).is_ok_and(|id| id == object.id)
             {
                 let file = tier.register_file(&mut usage, &object, number, charge);
-                file.is_complete.store(true, Ordering::Release);
+                file.mark_written(&(0..end));
+                file.is_complete.store(is_complete, Ordering::Release);
             } else {
                 fs::remove_file(&path)?;
             }
@@ -157,11 +165,8 @@ impl DiskTier {
             descriptor.write_all_at(chunk, position)?;
             position += chunk.len() as u64;
         }
-        for index in get_page_indexes(&range) {
-            file.pages[index / 64].fetch_or(1 << (index % 64), Ordering::Release);
-        }
+        file.mark_written(&range);
         if file.contains(&(0..object.size)) {
-            descriptor.write_all_at(&object.id.to_le_bytes(), object.size)?;
             let usage = self.usage.lock();
             let is_registered =
                 usage.files_by_key.get(&object.key).is_some_and(|other| Arc::ptr_eq(other, &file));
@@ -270,7 +275,7 @@ impl DiskTier {
         }
         file.charge.store(end, Ordering::Relaxed);
         self.size.fetch_sub(charge - end, Ordering::Relaxed);
-        descriptor.set_len(end)
+        erase_suffix(&descriptor, &file.object, end)
     }
 
     fn charge_file(
@@ -292,6 +297,7 @@ impl DiskTier {
         let file = self.register_file(usage, object, number, charge);
         let descriptor =
             disable_readahead(File::create_new(self.format_path(&file, PARTIAL_EXTENSION))?);
+        descriptor.write_all_at(&object.id.to_le_bytes(), object.size)?;
         self.descriptors.insert(number, descriptor.clone());
         Ok((file, descriptor))
     }
@@ -367,10 +373,25 @@ fn parse_file_name(name: &str) -> Option<(String, u64, &str)> {
     Some((fields.next()?.replace("%2F", "/").replace("%25", "%"), number, extension))
 }
 
-fn read_object_id(path: &Path, offset: u64) -> io::Result<u128> {
-    let mut id = [0; size_of::<u128>()];
-    File::open(path)?.read_exact_at(&mut id, offset)?;
-    Ok(u128::from_le_bytes(id))
+/// Replaces the bytes of `object` from `offset` on with a hole, which the object's id follows.
+fn erase_suffix(file: &File, object: &ObjectHandle, offset: u64) -> io::Result<()> {
+    file.set_len(offset)?;
+    file.write_all_at(&object.id.to_le_bytes(), object.size)
+}
+
+/// Returns the length of the prefix of `object` that an earlier process has written to `path`.
+fn recover_prefix(path: &Path, object: &ObjectHandle, is_complete: bool) -> io::Result<u64> {
+    let (file, mut id) = (File::options().read(true).write(true).open(path)?, [0; 16]);
+    file.read_exact_at(&mut id, object.size)?;
+    if u128::from_le_bytes(id) != object.id {
+        return Ok(0);
+    }
+    if is_complete {
+        return Ok(object.size);
+    }
+    let hole_offset = rustix::fs::seek(&file, rustix::fs::SeekFrom::Hole(0))?;
+    let end = hole_offset.min(object.size) / PAGE_SIZE * PAGE_SIZE;
+    erase_suffix(&file, object, end).map(|()| end)
 }
 
 fn get_page_indexes(range: &Range<u64>) -> Range<usize> {

@@ -1,6 +1,6 @@
 //! The cache against the simulated store and a real directory.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -294,10 +294,34 @@ async fn payload_is_evicted_while_the_retained_index_of_its_object_stays() {
     run.assert_blocks(&cache, &[0, 19], TRANSIENT).await;
     other.assert_blocks(&cache, &[0, 99], TRANSIENT).await;
     assert_eq!(fixture.count_downloads(), 0);
-    let file_sizes = fixture.list_files().into_iter().map(|path| fs::metadata(path).unwrap().len());
-    assert!(file_sizes.sum::<u64>() <= 1_500_000);
+    let block_counts =
+        fixture.list_files().into_iter().map(|path| fs::metadata(path).unwrap().blocks());
+    assert!(512 * block_counts.sum::<u64>() <= 1_500_000);
     run.assert_blocks(&cache, &[50], TRANSIENT).await;
     assert_eq!((fixture.count_downloads(), cache.get_metrics().disk_error_count), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_without_its_payload_is_reused_after_a_restart() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(1_900_000);
+    let [prefetched, truncated, other] = ["a", "b", "c"].map(|key| fixture.store_object(key, 100));
+    let index_end = prefetched.ranges[20].offset;
+    cache
+        .retain_prefixes([&prefetched, &truncated].map(|run| (&run.handle, index_end)).into_iter());
+    cache.prefetch_range(&prefetched.handle, 0..index_end, Priority::Warming).await.unwrap();
+    prefetched.assert_blocks(&cache, &[70], TRANSIENT).await;
+    for object in [&truncated, &other] {
+        cache.insert_object(&object.handle, object.content.clone()).await;
+    }
+
+    let (cache, download_count) = (fixture.open_cache(1_900_000), fixture.count_downloads());
+    for (index, expected_count) in [(0, 0), (19, 0), (50, 2)] {
+        prefetched.assert_blocks(&cache, &[index], TRANSIENT).await;
+        truncated.assert_blocks(&cache, &[index], TRANSIENT).await;
+        assert_eq!(fixture.count_downloads() - download_count, expected_count);
+    }
+    assert_eq!(cache.get_metrics().disk_error_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
