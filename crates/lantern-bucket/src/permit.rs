@@ -1,6 +1,6 @@
 //! The life cycle of one attempt: it waits for the scheduler, runs, and reports what it observed.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use lantern_scheduler::{Class, TenantKey};
 use tokio::{sync::oneshot, time::timeout};
@@ -21,10 +21,16 @@ impl Bucket {
     }
 
     /// Returns whether a query should be admitted, which it is unless the cache misses of `tenant`
-    /// have a persistent backlog. It would then spend GETs and still exceed its timeout.
+    /// have a persistent backlog, or it is cold while those of many tenants wait. It would then spend
+    /// GETs and still exceed its timeout.
     pub fn admit_query(&self, tenant: TenantKey) -> bool {
         let now = self.0.runtime.now();
         self.0.scheduler.lock().get_channel(RequestKind::Get).admit_query(tenant, now)
+    }
+
+    /// Names the tenants that count as cold in [`Self::admit_query`].
+    pub fn set_cold_tenants(&self, tenants: BTreeSet<TenantKey>) {
+        self.0.scheduler.lock().get_channel(RequestKind::Get).cold_tenants = tenants;
     }
 
     /// Returns an array that is indexed by [`Class`].

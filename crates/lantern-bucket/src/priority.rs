@@ -30,9 +30,10 @@ pub(crate) struct Policy {
     /// The number of concurrent attempts that throttling never reduces.
     pub(crate) min_concurrency: usize,
     pub(crate) max_concurrency: usize,
-    /// The bytes in flight for each core of a node. A transfer costs kernel and I/O thread time that
-    /// no thread priority covers, and a burst of them delays the log. 1 MiB gives about 11 MB/s.
-    pub(crate) max_bytes_per_core: Option<u64>,
+    /// The bytes of reads and of writes in flight for each core of a node. A transfer costs kernel
+    /// and I/O thread time that no thread priority covers, and a burst of them delays the log. 1 MiB
+    /// gives 5 to 11 MB/s.
+    pub(crate) max_bytes_per_core: Option<[u64; 2]>,
     /// An overdue attempt gets a hedge, but not before this delay.
     pub(crate) min_hedge_delay: Duration,
     /// The range of the exponential backoff between attempts.
@@ -68,9 +69,10 @@ impl Priority {
         };
         let max_bytes_per_core = match self {
             Self::Log | Self::Segment | Self::Blob | Self::Checkpoint => None,
-            Self::Query => Some(4 << 20),
-            Self::Warming => Some(5 << 20),
-            Self::Background => Some(4 << 20),
+            Self::Query => Some([4 << 20; 2]),
+            Self::Warming => Some([7 << 20; 2]),
+            // One upload of a run's object for each core.
+            Self::Background => Some([4 << 20, 8 << 20]),
         };
         let [min_hedge_delay, min_backoff, max_backoff] = delays_ms.map(Duration::from_millis);
         Policy {

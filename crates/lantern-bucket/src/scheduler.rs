@@ -10,7 +10,10 @@
 //!
 //! On a node, queries, warming and merges also have a fixed limit on their bytes in flight.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use lantern_scheduler::{Backlog, Class, Eligibility, FairQueue, TenantKey, WorkContext};
 use tokio::sync::oneshot;
@@ -40,11 +43,16 @@ const MAX_TAIL_READ_BYTES: u64 = 25 << 20;
 /// The assumed size of a segment before any has been read.
 const TYPICAL_SEGMENT_BYTES: u64 = 320 << 10;
 
-/// The requests in flight that 503 responses never take from warming, or from merges.
-const RESERVED_REQUESTS_PER_CORE: usize = 2;
+/// The requests in flight that 503 responses never take from checkpoints, from warming or from
+/// merges.
+const RESERVED_REQUESTS_PER_CORE: usize = 4;
 
 /// The wait of a query's GET under overload. A cold search waits three to five times.
 const QUERY_TARGET_DELAY: Duration = Duration::from_millis(250);
+
+/// The tenants whose queries may wait for GETs, before those of further cold tenants are refused.
+/// At a fifteenth of S3's read limit, each of them then gets the GETs of a cold search in a second.
+const MAX_WAITING_TENANT_COUNT: usize = 8;
 
 /// What one class uses of the store, in reads and writes together.
 #[derive(Clone, Copy, Debug, Default)]
@@ -155,9 +163,11 @@ impl Budget {
             _ => u64::MAX,
         };
         let max_own_bytes = (policy.max_bytes_per_core.zip(self.core_count))
-            .map_or(u64::MAX, |(byte_count, core_count)| byte_count * core_count);
+            .map_or(u64::MAX, |(limits, core_count)| {
+                limits[usize::from(demand.kind.is_write())] * core_count
+            });
         let reserved_count = match self.core_count {
-            Some(core_count) if priority >= Priority::Warming => {
+            Some(core_count) if priority >= Priority::Checkpoint => {
                 RESERVED_REQUESTS_PER_CORE * core_count as usize
             }
             _ => 0,
@@ -197,6 +207,8 @@ pub(crate) struct Channel {
     waiters: FairQueue<Waiter>,
     /// Of the tenants that have attempts of [`Priority::Query`] in `waiters`.
     query_backlogs: BTreeMap<TenantKey, Backlog>,
+    /// The tenants whose next query will probably miss the cache.
+    pub(crate) cold_tenants: BTreeSet<TenantKey>,
     /// The admitted requests and bytes of each class.
     totals: [(u64, u64); Class::COUNT],
 }
@@ -230,7 +242,14 @@ impl Channel {
     }
 
     pub(crate) fn admit_query(&mut self, tenant: TenantKey, now: Duration) -> bool {
-        self.query_backlogs.get_mut(&tenant).is_none_or(|backlog| backlog.admit_task(now))
+        let is_crowded = self.query_backlogs.len() >= MAX_WAITING_TENANT_COUNT;
+        let is_cold = self.cold_tenants.contains(&tenant);
+        match self.query_backlogs.get_mut(&tenant) {
+            // Each query of a burst would add tens of GETs.
+            Some(backlog) if is_cold => backlog.is_within_target(now),
+            Some(backlog) => backlog.admit_task(now),
+            None => !is_crowded || !is_cold,
+        }
     }
 
     fn remove_query_waiter(&mut self, tenant: TenantKey, is_sent: bool, now: Duration) {

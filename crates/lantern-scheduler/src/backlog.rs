@@ -61,12 +61,16 @@ impl Backlog {
     pub fn admit_task(&mut self, now: Duration) -> bool {
         let burst_duration = MAX_BURST_DELAY_COUNT * self.target_delay;
         let is_burst = (self.overload_end_time..self.start_time + burst_duration).contains(&now);
-        let max_length = self.count_completions(now).max(MIN_QUEUE_LENGTH);
-        let is_admitted = is_burst || (self.waiting_count as f64) < max_length;
+        let is_admitted = is_burst || self.is_within_target(now);
         if !is_admitted {
             self.overload_end_time = now + burst_duration;
         }
         is_admitted
+    }
+
+    /// Returns whether the queued tasks will have started within the target delay.
+    pub fn is_within_target(&self, now: Duration) -> bool {
+        (self.waiting_count as f64) < self.count_completions(now).max(MIN_QUEUE_LENGTH)
     }
 
     fn count_completions(&self, now: Duration) -> f64 {

@@ -58,7 +58,7 @@ impl From<u64> for TenantKey {
 pub struct WorkContext {
     pub class: Class,
     pub tenant: TenantKey,
-    /// A value of `Runtime::now`. Background work has none.
+    /// A value of `Runtime::now`. That of a merge only orders its bucket requests.
     pub deadline: Option<Duration>,
 }
 

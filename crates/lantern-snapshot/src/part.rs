@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use fixedbitset::FixedBitSet;
+use lantern_bucket::Priority;
 use lantern_run::{
     BuildInput, CompactString, DeadEdges, EdgePattern, FilterUse, IdBatch, OverlaySize, PartData,
     PartSummary, QUERY_READ_OPTIONS, ReadOptions, RunError,
@@ -181,6 +182,8 @@ impl Part {
         let chain = self.edge_marks.get_chain();
         let patterns: Vec<&EdgePattern> =
             chain.batches.iter().flat_map(|batch| batch.list_patterns()).collect();
+        // A checkpoint may wait for the lock, so its holder must not queue behind queries or merges.
+        let options = ReadOptions { priority: Priority::Checkpoint, ..options };
         let found = self.data.find_edges(&patterns, options).await?;
         let mut dead_edges = chain.resolved;
         if !found.outgoing.is_subset(&dead_edges.outgoing) {

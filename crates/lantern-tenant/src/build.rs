@@ -28,14 +28,16 @@ pub(crate) async fn merge_parts(
     let memory_use = if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
     let _memory = scope.get_context().ledger.reserve_build(memory_use, memory_bytes).await;
     // Within a tenant, the oldest task runs first. A short merge must not wait for a long one.
-    let size = match class == Class::Merge && MergeSize::estimate(scope, view, &part_ids).is_short {
+    let merge_size = (class == Class::Merge).then(|| MergeSize::estimate(scope, view, &part_ids));
+    let size = match merge_size.is_some_and(|size| size.is_short) {
         true => TaskSize::Short,
         false => TaskSize::Unbounded,
     };
+    let deadline = merge_size.map(|size| scope.get_runtime().now() + size.estimate_duration());
     let options =
         BuildOptions { destination, drop_requests_before_ms, replace_outcome: redact_outcome };
     let view = view.clone();
     let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
-    let context = WorkContext::new(class, scope.get_tenant_key());
+    let context = WorkContext { class, tenant: scope.get_tenant_key(), deadline };
     scope.spawn_with_context(context, size, build).abort_on_drop().await
 }

@@ -1,11 +1,17 @@
 //! Counts a tenant's background merges, and lets a checkpoint wait for a short one.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use lantern_snapshot::PartId;
 use tokio::sync::{SemaphorePermit, watch};
 
 use crate::{policy::RunSize, scope::TenantScope, view::View};
+
+/// The speed of one merge on a busy node.
+const MERGE_BYTES_PER_SECOND: f64 = 50e6;
 
 #[derive(Clone, Copy)]
 pub(crate) struct MergeSize {
@@ -21,6 +27,12 @@ impl MergeSize {
         let output_bytes = inputs.map(|part| RunSize::estimate(part, 0).live_bytes).sum();
         let is_short = output_bytes <= scope.get_options().compaction.max_short_merge_bytes;
         Self { output_bytes, is_short }
+    }
+
+    /// Gives the merge its deadline. A tenant's transfers are sent in that order, so its merges
+    /// finish one after another, the shortest first, and not all at the end.
+    pub fn estimate_duration(self) -> Duration {
+        Duration::from_secs_f64(self.output_bytes as f64 / MERGE_BYTES_PER_SECOND)
     }
 }
 

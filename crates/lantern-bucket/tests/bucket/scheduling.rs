@@ -194,7 +194,7 @@ async fn tail_reads_do_not_saturate_a_fast_link() {
 #[tokio::test(start_paused = true)]
 async fn bulk_transfers_of_a_node_have_a_steady_pace_from_the_first_second() {
     for (priority, expected_rate) in
-        [(Priority::Query, 85e6), (Priority::Warming, 128e6), (Priority::Background, 85e6)]
+        [(Priority::Query, 85e6), (Priority::Warming, 170e6), (Priority::Background, 85e6)]
     {
         let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
         bucket.limit_bulk_transfers();
@@ -227,10 +227,11 @@ async fn warming_and_merges_keep_their_pace_while_cache_misses_exhaust_the_read_
 }
 
 /// Each query needs 3 rounds of 10 GETs, so the read limit allows 50 of the 200 queries a second.
-#[tokio::test(start_paused = true)]
-async fn queries_beyond_the_read_limit_are_refused_and_the_admitted_ones_finish() {
-    let ((_, [bucket]), tenant) = (open_nodes(LIMITED_READS), TenantKey::from_name("cold"));
+async fn check_query_admission(tenant_count: u64) {
+    let (_, [bucket]) = open_nodes(LIMITED_READS);
+    bucket.set_cold_tenants((1..=tenant_count).map(TenantKey::from).collect());
     let run_query = async |index: u32| {
+        let tenant = TenantKey::from(1 + u64::from(index) % tenant_count);
         let arrival_time = Duration::from_millis(5) * index;
         sleep(arrival_time).await;
         assert!(bucket.admit_query(TenantKey::from_name("warm")));
@@ -247,4 +248,14 @@ async fn queries_beyond_the_read_limit_are_refused_and_the_admitted_ones_finish(
     let latencies: Vec<_> = results[2000..].iter().flatten().collect();
     assert!(latencies.len() > 850, "{}", latencies.len());
     assert!(latencies.iter().all(|latency| latency.as_secs() < 2), "{latencies:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_beyond_the_read_limit_are_refused_and_the_admitted_ones_finish() {
+    check_query_admission(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn admitted_queries_also_finish_if_each_is_the_only_one_of_its_tenant() {
+    check_query_admission(2000).await;
 }
