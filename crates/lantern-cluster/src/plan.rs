@@ -53,6 +53,16 @@ impl Assignment {
         self.iterate_caches().any(|other| other == host)
     }
 
+    /// Returns the home of the object with `key`, by rendezvous hashing among the eligible ones.
+    pub fn choose_cache_home(
+        &self,
+        key: &str,
+        is_eligible: impl Fn(HostId) -> bool,
+    ) -> Option<HostId> {
+        let homes = self.cache_homes.iter().copied().filter(|host| is_eligible(*host));
+        homes.max_by_key(|host| XxHash3_64::oneshot_with_seed(host.0, key.as_bytes()))
+    }
+
     /// Creates the assignment of a tenant that involves only `owner`.
     pub(crate) fn new(owner: HostId) -> Self {
         Self {

@@ -102,11 +102,10 @@ impl ClusterView {
                     || count_witnesses(SINGLE_BUCKET_EVIDENCE) > 0);
             // A node in a minority hears no votes, but losing a tenant shows their result.
             let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
-            let health = match observation.is_unreachable {
+            let is_suspected = vote_count > member_count / 2;
+            let health = match observation.is_unreachable || is_suspected {
                 true if observation.may_be_restarting => Health::Unreachable,
-                _ if vote_count > member_count / 2 || has_lost_bucket || is_outvoted => {
-                    Health::Failed
-                }
+                _ if is_suspected || has_lost_bucket || is_outvoted => Health::Failed,
                 true => Health::Unreachable,
                 false => Health::Healthy,
             };
@@ -251,10 +250,10 @@ impl ClusterView {
     /// Returns the node that caches the payload of `tenant` under `key`, if the tenant has cache
     /// homes and that one is healthy. The others share the objects of a failed home until it returns.
     pub fn choose_cache_home(&self, tenant: &TenantName, key: &str) -> Option<&Peer> {
-        let homes = &self.plan.find_assignment(tenant)?.cache_homes;
-        let members = homes.iter().filter_map(|host| self.find_host(*host));
-        let member = (members.filter(|member| member.health != Health::Failed))
-            .max_by_key(|member| XxHash3_64::oneshot_with_seed(member.host.0, key.as_bytes()))?;
+        let is_live =
+            |host| self.find_host(host).is_some_and(|member| member.health != Health::Failed);
+        let member =
+            self.find_host(self.plan.find_assignment(tenant)?.choose_cache_home(key, is_live)?)?;
         (member.health == Health::Healthy).then_some(&member.peer)
     }
 }
@@ -301,6 +300,15 @@ mod tests {
             });
             assert_eq!(view.get_health(NodeId(4)), expected);
         }
+    }
+
+    #[test]
+    fn restarting_member_has_not_failed_although_the_votes_precede_the_local_probe() {
+        let view = compute_view(5, |id, observation| {
+            observation.may_be_restarting = id == 4;
+            observation.report.suspects.push(NodeId(4));
+        });
+        assert_eq!(view.get_health(NodeId(4)), Health::Unreachable);
     }
 
     #[test]

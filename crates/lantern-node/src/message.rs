@@ -103,9 +103,13 @@ pub(crate) struct LoadReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MoveReadiness {
     Warm,
-    /// It can serve the tenant, but its warming has failed or not finished.
+    /// It can serve the tenant, but its warming has failed or its cache has no space.
     Cold,
     Declined,
+    /// Its downloads have not finished yet. Before write version 3, that is `Cold` too.
+    Warming {
+        missing_bytes: u64,
+    },
 }
 
 /// What the routing node knows that the serving node needs.

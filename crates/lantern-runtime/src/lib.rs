@@ -68,6 +68,15 @@ impl Runtime {
         }
     }
 
+    /// Returns the CPU time of this process plus the idle time of the cores that it may run on, if
+    /// the system reports that. Other processes and the hypervisor have taken the rest.
+    pub fn read_available_cpu_time(&self) -> Option<Duration> {
+        match &self.0 {
+            Backend::Real(_) => real::read_available_cpu_time(),
+            Backend::Simulated(_) => None,
+        }
+    }
+
     /// Returns the wall-clock time since the Unix epoch. It can jump in either direction.
     pub fn get_unix_time(&self) -> Duration {
         match &self.0 {

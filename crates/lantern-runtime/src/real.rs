@@ -119,6 +119,23 @@ pub(crate) fn get_thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
+#[cfg(target_os = "linux")]
+pub(crate) fn read_available_cpu_time() -> Option<Duration> {
+    use procfs::CurrentSI;
+    let affinity = rustix::thread::sched_getaffinity(None).ok()?;
+    let cores = procfs::KernelStats::current().ok()?.cpu_time.into_iter();
+    let cores = (0..rustix::thread::CpuSet::MAX_CPU).zip(cores);
+    let cores = cores.filter(|(index, _)| affinity.is_set(*index));
+    let idle_ms = cores.map(|(_, time)| time.idle_ms() + time.iowait_ms().unwrap_or(0)).sum();
+    // A sandboxed kernel reports zeros.
+    (idle_ms > 0).then(|| read_clock(ClockId::ProcessCPUTime) + Duration::from_millis(idle_ms))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_available_cpu_time() -> Option<Duration> {
+    None
+}
+
 fn read_clock(clock: ClockId) -> Duration {
     let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)

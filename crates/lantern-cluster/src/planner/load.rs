@@ -11,6 +11,7 @@ pub struct NodeLoad {
     pub host: HostId,
     /// Whether it may get new roles and tenants. It keeps its present ones in any case.
     pub accepts_roles: bool,
+    /// Without those that other processes and the hypervisor take.
     pub core_count: f64,
     /// The work that one core does in a second, in a unit that all nodes share.
     pub core_speed: f64,

@@ -157,6 +157,8 @@ impl Planner {
         tenants.iter().for_each(|tenant| tenant.charge_successor(&mut cluster.nodes));
         moves::plan_moves(&mut tenants, &mut cluster);
 
+        tracing::debug!(has_budget = cluster.has_download_budget(), nodes = %cluster, "planned");
+
         let mut changes = Vec::new();
         for mut tenant in tenants {
             let (name, assignment) = (&tenant.load.name, tenant.create_assignment(&cluster.nodes));

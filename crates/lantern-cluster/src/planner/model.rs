@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    fmt,
     ops::{Add, Mul, Sub},
 };
 
@@ -16,8 +17,8 @@ const DOWNLOAD_BUDGET: f64 = 0.02;
 /// node's tenants, and meanwhile holds standbys' indexes.
 pub(super) const MAX_PLANNED_FILL: f64 = 0.87;
 
-/// Readers are added up to this fill of all caches. If the data alone exceeds it, the caches count
-/// as correspondingly larger, so that moves spread the excess evenly.
+/// If the roles exceed this fill of all caches, the caches count as correspondingly larger,
+/// so that moves spread the excess evenly.
 pub(super) const MAX_MEAN_FILL: f64 = 0.82;
 
 /// An amount of CPU and cache, as fractions of the mean node.
@@ -136,5 +137,16 @@ impl ClusterModel {
     pub fn get_mean_fill(&self, cache: f64) -> f64 {
         let used_cache: f64 = self.nodes.iter().map(|node| node.used.cache).sum();
         (used_cache + cache) / self.nodes.len() as f64
+    }
+}
+
+/// Lists each node's CPU capacity, and its planned CPU utilization and fill, in percent.
+impl fmt::Display for ClusterModel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.nodes.iter().try_for_each(|node| {
+            let Resources { cpu, cache } = node.get_fractions(node.used) * 100.0;
+            let (host, capacity) = (node.host.0 >> 48, 100.0 * node.capacity.cpu);
+            write!(formatter, "[{host:04x} capacity={capacity:.0} cpu={cpu:.0} fill={cache:.0}]")
+        })
     }
 }

@@ -18,20 +18,40 @@ struct Tolerance {
     cpu: f64,
     /// The fill of the source's cache.
     fill: f64,
+    /// The fill that the target's cache may reach.
+    target_fill: f64,
     needs_budget: bool,
+    is_first_move: bool,
 }
 
-const OVERLOAD_TOLERANCE: Tolerance =
-    Tolerance { cpu: 0.35, fill: f64::INFINITY, needs_budget: false };
-const START_TOLERANCE: Tolerance = Tolerance { cpu: 0.2, fill: 0.92, needs_budget: true };
-const STOP_TOLERANCE: Tolerance =
-    Tolerance { cpu: 0.1, fill: MAX_PLANNED_FILL, needs_budget: true };
+/// A lack of CPU time refuses queries, while a small lack of cache space only delays some.
+const OVERLOAD_TOLERANCE: Tolerance = Tolerance {
+    cpu: 0.25,
+    fill: f64::INFINITY,
+    target_fill: 1.0,
+    needs_budget: false,
+    is_first_move: true,
+};
+const START_TOLERANCE: Tolerance =
+    Tolerance { cpu: 0.2, fill: 0.92, is_first_move: true, ..STOP_TOLERANCE };
+const STOP_TOLERANCE: Tolerance = Tolerance {
+    cpu: 0.1,
+    fill: MAX_PLANNED_FILL,
+    target_fill: MAX_PLANNED_FILL,
+    needs_budget: true,
+    is_first_move: false,
+};
 
 /// A node with less planned CPU utilization is not overloaded, however idle another one is.
-const MIN_OVERLOAD_UTILIZATION: f64 = 0.6;
+const MIN_OVERLOAD_UTILIZATION: f64 = 0.75;
 
-/// A full cache moves no tenant to a node whose CPU utilization would exceed this.
-const MAX_TARGET_UTILIZATION: f64 = 0.75;
+/// A full cache moves no tenant to a node whose CPU utilization would exceed this. At
+/// [`MIN_OVERLOAD_UTILIZATION`], the tenant would come back.
+const MAX_TARGET_UTILIZATION: f64 = 0.68;
+
+/// Below that utilization, a node starts to shed tenants only if it is this many times as busy as
+/// another. The speed of a virtual machine varies too much for a closer balance to last.
+const MAX_HARMLESS_RATIO: f64 = 1.7;
 
 /// A node is the target of further moves while it has less than this fraction of the mean cache to
 /// download, which takes it about 15 s.
@@ -61,7 +81,7 @@ pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel
         let is_small = cpu <= MAX_SMALL_TENANT_CPU && byte_count <= MAX_SMALL_TENANT_BYTES;
         // The busiest tenants end an overload with the fewest handovers.
         let owner = &planner.cluster.nodes[tenant.owner];
-        let is_overloaded = owner.get_fractions(owner.used).cpu > MIN_OVERLOAD_UTILIZATION;
+        let is_overloaded = owner.get_fractions(owner.used).cpu > MAX_TARGET_UTILIZATION;
         let urgency = Reverse(is_overloaded.then_some(cpu.to_bits()));
         ((!is_small).then_some(byte_count), urgency, tenant.hash_name())
     });
@@ -101,7 +121,7 @@ impl MovePlanner<'_> {
                 && nodes[node].accepts_roles
                 && nodes[node].pending_download < MAX_PENDING_DOWNLOAD
                 && !tenant.readers.contains(&node)
-                && utilization.cache <= MAX_PLANNED_FILL * self.fill_scale;
+                && utilization.cache <= tolerance.target_fill * self.fill_scale;
             is_candidate.then_some((utilization.cpu, nodes[node].get_utilization(demand).cpu, node))
         };
         let (target_utilization, _, target) = (0..nodes.len())
@@ -117,7 +137,11 @@ impl MovePlanner<'_> {
         {
             Some((target, ChangeReason::CacheFull))
         } else {
-            (difference > tolerance.cpu).then_some((target, ChangeReason::CpuImbalance))
+            let is_harmless = tolerance.is_first_move
+                && source_utilization.cpu < MAX_TARGET_UTILIZATION
+                && source_utilization.cpu < MAX_HARMLESS_RATIO * get_utilization(target, 0.0).cpu;
+            (difference > tolerance.cpu && !is_harmless)
+                .then_some((target, ChangeReason::CpuImbalance))
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
+    model::{ClusterModel, MAX_PLANNED_FILL, NodeModel, Resources},
     tenant::TenantModel,
 };
 
@@ -51,11 +51,12 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterMod
 /// Returns the number of readers that the CPU time of the tenant's queries needs. Queries that wait
 /// for the bucket or for a core use none, so cold or idle readers never lead to more.
 pub(super) fn count_readers(tenant: &TenantModel) -> usize {
-    let max_query_cpu = (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU);
-    // An owner whose commits take all its time answers no queries once it has readers.
-    let owner_count = usize::from(!tenant.is_divided() || tenant.write_cpu < MAX_OWNER_CPU);
-    count_nodes(tenant.query_cpu / max_query_cpu, owner_count + tenant.previous.readers.len())
-        .saturating_sub(owner_count)
+    let node_demand = match tenant.is_divided() {
+        // Each copy of a large index takes much space, so it gets as much work as an owner.
+        true => (tenant.write_cpu.min(MAX_OWNER_CPU) + tenant.query_cpu) / MAX_OWNER_CPU,
+        false => tenant.query_cpu / (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU),
+    };
+    count_nodes(node_demand, 1 + tenant.previous.readers.len()).saturating_sub(1)
 }
 
 /// Returns the number of readers that are ready before the tenant's queries come.
@@ -181,7 +182,8 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let demand = tenant.divide_demand(count)[1];
     // More readers than fit would evict what queries read, and so exhaust the bucket's read limit.
     let get_cache = |count| tenant.index_cache + tenant.payload_cache + count as f64 * demand.cache;
-    while count > tenant.readers.len() && cluster.get_mean_fill(get_cache(count)) > MAX_MEAN_FILL {
+    while count > tenant.readers.len() && cluster.get_mean_fill(get_cache(count)) > MAX_PLANNED_FILL
+    {
         count -= 1;
     }
     // The standby of a divided tenant is a reader in any case.

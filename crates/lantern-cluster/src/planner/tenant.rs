@@ -11,9 +11,9 @@ use super::{
 };
 use crate::{Assignment, HostId, Plan};
 
-/// The time of one request on the I/O threads and in the kernel, with the transfers of its
-/// data. No task is charged for that.
-const REQUEST_CPU_SECONDS: f64 = 500e-6;
+/// The time of one request on the I/O threads, with the transfers of its data. No task is charged
+/// for that.
+const REQUEST_CPU_SECONDS: f64 = 350e-6;
 
 /// Each reader adds this fraction of that time, since the owner sends it every record.
 const READER_REQUEST_FRACTION: f64 = 0.15;

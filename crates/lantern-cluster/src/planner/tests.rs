@@ -265,7 +265,20 @@ fn more_queries_add_readers_only_to_warm_caches_and_as_far_as_they_fit() {
     cluster.queried_cold_bytes = 0;
     cluster.run_until_stable();
     assert!((reader_count + 1..=8).contains(&cluster.get_assignment(0).readers.len()));
-    assert!(cluster.list_cache_fills().iter().sum::<f64>() / 15.0 <= 0.82);
+    assert!(cluster.list_cache_fills().iter().sum::<f64>() / 15.0 <= 0.87);
+}
+
+#[test]
+fn overloaded_node_sheds_tenants_although_no_cache_has_space() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.tenants.drain(..20);
+    cluster.tenants.iter_mut().for_each(|(load, _)| load.payload_bytes *= 3);
+    cluster.run_until_stable();
+    for id in 0..4 {
+        cluster.nodes.insert(HostId(id), 0.25);
+    }
+    cluster.run_until_stable();
+    assert!(cluster.list_utilizations().iter().all(|utilization| *utilization < 0.8));
 }
 
 #[test]

@@ -24,6 +24,9 @@ pub(super) enum CacheUse {
     Announced,
     /// It is read only after a takeover, so it never displaces what queries read now.
     StandbyIndex,
+    /// Missing payload that the plan has on another host, which is expected back. A query reads it
+    /// with a tenth of the GETs that a missing index would cost after the next failure.
+    TemporaryPayload,
 }
 
 impl CacheUse {
@@ -77,7 +80,6 @@ impl Placement {
         let host = self.context.get_host();
         let is_standby = assignment.is_some_and(|assignment| assignment.standby == Some(host));
         let is_reader = assignment.is_some_and(|assignment| assignment.readers.contains(&host));
-        let has_homes = assignment.is_some_and(|assignment| !assignment.cache_homes.is_empty());
         let (index_use, payload_use) = match open {
             Some(_) => (Some(CacheUse::QueriedIndex), Some(CacheUse::OwnedPayload)),
             None if is_reader => (Some(CacheUse::QueriedIndex), Some(CacheUse::SharedPayload)),
@@ -86,6 +88,7 @@ impl Placement {
             }
             None => (is_standby.then_some(CacheUse::StandbyIndex), None),
         };
+        let is_planned_owner = assignment.is_none_or(|assignment| assignment.planned_owner == host);
         let byte_count = checkpoint.count_bytes().iter().sum::<u64>() as f64;
         let weight = open.map_or(byte_count, |open| {
             (open.activity.lock().recent_query_count + 1.0) / byte_count
@@ -93,12 +96,20 @@ impl Placement {
 
         let mut extents = Vec::new();
         for StoredObject { handle, index_range } in checkpoint.objects.iter() {
-            let payload_use = match has_homes {
-                true => (view.choose_cache_home(tenant, handle.get_key()) == Some(local))
-                    .then_some(CacheUse::SharedPayload),
-                false => payload_use,
+            let planned_home = assignment
+                .and_then(|assignment| assignment.choose_cache_home(handle.get_key(), |_| true));
+            let (payload_use, is_planned) = match planned_home {
+                Some(home) => {
+                    let is_home = view.choose_cache_home(tenant, handle.get_key()) == Some(local);
+                    (is_home.then_some(CacheUse::SharedPayload), home == host)
+                }
+                None => (payload_use, is_reader || is_planned_owner),
             };
             let payload_range = index_range.end..handle.get_size();
+            let is_temporary = !is_planned
+                && self.context.cache.count_missing_bytes(handle, payload_range.clone()) > 0;
+            let payload_use = payload_use
+                .map(|cache_use| if is_temporary { CacheUse::TemporaryPayload } else { cache_use });
             for (range, cache_use) in
                 [(index_range.clone(), index_use), (payload_range, payload_use)]
             {

@@ -18,6 +18,11 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Averages cover about this many samples. That of queries is shorter so that readers are added soon.
 const WRITE_SAMPLE_COUNT: u32 = 60;
 const QUERY_SAMPLE_COUNT: u32 = 15;
+const CAPACITY_SAMPLE_COUNT: u32 = 15;
+
+/// Without idle time, a process that uses little would seem to have no capacity. The kernel would
+/// give it at least about this fraction of its cores.
+const MIN_AVAILABLE_FRACTION: f64 = 0.5;
 
 /// The speed of a core is measured on this many dependent hashes, which take about 0.1 ms.
 const CALIBRATION_HASH_COUNT: usize = 20_000;
@@ -47,6 +52,9 @@ struct Measurements {
     calibration_times: VecDeque<Duration>,
     /// The cores used for writes and for queries and the request rate, until `sample_time`.
     tenants: BTreeMap<TenantName, [MovingAverage; 3]>,
+    /// The cores that other processes and the hypervisor take from this node.
+    lost_cores: MovingAverage,
+    available_cpu_time: Option<Duration>,
     sample_time: Duration,
 }
 
@@ -78,8 +86,18 @@ impl LoadMeter {
     pub fn sample_tenants(&self, tenants: BTreeMap<TenantName, f64>) {
         let now = self.context.runtime.now();
         let cpu_times = self.context.tenant_context.get_cpu_scheduler().take_cpu_times();
-        let Measurements { tenants: averages, sample_time, .. } = &mut *self.measurements.lock();
+        let available_time = self.context.runtime.read_available_cpu_time();
+        let Measurements { tenants: averages, lost_cores, available_cpu_time, sample_time, .. } =
+            &mut *self.measurements.lock();
         let interval = now.saturating_sub(std::mem::replace(sample_time, now)).max(SAMPLE_INTERVAL);
+        if let Some((previous, current)) =
+            std::mem::replace(available_cpu_time, available_time).zip(available_time)
+        {
+            let core_count = self.context.runtime.get_core_count() as f64;
+            let fraction = current.saturating_sub(previous).div_duration_f64(interval) / core_count;
+            let fraction = fraction.clamp(MIN_AVAILABLE_FRACTION, 1.0);
+            lost_cores.add_sample((1.0 - fraction) * core_count, CAPACITY_SAMPLE_COUNT);
+        }
         averages.retain(|tenant, _| tenants.contains_key(tenant));
         for (tenant, latest_rate) in tenants {
             let times = cpu_times.get(&TenantKey::from_name(tenant.as_str()));
@@ -104,6 +122,10 @@ impl LoadMeter {
     pub fn get_tenant_load(&self, tenant: &TenantName) -> [f32; 3] {
         let averages = self.measurements.lock().tenants.get(tenant).copied().unwrap_or_default();
         averages.map(|average| average.value as f32)
+    }
+
+    pub fn count_available_cores(&self) -> f64 {
+        self.context.runtime.get_core_count() as f64 - self.measurements.lock().lost_cores.value
     }
 
     /// Returns `None` before the first calibration.

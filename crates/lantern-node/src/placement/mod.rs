@@ -16,7 +16,11 @@ mod planning;
 mod purging;
 mod warming;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use lantern_api::TenantName;
 use lantern_cluster::ClusterView;
@@ -57,9 +61,17 @@ struct WarmingStatus {
     queried_cold_bytes: u64,
     /// What queries read, but the cache has no space for.
     excess_bytes: u64,
-    /// By checksum, the announced checkpoints that get no further download, and whether each is
-    /// cached completely.
-    finished_announcements: BTreeMap<u64, bool>,
+    /// The checksums of the announced checkpoints that the pass has covered.
+    announcements: BTreeSet<u64>,
+    pending_tenants: BTreeSet<TenantName>,
+    /// What each tenant's roles lack, whether it fits or not.
+    missing_bytes: BTreeMap<TenantName, u64>,
+}
+
+impl WarmingStatus {
+    fn get_missing_bytes(&self, tenant: &TenantName) -> u64 {
+        self.missing_bytes.get(tenant).copied().unwrap_or(0)
+    }
 }
 
 pub(crate) struct Placement {

@@ -8,7 +8,7 @@ use lantern_cluster::Peer;
 use lantern_runtime::Pool;
 use tokio::time::timeout;
 
-use super::{MIN_RESIDENCE_TIME, MoveState, Placement, checkpoints::Checkpoint};
+use super::{MIN_RESIDENCE_TIME, MoveState, Placement, WarmingStatus, checkpoints::Checkpoint};
 use crate::{
     message::{Message, MoveReadiness},
     ownership::{Acquisition, Intent, OpenTenant},
@@ -71,7 +71,7 @@ impl Placement {
             MoveReadiness::Warm => true,
             // When the data exceeds all caches, the plan spreads the excess evenly.
             MoveReadiness::Cold => self.get_excess_bytes() > 0,
-            MoveReadiness::Declined => false,
+            MoveReadiness::Warming { .. } | MoveReadiness::Declined => false,
         };
         let _permit = self.handover_permits.acquire().await;
         let is_planned = is_planned();
@@ -98,19 +98,29 @@ impl Placement {
     ) -> MoveReadiness {
         let deadline = self.context.runtime.now() + max_wait;
         let announce_checkpoint = async || loop {
-            let start_time = self.context.runtime.now();
+            let remaining_time = deadline.saturating_sub(self.context.runtime.now());
             let message = Message::PrepareMove {
                 tenant: open.name.clone(),
                 has_queries: self.needs_cache(open, &self.context.cluster.get_view()),
-                max_wait: deadline.saturating_sub(start_time).min(ANNOUNCEMENT_INTERVAL),
+                max_wait: match self.reports_warming() {
+                    true => remaining_time.min(ANNOUNCEMENT_INTERVAL),
+                    false => remaining_time,
+                },
             };
             let state = open.tenant.get_log().get_checkpoint_state();
             let reply = self.context.call_peer(target, &message, &state).await;
-            let readiness = reply.map_or(MoveReadiness::Declined, |(readiness, _)| readiness);
-            // A target without space replies `Cold` before `max_wait`.
-            let is_warming = readiness == MoveReadiness::Cold
-                && self.context.runtime.now() >= start_time + ANNOUNCEMENT_INTERVAL / 2;
-            if !is_warming || self.context.runtime.now() >= deadline {
+            let own_missing_bytes = self.warming_status.borrow().get_missing_bytes(&open.name);
+            let readiness = match reply.map_or(MoveReadiness::Declined, |(readiness, _)| readiness)
+            {
+                // Waiting would have both nodes download the tenant.
+                MoveReadiness::Warming { missing_bytes } if missing_bytes <= own_missing_bytes => {
+                    MoveReadiness::Warm
+                }
+                readiness => readiness,
+            };
+            if !matches!(readiness, MoveReadiness::Warming { .. })
+                || self.context.runtime.now() >= deadline
+            {
                 break (readiness, state);
             }
         };
@@ -149,17 +159,34 @@ impl Placement {
         announce_tenant(max_wait);
         self.warming_request.notify_one();
         let (mut status, checksum) = (self.warming_status.subscribe(), checkpoint.checksum);
+        let name = tenant.clone();
         let warm_cache = async move {
-            let is_complete = (status
-                .wait_for(|status| status.finished_announcements.contains_key(&checksum))
-                .await)
-                .is_ok_and(|status| status.finished_announcements[&checksum]);
+            let is_finished = |status: &WarmingStatus| {
+                status.announcements.contains(&checksum) && !status.pending_tenants.contains(&name)
+            };
+            let is_complete = (status.wait_for(is_finished).await)
+                .is_ok_and(|status| status.get_missing_bytes(&name) == 0);
             context.prefetch_checkpoint(&state).await.is_ok() && is_complete
         };
         let result =
             timeout(max_wait, runtime.spawn_on(Pool::Write, warm_cache).abort_on_drop()).await;
         announce_tenant(Duration::ZERO);
-        if result == Ok(true) { MoveReadiness::Warm } else { MoveReadiness::Cold }
+        let status = self.warming_status.borrow();
+        match result {
+            Ok(true) => MoveReadiness::Warm,
+            Err(_elapsed) if self.reports_warming() => MoveReadiness::Warming {
+                missing_bytes: match status.announcements.contains(&checksum) {
+                    true => status.get_missing_bytes(&tenant),
+                    false => u64::MAX,
+                },
+            },
+            _ => MoveReadiness::Cold,
+        }
+    }
+
+    /// Returns whether all members know [`MoveReadiness::Warming`].
+    fn reports_warming(&self) -> bool {
+        self.context.cluster.get_write_version() >= 3
     }
 
     /// Returns the checkpoints of the tenants that are about to move here.

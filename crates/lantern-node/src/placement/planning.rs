@@ -143,7 +143,7 @@ impl Placement {
         let load = NodeLoad {
             host,
             accepts_roles: true,
-            core_count: self.context.runtime.get_core_count() as f64,
+            core_count: self.load_meter.count_available_cores(),
             core_speed: self.load_meter.find_core_speed()?,
             cache_bytes: self.context.cache.get_capacity(),
             queried_cold_bytes: self.warming_status.borrow().queried_cold_bytes,

@@ -81,30 +81,40 @@ impl Placement {
     fn compare_cache(&self) -> Vec<Extent> {
         let (cache, announcements) = (&self.context.cache, self.list_announcements());
         let mut extents = self.list_extents(&announcements);
+        cache.get_bucket().set_cold_tenants(list_cold_tenants(&extents));
         let excess = select_extents(&mut extents, cache.get_capacity() / 100 * MAX_FILL_PERCENT);
         cache.retain_prefixes(extents.iter().map(|extent| (&extent.object, extent.range.end)));
         extents.retain(|extent| extent.missing_bytes > 0);
 
-        let [pending_tenants, incomplete_tenants] = [&extents, &excess].map(|extents| {
-            let missing_extents = extents.iter().filter(|extent| extent.missing_bytes > 0);
-            BTreeSet::from_iter(missing_extents.map(|extent| &extent.tenant))
-        });
+        let mut missing_bytes = BTreeMap::new();
+        for extent in extents.iter().chain(&excess).filter(|extent| extent.missing_bytes > 0) {
+            *missing_bytes.entry(extent.tenant.clone()).or_default() += extent.missing_bytes;
+        }
         let [queried_cold_bytes, excess_bytes] = [&extents, &excess].map(|extents| {
             let queried_extents = extents.iter().filter(|extent| extent.cache_use.is_queried());
             queried_extents.map(|extent| extent.missing_bytes).sum()
         });
-        let finished_announcements =
-            (announcements.iter()).filter(|(tenant, _)| !pending_tenants.contains(tenant)).map(
-                |(tenant, checkpoint)| (checkpoint.checksum, !incomplete_tenants.contains(tenant)),
-            );
         self.warming_status.send_replace(WarmingStatus {
             cold_bytes: extents.iter().map(|extent| extent.missing_bytes).sum(),
             queried_cold_bytes,
             excess_bytes,
-            finished_announcements: finished_announcements.collect(),
+            announcements: announcements.values().map(|checkpoint| checkpoint.checksum).collect(),
+            pending_tenants: extents.iter().map(|extent| extent.tenant.clone()).collect(),
+            missing_bytes,
         });
         extents
     }
+}
+
+/// Returns the tenants of which so much is missing that most searches of ten rows need a GET.
+fn list_cold_tenants(extents: &[Extent]) -> BTreeSet<TenantKey> {
+    let is_cold = |extents: &&[Extent]| {
+        let byte_count: u64 =
+            extents.iter().map(|extent| extent.range.end - extent.range.start).sum();
+        extents.iter().map(|extent| extent.missing_bytes).sum::<u64>() > byte_count / 10
+    };
+    let tenants = extents.chunk_by(|left, right| left.tenant == right.tenant).filter(is_cold);
+    tenants.map(|extents| TenantKey::from_name(extents[0].tenant.as_str())).collect()
 }
 
 /// Keeps the most valuable `extents` that fit into `free_bytes`, in that order. Returns the others.

@@ -147,6 +147,30 @@ async fn standbys_on_all_nodes_follow_checkpoints_and_merges_and_take_over_warm(
     assert!(standbys.iter().zip(&next_standbys).all(|(owner, standby)| owner != standby));
 }
 
+#[tokio::test(start_paused = true)]
+async fn payload_of_an_absent_node_does_not_displace_the_indexes_for_the_next_failure() {
+    let mut fixture = Fixture::start(1, 24, true).await;
+    // The tenants and the standbys' indexes fit four such caches, but not three.
+    fixture.cluster.options.cache_limit = 13 << 20;
+    fixture.cluster.start_nodes(1..5).await;
+    fixture.cluster.drain_and_stop_node(0).await;
+    for _ in 0..12 {
+        fixture.search_tenants().await;
+        sleep_seconds(8).await;
+    }
+    fixture.cluster.kill_node(2);
+    fixture.assert_revision("original").await;
+    sleep_seconds(20).await;
+    let standbys = fixture.list_standbys(1);
+    let mut roles = fixture.assert_revision("original").await.into_iter().zip(standbys);
+    fixture.tenants.retain(|_| matches!(roles.next(), Some((3, Some(1 | 4)))));
+    assert!(fixture.tenants.len() >= 3, "{:?}", fixture.tenants);
+    fixture.cluster.kill_node(3);
+    let miss_count = fixture.count_misses();
+    fixture.assert_revision("original").await;
+    assert_eq!(fixture.count_misses(), miss_count);
+}
+
 /// Returns the cache misses of one text search in each tenant after a crash of the owner.
 async fn count_misses_of_first_searches(has_standbys: bool) -> u64 {
     let fixture = Fixture::start(4, 12, false).await;
