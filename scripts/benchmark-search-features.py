@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from lantern_client import Client, Tenant
+from lantern_client import Client, Tenant, Transaction
 
 DIMENSION_COUNT = 128
 DAY_SECONDS = 86_400
@@ -79,8 +79,19 @@ def generate_queries(row_count: int) -> dict[str, Any]:
 
 
 def generate_calls(tenant: Tenant, row_count: int) -> dict[str, Callable[[], object]]:
-    queries = generate_queries(row_count)
-    return {name: partial(tenant.query, query) for name, query in queries.items()}
+    batch, groups = {"batch": int(random.integers(row_count // 1000))}, {"groups": ["lab"]}
+    transactions = {
+        "patch, set": Transaction().patch(str(random.integers(row_count)), {"views": 1}),
+        "patch, increment": Transaction().patch(str(random.integers(row_count)), increment={"views": 1}),
+        "1,000 rows, set": Transaction().patch_where(batch, {"views": 0}),
+        "1,000 rows, add": Transaction().patch_where(batch, add=groups),
+        "1,000 rows, remove": Transaction().patch_where(batch, remove=groups),
+    }
+    return {
+        **{name: partial(tenant.query, query) for name, query in generate_queries(row_count).items()},
+        **{name: partial(tenant.commit, transaction) for name, transaction in transactions.items()},
+        "count, after the patches": partial(tenant.query, {"type": "count"}),
+    }
 
 
 def main() -> None:

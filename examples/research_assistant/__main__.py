@@ -38,6 +38,10 @@ def parse_arguments() -> argparse.Namespace:
     related.add_argument("paper_id")
     for command in (search, count, related):
         command.add_argument("--groups", default="public", help="the reader's groups, A,B")
+    share = commands.add_parser("share", help="let more groups read a paper")
+    share.add_argument("paper_id")
+    share.add_argument("groups", help="A,B")
+    share.add_argument("--revoke", action="store_true", help="remove the groups instead")
     return parser.parse_args()
 
 
@@ -55,6 +59,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             chunk_count = sum(executor.map(lambda paper: library.replace_paper(paper, groups), papers.values()))
         print(f"ingested {len(papers)} papers as {chunk_count} chunks")
+    elif arguments.command == "share":
+        library.share_paper(arguments.paper_id, *(([], groups) if arguments.revoke else (groups, [])))
     elif arguments.command == "count":
         total_count, paper_counts = library.count_passages(arguments.words, groups)
         print(f"{total_count} passages", *(f"{count:5} in {name}" for name, count in paper_counts.items()), sep="\n")

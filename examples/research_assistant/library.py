@@ -64,6 +64,19 @@ class Library:
         self._tenant.commit(transaction)
         return len(chunks)
 
+    def share_paper(self, paper_id: str, added_groups: Sequence[str], removed_groups: Sequence[str]) -> None:
+        """Changes who may read a paper. Concurrent changes of other groups are kept."""
+        self._tenant.commit(
+            Transaction()
+            .patch(f"paper:{paper_id}", increment={"access_revision": 1})
+            .patch_where(
+                {"$or": [{"paper": paper_id}, {"$id": f"paper:{paper_id}"}]},
+                add={"groups": added_groups},
+                remove={"groups": removed_groups},
+                max_rows=MAX_ROW_COUNT,
+            )
+        )
+
     def count_passages(self, words: str, groups: Sequence[str]) -> tuple[int, dict[str, int]]:
         """Returns how many passages have all `words`: in total, and in each of the ten papers that have most."""
         [result] = self._tenant.query(

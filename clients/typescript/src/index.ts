@@ -10,5 +10,5 @@ export { decodeVector, encodeVector } from "./encoding.js";
 export * from "./errors.js";
 export { LoadError, type LoadOptions, type LoadProgress } from "./loading.js";
 export { Tenant } from "./tenant.js";
-export { generateRequestId, Transaction } from "./transaction.js";
+export { generateRequestId, type PatchOptions, Transaction } from "./transaction.js";
 export type * from "./types.js";

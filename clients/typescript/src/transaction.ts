@@ -13,6 +13,14 @@ import {
 } from "./encoding.js";
 import type { EdgeDeletion, Fields, Filter } from "./types.js";
 
+/** The changes of a patch besides `set`. `add` and `remove` treat an array as a set. */
+export interface PatchOptions {
+  unset?: readonly string[];
+  increment?: Readonly<Record<string, number | bigint>>;
+  add?: Readonly<Record<string, readonly unknown[]>>;
+  remove?: Readonly<Record<string, readonly unknown[]>>;
+}
+
 /** Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours. */
 export function generateRequestId(): string {
   const timestamp = Date.now().toString(16).padStart(12, "0");
@@ -66,8 +74,8 @@ export class Transaction {
     return this.#addOperation({ op: "upsert", id, fields });
   }
 
-  /** Sets and removes top-level fields. Without `create`, a missing row aborts the transaction. */
-  patch(id: string, set: Fields, options: { unset?: readonly string[]; create?: boolean } = {}): this {
+  /** Changes top-level fields. Without `create`, a missing row aborts the transaction. */
+  patch(id: string, set: Fields, options: PatchOptions & { create?: boolean } = {}): this {
     return this.#addOperation({ op: "patch", id, set, ...options });
   }
 
@@ -77,7 +85,7 @@ export class Transaction {
   }
 
   /** Patches each matching row. More than `max_rows` matches abort the transaction. */
-  patchWhere(filter: Filter, set: Fields, options: { unset?: readonly string[]; max_rows?: number } = {}): this {
+  patchWhere(filter: Filter, set: Fields, options: PatchOptions & { max_rows?: number } = {}): this {
     return this.#addOperation({ op: "patch_where", filter, set, ...options });
   }
 

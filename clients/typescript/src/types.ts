@@ -17,9 +17,11 @@ export interface FusionOptions {
   candidates?: number;
 }
 
+/** It has either `value`, or the `id` of the row whose vector is searched for. */
 export interface VectorQuery extends FusionOptions {
   field: string;
-  value: Vector;
+  value?: Vector;
+  id?: string;
   exact?: boolean;
 }
 
@@ -46,6 +48,10 @@ export interface SearchQuery extends RowSelection {
   text?: TextQuery;
   filter?: Filter;
   limit_per?: { field: string; limit: number };
+  offset?: number;
+  /** `half_life` is in the unit of `field`, which for timestamps is seconds. */
+  boost?: { field: string; origin: number | Date | string; half_life: number };
+  snippets?: { fields: readonly string[]; length?: number };
   highlight?: readonly string[];
 }
 
@@ -68,6 +74,7 @@ export interface EdgesQuery {
   source?: Nodes;
   target?: Nodes;
   label?: string;
+  edge_filter?: Filter;
   limit?: number;
   cursor?: string;
 }
@@ -75,6 +82,7 @@ export interface EdgesQuery {
 export interface TraversalStep {
   direction?: "out" | "in" | "both";
   label?: string;
+  edge_filter?: Filter;
   filter?: Filter;
   max_depth?: number;
 }
@@ -107,6 +115,8 @@ export interface Row {
   score?: number;
   distance?: number;
   highlights?: Record<string, [number, number][]>;
+  /** Like `highlights`, the ranges count code points and not UTF-16 units. */
+  snippets?: Record<string, { text: string; highlights: [number, number][] }>;
   path?: string[];
 }
 

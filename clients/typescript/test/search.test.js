@@ -31,3 +31,10 @@ test("an undefined edge_filter or condition is an error, and does not match ever
     await assert.rejects(tenant.query([{ type: "edges", edge_filter: edgeFilter }]), TypeError);
   }
 });
+
+test("patches increment numbers and treat arrays as sets", async () => {
+  const updates = new Transaction().patch("2000", {}, { increment: { views: 2 }, add: { groups: ["lab", "staff"] } });
+  await tenant.commit(updates.patchWhere({ groups: "lab" }, {}, { remove: { groups: ["lab"] } }));
+  const { results } = await tenant.query([{ type: "get", ids: ["2000"], select: ["views", "groups"] }]);
+  assert.deepEqual(results[0].rows[0].fields, { views: 2, groups: ["staff"] });
+});

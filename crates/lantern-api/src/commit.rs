@@ -1,6 +1,9 @@
 //! The commit request and its replies.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use serde_json::{Number, Value};
 use utoipa::ToSchema;
 
 use crate::{
@@ -100,6 +103,16 @@ pub struct Patch {
     pub set: Fields,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unset: Vec<String>,
+    /// Adds a number to each field. A missing field counts as 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, f64>)]
+    pub increment: BTreeMap<String, Number>,
+    /// Appends to each array the values that it lacks, after `remove`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub add: BTreeMap<String, Vec<Value>>,
+    /// Removes from each array every element that equals one of the values.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub remove: BTreeMap<String, Vec<Value>>,
     /// Whether a missing row is created instead of failing the transaction.
     #[serde(default, skip_serializing_if = "is_default")]
     pub create: bool,
@@ -127,6 +140,16 @@ pub struct PatchWhere {
     pub set: Fields,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unset: Vec<String>,
+    /// Adds a number to each field. A missing field counts as 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, f64>)]
+    pub increment: BTreeMap<String, Number>,
+    /// Appends to each array the values that it lacks, after `remove`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub add: BTreeMap<String, Vec<Value>>,
+    /// Removes from each array every element that equals one of the values.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub remove: BTreeMap<String, Vec<Value>>,
 }
 
 /// Deletes every row that matches a filter.
@@ -240,10 +263,12 @@ fn check_operation(operation: &Operation) -> Result<(), ApiError> {
         }
         Operation::Patch(patch) => {
             check_id("id", &patch.id)?;
+            patch.get_updates().check_names(&patch.set, &patch.unset)?;
             check_patch(&patch.set, &patch.unset)
         }
         Operation::PatchWhere(patch) => {
             check_selection(&patch.filter, patch.max_rows)?;
+            patch.get_updates().check_names(&patch.set, &patch.unset)?;
             check_patch(&patch.set, &patch.unset)
         }
         Operation::DeleteWhere(delete) => check_selection(&delete.filter, delete.max_rows),

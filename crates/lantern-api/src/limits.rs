@@ -22,6 +22,10 @@ pub const MAX_JSON_DEPTH: usize = 64;
 pub const MAX_RESULT_COUNT: usize = 10_000;
 /// `max_rows` of `patch_where` and `delete_where`.
 pub const MAX_AFFECTED_ROW_COUNT: usize = 100_000;
+/// The fields in `increment`, `add` and `remove` of one operation.
+pub const MAX_UPDATED_FIELD_COUNT: usize = 256;
+/// The values in `add` and `remove` of one operation.
+pub const MAX_UPDATE_VALUE_COUNT: usize = 10_000;
 /// The hops of a traversal, summed over the `max_depth` of its steps.
 pub const MAX_HOP_COUNT: usize = 8;
 /// The size of a text query in bytes, times the number of fields that it searches.

@@ -203,6 +203,31 @@ fn filters_on_text_elements_and_edges_are_limited() {
 }
 
 #[test]
+fn search_options_and_field_updates_are_checked() {
+    use ErrorCode::{InvalidRequest, LimitExceeded};
+    for (key, value, code) in [
+        ("offset", json!(9991), LimitExceeded),
+        ("offset", json!(u64::MAX), LimitExceeded),
+        ("vector", json!({"field": "v"}), InvalidRequest),
+        ("vector", json!({"field": "v", "id": "a", "value": [1]}), InvalidRequest),
+        ("boost", json!({"field": "n", "origin": 0, "half_life": 0}), InvalidRequest),
+        ("snippets", json!({"fields": ["t"], "length": 10_001}), LimitExceeded),
+    ] {
+        let search = json!({"type": "search", "text": {"field": "t", "query": "q"}, key: value});
+        assert_error(parse_query(search), code, key);
+    }
+    for (key, value, code, fragment) in [
+        ("increment", json!({"m": "1"}), InvalidRequest, "increment.m"),
+        ("increment", json!({"n": 1}), InvalidRequest, "two keys"),
+        ("add", json!({"$id": []}), InvalidRequest, "$id"),
+        ("remove", json!({"m": vec![0; 10_001]}), LimitExceeded, "10001"),
+    ] {
+        let patch = json!({"op": "patch", "id": "a", "unset": ["n"], key: value});
+        assert_error(parse_commit(patch), code, fragment);
+    }
+}
+
+#[test]
 fn invalid_vectors_name_the_field_and_the_index() {
     let field = VectorField { dimensions: 2, metric: Metric::Cosine };
     let code = ErrorCode::InvalidRequest;

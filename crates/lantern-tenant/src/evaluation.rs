@@ -1,6 +1,8 @@
 //! Evaluates a transaction against what it has read, and encodes its resolved effects.
 
 mod bulk_patch;
+mod field_updates;
+mod matching_updates;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,6 +25,8 @@ use serde_json::{Value, value::RawValue};
 
 pub(crate) use self::bulk_patch::{PatchPlanner, report_checkpoint_needed};
 use self::bulk_patch::{PlannedPatch, check_row_size};
+use self::field_updates::UpdateList;
+pub(crate) use self::field_updates::{FIELD_INDEX_KEY, FIELD_SEPARATOR, append_field_name};
 use crate::{
     patches::{CombinedPatch, find_deferrable_patches},
     record::RecordWriter,
@@ -288,6 +292,12 @@ impl Evaluation<'_, '_> {
         if old_row.is_none() && combined.is_none() && !patch.create {
             return Err(report_version_mismatch(&patch.id, None, "present"));
         }
+        if !patch.get_updates().is_empty() {
+            let updates = UpdateList::new(patch.get_updates(), &self.reads.schema)?;
+            let mut set = updates.compute_values(old_row.as_deref())?;
+            set.extend(patch.set.clone());
+            return self.put_row(&patch.id, old_row.as_deref(), &set, &patch.unset);
+        }
         if combined.is_none() && !is_deferrable {
             return self.put_row(&patch.id, old_row.as_deref(), &patch.set, &patch.unset);
         }
@@ -366,9 +376,14 @@ impl Evaluation<'_, '_> {
     ) -> Result<(), ApiError> {
         // An invalid value fails the transaction even if no row matches.
         check_declared_values(&self.reads.schema, &patch.set)?;
+        if !patch.get_updates().is_empty() {
+            return self.update_matching_rows(patch).await;
+        }
         let (snapshot, ids) = self.select_rows(&patch.filter, patch.max_rows).await?;
         let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
-        if let Some(plan) = self.planner.plan_patch(patch, &snapshot, &ids).await? {
+        if let Some(plan) =
+            self.planner.plan_patch(&patch.set, &patch.unset, &snapshot, &ids).await?
+        {
             return self.write_bulk_patch(&ids, &plan).await;
         }
         let vector_fields = collect_vector_fields(&self.reads.schema);

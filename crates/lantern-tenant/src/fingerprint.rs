@@ -106,6 +106,10 @@ impl<F: Fn(&str) -> bool> CanonicalWriter<F> {
     }
 
     fn write_operation(&mut self, operation: &Operation) {
+        if let Some(updates) = operation.get_updates() {
+            self.output.push(8);
+            self.write_value(&serde_json::json!([updates.increment, updates.add, updates.remove]));
+        }
         match operation {
             Operation::Upsert(upsert) => {
                 self.write_head(0, &upsert.id);
@@ -255,6 +259,10 @@ mod tests {
             r#""op":"upsert","id":"a""#,
             r#""op":"patch","id":"a""#,
             r#""op":"patch","id":"a","create":true"#,
+            r#""op":"patch","id":"a","increment":{"n":1}"#,
+            r#""op":"patch","id":"a","increment":{"n":2}"#,
+            r#""op":"patch","id":"a","add":{"n":[1]}"#,
+            r#""op":"patch","id":"a","remove":{"n":[1]}"#,
             r#""op":"delete","id":"a""#,
             r#""op":"delete","id":"a","edges":"out""#,
             r#""op":"delete_edges","source":"a""#,

@@ -30,6 +30,9 @@ pub(crate) fn find_deferrable_patches(operations: &[Operation]) -> HashSet<usize
     let (mut indexes, mut last_patch_indexes) = (HashSet::default(), HashMap::default());
     for (index, operation) in operations.iter().enumerate() {
         match operation {
+            Operation::Patch(patch) if !patch.get_updates().is_empty() => {
+                last_patch_indexes.remove(&patch.id);
+            }
             Operation::Patch(patch) => indexes.extend(last_patch_indexes.insert(&patch.id, index)),
             Operation::Upsert(upsert) => drop(last_patch_indexes.remove(&upsert.id)),
             Operation::Delete(delete) => drop(last_patch_indexes.remove(&delete.id)),

@@ -30,7 +30,7 @@ fn inject_commit_bug(request: &mut CommitRequest, bug: Bug, step: u64) {
             if let Some(Operation::Upsert(Upsert { id, fields })) = request.operations.first() {
                 let mut set = fields.clone();
                 set.remove(if bug == Bug::KeepsOldText { "body" } else { "embedding" });
-                let patch = Patch { id: id.clone(), set, create: true, unset: Vec::new() };
+                let patch = Patch { id: id.clone(), set, create: true, ..Patch::default() };
                 request.operations[0] = Operation::Patch(patch);
             }
         }

@@ -4,7 +4,7 @@ import os
 import time
 import uuid
 from collections.abc import Collection, Mapping, Sequence
-from typing import Any, Self, Unpack
+from typing import Any, Self, TypeAlias, Unpack
 
 import orjson
 from numpy.typing import NDArray
@@ -18,6 +18,8 @@ from ._encoding import (
 )
 from ._sessions import PendingRequests
 from .types import EdgeDeletion, EdgePattern, Fields, Filter
+
+ValueLists: TypeAlias = Mapping[str, Sequence[Any]]
 
 
 def generate_request_id() -> str:
@@ -71,19 +73,42 @@ class Transaction:
         """Replaces the row `id`. Its edges are kept."""
         return self._add_operation(op="upsert", id=id, fields=fields)
 
-    def patch(self, id: str, set: Fields | None = None, *, unset: Sequence[str] = (), create: bool = False) -> Self:
-        """Sets and removes top-level fields. Without `create`, a missing row aborts the transaction."""
-        return self._add_operation(op="patch", id=id, set=set, unset=unset, create=create)
+    def patch(
+        self,
+        id: str,
+        set: Fields | None = None,
+        *,
+        unset: Sequence[str] = (),
+        increment: Mapping[str, float] | None = None,
+        add: ValueLists | None = None,
+        remove: ValueLists | None = None,
+        create: bool = False,
+    ) -> Self:
+        """Changes top-level fields. Without `create`, a missing row aborts the transaction.
+
+        `increment` adds to numbers. `add` and `remove` treat an array as a set.
+        """
+        updates = {"increment": increment, "add": add, "remove": remove}
+        return self._add_operation(op="patch", id=id, set=set, unset=unset, create=create, **updates)
 
     def delete(self, id: str, *, edges: EdgeDeletion = "all") -> Self:
         """Deletes the row `id`, if it exists, and its `edges`."""
         return self._add_operation(op="delete", id=id, edges=edges)
 
     def patch_where(
-        self, filter: Filter, set: Fields | None = None, *, unset: Sequence[str] = (), max_rows: int | None = None
+        self,
+        filter: Filter,
+        set: Fields | None = None,
+        *,
+        unset: Sequence[str] = (),
+        increment: Mapping[str, float] | None = None,
+        add: ValueLists | None = None,
+        remove: ValueLists | None = None,
+        max_rows: int | None = None,
     ) -> Self:
         """Patches each matching row. More than `max_rows` matches abort the transaction."""
-        return self._add_operation(op="patch_where", filter=filter, set=set, unset=unset, max_rows=max_rows)
+        updates = {"increment": increment, "add": add, "remove": remove}
+        return self._add_operation(op="patch_where", filter=filter, set=set, unset=unset, max_rows=max_rows, **updates)
 
     def delete_where(self, filter: Filter, *, edges: EdgeDeletion = "all", max_rows: int | None = None) -> Self:
         """Deletes each matching row. More than `max_rows` matches abort the transaction."""

@@ -46,8 +46,11 @@ class Schema(TypedDict, total=False):
 
 
 class VectorQuery(TypedDict, total=False):
+    """It has either `value`, or the `id` of the row whose vector is searched for."""
+
     field: Required[str]
-    value: Required[Vector]
+    value: Vector
+    id: str
     exact: bool
     weight: float
     candidates: int
@@ -67,6 +70,19 @@ class LimitPer(TypedDict):
     limit: int
 
 
+class Boost(TypedDict):
+    """`half_life` is in the unit of `field`, which for timestamps is seconds."""
+
+    field: str
+    origin: float | datetime | str
+    half_life: float
+
+
+class SnippetOptions(TypedDict):
+    fields: Sequence[str]
+    length: NotRequired[int]
+
+
 class OrderBy(TypedDict):
     field: str
     direction: NotRequired[Literal["asc", "desc"]]
@@ -75,6 +91,7 @@ class OrderBy(TypedDict):
 class TraversalStep(TypedDict, total=False):
     direction: Literal["out", "in", "both"]
     label: str
+    edge_filter: Filter
     filter: Filter
     max_depth: int
 
@@ -94,7 +111,10 @@ class SearchQuery(RowSelection, total=False):
     vector: VectorQuery
     text: TextQuery
     filter: Filter
+    offset: int
     limit_per: LimitPer
+    boost: Boost
+    snippets: SnippetOptions
     highlight: Sequence[str]
 
 
@@ -117,6 +137,7 @@ class EdgesQuery(TypedDict, total=False):
     source: Nodes
     target: Nodes
     label: str
+    edge_filter: Filter
     limit: int
     cursor: str
 
@@ -142,6 +163,11 @@ class QueryOptions(TypedDict, total=False):
     timeout_ms: int
 
 
+class Snippet(TypedDict):
+    text: str
+    highlights: list[list[int]]
+
+
 class Row(TypedDict):
     id: str
     version: int
@@ -149,6 +175,7 @@ class Row(TypedDict):
     score: NotRequired[float]
     distance: NotRequired[float]
     highlights: NotRequired[dict[str, list[list[int]]]]
+    snippets: NotRequired[dict[str, Snippet]]
     path: NotRequired[list[str]]
 
 

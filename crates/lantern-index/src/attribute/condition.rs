@@ -251,7 +251,8 @@ fn cover_candidates(value: &Value) -> KeyRange {
         .map_or_else(KeyRange::cover_presence, KeyRange::cover_value)
 }
 
-fn encode_composite(value: &Value) -> Vec<u8> {
+/// Returns bytes that are the same for two values exactly when a filter treats them as equal.
+pub fn encode_composite(value: &Value) -> Vec<u8> {
     let mut output = Vec::new();
     write_composite(value, &mut output);
     output

@@ -23,7 +23,7 @@ mod timestamp;
 mod value;
 
 pub use builder::DictionaryBuilder;
-pub use condition::{Condition, KeyRange, KeyRanges, collect_path_values};
+pub use condition::{Condition, KeyRange, KeyRanges, collect_path_values, encode_composite};
 pub use dictionary::{Block, BlockCursor, BlockEntries, BlockWriter, find_blocks};
 pub use postings::Postings;
 pub use row_keys::{MAX_PATH_BYTES, RowKeys, encode_path, encode_vector_path, is_under_field};

@@ -8,7 +8,7 @@
 //! layout is evaluated again after a checkpoint, and then ignores the entries of other transactions.
 
 use lantern_api::limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES};
-use lantern_api::{ApiError, ErrorCode, Gate, PatchWhere, check_limit};
+use lantern_api::{ApiError, ErrorCode, Fields, Gate, check_limit};
 use lantern_run::{Row, RowPatch, RunError};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, PartKind, Snapshot};
@@ -75,36 +75,39 @@ impl PatchPlanner {
         }
     }
 
+    /// Returns whether a patch of `row_count` rows can be a bulk patch under some layout.
+    pub fn has_enough_rows(&self, row_count: usize) -> bool {
+        row_count >= self.get_min_row_count(self.patch_count).max(1)
+    }
+
+    fn get_min_row_count(&self, entry_count: usize) -> usize {
+        self.min_row_count
+            * (1 + entry_count / ENTRIES_PER_MIN_ROW_COUNT.get_limit_for(entry_count))
+    }
+
     /// Returns the patch for the rows `ids` of `snapshot`, or `None` if they have to be rewritten.
     pub async fn plan_patch(
         &mut self,
-        operation: &PatchWhere,
+        set: &Fields,
+        unset: &[String],
         snapshot: &Snapshot,
         ids: &[&str],
     ) -> Result<Option<PlannedPatch>, ApiError> {
         let (schema, parts) = (snapshot.get_schema(), snapshot.load_parts().await?);
-        let has_enough_rows = |entry_count: usize| {
-            ids.len()
-                >= self.min_row_count
-                    * (1 + entry_count / ENTRIES_PER_MIN_ROW_COUNT.get_limit_for(entry_count))
-        };
         let needs_rewrite = |name: &String| {
             let mut declared_paths = schema.vectors.keys().chain(schema.text.keys());
             name.contains('.') || declared_paths.any(|path| path.split('.').next() == Some(name))
         };
-        if ids.is_empty()
-            || !has_enough_rows(self.patch_count)
-            || operation.set.keys().chain(&operation.unset).any(needs_rewrite)
-        {
+        if !self.has_enough_rows(ids.len()) || set.keys().chain(unset).any(needs_rewrite) {
             return Ok(None);
         }
-        let patch = convert_patch(operation);
+        let patch = convert_patch(set, unset);
         let patch_bytes = patch.get_byte_count();
         if MAX_PATCH_BYTES.is_exceeded_by(patch_bytes) {
             return Ok(None);
         }
         let entry_count = parts.iter().map(|part| part.get_overlay_entries().len()).sum();
-        if !self.is_after_checkpoint && !has_enough_rows(entry_count) {
+        if !self.is_after_checkpoint && ids.len() < self.get_min_row_count(entry_count) {
             self.has_avoidable_rewrite = true;
             return Ok(None);
         }
@@ -146,11 +149,11 @@ impl PatchPlanner {
     }
 }
 
-fn convert_patch(operation: &PatchWhere) -> RowPatch {
-    let values = operation.set.iter().map(|(name, value)| {
+fn convert_patch(set: &Fields, unset: &[String]) -> RowPatch {
+    let values = set.iter().map(|(name, value)| {
         (name.into(), Some(to_raw_value(value).expect("all keys are strings")))
     });
-    RowPatch(values.chain(operation.unset.iter().map(|name| (name.into(), None))).collect())
+    RowPatch(values.chain(unset.iter().map(|name| (name.into(), None))).collect())
 }
 
 fn check_patched_size(row: &Row, patch: &RowPatch) -> Result<(), ApiError> {

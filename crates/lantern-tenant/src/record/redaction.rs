@@ -3,11 +3,14 @@
 //! The outcome of a request id survives every purge. A retry has the same content as the first
 //! attempt, so it supplies what was left out.
 
-use lantern_api::{ApiError, CommitRequest, ErrorCode, Operation, Precondition};
+use lantern_api::{ApiError, CommitRequest, ErrorCode, FieldUpdates, Operation, Precondition};
 use lantern_run::TenantSchema;
 use serde_json::Value;
 
-use crate::{evaluation::check_declared_values, record::RequestOutcome};
+use crate::{
+    evaluation::{FIELD_INDEX_KEY, FIELD_SEPARATOR, append_field_name, check_declared_values},
+    record::RequestOutcome,
+};
 
 /// Stands for `row "<id>"` in a stored message.
 const ROW_PLACEHOLDER: &str = "a row";
@@ -17,6 +20,9 @@ const ROW_PLACEHOLDER: &str = "a row";
 pub(super) fn redact_error(error: &ApiError) -> ApiError {
     let (location, cause) = error.message.split_once(": ").unwrap_or_default();
     let message = match cause.rsplit_once('"') {
+        _ if error.details.contains_key(FIELD_INDEX_KEY) => {
+            error.message.split(FIELD_SEPARATOR).take(1).collect()
+        }
         _ if error.code == ErrorCode::InvalidRequest => format!("{location}: a value is invalid"),
         Some((_, suffix)) => format!("{location}: {ROW_PLACEHOLDER}{suffix}"),
         None => error.message.clone(),
@@ -47,6 +53,15 @@ pub(crate) fn complete_error(
     let precondition =
         parse_index("preconditions[").and_then(|index| request.preconditions.get(index));
     let operation = parse_index("operations[").and_then(|index| request.operations.get(index));
+    if let Some(index) = error.details.get(FIELD_INDEX_KEY) {
+        let mut names = operation
+            .and_then(Operation::get_updates)
+            .into_iter()
+            .flat_map(FieldUpdates::iterate_names);
+        let name = index.as_u64().and_then(|index| names.nth(index as usize));
+        error.message = append_field_name(&error.message, name.map_or("", String::as_str));
+        return error;
+    }
     let (id, fields) = match (precondition, operation) {
         (Some(Precondition::Row { id, .. }), _) => (Some(id), None),
         (_, Some(Operation::Upsert(upsert))) => (Some(&upsert.id), Some(&upsert.fields)),

@@ -55,6 +55,18 @@ async fn query_and_status_print_tables_and_json() {
     let ids: Vec<_> =
         reply["results"][0]["rows"].as_array().unwrap().iter().map(|row| &row["id"]).collect();
     assert_eq!(ids, ["a", "c"]);
+    for (flags, expected, unexpected) in [
+        (r#"--count --group-by year --filter {"body":{"$match":"seals"}}"#, "1999", "2021"),
+        ("--vector-id a --offset 1 --snippets body --select year", "doors", "owls"),
+        (
+            r#"--text seal --limit 1 --boost {"field":"year","origin":1990,"half_life":1}"#,
+            "doors",
+            "logs",
+        ),
+    ] {
+        let table = cluster.run_lantern(&format!("query --tenant t {flags}")).await.unwrap();
+        assert!(table.contains(expected) && !table.contains(unexpected), "{table}");
+    }
     let error = cluster.run_lantern(r#"query --tenant t {"querys":[]}"#).await.unwrap_err();
     assert!(error.contains("querys"), "{error}");
 

@@ -3,6 +3,7 @@
 //! shares with the engine is the request types and the text analyzer.
 
 mod compare;
+mod field_updates;
 mod nested_filters;
 mod query;
 mod search;

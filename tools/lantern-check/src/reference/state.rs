@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use lantern_api::*;
 use serde_json::json;
 
+use super::field_updates::apply_updates;
 use super::query::View;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -91,16 +92,18 @@ impl State {
                 self.rows.remove(id);
                 self.patch_rows(std::slice::from_ref(id), fields, &[], position)?;
             }
-            Operation::Patch(Patch { id, set, unset, create }) => {
+            Operation::Patch(patch @ Patch { id, set, unset, create, .. }) => {
                 if !create && !self.rows.contains_key(id) {
                     return Err(create_precondition_error(id, None));
                 }
                 self.patch_rows(std::slice::from_ref(id), set, unset, position)?;
+                self.update_rows(std::slice::from_ref(id), patch.get_updates())?;
             }
             Operation::Delete(Delete { id, edges }) => self.delete_row(id, *edges),
-            Operation::PatchWhere(PatchWhere { filter, max_rows, set, unset }) => {
+            Operation::PatchWhere(patch @ PatchWhere { filter, max_rows, set, unset, .. }) => {
                 let ids = self.find_matching_ids(filter, *max_rows)?;
                 self.patch_rows(&ids, set, unset, position)?;
+                self.update_rows(&ids, patch.get_updates())?;
                 return Ok(Some(ids.len() as u64));
             }
             Operation::DeleteWhere(DeleteWhere { filter, max_rows, edges }) => {
@@ -146,6 +149,20 @@ impl State {
             row.fields.extend(patch.fields.clone());
             row.vectors.extend(patch.vectors.clone());
             unset.iter().for_each(|name| row.remove_field(name));
+        }
+        Ok(())
+    }
+
+    fn update_rows(&mut self, ids: &[String], updates: FieldUpdates) -> Result<(), ApiError> {
+        if updates.iterate_names().any(|name| self.schema.vectors.contains_key(name)) {
+            return Err(ApiError::invalid_request("an update names a vector field"));
+        }
+        for id in ids.iter().filter(|_| !updates.is_empty()) {
+            let Row { mut fields, version, .. } = self.rows[id].clone();
+            apply_updates(&mut fields, updates)
+                .ok_or(ApiError::invalid_request("an update failed"))?;
+            fields.retain(|name, _| updates.iterate_names().any(|updated| updated == name));
+            self.patch_rows(std::slice::from_ref(id), &fields, &[], version)?;
         }
         Ok(())
     }

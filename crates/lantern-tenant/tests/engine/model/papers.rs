@@ -69,6 +69,17 @@ impl Generator {
     }
 
     fn extend_operation(&mut self, mut operation: Value) -> Value {
+        if operation.get("set").is_some() {
+            (operation["set"], operation["unset"]) = (json!({"s": "2024-03-01"}), json!(["note"]));
+            let name = ["n", "n", "n", "n", "views", "o", "point"][self.draw_below(7)];
+            operation["increment"] = json!({name: self.draw_element(json!([1, -2, 0.5]))});
+            for key in ["add", "remove"] {
+                let lists =
+                    json!([[], [1.0, 2], [1, 1, null], ["2024-03-01T09:00+09"], [{"k": [0]}, "a"]]);
+                operation[key] =
+                    json!({(["tags", "groups"][self.draw_below(2)]): self.draw_element(lists)});
+            }
+        }
         if operation["op"] == "upsert" {
             let authors = (0..self.draw_below(4)).map(|_| self.generate_author()).collect();
             operation["fields"]["authors"] =

@@ -1,0 +1,108 @@
+//! Computes the values that `increment`, `add` and `remove` give a row.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use lantern_api::{ApiError, FieldUpdates, Fields, abbreviate_text};
+use lantern_index::attribute::encode_composite;
+use lantern_run::{DecodeError, Row, RunError, TenantSchema};
+use serde_json::{Number, Value, value::RawValue};
+
+/// The key of an error that has the field's index in [`FieldUpdates::iterate_names`]. Its message
+/// ends with [`FIELD_SEPARATOR`] and the name, which the stored outcome omits.
+pub(crate) const FIELD_INDEX_KEY: &str = "field_index";
+pub(crate) const FIELD_SEPARATOR: &str = ", in field ";
+
+enum Update<'a> {
+    Increment(&'a Number),
+    /// Has the encoded values.
+    Remove(HashSet<Vec<u8>>),
+    /// Has the distinct values, each after its encoding.
+    Add(Vec<(Vec<u8>, &'a Value)>),
+}
+
+/// The updates of one operation with their field names, prepared for many rows.
+pub(super) struct UpdateList<'a>(Vec<(&'a String, Update<'a>)>);
+
+pub(crate) fn append_field_name(message: &str, name: &str) -> String {
+    format!("{message}{FIELD_SEPARATOR}{:?}", abbreviate_text(name))
+}
+
+fn report_field_error(index: usize, name: &str, message: &str) -> ApiError {
+    ApiError::invalid_request(append_field_name(message, name)).with_detail(FIELD_INDEX_KEY, index)
+}
+
+impl<'a> UpdateList<'a> {
+    pub fn new(updates: FieldUpdates<'a>, schema: &TenantSchema) -> Result<Self, ApiError> {
+        if let Some((index, name)) =
+            updates.iterate_names().enumerate().find(|(_, name)| schema.vectors.contains_key(*name))
+        {
+            return Err(report_field_error(index, name, "only set and unset can change a vector"));
+        }
+        let increments = updates.increment.values().map(Update::Increment);
+        let removals = (updates.remove.values())
+            .map(|values| Update::Remove(values.iter().map(encode_composite).collect()));
+        let additions = updates.add.values().map(|values| {
+            let mut keys = HashSet::default();
+            let entries = values.iter().map(|value| (encode_composite(value), value));
+            Update::Add(entries.filter(|(key, _)| keys.insert(key.clone())).collect())
+        });
+        Ok(Self(updates.iterate_names().zip(increments.chain(removals).chain(additions)).collect()))
+    }
+
+    /// Returns the new values of the updated fields of `row`, which is `None` for a new row.
+    pub fn compute_values(&self, row: Option<&Row>) -> Result<Fields, ApiError> {
+        let report_corruption =
+            |_| RunError::from_memory_corruption(DecodeError("row is not a JSON object"));
+        let stored: BTreeMap<String, &RawValue> =
+            serde_json::from_slice(row.map_or(b"{}", |row| &row.fields[..]))
+                .map_err(report_corruption)?;
+        let mut values = Fields::new();
+        for (index, (name, update)) in self.0.iter().enumerate() {
+            let value = match (values.remove(*name), stored.get(*name)) {
+                (None, Some(json)) => {
+                    serde_json::from_str(json.get()).map_err(report_corruption)?
+                }
+                (value, _) => value.unwrap_or_default(),
+            };
+            let value = update
+                .apply_to(value)
+                .map_err(|message| report_field_error(index, name, message))?;
+            values.extend((!value.is_null()).then(|| ((*name).clone(), value)));
+        }
+        Ok(values)
+    }
+}
+
+impl Update<'_> {
+    /// A missing `value` is null.
+    fn apply_to(&self, value: Value) -> Result<Value, &'static str> {
+        match (self, value) {
+            (Self::Increment(operand), Value::Null) => Ok((*operand).clone().into()),
+            (Self::Increment(operand), Value::Number(number)) => add_numbers(&number, operand)
+                .map(Value::Number)
+                .ok_or("the result of increment exceeds 64 bits"),
+            (Self::Increment(_), _) => Err("the stored value for increment is not a number"),
+            (Self::Remove(_), Value::Null) => Ok(Value::Null),
+            (Self::Remove(keys), Value::Array(elements)) => Ok(elements
+                .into_iter()
+                .filter(|element| !keys.contains(&encode_composite(element)))
+                .collect()),
+            (Self::Add(_), Value::Null) => self.apply_to(Value::Array(Vec::new())),
+            (Self::Add(entries), Value::Array(elements)) => {
+                let keys: HashSet<_> = elements.iter().map(encode_composite).collect();
+                let missing = entries.iter().filter(|(key, _)| !keys.contains(key));
+                Ok(elements.into_iter().chain(missing.map(|(_, value)| (*value).clone())).collect())
+            }
+            _ => Err("the stored value for add or remove is not an array"),
+        }
+    }
+}
+
+/// The sum of two integers is exact.
+fn add_numbers(left: &Number, right: &Number) -> Option<Number> {
+    match left.as_i128().zip(right.as_i128()) {
+        Some((left, right)) => Number::from_i128(left + right),
+        None => Number::from_f64(left.as_f64()? + right.as_f64()?),
+    }
+}

@@ -1,0 +1,68 @@
+//! Evaluates a `patch_where` that has `increment`, `add` or `remove`.
+//!
+//! Its rows are grouped by their new values. A large group, such as the chunks that share a list of
+//! readers, becomes a bulk patch, so its rows are read but not rewritten.
+
+use std::collections::BTreeMap;
+
+use lantern_api::{ApiError, Fields, PatchWhere, check_limit, limits::MAX_EFFECT_BYTES};
+use lantern_scheduler::{MemoryAccount, yield_if_due};
+use serde_json::Value;
+
+use super::{Evaluation, PATCH_CHUNK_ROW_COUNT, collect_vector_fields, field_updates::UpdateList};
+
+/// The map entry and the list of a group.
+const GROUP_BYTES: usize = 160;
+
+impl Evaluation<'_, '_> {
+    pub(super) async fn update_matching_rows(
+        &mut self,
+        patch: &PatchWhere,
+    ) -> Result<(), ApiError> {
+        let updates = UpdateList::new(patch.get_updates(), &self.reads.schema)?;
+        let (snapshot, ids) = self.select_rows(&patch.filter, patch.max_rows).await?;
+        let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
+
+        // By the JSON of the new values, which is far smaller than their parsed form.
+        let mut groups: BTreeMap<String, Vec<&str>> = BTreeMap::new();
+        let (mut value_bytes, mut memory) = (0, MemoryAccount::get_current().record_bytes(0));
+        for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT.get_value()) {
+            for (id, row) in chunk.iter().zip(snapshot.get_rows(chunk, &[]).await?) {
+                let json = Value::Object(updates.compute_values(row.as_deref())?).to_string();
+                value_bytes += if groups.contains_key(&json) { 0 } else { json.len() };
+                groups.entry(json).or_default().push(id);
+                check_limit("the size in bytes of the new values", value_bytes, MAX_EFFECT_BYTES)?;
+                memory.grow_to(value_bytes + groups.len() * GROUP_BYTES)?;
+                yield_if_due().await;
+            }
+        }
+
+        let add_set =
+            |values: Fields| -> Fields { values.into_iter().chain(patch.set.clone()).collect() };
+        let mut rewritten_ids = Vec::new();
+        for (json, ids) in groups {
+            if self.planner.has_enough_rows(ids.len()) {
+                let set = add_set(serde_json::from_str(&json).expect("this function wrote it"));
+                if let Some(plan) =
+                    self.planner.plan_patch(&set, &patch.unset, &snapshot, &ids).await?
+                {
+                    self.write_bulk_patch(&ids, &plan).await?;
+                    continue;
+                }
+            }
+            rewritten_ids.extend(ids);
+        }
+
+        rewritten_ids.sort_unstable();
+        let vector_fields = collect_vector_fields(&self.reads.schema);
+        for chunk in rewritten_ids.chunks(PATCH_CHUNK_ROW_COUNT.get_value()) {
+            for row in snapshot.get_rows(chunk, &vector_fields).await?.iter().flatten() {
+                let set = add_set(updates.compute_values(Some(row))?);
+                self.put_row(&row.id, Some(row), &set, &patch.unset)?;
+                self.check_effect_size()?;
+                yield_if_due().await;
+            }
+        }
+        Ok(())
+    }
+}

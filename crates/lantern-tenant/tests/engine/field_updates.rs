@@ -1,0 +1,69 @@
+//! `increment`, `add` and `remove` under concurrency, retries and bulk patches.
+
+use futures::future::join_all;
+use lantern_api::{ErrorCode, Outcome};
+use serde_json::json;
+
+use crate::support::{Owner, get_api_error, upsert};
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_and_repeated_updates_each_apply_once() {
+    let mut owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({}))])).await;
+    for _ in 0..2 {
+        let send_update = |index: usize| {
+            let targets = [
+                json!({"op": "patch", "id": "a"}),
+                json!({"op": "patch_where", "filter": {"$id": "a"}}),
+            ];
+            let mut patch = targets[index % 2].clone();
+            (patch["increment"], patch["add"]) = (json!({"n": 1}), json!({"groups": ["lab"]}));
+            owner.send(json!({"request_id": index.to_string(), "operations": [patch, patch]}))
+        };
+        assert!(join_all((0..50).map(send_update)).await.iter().all(Result::is_ok));
+        owner = owner.take_over().await;
+        assert_eq!(owner.read_rows().await, json!({"a": {"n": 100, "groups": ["lab"]}}));
+    }
+    let patch = |key: &str| json!({"op": "patch", "id": "a", key: {"n": 2}});
+    owner
+        .commit(json!([patch("set"), patch("set"), patch("increment"), {"op": "patch", "id": "a"}]))
+        .await;
+    assert_eq!(owner.read_rows().await["a"]["n"], 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_update_aborts_and_names_its_field_on_every_attempt() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({"n": u64::MAX, "groups": "lab"}))])).await;
+    for (key, operand, expected) in [
+        ("increment", json!({"m": 1, "n": 1}), r#"exceeds 64 bits, in field "n""#),
+        ("increment", json!({"groups": 1}), r#"not a number, in field "groups""#),
+        ("remove", json!({"groups": ["lab"]}), r#"not an array, in field "groups""#),
+        ("add", json!({"embedding": [1]}), r#"vector, in field "embedding""#),
+    ] {
+        let request = json!({"request_id": expected, "operations": [{"op": "patch", "id": "a", key: operand}]});
+        for _ in 0..2 {
+            let error = get_api_error(owner.send(request.clone()).await);
+            assert_eq!((error.code, error.outcome), (ErrorCode::InvalidRequest, Outcome::Aborted));
+            assert!(error.message.ends_with(expected), "{error}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removing_a_group_from_many_rows_does_not_log_the_rows() {
+    let owner = Owner::create().await;
+    let create_row = |index: usize| {
+        upsert(
+            &index.to_string(),
+            json!({"groups": ["lab", index % 3], "padding": "x".repeat(2000)}),
+        )
+    };
+    owner.commit((0..900).map(create_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let start_bytes = owner.client.get_statistics().bytes_in;
+    owner.commit(json!([{"op": "patch_where", "filter": {"groups": "lab"}, "remove": {"groups": ["lab"]}}])).await;
+    let byte_count = owner.client.get_statistics().bytes_in - start_bytes;
+    assert!((1..50_000).contains(&byte_count), "{byte_count} bytes for 1.8 MB of rows");
+    assert_eq!(owner.take_over().await.count_rows(json!({"groups": [1]})).await, 300);
+}
