@@ -91,6 +91,7 @@ def generate_calls(tenant: Tenant, row_count: int) -> dict[str, Callable[[], obj
         **{name: partial(tenant.query, query) for name, query in generate_queries(row_count).items()},
         **{name: partial(tenant.commit, transaction) for name, transaction in transactions.items()},
         "count, after the patches": partial(tenant.query, {"type": "count"}),
+        "hybrid, explain": partial(tenant.query, generate_queries(row_count)["hybrid"], explain=True),
     }
 
 

@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     search.add_argument("--offset", type=int, default=0, help="the papers to skip")
     search.add_argument("--first-author")
     search.add_argument("--recent", action="store_true", help="prefer recent papers")
+    search.add_argument("--explain", action="store_true", help="print where the time went")
     count = commands.add_parser("count", help="count the passages that have all the words, by paper")
     count.add_argument("words")
     related = commands.add_parser("related", help="list the papers that are related to one")
@@ -78,6 +79,7 @@ def run_search(library: Library, groups: list[str], arguments: argparse.Namespac
         offset=arguments.offset,
         first_author=arguments.first_author,
         prefers_recent=arguments.recent,
+        report_costs=print if arguments.explain else None,
     ):
         print(f"{hit.title} [{hit.paper_id}]")
         print(textwrap.fill(hit.passage, 110, initial_indent="    ", subsequent_indent="    ", max_lines=4))

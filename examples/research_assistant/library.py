@@ -6,12 +6,12 @@ Every row has `groups`, the groups that may read it.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import date
 
 from lantern_client import Tenant, Transaction
-from lantern_client.types import SearchQuery
+from lantern_client.types import Explanation, SearchQuery
 
 from .embedding import DIMENSIONS, Embedder
 from .papers import Paper, split_text
@@ -110,6 +110,7 @@ class Library:
         offset: int = 0,
         first_author: str | None = None,
         prefers_recent: bool = False,
+        report_costs: Callable[[Explanation], None] | None = None,
     ) -> list[Hit]:
         """Returns the best passage of each of the best papers that `groups` may read.
 
@@ -129,13 +130,17 @@ class Library:
             search["filter"] = {"authors": {"$elemMatch": {"name": first_author, "rank": 1}}}
         if prefers_recent:
             search["boost"] = {"field": "year", "origin": date.today().year, "half_life": HALF_LIFE_YEARS}
-        chunks, papers, citations, cited_papers = self._tenant.query(
+        reply = self._tenant.query(
             search,
             {"type": "traverse", "start": {"query": 0}, "steps": [{"label": "part_of"}], "limit": limit},
             {"type": "edges", "source": {"query": 1}, "label": "cites", "limit": MAX_ROW_COUNT},
             {"type": "traverse", "start": {"query": 1}, "steps": [{"label": "cites"}], "limit": MAX_ROW_COUNT},
             filter={"groups": {"$in": groups}},
-        )["results"]
+            explain=report_costs is not None,
+        )
+        if report_costs is not None:
+            report_costs(reply["explain"])
+        chunks, papers, citations, cited_papers = reply["results"]
         titles = {row["id"]: row["fields"]["title"] for row in papers["rows"] + cited_papers["rows"]}
         hits = []
         for chunk in chunks["rows"]:

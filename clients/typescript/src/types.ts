@@ -105,6 +105,7 @@ export interface QueryOptions {
   linearizable?: boolean;
   vector_encoding?: "array" | "base64";
   timeout_ms?: number;
+  explain?: boolean;
 }
 
 export interface Row {
@@ -137,8 +138,17 @@ export interface PositionResponse {
   position: number;
 }
 
+export interface Explanation {
+  total_ms: number;
+  queue_ms: number;
+  stages_ms: Record<string, number>;
+  /** Absent under a top-level `filter`. */
+  counts?: Record<"rows_read" | "runs_read" | "cache_hits" | "cache_misses" | "bucket_reads", number>;
+}
+
 export interface QueryResponse<Queries extends readonly Query[]> extends PositionResponse {
   results: { [Index in keyof Queries]: QueryResult<Queries[Index]> };
+  explain?: Explanation;
 }
 
 export interface CommitResponse extends PositionResponse {

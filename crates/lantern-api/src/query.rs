@@ -41,6 +41,9 @@ pub struct QueryRequest {
     pub vector_encoding: VectorEncoding,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
+    /// Whether the reply says what the request has cost.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub explain: bool,
     pub queries: Vec<Query>,
 }
 
@@ -84,6 +87,18 @@ impl Query {
             | Self::Count(CountQuery { limit, .. })
             | Self::Edges(EdgesQuery { limit, .. })
             | Self::Traverse(TraverseQuery { limit, .. }) => limit.unwrap_or(DEFAULT_LIMIT),
+        }
+    }
+
+    /// Returns the value of `type`.
+    pub fn get_type_name(&self) -> &'static str {
+        match self {
+            Self::Get(_) => "get",
+            Self::Search(_) => "search",
+            Self::Scan(_) => "scan",
+            Self::Count(_) => "count",
+            Self::Edges(_) => "edges",
+            Self::Traverse(_) => "traverse",
         }
     }
 

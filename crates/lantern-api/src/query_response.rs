@@ -6,13 +6,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Fields, Position, Snippet, is_default};
+use crate::{Explanation, Fields, Position, Snippet, is_default};
 
 /// One result for each query, all at `position`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryResponse {
     pub position: Position,
     pub results: Vec<QueryResult>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub explain: Option<Explanation>,
 }
 
 /// The result of one query. Its type decides which keys are present.

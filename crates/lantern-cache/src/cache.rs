@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_bucket::{Bucket, Payload, Priority};
 use lantern_runtime::Runtime;
+use lantern_scheduler::Counter;
 use parking_lot::Mutex;
 
 use crate::{
@@ -145,6 +146,7 @@ impl Cache {
     pub fn get_resident_block(&self, object: &ObjectHandle, range: BlockRange) -> Option<Bytes> {
         let payload = self.0.memory.get_block(object, range)?;
         self.0.memory_hit_count.fetch_add(1, Relaxed);
+        Counter::Blocks.add_count(1);
         Some(payload)
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
 use lantern_bucket::{ErrorKind, Priority};
 use lantern_runtime::Pool;
-use lantern_scheduler::{Class, WorkContext};
+use lantern_scheduler::{Class, Counter, WorkContext};
 use lantern_threshold::Threshold;
 use tokio::sync::oneshot;
 
@@ -123,6 +123,7 @@ impl Cache {
                     return entry.download.clone();
                 }
             }
+            Counter::BucketReads.add_count(1);
             let (sender, receiver) = oneshot::channel();
             let download = Download(receiver.shared());
             entries.push(DownloadEntry {

@@ -4,6 +4,7 @@ use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use lantern_bucket::Priority;
+use lantern_scheduler::Counter;
 use lantern_threshold::Threshold;
 
 use crate::{BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions};
@@ -42,6 +43,7 @@ impl Cache {
         ranges: &[BlockRange],
         options: ReadOptions,
     ) -> Result<Vec<Bytes>, CacheError> {
+        Counter::Blocks.add_count(ranges.len());
         let mut payloads = Vec::with_capacity(ranges.len());
         let mut absent_indexes = Vec::new();
         for (index, &range) in ranges.iter().enumerate() {
@@ -89,6 +91,7 @@ impl Cache {
         priority: Priority,
     ) -> Result<Vec<Bytes>, CacheError> {
         self.0.miss_count.fetch_add(ranges.len() as u64, Relaxed);
+        Counter::CacheMisses.add_count(ranges.len());
         let byte_ranges: Vec<_> = ranges.iter().map(|range| range.to_byte_range()).collect();
         let downloads = self.start_downloads(object, &byte_ranges, priority);
         let mut payloads = Vec::with_capacity(ranges.len());

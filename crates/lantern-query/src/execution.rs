@@ -6,6 +6,7 @@ use fixedbitset::FixedBitSet;
 use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName};
 use lantern_run::{CompactString, Row, VectorField};
+use lantern_scheduler::{Counter, StageTimer};
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 use tokio::sync::{OnceCell, SetOnce};
@@ -47,10 +48,13 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn for_filter(snapshot: &'a Snapshot) -> Result<Self, ApiError> {
+        let _timer = StageTimer::start("snapshot");
         snapshot.prefetch_headers().await?;
+        let parts = snapshot.load_parts().await?;
+        Counter::Runs.add_count(parts.iter().filter_map(|part| part.get_data().get_run()).count());
         Ok(Self {
             snapshot,
-            parts: snapshot.load_parts().await?,
+            parts,
             budget: MemoryBudget::new(DEFAULT_MEMORY_LIMIT),
             permission_filter: None,
             visible_rows: OnceCell::new(),
@@ -77,6 +81,7 @@ impl<'a> Execution<'a> {
     }
 
     async fn run_query(&self, scope: CursorScope<'_>) -> Result<QueryResult, ApiError> {
+        let _timer = StageTimer::start(scope.query.get_type_name());
         let limit = scope.query.get_limit();
         let page = Page::new(&self.budget, limit);
         let project = |select| {
@@ -116,6 +121,7 @@ impl<'a> Execution<'a> {
     pub async fn get_visible_rows(&self) -> Result<Option<&[FixedBitSet]>, ApiError> {
         let Some(filter) = self.permission_filter else { return Ok(None) };
         let evaluate = || async {
+            let _timer = StageTimer::start("filter");
             let mut rows = evaluate_filter(self, filter, Visibility::AllRows).await?;
             rows.remove_dead(self.parts);
             Ok::<_, ApiError>(rows.parts)
@@ -132,6 +138,7 @@ impl<'a> Execution<'a> {
             };
             return RowSet::new(rows, &self.budget);
         };
+        let _timer = StageTimer::start("filter");
         let matches = evaluate_filter(self, filter, Visibility::Permitted);
         let (mut rows, visible_rows) = try_join(matches, self.get_visible_rows()).await?;
         for (rows, visible_rows) in rows.parts.iter_mut().zip(visible_rows.unwrap_or_default()) {
@@ -172,6 +179,7 @@ impl<'a> Execution<'a> {
         locations: &[RowLocation],
         vector_fields: &[VectorField],
     ) -> Result<Vec<Arc<Row>>, ApiError> {
+        let _timer = StageTimer::start("rows");
         Ok(self.snapshot.read_rows(locations, vector_fields).await?)
     }
 

@@ -69,7 +69,7 @@ pub async fn execute_request(
     let execution = Execution::for_request(snapshot, request, context.memory_limit).await?;
     let results = execution.run_queries(request, context.tenant).await?;
     execution.budget.transfer_to_account();
-    Ok(QueryResponse { position: snapshot.get_position(), results })
+    Ok(QueryResponse { position: snapshot.get_position(), results, explain: None })
 }
 
 /// Returns the ids of the rows that match `filter` in ascending order, or `limit_exceeded` if there

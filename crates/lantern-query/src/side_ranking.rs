@@ -8,6 +8,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use lantern_api::limits::MAX_RESULT_COUNT;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, TextQuery, VectorQuery};
+use lantern_scheduler::StageTimer;
 
 use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
@@ -40,9 +41,13 @@ impl SideQuery<'_> {
     ) -> Result<Vec<Hit>, ApiError> {
         match self {
             Self::Vector(vector) => {
+                let _timer = StageTimer::start("vector");
                 search_vector(execution.snapshot, vector, allowed, limit, hit_use).await
             }
-            Self::Text(text) => search_text(execution, text, allowed, limit).await,
+            Self::Text(text) => {
+                let _timer = StageTimer::start("text");
+                search_text(execution, text, allowed, limit).await
+            }
         }
     }
 }

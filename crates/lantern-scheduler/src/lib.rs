@@ -10,6 +10,7 @@ mod context;
 mod cpu;
 mod cpu_times;
 mod memory;
+mod profile;
 mod queue;
 mod threads;
 mod time_slice;
@@ -22,5 +23,6 @@ pub use memory::{
     BuildReservation, MemoryAccount, MemoryLedger, MemoryUse, Reservation, ReservedBuffer,
     attach_guard,
 };
+pub use profile::{Counter, Profile, StageTimer};
 pub use queue::{ClassWeights, DEFAULT_WEIGHTS, Eligibility, FairQueue, QueueKey};
 pub use time_slice::{CriticalSection, yield_if_due};

@@ -73,6 +73,7 @@ pub(crate) struct TaskState {
     has_thread: AtomicBool,
     waker: AtomicWaker,
     pub critical_section_count: AtomicU32,
+    pub queue_time: Mutex<Duration>,
 }
 
 impl TaskState {
@@ -232,6 +233,7 @@ impl Registration {
             group,
             has_thread: false.into(),
             waker: AtomicWaker::new(),
+            queue_time: Mutex::default(),
             critical_section_count: u32::from(group.class == Class::Log).into(),
         });
         let (rank, queue_key) = pool.update_state(|state, now| {
@@ -250,6 +252,7 @@ impl Registration {
                 .update_state(|state, now| state.request_thread(&self.task, self.rank, now));
         }
         let has_thread = || self.task.has_thread.load(Relaxed);
+        let start_time = (!has_thread()).then(|| self.pool.runtime.now());
         poll_fn(|context| {
             // A waker that stays registered would cause a needless poll at the next grant.
             if !has_thread() {
@@ -258,6 +261,9 @@ impl Registration {
             if has_thread() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
+        if let Some(start_time) = start_time {
+            *self.task.queue_time.lock() += self.pool.runtime.now().saturating_sub(start_time);
+        }
     }
 
     pub fn record_poll(&mut self, cpu_time: Duration) {

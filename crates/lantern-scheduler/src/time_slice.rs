@@ -46,6 +46,13 @@ pub(crate) fn run_time_slice<T>(
         .sync_scope(slice, || (poll(), CURRENT_SLICE.with(|slice| slice.has_yielded.get())))
 }
 
+/// Returns how long the current task has waited for threads since the previous call.
+pub(crate) fn take_queue_time() -> Duration {
+    CURRENT_SLICE
+        .try_with(|slice| std::mem::take(&mut *slice.task.queue_time.lock()))
+        .unwrap_or_default()
+}
+
 /// Yields the thread if the task has used up its time slice, which also lets a timeout cancel it.
 /// It costs one clock read. Call it at least once a millisecond in every loop over stored data.
 pub async fn yield_if_due() {

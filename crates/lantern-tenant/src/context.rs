@@ -18,6 +18,7 @@ use crate::{
     cursors::CursorRegistry,
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
+    request_meter::RateLimiter,
 };
 
 /// Totals of all tenants of a node.
@@ -51,6 +52,7 @@ pub struct TenantContext {
     pub(crate) options: Arc<TenantOptions>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) cursors: Arc<CursorRegistry>,
+    pub(crate) slow_query_limiter: Arc<parking_lot::Mutex<RateLimiter>>,
     pub(crate) deletion_queue: DeletionQueue,
     pub(crate) object_listing: Arc<SharedListing>,
     /// One for each background merge that may run on this node. A short merge never waits for a long one.
@@ -88,6 +90,7 @@ impl TenantContext {
             ledger,
             options: Arc::new(options),
             counters,
+            slow_query_limiter: Arc::default(),
             deletion_queue,
             short_merge_permits: Arc::new(Semaphore::new(core_count)),
             long_merge_permits: Arc::new(Semaphore::new(core_count.div_ceil(2))),

@@ -43,6 +43,7 @@ mod options;
 mod patches;
 mod pins;
 mod policy;
+mod query_profiler;
 mod read;
 mod reader;
 mod recent;

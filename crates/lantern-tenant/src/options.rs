@@ -46,6 +46,8 @@ pub struct TenantOptions {
     pub request_retention: Duration,
     /// The retention of history that a new tenant gets.
     pub default_retention: Duration,
+    /// A query that takes at least this long is logged.
+    pub slow_query_threshold: Duration,
     /// How long the snapshot of a cursor is kept after its last use.
     pub cursor_retention: Duration,
     /// The memory that cursors of all tenants may keep alive. Beyond it, a tenant's least recently
@@ -80,6 +82,7 @@ impl Default for TenantOptions {
             compaction: CompactionPolicy::default(),
             request_retention: Duration::from_secs(24 * 3600),
             default_retention: Duration::ZERO,
+            slow_query_threshold: Duration::from_secs(1),
             cursor_retention: Duration::from_secs(600),
             max_cursor_memory_bytes: 512 << 20,
             max_cursor_snapshot_count: 1024,

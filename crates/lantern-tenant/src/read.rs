@@ -13,6 +13,7 @@ use lantern_api::{
 };
 use lantern_log::TenantLog;
 use lantern_query::get_cursor_position;
+use lantern_scheduler::StageTimer;
 
 use crate::{
     cursors::Cursors,
@@ -128,6 +129,7 @@ impl Reads {
         let is_leased = barrier.is_none() && view.is_ok() && self.log.holds_read_lease();
         let late_barrier = (barrier.is_none() && !is_leased).then(|| self.log.take_barrier());
         let check_ownership = async {
+            let _timer = (!is_leased).then(|| StageTimer::start("barrier"));
             if let Some(barrier) = barrier {
                 barrier.await?;
             } else if let Some(barrier) = late_barrier {
@@ -159,6 +161,7 @@ impl Reads {
 
     async fn select_view(&self, request: &QueryRequest) -> Result<View> {
         self.query_count.fetch_add(1, Relaxed);
+        let _timer = StageTimer::start("snapshot");
         let cursor_position = get_cursor_position(self.log.get_tenant(), request)?;
         let at_position = match (&request.at_time, cursor_position) {
             (Some(time), None) => {

@@ -13,7 +13,7 @@ use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
 use lantern_run::Destination;
 use lantern_runtime::{AbortOnDrop, yield_to_woken_task};
 use lantern_scheduler::{
-    Class, CriticalSection, MemoryUse, Reservation, TaskSize, WorkContext, yield_if_due,
+    Class, CriticalSection, MemoryUse, Reservation, StageTimer, TaskSize, WorkContext, yield_if_due,
 };
 use lantern_snapshot::{Change, MergeOutput, PartId, PartKind};
 use parking_lot::Mutex;
@@ -177,6 +177,7 @@ impl Replica {
 
     /// Like [`Self::apply_confirmed`], for a caller that will scan the view.
     pub async fn prepare_query_view(self: &Arc<Self>) -> Result<View> {
+        let _timer = StageTimer::start("snapshot");
         let view = self.apply_confirmed().await?;
         if !self.select_parts_to_freeze(&view).is_empty() {
             self.freeze_job.start_if_idle(self, Self::freeze_memtable);

@@ -12,20 +12,27 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// Limits a rate by the generic cell rate algorithm.
 #[derive(Default)]
-struct RateLimiter {
+pub(crate) struct RateLimiter {
     /// The time up to which the quota is used.
     used_time: Duration,
 }
 
 impl RateLimiter {
-    fn admit_request(&mut self, name: &str, quota: u64, now: Duration) -> Result<(), ApiError> {
-        let interval = 1_000_000_000u64.checked_div(quota).map(Duration::from_nanos);
+    /// Returns whether one more event at `now` is within `rate` events a second.
+    pub fn admit_event(&mut self, rate: u64, now: Duration) -> bool {
+        let interval = 1_000_000_000u64.checked_div(rate).map(Duration::from_nanos);
         let used_time = interval.map(|interval| self.used_time.max(now) + interval);
-        self.used_time =
-            used_time.filter(|time| *time <= now + BURST_DURATION).ok_or_else(|| {
-                let message = format!("the tenant exceeds its quota {name} of {quota}");
-                ApiError::overloaded(Gate::Quota, message).with_detail("quota", name)
-            })?;
+        used_time
+            .filter(|time| *time <= now + BURST_DURATION)
+            .map(|time| self.used_time = time)
+            .is_some()
+    }
+
+    fn admit_request(&mut self, name: &str, quota: u64, now: Duration) -> Result<(), ApiError> {
+        if !self.admit_event(quota, now) {
+            let message = format!("the tenant exceeds its quota {name} of {quota}");
+            return Err(ApiError::overloaded(Gate::Quota, message).with_detail("quota", name));
+        }
         Ok(())
     }
 }

@@ -22,6 +22,7 @@ use crate::{
     error::{Result, verify_corruption},
     pins::PinCall,
     policy::RunSize,
+    query_profiler::QueryProfiler,
     replica::classify_query,
 };
 
@@ -151,7 +152,8 @@ impl Tenant {
             .map_or(timeout, |deadline| deadline.saturating_sub(now));
         let needs_barrier = request.min_position.or(request.at_position).is_none();
         let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
-        let query = self.engine.reads.start_query(request, barrier);
+        let profiler = QueryProfiler::new(&self.engine.scope, &request);
+        let query = profiler.profile_query(self.engine.reads.start_query(request, barrier));
         let query = async move { encode(query.await?) };
         let task = self.engine.scope.spawn_request_task(Class::Query, size, query);
         let result = tokio::time::timeout(remaining_time, task).await;

@@ -23,6 +23,9 @@ pub struct QueryArguments {
     request: Option<String>,
     #[command(flatten)]
     flags: QueryFlags,
+    /// Also print the times and the reads of the request; with --filter, only the times
+    #[arg(long)]
+    explain: bool,
     /// Print the reply as JSON instead of tables
     #[arg(long)]
     json: bool,
@@ -75,15 +78,17 @@ struct QueryFlags {
 }
 
 pub async fn run_query(tenant: TenantClient, arguments: QueryArguments) -> Result<()> {
-    let request = match arguments.request {
+    let mut request = match arguments.request {
         Some(source) => parse_request(&read_request(source)?)?,
         None => build_request(&tenant, arguments.flags).await?,
     };
+    request.explain |= arguments.explain;
     let response = tenant.query(request).await?;
     if arguments.json {
         return Ok(print_json(&response)?);
     }
     response.results.into_iter().try_for_each(print_result)?;
+    response.explain.iter().try_for_each(print_json)?;
     Ok(writeln!(io::stdout(), "position {}", response.position)?)
 }
 

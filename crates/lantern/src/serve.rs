@@ -73,6 +73,14 @@ pub struct ServeArguments {
     /// How long after SIGTERM the node fails /readyz but still accepts requests; SIGINT ends the wait
     #[arg(long, env = "LANTERN_SHUTDOWN_GRACE", value_name = "DURATION", default_value = "10s")]
     shutdown_grace: humantime::Duration,
+    /// Log the costs of each query that takes at least this long
+    #[arg(
+        long,
+        env = "LANTERN_SLOW_QUERY_THRESHOLD",
+        value_name = "DURATION",
+        default_value = "1s"
+    )]
+    slow_query_threshold: humantime::Duration,
     /// The log level, or comma-separated directives such as `info,lantern_log=debug`
     #[arg(long, env = "LANTERN_LOG", value_name = "FILTER", default_value = "info")]
     log: String,
@@ -209,6 +217,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
     };
     options.node_options.tenant.default_retention =
         std::time::Duration::from_secs(arguments.retention);
+    options.node_options.tenant.slow_query_threshold = *arguments.slow_query_threshold;
     let core_count = arguments.cores.map_or_else(std::thread::available_parallelism, Ok)?;
     let pools = ThreadPools::start(core_count.get())?;
     let runtime = pools.get_runtime();

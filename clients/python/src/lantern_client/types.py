@@ -161,6 +161,7 @@ class QueryOptions(TypedDict, total=False):
     linearizable: bool
     vector_encoding: Literal["array", "base64"]
     timeout_ms: int
+    explain: bool
 
 
 class Snippet(TypedDict):
@@ -204,8 +205,26 @@ class PositionResponse(TypedDict):
     position: int
 
 
+class ReadCounts(TypedDict):
+    rows_read: int
+    runs_read: int
+    cache_hits: int
+    cache_misses: int
+    bucket_reads: int
+
+
+class Explanation(TypedDict):
+    """`counts` is absent under a top-level `filter`."""
+
+    total_ms: float
+    queue_ms: float
+    stages_ms: dict[str, float]
+    counts: NotRequired[ReadCounts]
+
+
 class QueryResponse(PositionResponse):
     results: list[QueryResult]
+    explain: NotRequired[Explanation]
 
 
 class CommitResponse(PositionResponse):

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader};
 use lantern_index::prefetch::prefetch_prefix;
-use lantern_scheduler::{MemoryAccount, Reservation, attach_guard, yield_if_due};
+use lantern_scheduler::{Counter, MemoryAccount, Reservation, attach_guard, yield_if_due};
 use lantern_threshold::Threshold;
 
 use super::directory::{RowDirectory, RowGroup};
@@ -30,6 +30,7 @@ impl PartData {
         vector_fields: &[VectorField],
         options: ReadOptions,
     ) -> Result<Vec<Arc<Row>>, RunError> {
+        Counter::Rows.add_count(ordinals.len());
         let run = match self {
             _ if ordinals.is_empty() => return Ok(Vec::new()),
             Self::Memory(part) => {

@@ -12,6 +12,7 @@ use crate::{
     error::Result,
     job::Job,
     mutation::Mutation,
+    query_profiler::QueryProfiler,
     replica::{Replica, classify_query},
     replication::{FeedCheckpoint, FeedUpdate, ReaderRefusal, ReaderStatus},
     scope::TenantScope,
@@ -110,9 +111,11 @@ impl TenantReader {
         let replica = replica.ok().flatten().ok_or(ReaderRefusal::NotReady)?;
         let size = classify_query(&request);
         self.scope.admit_task(Class::Query, size)?;
+        let query = QueryProfiler::new(&self.scope, &request).profile_query(async move {
+            replica.execute_query(&replica.prepare_query_view().await?, &request).await
+        });
         let query = async move {
-            let view = replica.prepare_query_view().await?;
-            let response = replica.execute_query(&view, &request).await?;
+            let response = query.await?;
             let has_cursor = response.results.iter().any(|result| result.next_cursor.is_some());
             (!has_cursor).then(|| encode(response)).transpose()
         };

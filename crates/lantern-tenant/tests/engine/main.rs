@@ -4,6 +4,7 @@ mod append_gate;
 mod bulk_patches;
 mod cases;
 mod corruption;
+mod explain;
 mod field_updates;
 mod graph;
 mod maintenance;

@@ -10,6 +10,7 @@ mod limits;
 mod pins;
 mod recovery;
 mod shutdown;
+mod slow_queries;
 #[path = "../support/mod.rs"]
 mod support;
 mod transfer;

@@ -1,0 +1,42 @@
+//! `explain` reports a request's stages and reads.
+
+use serde_json::json;
+
+use crate::support::Owner;
+
+#[tokio::test(start_paused = true)]
+async fn explain_tells_a_cold_query_from_a_warm_one_and_counts_no_hidden_rows() {
+    let owner = Owner::create().await;
+    owner.write_rows(50, 1).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let position =
+        owner.tenant.pin_snapshot(crate::support::parse(json!({}))).await.unwrap().position;
+    owner.write_rows(50, 2).await;
+    owner.tenant.compact().await.unwrap();
+    // A takeover downloads the present runs, but not the pinned one.
+    let owner = owner.take_over().await;
+    let search = json!({"type": "search", "vector": {"field": "embedding", "value": [1, 0]}, "filter": {"revision": 1}, "limit": 7});
+    let mut request = json!({"at_position": position, "explain": true, "queries": [search]});
+
+    let cold = owner.query(request.clone()).await.unwrap().explain.unwrap();
+    assert_eq!(cold.counts.unwrap().bucket_reads, 1, "{cold:?}");
+    assert!(
+        cold.stages_ms["snapshot"] > 0.0 && cold.stages_ms["snapshot"] <= cold.total_ms,
+        "{cold:?}"
+    );
+    let warm = owner.query(request.clone()).await.unwrap().explain.unwrap();
+    let counts = warm.counts.unwrap();
+    assert_eq!(
+        [counts.rows_read, counts.runs_read, counts.cache_misses, counts.bucket_reads],
+        [7, 1, 0, 0]
+    );
+    assert!(counts.cache_hits > 0);
+    for stage in ["admission", "snapshot", "search", "filter", "vector", "rows"] {
+        assert!(warm.stages_ms.contains_key(stage), "{warm:?}");
+    }
+
+    request["filter"] = json!({"revision": 1});
+    assert_eq!(owner.query(request.clone()).await.unwrap().explain.unwrap().counts, None);
+    request["explain"] = false.into();
+    assert_eq!(owner.query(request).await.unwrap().explain, None);
+}
