@@ -111,7 +111,8 @@ async fn create_tenant<P: Peer>(
     let tenant = Arc::new(TenantState { handle, last_position: 0.into() });
     adapter.tenants.write().await.insert(name.clone(), tenant);
     let (position, owner) = (Position(0), String::new());
-    Ok(Json(TenantDescription { name, schema, position, epoch: EPOCH, owner, row_count: 0 }))
+    let (epoch, row_count, indexing) = (EPOCH, 0, Default::default());
+    Ok(Json(TenantDescription { name, schema, position, epoch, owner, row_count, indexing }))
 }
 
 async fn commit_request<P: Peer>(

@@ -159,12 +159,21 @@ export interface CommitResponse extends PositionResponse {
 
 export type RequestStatus = { outcome: "committed"; position: number } | { outcome: "aborted" | "not_seen" };
 
+/** A declaration that takes effect once the existing rows are indexed and none is invalid. */
+export interface IndexingProgress {
+  text?: Required<Schema>["text"][string];
+  vector?: Required<Schema>["vectors"][string];
+  indexed_row_count: number;
+  invalid_rows: { id: string; message: string }[];
+}
+
 export interface TenantDescription extends PositionResponse {
   name: string;
   schema: Schema;
   epoch: number;
   owner: string;
   row_count: number;
+  indexing: Record<string, IndexingProgress>;
 }
 
 /** `null` is no limit. */

@@ -7,7 +7,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, Language, Validate, append_vector_bytes, check_id, check_limit,
+    ApiError, Fields, Language, Validate, append_vector_bytes, check_id, check_limit,
     limits::{MAX_DECLARED_FIELD_COUNT, MAX_DIMENSION_COUNT},
 };
 
@@ -37,6 +37,26 @@ pub struct VectorField {
 pub struct TextField {
     #[serde(default)]
     pub language: Language,
+}
+
+/// A declaration that takes effect once the existing rows are indexed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct IndexingProgress {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text: Option<TextField>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vector: Option<VectorField>,
+    /// The share of the tenant's `row_count` that has been processed.
+    pub indexed_row_count: u64,
+    /// Up to 100 rows whose values must be changed or removed before indexing can finish.
+    pub invalid_rows: Vec<InvalidRow>,
+}
+
+/// A row whose value a declaration does not allow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InvalidRow {
+    pub id: String,
+    pub message: String,
 }
 
 /// The distance between two vectors.
@@ -88,15 +108,55 @@ impl VectorField {
     }
 }
 
-/// Rejects a value of the text field `field_name` that no search could ever find. Null is allowed.
-pub fn check_text_value(field_name: &str, value: &Value) -> Result<(), ApiError> {
-    if value.is_string() || value.is_null() {
-        return Ok(());
+/// Calls `visit` for each string of the text field `path` in `fields`, in order. Rejects any other
+/// value than a string, null or an array of those, since no search could find it.
+pub fn visit_text_values<'a>(
+    path: &str,
+    fields: &'a Fields,
+    visit: &mut impl FnMut(&'a str),
+) -> Result<(), ApiError> {
+    visit_members(fields, path, visit).map_err(|value| {
+        let value = crate::abbreviate_text(&value.to_string());
+        ApiError::invalid_request(format!(
+            "text field {path:?}: expected a string, an array of strings or null, found {value}"
+        ))
+    })
+}
+
+/// As in a filter, a name in `path` may itself contain dots. The error is the invalid value.
+fn visit_members<'a>(
+    members: &'a Fields,
+    path: &str,
+    visit: &mut impl FnMut(&'a str),
+) -> Result<(), &'a Value> {
+    for end in path.match_indices('.').map(|(index, _)| index).chain([path.len()]) {
+        if let Some(member) = members.get(&path[..end]) {
+            visit_value(member, path.get(end + 1..), visit)?;
+        }
     }
-    let value = crate::abbreviate_text(&value.to_string());
-    Err(ApiError::invalid_request(format!(
-        "text field {field_name:?}: expected a string or null, found {value}"
-    )))
+    Ok(())
+}
+
+fn visit_value<'a>(
+    value: &'a Value,
+    remaining_path: Option<&str>,
+    visit: &mut impl FnMut(&'a str),
+) -> Result<(), &'a Value> {
+    match (value, remaining_path) {
+        (Value::Array(elements), _) => {
+            elements.iter().try_for_each(|element| visit_value(element, remaining_path, visit))?
+        }
+        (Value::Object(members), Some(path)) => visit_members(members, path, visit)?,
+        (Value::String(text), None) => visit(text),
+        (Value::Null, _) | (_, Some(_)) => {}
+        _ => return Err(value),
+    }
+    Ok(())
+}
+
+/// Returns whether `path` is the top-level field `name` or a dotted path below it.
+pub fn is_path_in_field(path: &str, name: &str) -> bool {
+    path.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
 }
 
 impl Validate for Schema {
@@ -105,9 +165,9 @@ impl Validate for Schema {
         check_limit("the declared field count", field_count, MAX_DECLARED_FIELD_COUNT)?;
         for name in self.vectors.keys().chain(self.text.keys()) {
             check_id("field name", name)?;
-            if name.is_empty() || name.starts_with('$') || name.contains('.') || name == "*" {
+            if name.is_empty() || name.starts_with('$') || name == "*" {
                 return Err(ApiError::invalid_request(format!(
-                    "field name {name:?} must not be empty or \"*\", start with '$' or contain '.'"
+                    "field name {name:?} must not be empty or \"*\", or start with '$'"
                 )));
             }
         }
@@ -119,7 +179,12 @@ impl Validate for Schema {
                     "{key} is 0; it must be at least 1"
                 )));
             }
-            if self.text.contains_key(name) {
+            if name.contains('.') {
+                return Err(ApiError::invalid_request(format!(
+                    "vector field name {name:?} must not contain '.'"
+                )));
+            }
+            if self.text.keys().any(|path| is_path_in_field(path, name)) {
                 return Err(ApiError::invalid_request(format!(
                     "field {name:?} is declared in both vectors and text"
                 )));

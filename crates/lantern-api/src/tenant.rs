@@ -1,9 +1,11 @@
 //! Tenant management: its routes, requests and replies.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ApiError, Epoch, Position, Schema, TenantName, Validate};
+use crate::{ApiError, Epoch, IndexingProgress, Position, Schema, TenantName, Validate};
 
 /// A route under `/v1/tenants/{tenant}`, with its path parameters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,9 @@ pub struct TenantDescription {
     /// The URL of the node that writes the tenant's log.
     pub owner: String,
     pub row_count: u64,
+    /// The declarations that are not in `schema` yet, by field name.
+    #[serde(default)]
+    pub indexing: BTreeMap<String, IndexingProgress>,
 }
 
 /// A page of tenant names, in the byte order of `name/`. It may lag behind creations.

@@ -48,6 +48,11 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn for_filter(snapshot: &'a Snapshot) -> Result<Self, ApiError> {
+        // A reader or a restored backup can have an activation without the checkpoint before it.
+        if snapshot.count_rows_before(snapshot.get_schema().get_active_index_generation()) > 0 {
+            let message = "some runs lack the index of a declared field and are being rewritten";
+            return Err(ApiError::new(lantern_api::ErrorCode::Unavailable, message));
+        }
         let _timer = StageTimer::start("snapshot");
         snapshot.prefetch_headers().await?;
         let parts = snapshot.load_parts().await?;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use lantern_api::{ApiError, Snippet, TextQuery};
 use lantern_index::text::SpanFinder;
-use lantern_run::{Row, TenantSchema};
+use lantern_run::{Row, TenantSchema, TextField};
 
 use crate::page::ItemSize;
 use crate::snippets::create_snippet;
 use crate::text_search::get_text_field;
 
 pub(crate) struct Highlighter {
-    finders: BTreeMap<String, SpanFinder>,
+    finders: BTreeMap<String, (TextField, SpanFinder)>,
 }
 
 impl Highlighter {
@@ -23,10 +23,10 @@ impl Highlighter {
     ) -> Result<Self, ApiError> {
         let mut finders = BTreeMap::new();
         for name in fields {
-            let analyzer = get_text_field(schema, name)?.get_analyzer();
-            finders
-                .entry(name.clone())
-                .or_insert_with(|| SpanFinder::new(analyzer, &query.query, query.match_mode));
+            let field = *get_text_field(schema, name)?;
+            finders.entry(name.clone()).or_insert_with(|| {
+                (field, SpanFinder::new(field.get_analyzer(), &query.query, query.match_mode))
+            });
         }
         Ok(Self { finders })
     }
@@ -65,8 +65,9 @@ impl Highlighter {
         row: &Row,
         mut convert: impl FnMut(&str, &str, Vec<[usize; 2]>) -> T,
     ) -> BTreeMap<String, T> {
-        let convert_field = |(name, finder): (&String, &SpanFinder)| {
-            let text = row.find_string(name).unwrap_or_default();
+        let convert_field = |(name, (field, finder)): (&String, &(TextField, SpanFinder))| {
+            let text = row.map_texts(name, field, |texts| texts.join("\n"));
+            let text = text.ok().flatten().unwrap_or_default();
             (name.clone(), convert(name, &text, finder.find_spans(&text)))
         };
         self.finders.iter().map(convert_field).collect()

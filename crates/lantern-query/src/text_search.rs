@@ -25,8 +25,7 @@ pub(crate) fn get_text_field<'a>(
     schema: &'a TenantSchema,
     name: &str,
 ) -> Result<&'a TextField, ApiError> {
-    (schema.text.get(name))
-        .ok_or_else(|| ApiError::invalid_request(format!("{name:?} is not a declared text field")))
+    schema.text.get(name).ok_or_else(|| schema.report_missing_index(name, "text"))
 }
 
 /// Returns the best `limit` rows in `allowed` and their ties, at most `limit` from each part.

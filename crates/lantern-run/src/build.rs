@@ -75,9 +75,9 @@ impl BuildContext<'_> {
         self.row_sources.len() as u32
     }
 
-    /// Returns the dropped top-level fields that an input still holds and the new run must not.
-    pub fn get_masked_fields(&self, input_index: usize) -> Vec<&str> {
-        self.inputs[input_index].data.get_masked_fields(self.schema)
+    /// Returns the old ordinals of the rows that the new run takes from an input.
+    pub fn list_live_ordinals(&self, input_index: usize) -> Vec<u32> {
+        self.inputs[input_index].dead_rows.zeroes().map(|ordinal| ordinal as u32).collect()
     }
 }
 

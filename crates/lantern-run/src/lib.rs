@@ -15,6 +15,7 @@ mod edges;
 mod error;
 mod field_cache;
 mod field_section;
+mod in_place;
 mod keys;
 mod memory_part;
 mod overlay;
@@ -53,6 +54,9 @@ pub use part_data::{LogicalSize, PartData, PartSummary};
 pub use patch::{BulkPatch, RowPatch};
 pub use requests::{RequestKey, RequestRecord};
 pub use row::{Row, RowVectors};
-pub use schema::{FieldId, TenantSchema, TenantSchemaV1, TextField, VectorField};
+pub use schema::{
+    DeclaredField, FieldId, INDEXING_WRITE_VERSION, TenantSchema, TenantSchemaV1, TextField,
+    VectorField,
+};
 pub use sizes::SizePrecision;
 pub use table::FilterUse;

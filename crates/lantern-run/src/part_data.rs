@@ -69,11 +69,14 @@ impl PartData {
         }
     }
 
-    /// Returns the top-level fields that were dropped after this part was built. Readers must
-    /// ignore their values. A memory part has none, because a drop rewrites it.
+    /// Returns the top-level fields that were dropped or became vector fields after this part was
+    /// built. Readers must ignore their JSON. A memory part has none, because both rewrite it.
     pub fn get_masked_fields<'a>(&self, schema: &'a TenantSchema) -> Vec<&'a str> {
-        let generation = self.get_run().map(|run| run.get_reference().drop_generation);
-        generation.map_or(Vec::new(), |generation| schema.get_fields_dropped_after(generation))
+        let Some(run) = self.get_run() else { return Vec::new() };
+        let generation = run.get_reference().drop_generation;
+        let mut names = schema.get_fields_dropped_after(generation);
+        names.extend(schema.get_fields_converted_after(generation));
+        names
     }
 
     pub(crate) async fn open_table(

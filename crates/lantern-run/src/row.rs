@@ -73,7 +73,7 @@ impl PartialEq for Row {
     }
 }
 
-const INVALID_JSON: DecodeError = DecodeError("row fields are not a JSON object");
+pub(crate) const INVALID_JSON: DecodeError = DecodeError("row fields are not a JSON object");
 
 /// Splits the JSON object `fields` into its top-level names and unparsed values.
 pub(crate) fn split_fields(

@@ -1,10 +1,19 @@
 //! A tenant's schema as the storage engine sees it.
 
+mod encoding;
+mod pending;
+
 use std::collections::BTreeMap;
 
-use lantern_api::{ApiError, ErrorCode, Language, Metric, Schema, SettingKey, Validate};
+use lantern_api::{
+    ApiError, Fields, Language, Metric, Schema, SettingKey, is_path_in_field, visit_text_values,
+};
 use lantern_index::text::{Analyzer, AnalyzerVersion};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use self::pending::IndexingState;
+pub use self::pending::{DeclaredField, INDEXING_WRITE_VERSION};
 
 /// Identifies one declaration of a vector or text field. It is never reused, so a field that is
 /// dropped and declared again does not see its old index data.
@@ -36,6 +45,25 @@ impl TextField {
     pub fn get_analyzer(&self) -> Analyzer {
         Analyzer::new(self.language, self.analyzer_version)
     }
+
+    pub fn get_declaration(&self) -> lantern_api::TextField {
+        lantern_api::TextField { language: self.language }
+    }
+
+    /// Nodes that know only the earlier analyzers would leave an array out of the index.
+    pub(crate) fn allows_arrays(&self) -> bool {
+        self.analyzer_version >= AnalyzerVersion::V3
+    }
+
+    /// Rejects the value at `path` in `fields` if this field cannot index it.
+    pub fn check_value(&self, path: &str, fields: &Fields) -> Result<(), ApiError> {
+        if !self.allows_arrays() && fields.get(path).is_some_and(Value::is_array) {
+            return Err(ApiError::invalid_request(format!(
+                "text field {path:?}: an array needs analyzer version 3; declare the field again"
+            )));
+        }
+        visit_text_values(path, fields, &mut |_| ())
+    }
 }
 
 /// The declared fields by name, the names that have been dropped, and the settings.
@@ -43,7 +71,7 @@ impl TextField {
 /// Each drop starts a new *drop generation*. A run remembers the generation it was built in, and
 /// the fields dropped since then are masked in it. So a drop rewrites no run. A change of the
 /// settings starts a generation too, by which a late copy of its request is recognized.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TenantSchema {
     pub vectors: BTreeMap<String, VectorField>,
     pub text: BTreeMap<String, TextField>,
@@ -55,37 +83,16 @@ pub struct TenantSchema {
     settings: BTreeMap<SettingKey, (Option<u64>, u64)>,
     /// The generation that the last restore of this incarnation started.
     restore_generation: u64,
+    indexing: IndexingState,
 }
 
 impl TenantSchema {
-    /// Returns this schema with the fields of `additions`; declaring a field again in the same way
-    /// changes nothing. The caller must check that no row already uses a new name.
-    pub fn add_fields(&self, additions: &Schema) -> Result<Self, ApiError> {
-        let mut schema = self.clone();
-        let current = self.get_declarations();
-        for (name, field) in &additions.vectors {
-            if current.vectors.get(name) != Some(field) {
-                let id = schema.allocate_field_id(name)?;
-                let field = VectorField { id, dimensions: field.dimensions, metric: field.metric };
-                schema.vectors.insert(name.clone(), field);
-            }
-        }
-        for (name, field) in &additions.text {
-            if current.text.get(name) != Some(field) {
-                let id = schema.allocate_field_id(name)?;
-                let (language, analyzer_version) = (field.language, AnalyzerVersion::LATEST);
-                schema.text.insert(name.clone(), TextField { id, language, analyzer_version });
-            }
-        }
-        schema.get_declarations().validate()?;
-        Ok(schema)
-    }
-
     /// Returns this schema after the top-level field `name`, declared or not, has been dropped.
     pub fn drop_field(&self, name: &str) -> Self {
         let mut schema = self.clone();
         schema.vectors.remove(name);
-        schema.text.remove(name);
+        schema.text.retain(|path, _| !is_path_in_field(path, name));
+        schema.indexing.remove_field(name);
         schema.drop_generation += 1;
         schema.dropped_fields.insert(name.to_owned(), schema.drop_generation);
         schema
@@ -153,9 +160,7 @@ impl TenantSchema {
     pub fn get_declarations(&self) -> Schema {
         let vectors =
             self.vectors.iter().map(|(name, field)| (name.clone(), field.get_declaration()));
-        let text = (self.text.iter()).map(|(name, field)| {
-            (name.clone(), lantern_api::TextField { language: field.language })
-        });
+        let text = self.text.iter().map(|(name, field)| (name.clone(), field.get_declaration()));
         Schema { vectors: vectors.collect(), text: text.collect() }
     }
 
@@ -170,15 +175,6 @@ impl TenantSchema {
         }
         let fields = self.dropped_fields.iter().filter(|(_, dropped)| **dropped > generation);
         fields.map(|(name, _)| name.as_str()).collect()
-    }
-
-    fn allocate_field_id(&mut self, name: &str) -> Result<FieldId, ApiError> {
-        if self.is_declared(name) {
-            let message = format!("field {name:?} is already declared with other settings");
-            return Err(ApiError::new(ErrorCode::SchemaConflict, message));
-        }
-        self.next_field_id += 1;
-        Ok(FieldId(self.next_field_id - 1))
     }
 }
 
@@ -207,6 +203,7 @@ impl From<TenantSchemaV1> for TenantSchema {
             dropped_fields,
             settings: BTreeMap::new(),
             restore_generation: 0,
+            indexing: IndexingState::default(),
         }
     }
 }

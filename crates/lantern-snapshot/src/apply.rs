@@ -107,11 +107,14 @@ impl SnapshotState {
 
     /// Removes dropped fields from memory parts and overlays at once, so only runs ever need masks.
     fn set_schema(&mut self, schema: &Arc<TenantSchema>) -> Result<(), RunError> {
-        let dropped_names = schema.get_fields_dropped_after(self.schema.get_drop_generation());
-        for part in self.parts.iter_mut().filter(|_| !dropped_names.is_empty()) {
+        let generation = self.schema.get_drop_generation();
+        let dropped_names = schema.get_fields_dropped_after(generation);
+        let removed_names =
+            [dropped_names.clone(), schema.get_fields_converted_after(generation)].concat();
+        for part in self.parts.iter_mut().filter(|_| !removed_names.is_empty()) {
             match &mut part.data {
                 PartData::Memory(rows) => {
-                    *rows = Arc::new(rows.remove_fields(&dropped_names, schema)?)
+                    *rows = Arc::new(rows.remove_fields(&removed_names, schema)?)
                 }
                 PartData::Run(run) => {
                     let overlay = run.get_overlay().remove_fields(&dropped_names);

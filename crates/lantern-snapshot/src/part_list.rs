@@ -198,6 +198,11 @@ impl<'a> PartMetadata<'a> {
         self.0.edge_marks.get_chain().count_deletions()
     }
 
+    /// Returns whether the part is a run that was built before `generation`.
+    pub fn is_built_before(self, generation: u64) -> bool {
+        self.0.data.get_run().is_some_and(|run| run.get_reference().drop_generation < generation)
+    }
+
     pub fn get_statistics(self, schema: &TenantSchema) -> PartStatistics {
         let Self(part) = self;
         PartStatistics {

@@ -114,6 +114,13 @@ impl Snapshot {
         self.0.parts.iterate_metadata().map(|part| u64::from(part.get_live_row_count())).sum()
     }
 
+    /// Returns the number of live rows in the runs that were built before `generation`.
+    pub fn count_rows_before(&self, generation: u64) -> u64 {
+        let parts = self.0.parts.iterate_metadata().take_while(|_| generation > 0);
+        let parts = parts.filter(|part| part.is_built_before(generation));
+        parts.map(|part| u64::from(part.get_live_row_count())).sum()
+    }
+
     /// Returns an upper bound on the size of an edge's `fields`.
     pub fn get_max_edge_field_bytes(&self) -> usize {
         let sizes =

@@ -22,7 +22,8 @@ use crate::snapshot::SnapshotState;
 use crate::stored_marks;
 use crate::{PartId, Snapshot};
 
-const FORMAT_VERSION: u8 = 2;
+/// A state has version 2 unless its schema has the extended encoding.
+const FORMAT_VERSION: u8 = 3;
 /// What errors name in place of an object key.
 const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
@@ -60,7 +61,8 @@ enum MarksLocation {
 
 impl StoredState {
     fn encode(&self) -> Bytes {
-        let mut bytes = postcard::to_extend(self, vec![FORMAT_VERSION]);
+        let version = if self.schema.has_extended_encoding() { FORMAT_VERSION } else { 2 };
+        let mut bytes = postcard::to_extend(self, vec![version]);
         let overlay_sizes: Vec<_> = self.runs.iter().map(|run| run.overlay_size).collect();
         if overlay_sizes.iter().any(|size| size.row_count > 0) {
             bytes = bytes.and_then(|bytes| postcard::to_extend(&overlay_sizes, bytes));
@@ -296,7 +298,7 @@ fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
         [1, encoded @ ..] => postcard::from_bytes::<StoredStateV1>(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?
             .into(),
-        [FORMAT_VERSION, encoded @ ..] => StoredState::decode(encoded)
+        [2..=FORMAT_VERSION, encoded @ ..] => StoredState::decode(encoded)
             .map_err(|_| report_corruption(DecodeError("invalid encoding")))?,
         [version, ..] => {
             check_format_version("snapshot state", *version, FORMAT_VERSION)

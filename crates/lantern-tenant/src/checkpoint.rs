@@ -56,6 +56,10 @@ pub(crate) struct Checkpoint {
     retained_keys: BTreeSet<String>,
     /// A history that starts before this position has been purged.
     pub min_history_position: Position,
+    /// Whether the next manifest must add a root that no replay of a later position skips.
+    pub needs_permanent_root: bool,
+    /// The live rows of the last such root are in runs of at least this generation.
+    pub indexed_generation: u64,
 }
 
 impl Checkpoint {
@@ -75,6 +79,8 @@ impl Checkpoint {
             new_objects: Vec::new(),
             retained_keys: BTreeSet::new(),
             min_history_position: Position(0),
+            needs_permanent_root: false,
+            indexed_generation: 0,
         }
     }
 
@@ -155,7 +161,7 @@ impl Checkpoint {
             objects.unlink_except(&kept_objects);
         }
         self.retained_keys.retain(|key| linked_keys.contains(key.as_str()));
-        self.is_published = true;
+        (self.is_published, self.needs_permanent_root) = (true, false);
     }
 
     /// Returns those of `listed_keys` that the manifest does not name: first those that something

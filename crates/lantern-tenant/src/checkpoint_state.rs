@@ -129,9 +129,9 @@ impl CheckpointState {
     }
 }
 
-/// Returns the checkpoint state of a new tenant with `schema`.
+/// Returns the checkpoint state of a new tenant with `schema`, in the latest write version.
 pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
-    let snapshot = encode_empty_state(TenantSchema::default().add_fields(schema)?);
+    let snapshot = encode_empty_state(TenantSchema::default().add_fields(schema, &[], u8::MAX)?);
     Ok(CheckpointState::new(snapshot, schema, StateTrailer::default()).encode())
 }
 

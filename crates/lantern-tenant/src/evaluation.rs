@@ -141,8 +141,7 @@ pub(crate) async fn prefetch_filtered_rows(request: &CommitRequest, snapshot: &S
 }
 
 fn check_text_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiError> {
-    let mut values = schema.text.keys().filter_map(|name| fields.get_key_value(name));
-    values.try_for_each(|(name, value)| lantern_api::check_text_value(name, value))
+    schema.text.iter().try_for_each(|(path, field)| field.check_value(path, fields))
 }
 
 pub(crate) fn check_declared_values(

@@ -3,6 +3,8 @@
 //! A merge of runs reads the checkpoint's snapshot, not the applied one. Its result is then valid
 //! at the checkpoint position, so it can be published at once, and at every later position.
 
+mod indexing;
+
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -141,8 +143,9 @@ impl Maintenance {
     fn start_merges(self: &Arc<Self>, checkpoint: &mut Checkpoint) {
         while self.pending_merges.get_count() < self.scope.get_options().max_merge_count {
             let parts = checkpoint.get_view().snapshot.get_part_statistics();
-            let Some(part_ids) =
-                checkpoint.get_schedule().select_background_runs(&parts, self.get_record_count())
+            let schedule = checkpoint.get_schedule();
+            let Some(part_ids) = (schedule.select_background_runs(&parts, self.get_record_count()))
+                .or_else(|| schedule.select_unindexed_runs(&parts))
             else {
                 return;
             };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use lantern_run::{
-    PartData, Row, RunError, attribute::get_max_cached_key_bytes,
+    PartData, Row, RunError, attribute::get_max_cached_key_bytes, text::estimate_analysis_bytes,
     vector::estimate_code_buffer_bytes,
 };
 use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, Reservation, TenantKey};
@@ -119,13 +119,20 @@ pub(crate) async fn estimate_build_memory(
 ) -> Result<u64, RunError> {
     let (mut working_bytes, mut output_bytes) = (0, 0u64);
     let (mut row_count, mut row_bytes) = (0, 0u64);
-    let term_bytes = if snapshot.get_schema().text.is_empty() { 0 } else { BUILD_TERM_BYTES };
+    let (schema, mut unindexed_bytes) = (snapshot.get_schema(), 0u64);
+    let term_bytes = schema.iterate_text_fields().next().map_or(0, |_| BUILD_TERM_BYTES);
     for part in snapshot.load_parts().await?.iter().filter(|part| part_ids.contains(&part.get_id()))
     {
         let summary = part.get_data().get_summary();
         output_bytes = output_bytes.saturating_add(summary.byte_count);
         row_count += u64::from(part.get_live_row_count());
         row_bytes = row_bytes.saturating_add(summary.logical_size.row_bytes);
+        if schema
+            .iterate_text_fields()
+            .any(|(_, field)| part.get_data().lacks_index(schema, field.id))
+        {
+            unindexed_bytes = unindexed_bytes.saturating_add(summary.logical_size.row_bytes);
+        }
         working_bytes += BUILD_ROW_BYTES * u64::from(summary.row_count)
             + BUILD_EDGE_BYTES * u64::from(summary.edge_count);
         working_bytes += match part.get_data() {
@@ -138,6 +145,7 @@ pub(crate) async fn estimate_build_memory(
             }
         };
     }
-    working_bytes += estimate_code_buffer_bytes(snapshot.get_schema(), row_count, row_bytes);
+    working_bytes += estimate_code_buffer_bytes(schema, row_count, row_bytes)
+        + estimate_analysis_bytes(unindexed_bytes);
     Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use lantern_api::{ApiError, ErrorCode};
 use lantern_snapshot::{PartId, PartKind, PartStatistics};
 
 use crate::{
@@ -20,6 +21,8 @@ pub(crate) struct MergeSchedule {
     conditions: TenantConditions,
     /// Runs that a merge could not read because one of them is corrupt.
     unmergeable_parts: BTreeSet<PartId>,
+    /// Runs that must be rewritten because they lack an index.
+    unindexed_parts: BTreeSet<PartId>,
 }
 
 impl MergeSchedule {
@@ -32,6 +35,7 @@ impl MergeSchedule {
             idle_record_count: None,
             conditions: TenantConditions { jitter, ..Default::default() },
             unmergeable_parts: BTreeSet::new(),
+            unindexed_parts: BTreeSet::new(),
         };
         schedule.record_runs(view);
         schedule
@@ -61,6 +65,36 @@ impl MergeSchedule {
 
     pub fn exclude_parts(&mut self, part_ids: Vec<PartId>) {
         self.unmergeable_parts.extend(part_ids);
+    }
+
+    /// Fails if no merge can read one of `part_ids`.
+    pub fn add_unindexed_parts(&mut self, part_ids: Vec<PartId>) -> Result<(), ApiError> {
+        if part_ids.iter().any(|id| self.unmergeable_parts.contains(id)) {
+            return Err(ApiError::new(ErrorCode::Corruption, "a corrupt run cannot be indexed"));
+        }
+        self.unindexed_parts.extend(part_ids);
+        Ok(())
+    }
+
+    /// Returns an unindexed run, or several small ones. Their merges take at most half of the
+    /// tenant's, so that those which bound the run count still start when they are due.
+    pub fn select_unindexed_runs(&self, parts: &[PartStatistics]) -> Option<Vec<PartId>> {
+        let options = &self.context.options;
+        let (reserved_parts, mut parts): (Vec<_>, Vec<_>) = (parts.iter())
+            .filter(|part| self.unindexed_parts.contains(&part.id))
+            .filter(|part| !self.unmergeable_parts.contains(&part.id))
+            .partition(|part| part.is_reserved);
+        if self.is_closing || 2 * reserved_parts.len() >= options.max_merge_count {
+            return None;
+        }
+        parts.sort_by_key(|part| part.summary.byte_count);
+        let mut remaining_bytes =
+            parts.first()?.summary.byte_count.max(options.max_inline_merge_bytes);
+        let select_part = |part: &&PartStatistics| {
+            remaining_bytes = remaining_bytes.checked_sub(part.summary.byte_count)?;
+            Some(part.id)
+        };
+        Some(parts.iter().map_while(select_part).collect())
     }
 
     fn is_idle(&self, record_count: u64) -> bool {

@@ -40,6 +40,9 @@ pub struct TenantOptions {
     /// A `patch_where` of fewer rows logs them whole. That uploads about 1 MB, and spares the
     /// next query the rebuild of a dictionary for each run.
     pub min_bulk_patch_row_count: usize,
+    /// The pause before each attempt to activate a pending declaration. It bounds how often the rows
+    /// with invalid values are read again.
+    pub activation_delay: Duration,
     /// Selects the runs to merge.
     pub compaction: CompactionPolicy,
     /// How long a UUIDv7 request id is kept after its timestamp.
@@ -79,6 +82,7 @@ impl Default for TenantOptions {
             apply_record_count: 512,
             freeze_row_count: 100_000,
             min_bulk_patch_row_count: 128,
+            activation_delay: Duration::from_millis(200),
             compaction: CompactionPolicy::default(),
             request_retention: Duration::from_secs(24 * 3600),
             default_retention: Duration::ZERO,

@@ -7,6 +7,7 @@
 //!         | 0x03 schema                                    postcard
 //!         | 0x04 unix_time_ms:u64 record                   while the tenant has a retention
 //!         | 0x05 unix_time_ms:u64 resolutions:bytes record the same for a commit; a JSON array
+//!         | 0x06 schema                                    postcard, in its extended encoding
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -45,7 +46,8 @@ const SCHEMA_V1_RECORD: u8 = 2;
 const SCHEMA_RECORD: u8 = 3;
 const TIMESTAMPED_RECORD: u8 = 4;
 const RESOLVED_RECORD: u8 = 5;
-const MAX_RECORD_TYPE: u8 = RESOLVED_RECORD;
+const EXTENDED_SCHEMA_RECORD: u8 = 6;
+const MAX_RECORD_TYPE: u8 = EXTENDED_SCHEMA_RECORD;
 /// The first write version in which every node reads a [`RESOLVED_RECORD`].
 pub(crate) const RESOLUTIONS_WRITE_VERSION: u8 = 3;
 /// The type and the time of a record that has a timestamp.
@@ -267,7 +269,9 @@ impl RecordWriter {
 }
 
 pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
-    let record = postcard::to_extend(schema, vec![SCHEMA_RECORD]);
+    let record_type =
+        if schema.has_extended_encoding() { EXTENDED_SCHEMA_RECORD } else { SCHEMA_RECORD };
+    let record = postcard::to_extend(schema, vec![record_type]);
     record.expect("postcard can encode a schema").into()
 }
 
@@ -312,8 +316,9 @@ pub(crate) fn decode_header(record: &[u8]) -> Result<RecordHeader<'_>, DecodeErr
         SCHEMA_V1_RECORD => postcard::from_bytes::<TenantSchemaV1>(reader.get_remaining())
             .map(|schema| RecordHeader::Schema(Arc::new(schema.into())))
             .map_err(|_| DecodeError("invalid schema")),
-        SCHEMA_RECORD => (postcard::from_bytes(reader.get_remaining()).map(RecordHeader::Schema))
-            .map_err(|_| DecodeError("invalid schema")),
+        SCHEMA_RECORD | EXTENDED_SCHEMA_RECORD => (postcard::from_bytes(reader.get_remaining())
+            .map(RecordHeader::Schema))
+        .map_err(|_| DecodeError("invalid schema")),
         _ => Err(DecodeError("unknown record type")),
     }
 }

@@ -6,6 +6,7 @@
 //! evaluation. Concurrent duplicates need no reservation: only the first passes the check.
 
 mod append_gate;
+mod indexing;
 mod quota_copy;
 mod revalidation;
 mod schema_change;
@@ -27,6 +28,7 @@ use lantern_snapshot::Snapshot;
 use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
+use self::indexing::Indexing;
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
@@ -129,6 +131,7 @@ pub(crate) struct Sequencer {
     replica: Arc<Replica>,
     maintenance: Arc<Maintenance>,
     apply_job: Job,
+    indexing: Indexing,
     /// Shared by each append; exclusive for a transaction that must not be overtaken.
     append_gate: AppendGate,
     /// The tenant's logical size is at most `HeadState::record_bytes` plus this.
@@ -146,6 +149,7 @@ impl Sequencer {
         let (apply_job, max_size_offset) = (Job::new("Apply", &scope), i64::MAX.into());
         let append_gate = AppendGate::new(scope.get_runtime().clone());
         Arc::new(Self {
+            indexing: Indexing::new(&scope),
             scope,
             log,
             head,

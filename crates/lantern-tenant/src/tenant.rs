@@ -79,6 +79,7 @@ impl Tenant {
         engine.pins.start_expiry();
         engine.retention.start_expiry();
         engine.maintenance.start_merging();
+        engine.sequencer.start_indexing();
         if !is_new {
             engine.checkpointer.start_orphan_collection();
         }
@@ -215,10 +216,11 @@ impl Tenant {
             epoch: self.engine.log.get_epoch(),
             owner: owner.to_owned(),
             row_count: view.snapshot.get_row_count(),
+            indexing: self.engine.sequencer.describe_indexing(&view.snapshot),
         }
     }
 
-    /// Declares the fields of `additions` that are new, and returns a position that has them all.
+    /// Declares the fields of `additions`, and returns a position at which each is active or pending.
     pub async fn update_schema(&self, additions: Schema) -> Result<Position> {
         self.update_schema_once(additions, u64::MAX).await
     }
@@ -430,7 +432,10 @@ impl Tenant {
         let mut statistics = TenantStatistics {
             query_count: engine.reads.get_query_count(),
             row_count: view.snapshot.get_row_count(),
-            is_busy: has_cursors || has_pins || engine.checkpointer.is_collecting_orphans(),
+            is_busy: has_cursors
+                || has_pins
+                || engine.checkpointer.is_collecting_orphans()
+                || engine.sequencer.is_indexing(),
             has_pins,
             has_cursors,
             failure: engine.checkpointer.get_run_count().err(),

@@ -177,6 +177,9 @@ fn take_id(fields: &mut Fields, key: &str) -> Result<Option<String>> {
 /// Checks the declared fields, encodes vectors as base64, and returns a lower bound of the stored
 /// size, so that no row is rejected here that a node would accept.
 fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
+    for path in schema.text.keys() {
+        lantern_api::visit_text_values(path, fields, &mut |_| ())?;
+    }
     let mut row_bytes = 0;
     for (name, value) in fields {
         if let Some(field) = schema.vectors.get(name) {
@@ -196,9 +199,6 @@ fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
                 *value = encode_vector_bytes(&vector_bytes, VectorEncoding::Base64);
             }
             continue;
-        }
-        if schema.text.contains_key(name) {
-            lantern_api::check_text_value(name, value)?;
         }
         row_bytes += name.len() + value.as_str().map_or_else(|| value.to_string().len(), str::len);
     }

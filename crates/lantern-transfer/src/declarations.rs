@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use lantern_api::{Operation, Schema, abbreviate_text};
+use lantern_api::{Operation, Schema, abbreviate_text, visit_text_values};
 
 use crate::{batch::convert_record, source::Dataset};
 
@@ -35,7 +35,11 @@ pub(crate) fn check_declared_fields(
             match record.and_then(|record| convert_record(record, file, location, dataset)) {
                 Ok((Operation::Upsert(row), _)) => {
                     has_row = true;
-                    missing_names.retain(|name| !row.fields.contains_key(*name));
+                    missing_names.retain(|name| {
+                        let mut is_found = row.fields.contains_key(*name);
+                        _ = visit_text_values(name, &row.fields, &mut |_| is_found = true);
+                        !is_found
+                    });
                     ensure!(!missing_names.is_empty(), "all declared fields were found");
                     let free_count = MAX_LISTED_KEY_COUNT - keys.len();
                     keys.extend(row.fields.into_iter().map(|(key, _)| key).take(free_count));

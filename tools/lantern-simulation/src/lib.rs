@@ -32,6 +32,7 @@ pub use faults::Fault;
 pub use recorder::Report;
 pub use resending::ResendingOptions;
 pub use simulation::{
-    MAX_OUTAGE, Simulation, run_history_seed, run_resending_scenario, run_scenario, run_seed,
+    MAX_OUTAGE, Simulation, run_history_seed, run_indexing_seed, run_resending_scenario,
+    run_scenario, run_seed,
 };
 pub use trap::{Step, Trap, TrapAction};

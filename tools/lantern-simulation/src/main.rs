@@ -14,7 +14,7 @@ use std::{
 };
 
 use clap::{Parser, Subcommand};
-use lantern_simulation::{Report, run_history_seed, run_seed};
+use lantern_simulation::{Report, run_history_seed, run_indexing_seed, run_seed};
 use parking_lot::Mutex;
 use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 
@@ -34,6 +34,9 @@ struct Arguments {
     /// Add a tenant that is restored, undeleted, copied and read in the past
     #[arg(long, global = true)]
     history: bool,
+    /// Index two fields of the mirrored tenant in place
+    #[arg(long, global = true, conflicts_with = "history")]
+    indexing: bool,
 }
 
 #[derive(Subcommand)]
@@ -111,8 +114,12 @@ impl Progress {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, history } = Arguments::parse();
-    let run_seed = if history { run_history_seed } else { run_seed };
+    let Arguments { command, history, indexing } = Arguments::parse();
+    let run_seed = match (history, indexing) {
+        (true, _) => run_history_seed,
+        (_, true) => run_indexing_seed,
+        _ => run_seed,
+    };
     let has_passed = match command {
         Command::Replay { seed, log } => replay_seed(run_seed, seed, &log),
         Command::Run {

@@ -29,6 +29,8 @@ struct Transcript {
     open_commit_count: usize,
     commits: BTreeMap<Position, (String, CommitResponse)>,
     queries: Vec<(String, QueryResponse)>,
+    /// Whether [`create_late_schema`] has been acknowledged.
+    has_late_schema: bool,
 }
 
 #[derive(Clone)]
@@ -69,10 +71,28 @@ impl MirroredClient {
         }
     }
 
+    /// Declares fields that rows use.
+    pub(crate) async fn index_in_place(&self) {
+        // No other commit removes these values, so both declarations are pending.
+        let fields = json!({"tag": ["seal", "log"], "point": [1, 2]});
+        self.send_operations(vec![json!({"op": "upsert", "id": "late", "fields": fields})]).await;
+        sleep(self.cluster.recorder.draw_duration(1..8000)).await;
+        let schema = create_late_schema();
+        self.cluster
+            .repeat_request(&self.name, &TenantOperation::PutSchema, schema.as_bytes())
+            .await;
+        self.transcript.lock().has_late_schema = true;
+    }
+
     async fn send_commit(&self) {
         let random = &self.cluster.recorder;
         let operations: Vec<_> =
             (0..random.draw(1..6)).map(|_| draw_operation(random, self.id_count)).collect();
+        self.send_operations(operations).await;
+    }
+
+    async fn send_operations(&self, operations: Vec<Value>) {
+        let random = &self.cluster.recorder;
         let body = json!({"request_id": format!("{:?}", random.now()), "operations": operations})
             .to_string();
         self.transcript.lock().open_commit_count += 1;
@@ -107,8 +127,15 @@ impl MirroredClient {
             json!({"type": "search", "vector": vector, "filter": draw_filter(random), "limit": 5, "select": []}),
             json!({"type": "traverse", "start": {"ids": [self.draw_id()]}, "steps": [step], "select": []}),
         ];
+        let late_queries = self.transcript.lock().has_late_schema.then(|| {
+            [
+                create_text_search(&json!({"field": "tag", "query": "seal fence"}), ALL_ROWS),
+                json!({"type": "search", "vector": {"field": "point", "value": [0, 0]}}),
+            ]
+        });
         let queries: Vec<_> = queries
             .into_iter()
+            .chain(late_queries.into_iter().flatten())
             .filter(|_| min_position.is_none() || random.draw_flag(0.4))
             .chain([json!({"type": "count"})])
             .collect();
@@ -167,7 +194,18 @@ impl MirroredClient {
         let transcript = self.transcript.lock();
         let mut model =
             ReferenceTenant::new(parse_request(create_schema().as_bytes())?, Position(0));
+        // The two positions without a commit are the late declaration and its activation.
+        let late_schema = parse_request(create_late_schema().as_bytes())?;
+        let advance_indexing = |model: &mut ReferenceTenant, end: Position| {
+            if transcript.has_late_schema && model.get_position().next() < end {
+                model.update_schema(&late_schema).expect("the fields are new");
+            }
+            if model.get_position().next() < end {
+                model.activate_fields();
+            }
+        };
         for (position, (body, response)) in &transcript.commits {
+            advance_indexing(&mut model, *position);
             if *position != model.get_position().next() && transcript.open_commit_count > 0 {
                 break;
             }
@@ -176,6 +214,7 @@ impl MirroredClient {
                 return Err(format!("{body} gave {response:?}, expected {expected:?}").into());
             }
         }
+        advance_indexing(&mut model, Position(u64::MAX));
         for (body, response) in &transcript.queries {
             if response.position <= model.get_position() || transcript.open_commit_count == 0 {
                 let request = QueryRequest {
@@ -229,6 +268,11 @@ fn draw_id(random: &Recorder, id_count: u32) -> String {
 pub(crate) fn create_schema() -> String {
     let vectors = json!({"embedding": {"dimensions": 2, "metric": "euclidean"}});
     json!({"vectors": vectors, "text": {"body": {"language": "english"}}}).to_string()
+}
+
+fn create_late_schema() -> String {
+    let vectors = json!({"point": {"dimensions": 2, "metric": "euclidean"}});
+    json!({"vectors": vectors, "text": {"tag": {"language": "english"}}}).to_string()
 }
 
 fn create_text_search(text: &Value, limit: usize) -> Value {

@@ -75,6 +75,22 @@ pub fn run_history_seed(seed: u64) -> Report {
     )
 }
 
+/// Like [`run_seed`], but the mirrored tenant indexes two fields in place during the faults.
+pub fn run_indexing_seed(seed: u64) -> Report {
+    run_on_virtual_time(
+        seed,
+        |random| (Configuration { mirrored_client_count: 3, ..Configuration::draw(random) }, None),
+        async |simulation| {
+            let client = simulation.mirrored_client.as_ref().expect("mirrored_client_count is 3");
+            let run_faults = async {
+                simulation.cluster.run_random_faults().await;
+                simulation.cluster.heal();
+            };
+            futures::join!(client.index_in_place(), run_faults);
+        },
+    )
+}
+
 /// Starts a loaded cluster, lets `scenario` inject faults, heals the cluster and runs all checks.
 pub fn run_scenario(
     seed: u64,

@@ -238,12 +238,25 @@ class RequestStatus(TypedDict):
     position: NotRequired[int]
 
 
+class InvalidRow(TypedDict):
+    id: str
+    message: str
+
+
+class IndexingProgress(TypedDict):
+    text: NotRequired[TextField]
+    vector: NotRequired[VectorField]
+    indexed_row_count: int
+    invalid_rows: list[InvalidRow]
+
+
 class TenantDescription(PositionResponse):
     name: str
     schema: Schema
     epoch: int
     owner: str
     row_count: int
+    indexing: dict[str, IndexingProgress]
 
 
 class Quotas(TypedDict, total=False):

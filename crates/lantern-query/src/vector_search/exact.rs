@@ -31,9 +31,7 @@ pub(crate) fn get_vector_field<'a>(
     schema: &'a lantern_run::TenantSchema,
     name: &str,
 ) -> Result<&'a VectorField, ApiError> {
-    schema.vectors.get(name).ok_or_else(|| {
-        ApiError::invalid_request(format!("{name:?} is not a declared vector field"))
-    })
+    schema.vectors.get(name).ok_or_else(|| schema.report_missing_index(name, "vector"))
 }
 
 /// Checks the field and the value of `query` against the schema.

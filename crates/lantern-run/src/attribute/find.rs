@@ -48,6 +48,10 @@ pub async fn find_rows_with_vector(
     field_id: FieldId,
     options: ReadOptions,
 ) -> Result<FixedBitSet, RunError> {
+    // The dictionary of a run has no keys for the vectors that a build derived from JSON.
+    if let Some(run) = part.get_run() {
+        return crate::vector::find_indexed_rows(run, field_id, options).await;
+    }
     let index = PathIndex::open_encoded(part, encode_vector_path(field_id.0), options).await?;
     index.find_rows(Condition::for_presence().certain.as_slice()).await
 }

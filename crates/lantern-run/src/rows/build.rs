@@ -8,7 +8,7 @@ use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
 use super::directory::RowGroup;
-use super::read::{find_groups, read_stored_rows};
+use super::read::{RowDecoder, find_groups, read_stored_rows};
 use super::{StoredRow, version_1};
 use crate::vector::IndexBuilder;
 use crate::{BuildContext, DEAD_ORDINAL, LogicalSize, PartData, RunError, RunWriter, VectorField};
@@ -62,23 +62,34 @@ impl RowInput<'_> {
 
     /// Returns the rows of the current batch with their patches and without their dropped fields.
     async fn read_batch(&self, vector_fields: &[VectorField]) -> Result<Vec<StoredRow>, RunError> {
-        let run = match &self.context.inputs[self.index].data {
+        let (data, schema) = (&self.context.inputs[self.index].data, self.context.schema);
+        let run = match data {
             _ if self.ordinals.is_empty() => return Ok(Vec::new()),
             PartData::Memory(part) => {
-                let convert_row = |&ordinal| Ok(StoredRow::new(part.get_row(ordinal)?));
-                return self.ordinals.iter().map(convert_row).collect();
+                let derived_fields = data.list_derived_vector_fields(schema);
+                let mut rows = Vec::with_capacity(self.ordinals.len());
+                for &ordinal in &self.ordinals {
+                    let row = part.get_row(ordinal)?;
+                    if derived_fields.is_empty() {
+                        rows.push(StoredRow::new(row));
+                        continue;
+                    }
+                    let row = row.convert_vectors(&derived_fields, &[]);
+                    rows.push(StoredRow::new(&row.map_err(RunError::from_memory_corruption)?));
+                    yield_if_due().await;
+                }
+                return Ok(rows);
             }
             PartData::Run(run) => run,
         };
         let (mut rows, _) =
             read_stored_rows(run, &self.ordinals, vector_fields, self.context.read_options).await?;
-        let masked_fields = self.context.get_masked_fields(self.index);
+        let decoder = RowDecoder::new(data, run, schema, vector_fields);
         for (stored_row, &ordinal) in rows.iter_mut().zip(&self.ordinals) {
             stored_row.vectors.retain(|(id, _)| vector_fields.iter().any(|field| field.id == *id));
-            if !masked_fields.is_empty() || run.get_overlay().contains_row(ordinal) {
-                let row = std::mem::take(stored_row).decompress_row(&masked_fields, vector_fields);
-                let row = row.and_then(|row| run.get_overlay().patch_row(ordinal, row));
-                *stored_row = StoredRow::new(&row.map_err(|cause| run.report_corruption(cause))?);
+            if decoder.changes_row(ordinal) {
+                *stored_row =
+                    StoredRow::new(&decoder.decode_row(ordinal, std::mem::take(stored_row))?);
                 stored_row.compress_values();
                 yield_if_due().await;
             }
@@ -142,7 +153,8 @@ pub(crate) async fn build_section(
     entry_sizes: &mut Vec<u8>,
     writer: &mut RunWriter,
 ) -> Result<LogicalSize, RunError> {
-    let vector_fields: Vec<_> = context.schema.vectors.values().copied().collect();
+    let vector_fields: Vec<_> =
+        context.schema.iterate_vector_fields().map(|(_, field)| *field).collect();
     let create_input = |index| RowInput {
         context,
         index,

@@ -52,12 +52,10 @@ impl PartData {
                 .map_err(|error| RunError::MemoryRefused(error.into()))?;
             reservations = Some(Arc::new([reservation, block_reservation]));
         }
-        let masked_fields = self.get_masked_fields(schema);
+        let decoder = RowDecoder::new(self, run, schema, vector_fields);
         let mut rows = Vec::with_capacity(ordinals.len());
         for (stored_row, &ordinal) in stored_rows.into_iter().zip(ordinals) {
-            let mut row = (stored_row.decompress_row(&masked_fields, vector_fields))
-                .and_then(|row| run.get_overlay().patch_row(ordinal, row))
-                .map_err(|cause| run.report_corruption(cause))?;
+            let mut row = decoder.decode_row(ordinal, stored_row)?;
             if let Some(reservations) = &reservations {
                 row.fields = attach_guard(row.fields, reservations.clone());
             }
@@ -67,6 +65,52 @@ impl PartData {
             }
         }
         Ok(rows)
+    }
+}
+
+/// Applies to the stored rows of a run what has changed since it was built.
+pub(super) struct RowDecoder<'a> {
+    run: &'a Run,
+    vector_fields: &'a [VectorField],
+    dropped_names: Vec<&'a str>,
+    derived_fields: Vec<(&'a String, &'a VectorField)>,
+    converted_names: Vec<&'a str>,
+}
+
+impl<'a> RowDecoder<'a> {
+    /// `run` is that of `part`.
+    pub fn new(
+        part: &PartData,
+        run: &'a Run,
+        schema: &'a TenantSchema,
+        vector_fields: &'a [VectorField],
+    ) -> Self {
+        let generation = run.get_reference().drop_generation;
+        let mut derived_fields = part.list_derived_vector_fields(schema);
+        derived_fields.retain(|(_, field)| vector_fields.contains(field));
+        let dropped_names = schema.get_fields_dropped_after(generation);
+        let converted_names = schema.get_fields_converted_after(generation);
+        Self { run, vector_fields, dropped_names, derived_fields, converted_names }
+    }
+
+    fn converts_vectors(&self) -> bool {
+        !self.derived_fields.is_empty() || !self.converted_names.is_empty()
+    }
+
+    pub fn changes_row(&self, ordinal: u32) -> bool {
+        !self.dropped_names.is_empty()
+            || self.converts_vectors()
+            || self.run.get_overlay().contains_row(ordinal)
+    }
+
+    pub fn decode_row(&self, ordinal: u32, stored_row: StoredRow) -> Result<Row, RunError> {
+        (stored_row.decompress_row(&self.dropped_names, self.vector_fields))
+            .and_then(|row| self.run.get_overlay().patch_row(ordinal, row))
+            .and_then(|row| match self.converts_vectors() {
+                true => row.convert_vectors(&self.derived_fields, &self.converted_names),
+                false => Ok(row),
+            })
+            .map_err(|cause| self.run.report_corruption(cause))
     }
 }
 

@@ -12,8 +12,9 @@ use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
 use super::TextIndex;
+use super::unindexed::UnindexedRuns;
 use crate::field_section::{append_field_index, load_field_index};
-use crate::{BuildContext, DEAD_ORDINAL, FieldId, PartData, Run, RunError, RunWriter};
+use crate::{BuildContext, DEAD_ORDINAL, FieldId, PartData, Run, RunError, RunWriter, TextField};
 
 /// The input bytes that one step merges. Small enough that the output stays in the CPU caches.
 const RANGE_BYTES: Threshold = Threshold::new(4 << 20, 256..=2048);
@@ -24,8 +25,8 @@ pub(crate) async fn build_section(
     writer: &mut RunWriter,
 ) -> Result<Vec<u8>, RunError> {
     let mut header = Vec::new();
-    for field in context.schema.text.values() {
-        if let Some(index) = build_index(context, field.id, writer).await? {
+    for (path, field) in Vec::from_iter(context.schema.iterate_text_fields()) {
+        if let Some(index) = build_index(context, path, field, writer).await? {
             append_field_index(&mut header, field.id, &index);
         }
     }
@@ -78,12 +79,16 @@ impl<'a> RunInput<'a> {
 /// Returns `None` if no row has the field.
 async fn build_index(
     context: &BuildContext<'_>,
-    field_id: FieldId,
+    path: &str,
+    field: &TextField,
     writer: &mut RunWriter,
 ) -> Result<Option<TextIndex>, RunError> {
+    let field_id = field.id;
     let openings = (0..context.inputs.len()).map(|index| RunInput::open(context, index, field_id));
     let runs: Vec<RunInput> = try_join_all(openings).await?.into_iter().flatten().collect();
-    let (lengths, rows) = collect_rows(context, field_id, &runs)?;
+    let (mut lengths, rows) = collect_rows(context, field_id, &runs)?;
+    let mut unindexed_runs = UnindexedRuns::analyze_rows(context, path, field).await?;
+    unindexed_runs.copy_lengths(&mut lengths);
     let mut index = TextIndex::default();
     lengths.iter().for_each(|&length| index.statistics.add_row(length));
     if index.statistics.row_count == 0 {
@@ -95,7 +100,8 @@ async fn build_index(
     // A corrupt directory must not cause more steps than the size of the run allows.
     let count_bytes =
         |input: &RunInput| input.count_bytes().min(input.run.get_reference().summary.byte_count);
-    let input_bytes = runs.iter().map(count_bytes).sum::<u64>() as usize;
+    let input_bytes =
+        runs.iter().map(count_bytes).sum::<u64>() as usize + unindexed_runs.byte_count;
     let range_count = input_bytes.div_ceil(RANGE_BYTES.get_limit_for(input_bytes));
     for range in TermRange::split(range_count as u32) {
         let reads = runs.iter().map(|input| input.read_range(range, context.read_options));
@@ -109,8 +115,12 @@ async fn build_index(
                 input_runs.push(run);
             }
         }
-        let merged = merge_terms(range, &rows, &inputs, &lengths)
-            .map_err(|(input_index, cause)| input_runs[input_index].report_corruption(cause))?;
+        inputs.extend(unindexed_runs.read_range(range).await?);
+        let report = |(input_index, cause): (usize, _)| match input_runs.get(input_index) {
+            Some(run) => run.report_corruption(cause),
+            None => RunError::from_memory_corruption(cause),
+        };
+        let merged = merge_terms(range, &rows, &inputs, &lengths).map_err(report)?;
         for block in merged {
             index.first_terms.push(block.first_term);
             index.postings.0.push(writer.write_block(&block.postings).await?);

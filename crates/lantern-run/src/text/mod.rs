@@ -9,6 +9,7 @@
 mod build;
 mod memory;
 mod row_text;
+mod unindexed;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -24,9 +25,10 @@ use parking_lot::Mutex;
 
 pub(crate) use build::build_section;
 pub use row_text::RowCache;
+pub use unindexed::estimate_analysis_bytes;
 
 use crate::field_section::{FieldIndex, load_field_index};
-use crate::{BlockAddress, BlockList, FieldId, Run, RunError, SectionId};
+use crate::{BlockAddress, BlockList, FieldId, PartData, Run, RunError, SectionId};
 
 /// Locates the blocks of one text field.
 #[derive(Default)]
@@ -158,4 +160,18 @@ impl TextBlocks {
         *self.index.live_statistics.lock() = Some((dead.clone(), statistics));
         statistics
     }
+}
+
+/// Returns the rows that a run has in the index of a field, or no rows for a memory part.
+pub(crate) async fn find_indexed_rows(
+    part: &PartData,
+    field_id: FieldId,
+    options: ReadOptions,
+) -> Result<FixedBitSet, RunError> {
+    let Some(run) = part.get_run() else { return Ok(FixedBitSet::new()) };
+    let blocks = TextBlocks::read(run, field_id, Vec::new(), false, options).await?;
+    let has_text = |ordinal: &usize| {
+        blocks.iter().any(|blocks| blocks.lengths.find_length(*ordinal as u32).is_some())
+    };
+    Ok((0..run.get_row_count() as usize).filter(has_text).collect())
 }

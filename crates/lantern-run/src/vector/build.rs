@@ -29,14 +29,15 @@ const MAX_BUFFERED_CODE_BYTES: Threshold = Threshold::new(512 << 20, 64..=1024);
 /// Returns an upper bound on the codes that a build buffers for `row_count` rows of `row_bytes`
 /// in total.
 pub fn estimate_code_buffer_bytes(schema: &TenantSchema, row_count: u64, row_bytes: u64) -> u64 {
-    let estimate_field = |field: &VectorField| {
-        let vector_count = row_count.min(row_bytes / (4 * field.dimensions as u64));
+    let estimate_field = |(name, field): (&String, &VectorField)| {
+        // The values of a pending field are JSON.
+        let min_element_bytes = if schema.vectors.contains_key(name) { 4 } else { 2 };
+        let vector_count = row_count.min(row_bytes / (min_element_bytes * field.dimensions as u64));
         // Five bits for each padded dimension, and an ordinal, an offset and two scales.
         vector_count * (field.dimensions.next_multiple_of(64) as u64 * 5 / 8 + 16)
     };
     schema
-        .vectors
-        .values()
+        .iterate_vector_fields()
         .map(estimate_field)
         .sum::<u64>()
         .min(MAX_BUFFERED_CODE_BYTES.get_value() as u64)
@@ -53,9 +54,10 @@ pub(crate) async fn train_quantizers(
     context: &BuildContext<'_>,
 ) -> Result<Vec<TrainedField>, RunError> {
     let mut fields = Vec::new();
-    for field in context.schema.vectors.values() {
-        let inputs = VectorInputs::open(context, field).await?;
-        let rows = inputs.find_rows();
+    for (name, field) in Vec::from_iter(context.schema.iterate_vector_fields()) {
+        let inputs = VectorInputs::open(context, name, field).await?;
+        let mut rows = inputs.find_rows();
+        inputs.insert_derived_rows(&mut rows).await?;
         let ordinals: Vec<u32> = rows.ones().map(|ordinal| ordinal as u32).collect();
         if !ordinals.is_empty() {
             let quantizer = train_quantizer(&inputs, &ordinals).await?;
@@ -155,13 +157,18 @@ pub(crate) async fn finish_section(
 /// The vectors of one field, by new ordinal.
 struct VectorInputs<'a> {
     context: &'a BuildContext<'a>,
+    name: &'a str,
     field: &'a VectorField,
     /// For each input, its index if it is a run that has the field.
     indexes: Vec<Option<Arc<VectorIndex>>>,
 }
 
 impl<'a> VectorInputs<'a> {
-    async fn open(context: &'a BuildContext<'a>, field: &'a VectorField) -> Result<Self, RunError> {
+    async fn open(
+        context: &'a BuildContext<'a>,
+        name: &'a str,
+        field: &'a VectorField,
+    ) -> Result<Self, RunError> {
         let load_index = |input_index: usize| async move {
             match context.inputs[input_index].data.get_run() {
                 Some(run) => VectorIndex::load(run, field, context.read_options).await,
@@ -170,6 +177,7 @@ impl<'a> VectorInputs<'a> {
         };
         Ok(Self {
             context,
+            name,
             field,
             indexes: try_join_all((0..context.inputs.len()).map(load_index)).await?,
         })
@@ -191,6 +199,45 @@ impl<'a> VectorInputs<'a> {
             rows.set(ordinal, has_vector);
         }
         rows
+    }
+
+    /// Returns whether an input holds the field's values only as JSON.
+    fn is_derived(&self, input_index: usize) -> bool {
+        let data = &self.context.inputs[input_index].data;
+        data.list_derived_vector_fields(self.context.schema)
+            .iter()
+            .any(|(_, field)| *field == self.field)
+    }
+
+    /// Adds the new rows whose JSON value is a valid vector.
+    async fn insert_derived_rows(&self, rows: &mut FixedBitSet) -> Result<(), RunError> {
+        for (input_index, map) in self.context.row_maps.iter().enumerate() {
+            if self.is_derived(input_index) {
+                let ordinals = self.context.list_live_ordinals(input_index);
+                let insert_row = |ordinal: u32, vector: Option<Bytes>| {
+                    rows.set(map[ordinal as usize] as usize, vector.is_some())
+                };
+                self.derive_vectors(input_index, &ordinals, insert_row).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn derive_vectors(
+        &self,
+        input_index: usize,
+        ordinals: &[u32],
+        mut visit: impl FnMut(u32, Option<Bytes>),
+    ) -> Result<(), RunError> {
+        let (data, options) = (&self.context.inputs[input_index].data, self.context.read_options);
+        for batch in data.split_into_batches(ordinals, options).await? {
+            let rows = data.get_rows(self.context.schema, batch, &[], options).await?;
+            for (&ordinal, row) in batch.iter().zip(rows) {
+                visit(ordinal, row.derive_vector(self.name, self.field));
+                yield_if_due().await;
+            }
+        }
+        Ok(())
     }
 
     fn get_batch_size(&self) -> usize {
@@ -224,6 +271,11 @@ impl<'a> VectorInputs<'a> {
         input_index: usize,
         ordinals: &[u32],
     ) -> Result<Vec<Option<Bytes>>, RunError> {
+        if self.is_derived(input_index) {
+            let mut vectors = Vec::with_capacity(ordinals.len());
+            self.derive_vectors(input_index, ordinals, |_, vector| vectors.push(vector)).await?;
+            return Ok(vectors);
+        }
         match (&self.context.inputs[input_index].data, &self.indexes[input_index]) {
             (PartData::Memory(part), _) => {
                 let get_vector =

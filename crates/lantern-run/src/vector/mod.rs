@@ -25,7 +25,7 @@ pub use row_codes::RowCache;
 use values::ValueDirectory;
 
 use crate::field_section::{FieldIndex, load_field_index};
-use crate::{BlockAddress, BlockList, Run, RunError, SectionId, VectorField};
+use crate::{BlockAddress, BlockList, FieldId, Run, RunError, SectionId, VectorField};
 
 /// Where the codes of up to 256 vectors are.
 #[derive(Clone, Copy)]
@@ -162,4 +162,15 @@ pub async fn read_vectors(
         Some(index) => index.read_vectors(run, field, ordinals, options).await,
         None => Ok(vec![None; ordinals.len()]),
     }
+}
+
+/// Returns the rows, dead ones included, that have a vector in the field `field_id`.
+pub(crate) async fn find_indexed_rows(
+    run: &Run,
+    field_id: FieldId,
+    options: ReadOptions,
+) -> Result<FixedBitSet, RunError> {
+    let index = load_field_index::<VectorIndex>(run, field_id, options).await?;
+    let words = index.iter().flat_map(|index| index.values.get_rows().as_slice()).copied();
+    Ok(FixedBitSet::with_capacity_and_blocks(run.get_row_count() as usize, words))
 }

@@ -71,16 +71,21 @@ impl Checkpointer {
             RootCandidate { position, schema, encoded_snapshot, time_ms: scope.get_unix_time_ms() };
         let published_snapshot = self.get_published_checkpoint().0.encoded_snapshot;
         let retained_bytes = checkpoint.count_retained_bytes(&published_snapshot)?;
+        let permanent_root = checkpoint.needs_permanent_root.then(|| root.clone());
         let advance = async move {
             let Some((history, records)) = continuation else {
                 return Ok(History::start(&scope, &root).await?);
             };
             let mut history = Arc::unwrap_or_clone(history);
             if history.get_start().0 < purge_position {
-                return Ok(history.purge_before(&scope, purge_position, records, root).await?);
+                history = history.purge_before(&scope, purge_position, records, root).await?;
+            } else {
+                history.object_bytes += retained_bytes;
+                history.advance(&scope, records, root, is_changed).await?;
             }
-            history.object_bytes += retained_bytes;
-            history.advance(&scope, records, root, is_changed).await?;
+            if let Some(root) = permanent_root {
+                history.add_root(&scope, root, None).await?;
+            }
             Ok(history)
         };
         let result = self.scope.spawn_task(Class::Checkpoint, advance).abort_on_drop().await;

@@ -95,7 +95,9 @@ impl PatchPlanner {
     ) -> Result<Option<PlannedPatch>, ApiError> {
         let (schema, parts) = (snapshot.get_schema(), snapshot.load_parts().await?);
         let needs_rewrite = |name: &String| {
-            let mut declared_paths = schema.vectors.keys().chain(schema.text.keys());
+            let pending_paths = schema.get_pending_fields().keys();
+            let mut declared_paths =
+                schema.vectors.keys().chain(schema.text.keys()).chain(pending_paths);
             name.contains('.') || declared_paths.any(|path| path.split('.').next() == Some(name))
         };
         if !self.has_enough_rows(ids.len()) || set.keys().chain(unset).any(needs_rewrite) {

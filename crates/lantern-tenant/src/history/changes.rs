@@ -7,7 +7,7 @@ mod undo;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use lantern_api::{ChangesRequest, SchemaOperation, limits::MAX_PAGE_BYTES};
+use lantern_api::{ChangesRequest, SchemaOperation, is_path_in_field, limits::MAX_PAGE_BYTES};
 use lantern_run::TenantSchema;
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::Effect;
@@ -109,14 +109,13 @@ impl Timeline<'_> {
     }
 }
 
-/// Returns the names that the schemas declare differently, or that only one of them declares. A
+/// Returns the top-level names that the schemas declare differently, or that only one declares. A
 /// restore drops them before it declares any: each row that has one is among its effects.
 fn list_changed_fields<'a>(old: &'a TenantSchema, new: &'a TenantSchema) -> Vec<&'a str> {
     let names = [old, new].map(|schema| schema.vectors.keys().chain(schema.text.keys()));
     let names = BTreeSet::from_iter(names.into_iter().flatten().map(String::as_str)).into_iter();
-    let get_field =
-        |schema: &'a TenantSchema, name: &str| (schema.vectors.get(name), schema.text.get(name));
-    names.filter(|name| get_field(old, name) != get_field(new, name)).collect()
+    let paths = names.filter(|name| old.find_active_field(name) != new.find_active_field(name));
+    Vec::from_iter(BTreeSet::from_iter(paths.filter_map(|path| path.split('.').next())))
 }
 
 fn describe_schema_change(
@@ -128,7 +127,7 @@ fn describe_schema_change(
     let mut operations = Vec::new();
     for name in dropped_names {
         remaining.vectors.remove(name);
-        remaining.text.remove(name);
+        remaining.text.retain(|path, _| !is_path_in_field(path, name));
         operations.push(SchemaOperation::DropField { name: name.to_owned() });
     }
     operations.extend((remaining != schema).then_some(SchemaOperation::PutSchema { schema }));

@@ -65,6 +65,7 @@ const MAX_REPLAY_ARCHIVE_COUNT: Threshold = Threshold::new(64, 1..=3);
 const EXPIRY_STEP_DIVISOR: u64 = 8;
 
 /// A checkpoint, as a history sees it.
+#[derive(Clone)]
 pub(crate) struct RootCandidate {
     pub position: Position,
     pub schema: Arc<TenantSchema>,
@@ -252,7 +253,8 @@ impl History {
         self.add_root(scope, root, None).await
     }
 
-    async fn add_root(
+    /// Thinning never removes a root without a `replay_cost`.
+    pub async fn add_root(
         &mut self,
         scope: &TenantScope,
         mut root: RootCandidate,

@@ -313,7 +313,7 @@ impl TenantContext {
             tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
         let (scope, _guard) = self.create_scope(tenant, tombstone);
         let (schema, trailer) = self.inherit_name(&scope, tombstone).await?;
-        let schema = schema.add_fields(declarations)?;
+        let schema = schema.add_fields(declarations, &[], self.get_write_version())?;
         let mut state =
             CheckpointState::new(encode_empty_state(schema.clone()), declarations, trailer);
         if schema.get_retention_ms() > 0 {

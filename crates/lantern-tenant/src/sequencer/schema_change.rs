@@ -30,6 +30,7 @@ impl Sequencer {
                 let record = encode_schema_record(schema);
                 position = self.append_record(&mut self.head.lock_state(), record, None)?;
                 drop(exclusive_guard);
+                self.start_indexing();
                 self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?;
                 return Ok(position);
             }
@@ -45,7 +46,7 @@ impl Sequencer {
         Ok(barrier.await?)
     }
 
-    fn get_head_schema(&self) -> (Position, Arc<TenantSchema>) {
+    pub(super) fn get_head_schema(&self) -> (Position, Arc<TenantSchema>) {
         let state = self.head.lock_state();
         (state.get_position(), state.get_schema().clone())
     }
@@ -65,25 +66,21 @@ impl Sequencer {
         drop_generation: u64,
     ) -> Result<(Position, Result<Option<TenantSchema>, ApiError>)> {
         let (position, schema) = self.get_head_schema();
-        let additions = &remove_dropped_fields(additions, &schema, drop_generation);
-        if schema.add_fields(additions).is_ok_and(|new_schema| new_schema == *schema) {
+        let write_version = self.scope.get_context().get_write_version();
+        let additions = &remove_changed_fields(additions, &schema, drop_generation);
+        if schema.add_fields(additions, &[], write_version).is_ok_and(|new| new == *schema) {
             return Ok((position, Ok(None)));
         }
         let (view, schema) = self.fork_head().await?;
-        let additions = &remove_dropped_fields(additions, &schema, drop_generation);
-        let names = additions.vectors.keys().chain(additions.text.keys());
-        for name in names.filter(|name| !schema.is_declared(name)) {
+        let additions = &remove_changed_fields(additions, &schema, drop_generation);
+        let mut used_names = Vec::new();
+        for name in additions.vectors.keys().chain(additions.text.keys()) {
             let filter = Filter::Field { path: name.clone(), condition: Condition::Exists };
-            let row_count = count_matching_rows(&view.snapshot, &filter).await?;
-            if row_count > 0 {
-                let message = format!(
-                    "field {name:?} cannot be declared, because {row_count} rows already use it"
-                );
-                let error = ApiError::new(ErrorCode::SchemaConflict, message);
-                return Ok((view.get_position(), Err(error)));
+            if count_matching_rows(&view.snapshot, &filter).await? > 0 {
+                used_names.push(name.as_str());
             }
         }
-        let new_schema = schema.add_fields(additions);
+        let new_schema = schema.add_fields(additions, &used_names, write_version);
         Ok((view.get_position(), new_schema.map(|new| (new != *schema).then_some(new))))
     }
 
@@ -112,8 +109,9 @@ impl Sequencer {
     }
 }
 
-/// A declaration that began before a drop of its field, or before a restore, is ordered before that.
-fn remove_dropped_fields(
+/// A declaration that began before a restore, or before a drop or a replacement of its field, is
+/// ordered before that.
+fn remove_changed_fields(
     additions: &Schema,
     schema: &TenantSchema,
     drop_generation: u64,
@@ -122,10 +120,8 @@ fn remove_dropped_fields(
         return Schema::default();
     }
     let mut additions = additions.clone();
-    for name in schema.get_fields_dropped_after(drop_generation) {
-        additions.vectors.remove(name);
-        additions.text.remove(name);
-    }
+    additions.vectors.retain(|name, _| !schema.is_field_changed_after(name, drop_generation));
+    additions.text.retain(|path, _| !schema.is_field_changed_after(path, drop_generation));
     additions
 }
 

@@ -3,6 +3,7 @@
 use std::{pin::pin, time::Duration};
 
 use lantern_api::{ErrorCode, QueryRequest};
+use lantern_bucket::{Connectivity, MemoryBucket};
 use lantern_cache::{Cache, CacheOptions};
 use lantern_runtime::Runtime;
 use lantern_scheduler::MemoryUse;
@@ -18,6 +19,7 @@ use crate::support::{Owner, get_api_error, parse, sleep_seconds, upsert};
 struct Reader {
     context: TenantContext,
     replicas: Replicas,
+    client: MemoryBucket,
 }
 
 fn create_count_query() -> QueryRequest {
@@ -37,10 +39,11 @@ async fn prove_position(owner: &Owner) -> ReadPosition {
 impl Reader {
     fn new(owner: &Owner, options: TenantOptions) -> Self {
         let runtime = Runtime::new_simulated(100);
-        let bucket = owner.client.create_client("reader").open_bucket(&runtime);
+        let client = owner.client.create_client("reader");
+        let bucket = client.open_bucket(&runtime);
         let cache = Cache::new(bucket, runtime.clone(), CacheOptions::default());
         let context = TenantContext::new(runtime, cache, options);
-        Self { replicas: Replicas::new(context.clone()), context }
+        Self { replicas: Replicas::new(context.clone()), context, client }
     }
 
     /// Returns an owner with one row, and a reader that is up to date.
@@ -262,4 +265,34 @@ async fn owner_keeps_the_queries_that_need_its_snapshots_or_its_errors() {
         assert!(owner.tenant.delegate_query(&parse(request)).is_none());
     }
     assert_eq!(get_api_error(owner.query(unreached).await).code, ErrorCode::PositionNotReached);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_refuses_an_activation_without_the_checkpoint_before_it() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({"title": "seal"}))])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let (reader, mut feed) =
+        (Reader::new(&owner, TenantOptions::default()), owner.tenant.open_feed());
+    reader.follow_feed(&mut feed).await;
+    reader.client.set_connectivity(Connectivity::Unreachable);
+    owner.tenant.update_schema(parse(json!({"text": {"title": {}}}))).await.unwrap();
+    for _ in 0..200 {
+        reader.deliver_update(&mut feed);
+        sleep(Duration::from_millis(10)).await;
+    }
+    let count_matches = async || {
+        let request = parse(
+            json!({"queries": [{"type": "search", "text": {"field": "title", "query": "seal"}}]}),
+        );
+        let (position, name) = (prove_position(&owner).await, owner.tenant.get_log().get_tenant());
+        let reply = reader.replicas.execute_query(name, position, request, Ok).await;
+        reply.map(|reply| reply.results[0].rows.as_ref().unwrap().len())
+    };
+    assert_eq!(count_matches().await, Err(ReaderRefusal::NotReady));
+    reader.client.set_connectivity(Connectivity::default());
+    for _ in 0..30 {
+        reader.follow_feed(&mut feed).await;
+    }
+    assert_eq!(count_matches().await, Ok(1));
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use crate::support::*;
 
 #[tokio::test(start_paused = true)]
-async fn declaration_is_idempotent_and_conflicts_with_rows_and_other_settings() {
+async fn declaration_is_idempotent_and_conflicts_with_other_vector_settings() {
     let owner = Owner::create().await;
     let declare = |schema| owner.tenant.update_schema(parse(schema));
     for _ in 0..2 {
@@ -15,12 +15,13 @@ async fn declaration_is_idempotent_and_conflicts_with_rows_and_other_settings() 
     let result = declare(json!({"vectors": {"embedding": {"dimensions": 3}}})).await;
     assert_eq!(get_api_error(result).code, ErrorCode::SchemaConflict);
     // The row is still unconfirmed when the declaration looks for it.
-    let commit = owner.commit(json!([upsert("a", json!({"summary": null}))]));
+    let commit = owner.commit(json!([upsert("a", json!({"summary": 5}))]));
     let (_, result) = tokio::join!(commit, declare(json!({"text": {"summary": {}}})));
-    assert_eq!(get_api_error(result).code, ErrorCode::SchemaConflict);
+    assert_eq!(result.unwrap(), Position(3));
 
-    let schema = owner.take_over().await.tenant.describe("node").await.unwrap().schema;
-    assert_eq!(schema.text.keys().collect::<Vec<_>>(), ["body", "title"]);
+    let description = owner.take_over().await.tenant.describe("node").await.unwrap();
+    assert_eq!(description.schema.text.keys().collect::<Vec<_>>(), ["body", "title"]);
+    assert_eq!(description.indexing.keys().collect::<Vec<_>>(), ["summary"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -58,11 +59,13 @@ async fn dropped_field_can_be_declared_anew() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn text_field_takes_only_a_string_or_null() {
+async fn text_field_takes_only_strings_and_null() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"body": null}))])).await;
     let patch_none = json!({"op": "patch_where", "filter": {"n": 1}, "set": {"body": 5}});
-    for (request_id, operation) in [("1", upsert("b", json!({"body": ["x"]}))), ("2", patch_none)] {
+    for (request_id, operation) in
+        [("1", upsert("b", json!({"body": ["x", 5]}))), ("2", patch_none)]
+    {
         let request = parse(json!({"request_id": request_id, "operations": [operation]}));
         let error = get_api_error(owner.tenant.commit(request).await);
         assert_eq!((error.code, error.outcome), (ErrorCode::InvalidRequest, Outcome::Aborted));

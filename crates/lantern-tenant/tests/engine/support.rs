@@ -88,7 +88,8 @@ impl Owner {
         let bucket = client.open_bucket(&runtime);
         let cache_options = CacheOptions { memory_limit: cache_bytes, ..CacheOptions::default() };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
-        let context = TenantContext::new(runtime.clone(), cache, options.clone());
+        let context = TenantContext::new(runtime.clone(), cache, options.clone())
+            .with_write_version(|| u8::MAX);
         let identity = NodeIdentity { address, instance_id: index };
         let log = Log::new(bucket, runtime, identity, LogOptions::default());
         let stream = log.create_stream();

@@ -3,6 +3,7 @@
 //! shares with the engine is the request types and the text analyzer.
 
 mod compare;
+mod declarations;
 mod field_updates;
 mod nested_filters;
 mod query;
@@ -56,6 +57,11 @@ impl ReferenceTenant {
 
     pub fn get_schema(&self) -> &Schema {
         &self.get_state(self.position).1.schema
+    }
+
+    /// The declarations that await [`Self::activate_fields`].
+    pub fn get_pending_schema(&self) -> &Schema {
+        &self.get_state(self.position).1.pending_schema
     }
 
     pub fn get_row_count(&self) -> u64 {
@@ -121,15 +127,26 @@ impl ReferenceTenant {
         self.get_request(request_id)
     }
 
-    /// Declares more fields. Takes a position only if it adds one.
+    /// Declares fields. Those that rows use stay pending.
     pub fn update_schema(&mut self, additions: &Schema) -> Result<(), ApiError> {
         additions.validate()?;
         let mut state = self.get_state(self.position).1.clone();
         state.declare_fields(additions)?;
-        if state.schema != *self.get_schema() {
+        self.append_changed_state(state);
+        Ok(())
+    }
+
+    /// Finishes indexing in place: activates each pending field whose values are all valid.
+    pub fn activate_fields(&mut self) {
+        let mut state = self.get_state(self.position).1.clone();
+        state.activate_valid_fields();
+        self.append_changed_state(state);
+    }
+
+    fn append_changed_state(&mut self, state: State) {
+        if state != *self.get_state(self.position).1 {
             self.append_state(state);
         }
-        Ok(())
     }
 
     /// Removes a field's declaration and values. Row versions stay.

@@ -9,9 +9,10 @@ use lantern_index::text::{
 };
 use serde_json::Value;
 
+use super::declarations::report_missing_index;
 use super::query::{View, create_row_result};
 use super::search_options::{create_boost_function, create_snippet};
-use super::values::are_equal;
+use super::values::{are_equal, collect_values};
 
 const BM25_K1: f64 = 1.2;
 const BM25_B: f64 = 0.75;
@@ -40,6 +41,18 @@ fn compute_distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
 fn tokenize_text(analyzer: Analyzer, text: &str) -> Vec<Token> {
     let mut tokens = Vec::new();
     analyzer.visit_tokens(text, |token| tokens.push(token));
+    tokens
+}
+
+/// A gap between the positions of two strings keeps a phrase within one.
+fn tokenize_array(analyzer: Analyzer, texts: &[&str]) -> Vec<Token> {
+    let mut tokens = Vec::<Token>::new();
+    for text in texts {
+        let ends = tokens.iter().map(|token| token.position % LEADING_FRAGMENT_OFFSET + 2);
+        let start = ends.max().unwrap_or(0);
+        let shift = |token: Token| Token { position: start + token.position, ..token };
+        tokens.extend(tokenize_text(analyzer, text).into_iter().map(shift));
+    }
     tokens
 }
 
@@ -208,7 +221,10 @@ impl<'a> View<'a> {
         allowed_ids: &BTreeSet<&'a str>,
     ) -> Result<Scores<'a>, ApiError> {
         let declaration = self.state.schema.vectors.get(&query.field).ok_or_else(|| {
-            ApiError::invalid_request(format!("{:?} is not a vector field", query.field))
+            report_missing_index(
+                &query.field,
+                self.state.pending_schema.vectors.contains_key(&query.field),
+            )
         })?;
         let target = match &query.id {
             Some(id) => (self.select_ids(None).get(id.as_str()))
@@ -226,7 +242,16 @@ impl<'a> View<'a> {
     pub fn get_analyzer(&self, field: &str) -> Result<Analyzer, ApiError> {
         (self.state.schema.text.get(field))
             .map(|declaration| Analyzer::new(declaration.language, AnalyzerVersion::LATEST))
-            .ok_or_else(|| ApiError::invalid_request(format!("{field:?} is not a text field")))
+            .ok_or_else(|| {
+                report_missing_index(field, self.state.pending_schema.text.contains_key(field))
+            })
+    }
+
+    pub fn get_texts(&self, id: &str, path: &str) -> Vec<&'a str> {
+        collect_values(&self.state.rows[id].fields, path)
+            .into_iter()
+            .filter_map(Value::as_str)
+            .collect()
     }
 
     pub fn compute_text_scores(
@@ -238,8 +263,8 @@ impl<'a> View<'a> {
         for (field, weight) in query.get_weighted_fields() {
             let analyzer = self.get_analyzer(field)?;
             let documents = self.select_ids(None).into_iter().filter_map(|id| {
-                let row = &self.state.rows[id];
-                Some((id, tokenize_text(analyzer, row.fields.get(field)?.as_str()?)))
+                let texts = self.get_texts(id, field);
+                (!texts.is_empty()).then(|| (id, tokenize_array(analyzer, &texts)))
             });
             let query = analyzer.analyze_query(&query.query, query.match_mode);
             corpora.push(TextCorpus { weight, query, documents: documents.collect() });
@@ -269,7 +294,7 @@ impl<'a> View<'a> {
         let highlights =
             self.find_highlights(id, &SearchQuery { text, highlight: fields, ..query.clone() })?;
         let convert = |(field, spans): (String, Vec<_>)| {
-            let text = self.state.rows[id].fields.get(&field).and_then(Value::as_str).unwrap_or("");
+            let text = &self.get_texts(id, &field).join("\n");
             (field, create_snippet(text, &spans, length.unwrap_or(DEFAULT_SNIPPET_LENGTH)))
         };
         Ok(Some(highlights.into_iter().flatten().map(convert).collect()))
@@ -288,7 +313,7 @@ impl<'a> View<'a> {
         for field in &query.highlight {
             let analyzer = self.get_analyzer(field)?;
             let words = analyzer.analyze_query(&text_query.query, text_query.match_mode);
-            let text = self.state.rows[id].fields.get(field).and_then(Value::as_str).unwrap_or("");
+            let text = &self.get_texts(id, field).join("\n");
             let mut ranges: Vec<[usize; 2]> = Vec::new();
             for token in tokenize_text(analyzer, text) {
                 if words

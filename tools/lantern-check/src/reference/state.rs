@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use lantern_api::*;
 use serde_json::json;
 
+use super::declarations::check_text_values;
 use super::field_updates::apply_updates;
 use super::query::View;
 
@@ -17,11 +18,7 @@ pub(super) struct Row {
 }
 
 impl Row {
-    fn has_field(&self, name: &str) -> bool {
-        self.fields.contains_key(name) || self.vectors.contains_key(name)
-    }
-
-    fn remove_field(&mut self, name: &str) {
+    pub fn remove_field(&mut self, name: &str) {
         self.fields.remove(name);
         self.vectors.remove(name);
     }
@@ -33,6 +30,7 @@ pub(super) type EdgeKey = (String, String, String);
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct State {
     pub schema: Schema,
+    pub pending_schema: Schema,
     pub rows: BTreeMap<String, Row>,
     pub edges: BTreeMap<EdgeKey, Fields>,
 }
@@ -132,14 +130,12 @@ impl State {
         unset: &[String],
         position: Position,
     ) -> Result<(), ApiError> {
+        self.schema.text.keys().try_for_each(|path| check_text_values(set, path))?;
         let mut patch = Row::default();
         for (name, value) in set {
             if let Some(declaration) = self.schema.vectors.get(name) {
                 patch.vectors.insert(name.clone(), declaration.decode_vector(name, value)?);
             } else {
-                if self.schema.text.contains_key(name) {
-                    lantern_api::check_text_value(name, value)?;
-                }
                 patch.fields.insert(name.clone(), value.clone());
             }
         }
@@ -182,28 +178,5 @@ impl State {
         let ids = view.select_ids(Some(filter));
         check_limit("the count of matching rows", ids.len(), max_rows)?;
         Ok(ids.into_iter().map(str::to_owned).collect())
-    }
-
-    pub fn declare_fields(&mut self, additions: &Schema) -> Result<(), ApiError> {
-        for name in additions.vectors.keys().chain(additions.text.keys()) {
-            let declared = (self.schema.vectors.get(name), self.schema.text.get(name));
-            let is_conflict = match declared {
-                (None, None) => self.rows.values().any(|row| row.has_field(name)),
-                _ => declared != (additions.vectors.get(name), additions.text.get(name)),
-            };
-            if is_conflict {
-                let message = format!("field {name:?} is already declared or used");
-                return Err(ApiError::new(ErrorCode::SchemaConflict, message));
-            }
-        }
-        self.schema.vectors.extend(additions.vectors.clone());
-        self.schema.text.extend(additions.text.clone());
-        Ok(())
-    }
-
-    pub fn drop_field(&mut self, name: &str) {
-        self.schema.vectors.remove(name);
-        self.schema.text.remove(name);
-        self.rows.values_mut().for_each(|row| row.remove_field(name));
     }
 }

@@ -11,7 +11,7 @@ mod thresholds;
 
 use std::collections::BTreeMap;
 
-use lantern_simulation::run_seed;
+use lantern_simulation::{run_indexing_seed, run_seed};
 
 /// Runs `seeds`, and checks that together they exercise the situations that matter.
 fn check_seeds(seeds: std::ops::Range<u64>) {
@@ -45,6 +45,14 @@ fn seeds_20_to_39_pass() {
 #[test]
 fn seeds_40_to_59_pass() {
     check_seeds(40..60);
+}
+
+#[test]
+fn indexing_in_place_matches_the_model_under_random_faults() {
+    for seed in 46..54 {
+        let failures = run_indexing_seed(seed).failures;
+        assert!(failures.is_empty(), "replay --indexing {seed}: {failures:#?}");
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod ascii;
 mod characters;
+mod markup;
 mod normalization;
 mod terms;
 #[cfg(test)]
@@ -88,16 +89,18 @@ pub struct QueryWord {
     pub byte_offset: usize,
 }
 
-/// A text field keeps the version that it was declared with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A text field keeps the version that it was last declared with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum AnalyzerVersion {
     /// Lantern 0.1.
     V1,
     V2,
+    /// Adds Arabic spelling variants, and subscripts and superscripts in HTML and TeX.
+    V3,
 }
 
 impl AnalyzerVersion {
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 }
 
 /// The analysis rules of one language.
@@ -114,13 +117,21 @@ impl Analyzer {
 
     /// Analyzes the value of a text field.
     pub fn analyze(self, text: &str) -> AnalyzedText {
-        let mut occurrences = Vec::with_capacity(text.len() / 5);
-        let (mut length, mut position_bits) = (0, 0);
-        self.visit_tokens(text, |token| {
-            length += u32::from(token.kind.counts_toward_length());
-            position_bits |= token.position;
-            occurrences.push((token.term, token.position));
-        });
+        self.analyze_array(&[text])
+    }
+
+    /// Analyzes the strings of one value. An unused position after each keeps phrases within it.
+    pub fn analyze_array(self, texts: &[&str]) -> AnalyzedText {
+        let mut occurrences = Vec::with_capacity(texts.iter().map(|text| text.len() / 5).sum());
+        let (mut length, mut position_bits, mut first_position) = (0, 0, 0);
+        for text in texts {
+            first_position +=
+                1 + Tokenizer::visit_tokens(self, text, TextRole::Document, |token| {
+                    length += u32::from(token.kind.counts_toward_length());
+                    position_bits |= token.position;
+                    occurrences.push((token.term, first_position + token.position));
+                });
+        }
         if position_bits >= LEADING_FRAGMENT_OFFSET {
             occurrences.sort_by_key(|&(_, position)| position);
         }

@@ -7,6 +7,7 @@ use icu_casemap::CaseMapper;
 use unicode_normalization::UnicodeNormalization;
 
 use super::characters::{get_simple_letter, is_accent, is_word_content, normalize_suffix_symbol};
+use super::markup::remove_script_tags;
 use super::{Analyzer, AnalyzerVersion};
 
 impl Analyzer {
@@ -23,7 +24,7 @@ impl Analyzer {
             .try_for_each(|c| fold_letter(c).map(|letter| word.push(letter.folded)))
             .is_none()
         {
-            word = self.fold_word(span);
+            word = self.fold_word(&remove_script_tags(span));
         }
         match self.algorithm {
             // Legacy Romanian encodings have a cedilla in place of the comma below.
@@ -55,6 +56,8 @@ impl Analyzer {
             return word.into();
         }
         let distinct_letters = self.algorithm.map_or("", get_distinct_letters);
+        let folds_arabic =
+            self.algorithm == Some(Algorithm::Arabic) && self.version >= AnalyzerVersion::V3;
         let mut output = String::with_capacity(word.len());
         for character in word.chars() {
             match character {
@@ -72,6 +75,9 @@ impl Analyzer {
                 'ı' => output.push('i'),
                 'ł' => output.push('l'),
                 'ø' => output.push('o'),
+                // Teh marbuta is often typed as heh, and alef maksura as yeh.
+                '\u{629}' if folds_arabic => output.push('\u{647}'),
+                '\u{649}' if folds_arabic => output.push('\u{64a}'),
                 _ if get_simple_letter(character).is_none_or(|letter| letter.has_accent)
                     && character.nfd().any(is_accent) =>
                 {

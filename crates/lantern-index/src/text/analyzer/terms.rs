@@ -50,7 +50,7 @@ impl Analyzer {
     /// Returns `None` without a stemmer, since hashing alone is cheaper than a lookup.
     #[inline]
     pub(super) fn create_cache_key(self, word: u128) -> Option<u128> {
-        Some(word | (self.algorithm? as u128) << 120 | (self.version as u128) << 127)
+        Some(word | (self.algorithm? as u128) << 120 | (self.version as u128) << 126)
     }
 
     #[inline]
@@ -76,7 +76,7 @@ impl Analyzer {
     fn compute_term(self, word: &str) -> Term {
         match (self.is_stop_word(word), self.version) {
             (true, AnalyzerVersion::V1) => OMITTED_TERM,
-            (true, AnalyzerVersion::V2) => self.hash_term(word.as_bytes()) | STOP_WORD_BIT,
+            (true, _) => self.hash_term(word.as_bytes()) | STOP_WORD_BIT,
             (false, _) => self.hash_term(self.compute_stem(word).as_bytes()),
         }
     }

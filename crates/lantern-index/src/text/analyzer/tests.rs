@@ -1,7 +1,7 @@
 use lantern_api::Language::{self, *};
 use proptest::prelude::*;
 
-use super::AnalyzerVersion::{V1, V2};
+use super::AnalyzerVersion::{V1, V2, V3};
 use super::*;
 use crate::text::{Bm25Scorer, FieldStatistics, ParsedQuery, SpanFinder};
 
@@ -271,4 +271,27 @@ proptest! {
             prop_assert_eq!(token.term, expected, "{:?}", token);
         }
     }
+}
+
+#[test]
+fn version_3_matches_arabic_variants_and_scripts_in_markup() {
+    let cases = [
+        (Arabic, "المدرسة", "المدرسه"),
+        (Arabic, "إلى", "إلي"),
+        (English, "the CO<sub>2</sub> flux", "the CO2 flux"),
+        (English, "CO$_2$ flux", "co2 flux"),
+        (English, "C$_{6}$H<sub>12</sub>O$_6$", "C6H12O6"),
+        (English, "10 m<sup>2</sup>", "10 m²"),
+    ];
+    for (language, left, right) in cases {
+        for (text, query) in [(left, right), (right, left)] {
+            let matches = [V2, V3].map(|version| {
+                is_match(&[(Analyzer::new(language, version), text)], query, MatchMode::Phrase)
+            });
+            assert_eq!(matches, [false, true], "{query} in {text}");
+        }
+    }
+    let text = "a result<sup>12</sup> of $5 <sub>x";
+    let expected = ["a", "result12", "result", "12", "of", "5", "sub", "x"];
+    assert_eq!(get_stems(Analyzer::new(English, V3), text), expected);
 }

@@ -27,7 +27,8 @@ pub(super) struct Tokenizer<'a, V> {
 }
 
 impl<'a, V: FnMut(Token)> Tokenizer<'a, V> {
-    pub fn visit_tokens(analyzer: Analyzer, text: &'a str, role: TextRole, visit: V) {
+    /// Returns the position after the last word.
+    pub fn visit_tokens(analyzer: Analyzer, text: &'a str, role: TextRole, visit: V) -> u32 {
         let mut tokenizer = Self { analyzer, text, role, position: 0, visit };
         let mut words = [const { (0, 0..0) }; WORD_BATCH_SIZE];
         let mut offset = 0;
@@ -41,6 +42,7 @@ impl<'a, V: FnMut(Token)> Tokenizer<'a, V> {
                 offset = tokenizer.visit_unicode_tokens(offset);
             }
         }
+        tokenizer.position
     }
 
     /// Visits the tokens that begin at byte `start`, or skips a separator, and returns the end.
@@ -51,7 +53,7 @@ impl<'a, V: FnMut(Token)> Tokenizer<'a, V> {
             _ if self.analyzer.is_cjk(first) => self.visit_cjk_tokens(start),
             _ if self.analyzer.is_unspaced(first) => self.visit_dictionary_words(start),
             AnalyzerVersion::V1 if first.is_alphanumeric() => self.visit_version_1_word(start),
-            AnalyzerVersion::V2 if self.analyzer.is_word_start(first) => self.visit_word(start),
+            _ if self.analyzer.is_word_start(first) => self.visit_word(start),
             _ => start + first.len_utf8(),
         }
     }

@@ -8,8 +8,12 @@ use super::characters::{
     SOFT_HYPHEN, is_ambiguous_separator, is_ignorable, is_line_break, is_superscript,
     is_word_content, normalize_suffix_symbol,
 };
+use super::markup::find_script;
 use super::tokenizer::{TextRole, Tokenizer};
-use super::{Analyzer, LEADING_FRAGMENT_OFFSET, TRAILING_FRAGMENT_OFFSET, Term, Token, TokenKind};
+use super::{
+    Analyzer, AnalyzerVersion, LEADING_FRAGMENT_OFFSET, TRAILING_FRAGMENT_OFFSET, Term, Token,
+    TokenKind,
+};
 
 impl Analyzer {
     pub(super) fn is_word_start(self, character: char) -> bool {
@@ -38,9 +42,10 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
     pub fn visit_word(&mut self, start: usize) -> usize {
         let mut leading_fragments = Vec::new();
         let mut last_fragment = self.find_fragment(start);
-        while let Some(next_start) = self.find_continuation(last_fragment.end) {
-            leading_fragments.push(last_fragment);
-            last_fragment = self.find_fragment(next_start);
+        let mut markup_end = last_fragment.end;
+        while let Some((fragment, end)) = self.find_next_fragment(markup_end) {
+            leading_fragments.push(std::mem::replace(&mut last_fragment, fragment));
+            markup_end = end;
         }
         let (base_span, position) = (start..last_fragment.end, self.position);
         let end = base_span.end
@@ -59,7 +64,16 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
             }
             self.visit_fragment(last_fragment.start..end, position + TRAILING_FRAGMENT_OFFSET);
         }
-        end
+        end.max(markup_end)
+    }
+
+    /// Returns the fragment that continues a word after byte `end`, and its end with its markup.
+    fn find_next_fragment(&self, end: usize) -> Option<(Range<usize>, usize)> {
+        if let Some(start) = self.find_continuation(end) {
+            let fragment = self.find_fragment(start);
+            return Some((fragment.clone(), fragment.end));
+        }
+        find_script(self.text, end).filter(|_| self.analyzer.version >= AnalyzerVersion::V3)
     }
 
     fn visit_fragment(&mut self, span: Range<usize>, position: u32) {
@@ -116,7 +130,7 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
 /// Whether an ASCII word may extend past the ASCII separator at `bytes[end]`.
 #[inline]
 pub(super) fn may_continue_word(bytes: &[u8], end: usize) -> bool {
-    const SEPARATOR_BITS: u64 = 1 << b'-' | 1 << b'+' | 1 << b'#' | 1 << 2;
+    const SEPARATOR_BITS: u64 = 1 << b'-' | 1 << b'+' | 1 << b'#' | 1 << b'<' | 1 << b'$' | 1 << 2;
     bytes.get(end).is_some_and(|&byte| SEPARATOR_BITS.unbounded_shr(byte.into()) & 1 == 1)
         && !(bytes[end] == b'-' && bytes.get(end + 1).is_some_and(u8::is_ascii_alphanumeric))
 }

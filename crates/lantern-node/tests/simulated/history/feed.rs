@@ -57,6 +57,7 @@ async fn assert_changes_reproduce(tenant: &TestTenant, changes: &[Value]) {
             _ => _ = replica.commit_operations([operation.clone()]).await,
         }
     }
+    replica.wait_for_indexing().await;
     let read_contents = async |tenant: &TestTenant| {
         let mut rows = tenant.scan_rows(json!({})).await;
         rows.as_array_mut().unwrap().iter_mut().for_each(|row| row["version"] = Value::Null);

@@ -4,6 +4,7 @@ mod backups;
 mod copy_cleaning;
 mod erasure;
 mod feed;
+mod indexing;
 mod leaks;
 mod long_requests;
 mod replay;

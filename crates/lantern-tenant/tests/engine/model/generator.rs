@@ -40,7 +40,7 @@ impl Generator {
         self.draw_below(100) < percent
     }
 
-    fn choose<T: Clone>(&mut self, items: &[T]) -> T {
+    pub fn choose<T: Clone>(&mut self, items: &[T]) -> T {
         items.choose(&mut self.rng).unwrap().clone()
     }
 

@@ -5,8 +5,11 @@
 
 mod generator;
 mod hubs;
+mod indexing;
 mod papers;
 mod thresholds;
+
+use std::collections::BTreeSet;
 
 use lantern_api::{ApiError, Position, QueryResponse};
 use lantern_check::{ReferenceTenant, compare_responses};
@@ -66,6 +69,7 @@ impl Comparison {
             checkpoint_bytes: 20_000 << (2 * generator.draw_below(5)),
             max_inline_merge_bytes: 1_000 << (4 * generator.draw_below(3)),
             min_bulk_patch_row_count: [0, 0, 0, 8][seed as usize % 4],
+            activation_delay: indexing::ACTIVATION_DELAY,
             ..TenantOptions::default()
         };
         let owner = Owner::create_with(options).await;
@@ -142,7 +146,7 @@ impl Comparison {
             0..5 => drop(tenant.checkpoint().await.unwrap()),
             5 => drop(tenant.compact().await.unwrap()),
             6 => {
-                let pin = tenant.pin_snapshot(parse(json!({}))).await.unwrap();
+                let pin = tenant.pin_snapshot(parse(json!({"ttl_seconds": 86_400}))).await.unwrap();
                 self.pinned_positions.push(pin.position);
             }
             _ => {
@@ -158,6 +162,10 @@ impl Comparison {
             let position = self.owner.tenant.drop_field(name).await.unwrap();
             assert_eq!(position, self.model.drop_field(name), "seed {}: drop {name}", self.seed);
         }
+        self.compare_declaration(schema).await;
+    }
+
+    async fn compare_declaration(&mut self, schema: Value) {
         let actual = unwrap_api_error(self.owner.tenant.update_schema(parse(schema.clone())).await);
         let expected = self.model.update_schema(&parse(schema.clone()));
         let get_code = |error: ApiError| error.code;
@@ -167,7 +175,18 @@ impl Comparison {
             "seed {}: {schema}",
             self.seed
         );
+        self.compare_description().await;
+    }
+
+    async fn compare_description(&self) {
         let description = self.owner.tenant.describe("").await.unwrap();
+        let pending = self.model.get_pending_schema();
+        let pending_names = BTreeSet::from_iter(pending.vectors.keys().chain(pending.text.keys()));
+        assert!(
+            description.indexing.keys().eq(pending_names),
+            "seed {}: {description:?}",
+            self.seed
+        );
         assert_eq!(
             (&description.schema, description.row_count, description.position),
             (self.model.get_schema(), self.model.get_row_count(), self.model.get_position()),

@@ -59,6 +59,9 @@ fn tenant_with_shrunk_thresholds_matches_the_reference_model_on_both_sides_of_ea
                 "seed {seed}"
             );
         }
+        if seed % 4 == 0 {
+            comparison.run_indexing_steps(12).await;
+        }
         counts.borrow_mut().add_counts(thresholds.into_counts());
     });
     let list_uncovered =

@@ -1,0 +1,124 @@
+//! Past reads, restores, copies and the change feed around indexing in place.
+
+use lantern_api::TenantOperation::*;
+use lantern_cluster::VersionRange;
+use lantern_node::Layout;
+use serde_json::{Value, json};
+
+use super::{DAY_SECONDS, TestTenant, feed::assert_feed_reproduces};
+use crate::harness::{TestCluster, create_options, sleep_seconds};
+
+fn create_declarations() -> Value {
+    json!({"text": {"text": {"language": "english"}}, "vectors": {"point": {"dimensions": 2}}})
+}
+
+impl TestTenant {
+    /// Returns the position at which no field is pending.
+    pub(super) async fn wait_for_indexing(&self) -> u64 {
+        for _ in 0..30 {
+            let description = self.call_operation(Describe, json!({})).await;
+            if description["indexing"] == json!({}) {
+                return description["position"].as_u64().unwrap();
+            }
+            sleep_seconds(1).await;
+        }
+        panic!("indexing of {} did not finish", self.name);
+    }
+
+    /// Returns a tenant with one row in a run, and the position of the pending declarations.
+    async fn start_indexing() -> (Self, u64) {
+        let tenant = Self::start(DAY_SECONDS).await;
+        let fields = json!({"text": "sealed", "point": [3, 4]});
+        tenant.commit_operations([json!({"op": "upsert", "id": "a", "fields": fields})]).await;
+        // A restore makes a root, whose run lacks the indexes.
+        tenant.restore_position(1).await;
+        let description = tenant.call_operation(PutSchema, create_declarations()).await;
+        (tenant, description["position"].as_u64().unwrap())
+    }
+
+    /// Returns the first id that each of the two indexes finds, or the error code.
+    async fn search_indexes(&self, at_position: Option<u64>) -> Value {
+        let queries = json!([
+            {"type": "search", "text": {"field": "text", "query": "seal"}},
+            {"type": "search", "vector": {"field": "point", "value": [1, 1]}},
+        ]);
+        let reply =
+            self.send_request(Query, json!({"at_position": at_position, "queries": queries})).await;
+        match reply["results"].as_array() {
+            Some(results) => results.iter().map(|result| result["rows"][0]["id"].clone()).collect(),
+            None => reply["error"]["code"].clone(),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn past_reads_copies_and_restores_see_the_activation_at_one_position() {
+    let (tenant, pending_position) = TestTenant::start_indexing().await;
+    let (active_position, found_ids) = (tenant.wait_for_indexing().await, json!(["a", "a"]));
+    assert_eq!(active_position, pending_position + 1);
+    tenant.commit_operations([json!({"op": "delete", "id": "a"})]).await;
+    tenant.call_operation(Compact, json!({})).await;
+    tenant.crash_node().await;
+    let cases = [
+        (pending_position, json!("unavailable"), json!([3, 4]), "pending"),
+        (active_position, found_ids.clone(), json!([3.0, 4.0]), "active"),
+    ];
+    for (position, expected, point, target) in cases {
+        assert_eq!(tenant.search_indexes(Some(position)).await, expected);
+        assert_eq!(
+            tenant.scan_rows(json!({"at_position": position})).await[0]["fields"]["point"],
+            point
+        );
+        let (copy, source) = (tenant.with_name(target), tenant.name.parse().unwrap());
+        let request = json!({"request_id": target, "target": target, "position": position});
+        copy.call_operation(CopyFrom { source }, request).await;
+        tenant.restore_position(position).await;
+        for tenant in [&tenant, &copy] {
+            tenant.wait_for_indexing().await;
+            assert_eq!(tenant.search_indexes(None).await, found_ids);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_feed_reproduces_indexing_and_the_restores_that_undo_it() {
+    for restored_index in 0..3 {
+        let (tenant, pending_position) = TestTenant::start_indexing().await;
+        tenant.wait_for_indexing().await;
+        let patch = json!({"op": "patch", "id": "b", "create": true, "set": {"authors": [{"name": "Ada", "age": 36}]}});
+        let position = tenant.commit_operations([patch]).await;
+        let schema = json!({"text": {"text": {"language": "none"}, "authors.name": {}}});
+        tenant.call_operation(PutSchema, schema).await;
+        let positions = [pending_position - 1, position, tenant.wait_for_indexing().await];
+        tenant.restore_position(positions[restored_index]).await;
+        assert_feed_reproduces(&tenant).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn indexing_paths_and_arrays_wait_for_write_version_3() {
+    let mut options = create_options(Layout::Shared);
+    let versions =
+        std::mem::replace(&mut options.cluster.versions, VersionRange { min: 2, max: 2 });
+    let mut tenant = TestTenant { cluster: TestCluster::start(1, options).await, name: "tenant" };
+    let schema = json!({"text": {"text": {}}});
+    tenant.call_operation(PutSchema, schema.clone()).await;
+    tenant.upsert_row("a", "CO<sub>2</sub>").await;
+    for path in ["vector", "authors.name"] {
+        let code = tenant.get_error_code(PutSchema, json!({"text": {path: {}}})).await;
+        assert_eq!(code, "schema_conflict");
+    }
+    let upsert = json!({"op": "upsert", "id": "b", "fields": {"text": ["CO2"]}});
+    let commit = json!({"request_id": "array", "operations": [upsert]});
+    assert_eq!(tenant.get_error_code(Commit, commit).await, "invalid_request");
+    let scan = json!({"filter": {"text": {"$match": "co2"}}});
+    assert_eq!(tenant.list_ids(scan.clone()).await, json!([]));
+
+    tenant.cluster.options.cluster.versions = versions;
+    tenant.crash_node().await;
+    sleep_seconds(700).await;
+    tenant.call_operation(PutSchema, schema).await;
+    tenant.wait_for_indexing().await;
+    tenant.commit_operations([upsert]).await;
+    assert_eq!(tenant.list_ids(scan).await, json!(["a", "b"]));
+}

@@ -1,0 +1,71 @@
+//! The stored form of a schema. One that never indexed a field in place has that of write version 2.
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{IndexingState, TenantSchema};
+
+/// Is set in the stored `next_field_id` if an [`IndexingState`] follows the other fields.
+const INDEXING_STATE_BIT: u32 = 1 << 31;
+
+impl TenantSchema {
+    /// Returns whether nodes of write version 2 cannot decode this schema.
+    pub fn has_extended_encoding(&self) -> bool {
+        self.indexing != IndexingState::default()
+            || self.text.values().any(|field| field.allows_arrays())
+    }
+}
+
+impl Serialize for TenantSchema {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_indexing_state = self.indexing != IndexingState::default();
+        let fields = (
+            &self.vectors,
+            &self.text,
+            self.next_field_id | if has_indexing_state { INDEXING_STATE_BIT } else { 0 },
+            self.drop_generation,
+            &self.dropped_fields,
+            &self.settings,
+            self.restore_generation,
+        );
+        match has_indexing_state {
+            true => (fields, &self.indexing).serialize(serializer),
+            false => (fields,).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TenantSchema {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, SchemaVisitor)
+    }
+}
+
+struct SchemaVisitor;
+
+impl<'de> Visitor<'de> for SchemaVisitor {
+    type Value = TenantSchema;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a schema")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<TenantSchema, A::Error> {
+        let mut schema = TenantSchema::default();
+        (
+            schema.vectors,
+            schema.text,
+            schema.next_field_id,
+            schema.drop_generation,
+            schema.dropped_fields,
+            schema.settings,
+            schema.restore_generation,
+        ) = elements.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
+        if schema.next_field_id & INDEXING_STATE_BIT != 0 {
+            schema.next_field_id ^= INDEXING_STATE_BIT;
+            schema.indexing =
+                elements.next_element()?.ok_or_else(|| A::Error::invalid_length(1, &self))?;
+        }
+        Ok(schema)
+    }
+}

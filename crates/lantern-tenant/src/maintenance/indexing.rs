@@ -1,0 +1,56 @@
+//! Has the runs that lack an index rewritten by background merges.
+
+use std::{sync::Arc, time::Duration};
+
+use lantern_run::TenantSchema;
+use lantern_snapshot::{Part, PartId};
+
+use super::Maintenance;
+use crate::error::Result;
+
+/// How often the runs are listed again. A merge from before the declaration may have added one.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Maintenance {
+    /// Completes once the manifest's runs have the indexes of all fields of the confirmed `schema`.
+    pub async fn index_runs(self: &Arc<Self>, schema: &TenantSchema) -> Result<()> {
+        let field_ids = schema.list_field_ids().into_iter();
+        let generation = field_ids.map(|id| schema.get_index_generation(id)).max().unwrap_or(0);
+        loop {
+            let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+            let snapshot = checkpoint.get_view().snapshot.clone();
+            if snapshot.get_schema().get_drop_generation() < generation {
+                drop(checkpoint);
+                self.write_checkpoint().await?;
+            } else if snapshot.count_rows_before(generation) > 0 {
+                drop(checkpoint);
+                let is_unindexed = |part: &&Part| {
+                    let run = part.get_data().get_run().filter(|_| part.get_live_row_count() > 0);
+                    run.is_some_and(|run| run.get_reference().drop_generation < generation)
+                };
+                let parts = snapshot.load_parts().await?;
+                let part_ids = parts.iter().filter(is_unindexed).map(Part::get_id).collect();
+                self.request_rewrites(part_ids).await?;
+            } else {
+                if checkpoint.indexed_generation < generation
+                    && !schema.get_pending_fields().is_empty()
+                {
+                    checkpoint.needs_permanent_root = true;
+                    self.publish_checkpoint(&mut checkpoint).await?;
+                    checkpoint.indexed_generation = generation;
+                }
+                return Ok(());
+            }
+        }
+    }
+
+    /// Makes the merges of `part_ids` due, and waits for one poll interval.
+    async fn request_rewrites(self: &Arc<Self>, part_ids: Vec<PartId>) -> Result<()> {
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        checkpoint.get_schedule().add_unindexed_parts(part_ids)?;
+        self.start_merges(&mut checkpoint);
+        drop(checkpoint);
+        tokio::time::sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
+}
