@@ -449,3 +449,10 @@ No second reader has checked these yet. No limit, seed, request or client count 
 | The unrecorded query clients run in another process | The same closed loops, no longer slowed by the recorded ones. They learn of a node's failure about 50 ms later |
 | The verdict `audit-stall` | New: a run fails if a tenant gets no probe for 2 s. It excuses no gap of `P5-10s` |
 | Tenants are checked in parallel, and three computations of the model are faster | Every verdict has the same counts of checks and violations on a record of 131,611 exchanges |
+
+## Indexing in place
+
+- `engine/schema.rs` expected `schema_conflict` for a field that an unconfirmed row uses. It now expects that row to make the declaration pending.
+  Its invalid text value was `["x"]`, which is valid now, and is `["x", 5]`.
+- The engine tests run with the latest write version instead of 0. `indexing_paths_and_arrays_wait_for_write_version_3` covers the earlier behavior.
+- The model test pins for a day instead of an hour, because its indexing steps advance the clock by 15 minutes.
