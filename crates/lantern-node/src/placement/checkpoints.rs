@@ -106,10 +106,15 @@ impl Checkpoints {
                 Some(timeout(POLL_INTERVAL, poll))
             });
             tokio::join!(join_all(polls.collect::<Vec<_>>()), sleep(POLL_INTERVAL));
-            let min_time = self.context.runtime.now().saturating_sub(MAX_UNCONFIRMED_TIME);
-            self.entries
-                .lock()
-                .retain(|_, (_, checkpoint)| checkpoint.confirmation_time >= min_time);
+            let now = self.context.runtime.now();
+            self.entries.lock().retain(|_, (state, checkpoint)| {
+                let age = now.saturating_sub(checkpoint.confirmation_time);
+                // The state of a released tenant contains its schema, which no reservation covers.
+                if age > 2 * POLL_INTERVAL {
+                    *state = Bytes::new();
+                }
+                age <= MAX_UNCONFIRMED_TIME
+            });
         }
     }
 
