@@ -155,9 +155,12 @@ pub(crate) struct PeerState {
 }
 
 impl Cluster {
-    /// Adds `local` to the member list and starts probing.
+    /// Adds `local` to the member list and starts probing. If it replaces a process that had a
+    /// shared stream, the same write registers `first_stream`. The list takes only about five writes
+    /// a second, and a restart of all nodes would otherwise need two for each.
     pub async fn join(
         local: Peer,
+        first_stream: &str,
         options: ClusterOptions,
         runtime: Runtime,
         bucket: Bucket,
@@ -180,7 +183,7 @@ impl Cluster {
             lease_end_times_ms: Default::default(),
             view: watch::Sender::default(),
         }));
-        cluster.add_local_member().await.inspect_err(|_| cluster.stop())?;
+        cluster.add_local_member(first_stream).await.inspect_err(|_| cluster.stop())?;
         let runtime = &cluster.0.runtime;
         {
             let mut state = cluster.0.state.lock();

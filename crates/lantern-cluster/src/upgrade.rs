@@ -22,7 +22,7 @@ const MIN_EVICTION_NOTICE_INTERVAL: Duration = Duration::from_secs(60);
 impl Cluster {
     /// Adds this node to the member list. If the list's write version is older than any that this
     /// node supports, all earlier members should have been stopped, and are evicted.
-    pub(crate) async fn add_local_member(&self) -> Result<(), ClusterError> {
+    pub(crate) async fn add_local_member(&self, stream: &str) -> Result<(), ClusterError> {
         let versions = self.0.options.versions;
         let is_obsolete = |list: &MemberList| list.write_version < versions.min;
         let (list, _) = self.read_list().await?;
@@ -46,7 +46,13 @@ impl Cluster {
                 list.evict_members(|_| true);
                 list.write_version = if is_new { versions.max } else { versions.min };
             }
-            list.add_member(&self.0.local, versions);
+            let local = &self.0.local;
+            let had_stream = (list.members.iter())
+                .any(|member| member.peer.address == local.address && member.stream.is_some());
+            list.add_member(local, versions);
+            if let Some(member) = list.find_member_mut(local.id).filter(|_| had_stream) {
+                member.stream = Some(stream.to_owned());
+            }
         });
         addition.await?;
         for peer in silent_peers {

@@ -30,6 +30,8 @@ pub(crate) struct NodeContext {
     pub runtime: Runtime,
     pub cluster: Cluster,
     pub log: Log,
+    /// The shared stream that the node has named when it joined, until it is used.
+    pub first_stream: parking_lot::Mutex<Option<lantern_log::Stream>>,
     pub cache: Cache,
     pub tenant_context: TenantContext,
     pub counters: Counters,

@@ -67,8 +67,12 @@ impl Node {
             address: options.advertise_url.clone(),
             instance_id: runtime.random_u64(),
         };
+        let log = Log::new(bucket.clone(), runtime.clone(), identity.clone(), options.log.clone());
+        let first_stream = log.create_stream();
+        let stream_id = first_stream.get_id().to_string();
         let cluster = Cluster::join(
             convert_identity(&identity),
+            &stream_id,
             options.cluster.clone(),
             runtime.clone(),
             bucket.clone(),
@@ -81,7 +85,8 @@ impl Node {
             .with_write_version(move || membership.get_write_version());
         let context = Arc::new(NodeContext {
             cluster,
-            log: Log::new(bucket, runtime.clone(), identity, options.log.clone()),
+            log,
+            first_stream: Some(first_stream).into(),
             tenant_context,
             cache,
             memory,

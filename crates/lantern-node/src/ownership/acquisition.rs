@@ -144,10 +144,11 @@ impl Ownership {
             }
         }
         if let Some(owner) = owner.as_ref().filter(|owner| owner.id != self.context.get_local().id)
-            && !self.is_successor(owner, tenant, intent.failed_owner).await?
+            && let Some(peer) =
+                self.find_responsible_peer(owner, tenant, intent.failed_owner).await?
         {
-            self.set_route(tenant, owner);
-            return Ok(Acquisition::OwnedBy(owner.clone()));
+            self.set_route(tenant, &peer);
+            return Ok(Acquisition::OwnedBy(peer));
         }
         // A draining node still recovers its own tenants, since no other node takes them from it.
         if self.context.has_failed()
@@ -163,21 +164,25 @@ impl Ownership {
         })
     }
 
-    /// Returns whether `owner` has failed and this node is the one to take `tenant` from it.
-    async fn is_successor(
+    /// Returns `owner` or its restarted process, or `None` if this node should take `tenant` from it.
+    async fn find_responsible_peer(
         &self,
         owner: &Peer,
         tenant: &TenantName,
         failed_owner: Option<NodeId>,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<Option<Peer>, ApiError> {
         if self.context.cluster.get_view().find_member(owner.id).is_none() {
             // A node joins before it claims, so a list read after the manifest is conclusive.
             self.context.cluster.refresh_members().await.map_err(create_retryable_error)?;
         }
         let view = self.context.cluster.get_view();
-        Ok(view.get_health(owner.id) == Health::Failed
-            && (failed_owner == Some(owner.id)
-                || view.choose_successor(owner, tenant) == Some(self.context.get_local())))
+        Ok(match view.choose_successor(owner, tenant) {
+            _ if view.get_health(owner.id) != Health::Failed => Some(owner.clone()),
+            Some(successor) if successor == self.context.get_local() => None,
+            // The routing node chose this one while it waited for the restart.
+            Some(successor) if successor.address == owner.address => Some(successor.clone()),
+            _ => (failed_owner != Some(owner.id)).then(|| owner.clone()),
+        })
     }
 
     /// Claims, recovers and opens a tenant. For a released one, only the last attempt costs a request.

@@ -32,16 +32,29 @@ impl SharedStream {
         if let Some(stream) = self.get_current().filter(|stream| !stream.is_stopped()) {
             return Ok(stream);
         }
-        let stream = self.context.log.create_stream();
+        let registered_stream = self.take_registered_stream();
+        let is_registered = registered_stream.is_some();
+        let stream = registered_stream.unwrap_or_else(|| self.context.log.create_stream());
         let (ledger, cluster) =
             (self.context.tenant_context.get_ledger(), self.context.cluster.clone());
         let account = ledger.open_account(TenantKey::NODE, MemoryUse::Memtable);
         stream.start_packing(account, move |tenant| {
             Some(cluster.get_view().choose_successor(cluster.get_local(), tenant)?.id.0)
         });
-        let registration = self.context.cluster.register_stream(&stream.get_id().to_string()).await;
-        registration.inspect_err(|_| stream.abandon()).map_err(create_retryable_error)?;
+        if !is_registered {
+            let registration =
+                self.context.cluster.register_stream(&stream.get_id().to_string()).await;
+            registration.inspect_err(|_| stream.abandon()).map_err(create_retryable_error)?;
+        }
         *self.current.lock() = Some(stream.clone());
         Ok(stream)
+    }
+
+    /// Returns the unused stream that was registered by the join, unless an eviction has orphaned it.
+    fn take_registered_stream(&self) -> Option<Stream> {
+        let (stream, view) =
+            (self.context.first_stream.lock().take()?, self.context.cluster.get_view());
+        let member = view.find_member(self.context.get_local().id)?;
+        (member.stream == Some(stream.get_id().to_string())).then_some(stream)
     }
 }

@@ -239,6 +239,16 @@ async fn all_nodes_restart_with_empty_disks_at_old_or_new_addresses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_of_fifteen_nodes_that_restart_together_keeps_its_tenants() {
+    let (cluster, traffic) = start_loaded_cluster(15, 0, Layout::Shared).await;
+    (0..15).for_each(|index| cluster.kill_node(index));
+    cluster.start_nodes(0..15).await;
+    for record in finish_traffic(&cluster, traffic).await.0 {
+        assert!(record.max_latency.as_secs() < 7 && record.owners.len() == 1, "{record:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn tails_of_a_dead_node_are_collected_without_any_request() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;

@@ -56,7 +56,7 @@ async fn old_timeouts_do_not_delay_a_takeover() {
         let bucket = store.open_bucket(&runtime);
         let peer = Peer { id: NodeId(index as u64), address: address.as_str().into() };
         let options = ClusterOptions::default();
-        let join = Cluster::join(peer, options, runtime.clone(), bucket.clone(), transport);
+        let join = Cluster::join(peer, "", options, runtime.clone(), bucket.clone(), transport);
         let member = join.await.unwrap();
         let listener = member.clone();
         network.add_listener(&address, runtime, move |message| {
