@@ -434,6 +434,7 @@ impl Tenant {
             row_count: view.snapshot.get_row_count(),
             is_busy: has_cursors
                 || has_pins
+                || !engine.reads.search_pages.views.is_empty()
                 || engine.checkpointer.is_collecting_orphans()
                 || engine.sequencer.is_indexing(),
             has_pins,

@@ -231,10 +231,22 @@ async fn runs_rank_rare_and_common_terms_like_rows_in_memory() {
 
 #[tokio::test(start_paused = true)]
 async fn pages_of_an_approximate_search_return_each_row_once() {
-    let random = &mut StdRng::seed_from_u64(6);
+    let random = &mut StdRng::seed_from_u64(2);
     let owner = create_collection(random, 9000).await;
     let boost = json!({"field": "paper", "origin": 0, "half_life": 400});
-    for (mut search, boost) in generate_searches(random)
+    let mut searches = generate_searches(random);
+    for attempt_count in 0.. {
+        assert!(attempt_count < 200, "no vector search has missed one of the nearest 40 rows");
+        let mut exact_search = searches[0].clone();
+        exact_search["vector"]["exact"] = true.into();
+        if find_scores(&owner, &searches[0], 40).await
+            != find_scores(&owner, &exact_search, 40).await
+        {
+            break;
+        }
+        searches = generate_searches(random);
+    }
+    for (mut search, boost) in searches
         .into_iter()
         .flat_map(|search| [(search.clone(), json!(null)), (search, boost.clone())])
     {
@@ -276,7 +288,9 @@ async fn pages_of_a_hybrid_search_keep_their_ranking_through_merges_and_commits(
     let rows = owner.query(request.clone()).await.unwrap().results.remove(0).rows.unwrap();
     assert!(rows.iter().map(|row| &row.id).eq(expected[60..].iter().map(|row| &row.0)));
 
-    sleep_seconds(700).await;
+    sleep_seconds(500).await;
+    assert!(owner.tenant.get_statistics().is_busy);
+    sleep_seconds(200).await;
     assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::SnapshotExpired);
 }
 
@@ -314,6 +328,34 @@ async fn element_filter_gives_the_same_rows_on_the_best_hits_as_before_the_ranki
             let expected = find_scores(&owner, &search, limit).await;
             search["filter"] = filter;
             assert_eq!(find_scores(&owner, &search, limit).await, expected, "{search}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn boost_finds_recent_rows_at_any_depth_of_the_ranking() {
+    let random = &mut StdRng::seed_from_u64(9);
+    let owner = create_collection(random, 2000).await;
+    let create_patch = |index: usize| {
+        let time = format!("1969-12-31T23:{:02}:{:02}+01:00", index / 60, index % 60);
+        json!({"op": "patch", "id": format!("{index:05}"), "set": {"time": time}})
+    };
+    owner.commit((0..2000).map(create_patch).collect()).await;
+    let text_search = json!({"type": "search", "text": {"field": "body", "query": "w1 w2 w3 w4"}});
+    for mut search in generate_searches(random).into_iter().chain([text_search]) {
+        let mut rows = find_scores(&owner, &search, 2000).await;
+        for (half_life, limit) in [(3.0, 10), (3.0, 80), (100.0, 10), (100.0, 300), (5000.0, 10)] {
+            let compute_score = |(id, score): &(String, f64)| {
+                score * 0.5f64.powf(score.signum() * id.parse::<f64>().unwrap() / half_life)
+            };
+            rows.sort_by(|left, right| compute_score(right).total_cmp(&compute_score(left)));
+            search["boost"] =
+                json!({"field": "time", "origin": "1969-12-31 22:00", "half_life": half_life});
+            let boosted_rows = find_scores(&owner, &search, limit).await;
+            assert!(
+                boosted_rows.iter().map(|row| &row.0).eq(rows[..limit].iter().map(|row| &row.0)),
+                "half_life {half_life}"
+            );
         }
     }
 }

@@ -296,3 +296,29 @@ async fn reader_refuses_an_activation_without_the_checkpoint_before_it() {
     }
     assert_eq!(count_matches().await, Ok(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reader_applies_search_options_and_leaves_pages_to_the_owner() {
+    let (owner, reader, mut feed) = Reader::start().await;
+    let create_row = |n: u64| {
+        upsert(&n.to_string(), json!({"body": "sealed logs", "embedding": [1, n], "n": [n]}))
+    };
+    owner.commit((0..6).map(create_row).collect()).await;
+    reader.follow_feed(&mut feed).await;
+    let mut request = json!({"explain": true, "queries": [{
+        "type": "search",
+        "vector": {"field": "embedding", "id": "1"},
+        "filter": {"body": {"$match": "seal"}, "n": {"$elemMatch": {"$gt": 0, "$lt": 5}}},
+        "boost": {"field": "n", "origin": 4, "half_life": 1},
+        "snippets": {"fields": ["body"]},
+    }]});
+    let expected = owner.query(request.clone()).await.unwrap().results;
+    let (tenant, position) = ("lab".parse().unwrap(), prove_position(&owner).await);
+    let response =
+        reader.replicas.execute_query(&tenant, position, parse(request.clone()), Ok).await.unwrap();
+    assert_eq!(expected[0].rows.as_ref().unwrap().len(), 3);
+    assert_eq!(response.results, expected);
+    assert!(response.explain.unwrap().counts.unwrap().rows_read >= 3);
+    request["queries"][0]["offset"] = 0.into();
+    assert!(owner.tenant.delegate_query(&parse(request)).is_none());
+}
