@@ -28,9 +28,17 @@ const MIN_LIST_COUNT: usize = 8;
 const FIRST_ROUND_DIVISOR: usize = 64;
 /// The scan sees at least this many allowed rows for each of the nearest rows.
 const MIN_OVERSAMPLING: f64 = 8.0;
+/// A run with less than this share of the allowed rows has lower minimums.
+const FULL_MINIMUM_SHARE: f64 = 0.25;
+
+/// List counts grow with the square root of the row count, so that with this factor runs of any size
+/// start with a similar fraction of their lists.
+fn get_minimum_factor(run_share: f64) -> f64 {
+    (run_share / FULL_MINIMUM_SHARE).sqrt().min(1.0)
+}
 
 fn get_min_seen_count(row_count: usize, run_share: f64) -> f64 {
-    row_count as f64 * (MIN_OVERSAMPLING * run_share).max(1.0)
+    row_count as f64 * (MIN_OVERSAMPLING * run_share).max(get_minimum_factor(run_share))
 }
 
 /// Counts the rows in both sets, with the population count instruction that the baseline lacks.
@@ -77,7 +85,9 @@ impl ProbePlan {
         let row_share = get_min_seen_count(row_count, run_share) / self.allowed_count.max(1) as f64;
         // Twice the lists that would hold enough rows if a filter spread them evenly.
         let for_rows = (2.0 * row_share * self.list_count as f64) as usize;
-        let count = MIN_LIST_COUNT.max(self.list_count / FIRST_ROUND_DIVISOR).max(for_rows);
+        let min_count = (MIN_LIST_COUNT as f64 * get_minimum_factor(run_share)).ceil() as usize;
+        // The stopping rule needs two halves.
+        let count = min_count.max(2).max(self.list_count / FIRST_ROUND_DIVISOR).max(for_rows);
         0..count.min(self.list_count)
     }
 
