@@ -3,9 +3,7 @@
 //! A centroid *is* its 8-bit form, and residuals are taken from exactly that. So the header that a
 //! cold query reads is a quarter of the size, and assignment uses integer dot products.
 
-use super::simd::{
-    BYTE_BIAS, InstructionSet, compute_dot, dispatch, multiply_tile, quantize_to_bytes,
-};
+use super::simd::{BYTE_BIAS, InstructionSet, dispatch, multiply_tile, quantize_to_bytes};
 use crate::codec::{DecodeError, Reader};
 use crate::prefetch::{prefetch, prefetch_line};
 
@@ -163,24 +161,39 @@ impl Centroids {
         }
     }
 
-    /// Returns `norm_weight * |centroid|^2 - 2 <query, centroid>` for the only vector of `query`.
+    /// Returns `norm_weight * |centroid|^2 - 2 <query, centroid>` for each of `indexes` and the only
+    /// vector of `query`.
     #[inline(always)]
-    pub fn compute_cost(&self, index: usize, query: &ByteVectors, norm_weight: f32) -> f32 {
-        let mut dot = -self.bias_terms[index];
-        for (&left, &right) in query.values.iter().zip(self.get_values(index)) {
-            dot = dot.wrapping_add(i32::from(left).wrapping_mul(right.into()));
-        }
-        norm_weight * self.squared_norms[index]
-            - 2.0 * query.steps[0] * (dot as f32 * self.steps[index])
+    pub fn compute_costs(
+        &self,
+        indexes: [usize; TILE_SIZE],
+        query: &ByteVectors,
+        norm_weight: f32,
+    ) -> [f32; TILE_SIZE] {
+        let centroids = indexes.map(|index| self.get_values(index));
+        let [dots] = multiply_tile(InstructionSet::select(), [&query.values], centroids);
+        std::array::from_fn(|lane| {
+            let index = indexes[lane];
+            let dot = dots[lane].wrapping_sub(self.bias_terms[index]) as f32 * self.steps[index];
+            norm_weight * self.squared_norms[index] - 2.0 * query.steps[0] * dot
+        })
     }
 
     /// Returns the distance between the centroids `left` and `right`.
     #[inline(always)]
     pub fn compute_distance(&self, left: usize, right: usize) -> f32 {
-        let mut difference = vec![0.0; self.length];
-        self.add_centroid(left, 1.0, &mut difference);
-        self.add_centroid(right, -1.0, &mut difference);
-        compute_dot(&difference, &difference).sqrt()
+        let mut sums = [0i32; 3];
+        for (&left, &right) in self.get_values(left).iter().zip(self.get_values(right)) {
+            let (left, right) = (i32::from(left), i32::from(right));
+            for (sum, term) in sums.iter_mut().zip([left * left, left * right, right * right]) {
+                *sum = sum.wrapping_add(term);
+            }
+        }
+        let [left, right] = [left, right].map(|index| f64::from(self.steps[index]));
+        let [left_square, product, right_square] = sums.map(f64::from);
+        let square =
+            left * left * left_square + right * right * right_square - 2.0 * left * right * product;
+        square.max(0.0).sqrt() as f32
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

@@ -5,7 +5,7 @@ use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use lantern_api::Metric;
 
-use super::centroids::ByteVectors;
+use super::centroids::{ByteVectors, TILE_SIZE};
 use super::codes::GROUP_SIZE;
 use super::simd::{compute_dot, dispatch};
 use super::{Quantizer, RunQuery, Shortlist};
@@ -28,6 +28,12 @@ fn create_key(cost: f32, entry: u32) -> Reverse<u64> {
     Reverse(u64::from(bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)) << 32 | u64::from(entry))
 }
 
+/// Undoes [`create_key`].
+fn split_key(Reverse(key): Reverse<u64>) -> (f32, u32) {
+    let bits = (key >> 32) as u32;
+    (f32::from_bits(bits ^ ((!bits as i32 >> 31) as u32 | 1 << 31)), key as u32)
+}
+
 /// The lists of a run by ascending *cost*: the squared distance of the centroid from the query or,
 /// for the dot product, their negated product, up to a constant.
 ///
@@ -40,10 +46,8 @@ pub struct ListRanking<'a> {
     key_unit: f64,
     /// The indexes of the lists that have been ranked.
     lists: Vec<u32>,
-    /// For each of `lists`, a key that hardly any of its rows falls below. Empty for the dot
-    /// product and for a run without centroids.
-    min_keys: Vec<f64>,
-    first_cost: f32,
+    /// The cost of each of `lists`. Empty for a run without centroids.
+    costs: Vec<f32>,
     query_squared_norm: f32,
     queue: BinaryHeap<Reverse<u64>>,
 }
@@ -80,8 +84,7 @@ impl<'a> ListRanking<'a> {
             query,
             key_unit: run_query.key_unit,
             lists,
-            min_keys: Vec::new(),
-            first_cost: 0.0,
+            costs: Vec::new(),
             query_squared_norm: compute_dot(&run_query.rotated, &run_query.rotated),
             queue: keys.into(),
         }
@@ -109,43 +112,23 @@ impl<'a> ListRanking<'a> {
                         indexes.push(index);
                     }
                     if indexes.is_empty()
-                        && let Some(Reverse(key)) = self.queue.pop()
+                        && let Some((cost, entry)) = self.queue.pop().map(split_key)
                     {
-                        let index = key as u32 & !EXACT_FLAG;
-                        let cost = centroids.compute_cost(index as usize, &self.query, norm_weight);
-                        self.push_list(index, cost);
-                        continue;
+                        self.lists.push(entry & !EXACT_FLAG);
+                        self.costs.push(cost);
                     }
-                    for index in indexes.drain(..) {
-                        let cost = centroids.compute_cost(index as usize, &self.query, norm_weight);
-                        self.queue.push(create_key(cost, index | EXACT_FLAG));
+                    for tile in indexes.chunks(TILE_SIZE) {
+                        let padded =
+                            std::array::from_fn(|lane| tile[lane.min(tile.len() - 1)] as usize);
+                        let costs = centroids.compute_costs(padded, &self.query, norm_weight);
+                        for (index, cost) in tile.iter().zip(costs) {
+                            self.queue.push(create_key(cost, index | EXACT_FLAG));
+                        }
                     }
+                    indexes.clear();
                 }
             },
         );
-    }
-
-    /// A row is in the list of its nearest centroid. So all rows of a list lie beyond its *boundary*:
-    /// the plane halfway between its centroid and that of the first list.
-    #[inline(always)]
-    fn push_list(&mut self, index: u32, cost: f32) {
-        if self.lists.is_empty() {
-            self.first_cost = cost;
-        }
-        self.lists.push(index);
-        // A boundary limits distances, but not dot products.
-        if self.quantizer.get_metric() == Metric::Dot {
-            return;
-        }
-        let centroid_distance =
-            self.quantizer.centroids.compute_distance(index as usize, self.lists[0] as usize);
-        // Costs and the assignment of rows both come from vectors that are rounded to about `step`.
-        let step = self.query.steps[0];
-        let boundary_distance =
-            (cost - self.first_cost) / (2.0 * (centroid_distance + step)) - step;
-        let boundary_key = (boundary_distance.max(0.0) / MAX_BOUNDARY_FRACTION).powi(2);
-        let centroid_key = (cost + self.query_squared_norm) / MAX_CENTROID_KEY_RATIO;
-        self.min_keys.push(self.key_unit * f64::from(boundary_key.min(centroid_key)));
     }
 
     /// Starts loading the centroid of the list at `rank`, which [`RunQuery::prepare_list`] reads.
@@ -156,8 +139,28 @@ impl<'a> ListRanking<'a> {
     }
 
     /// Whether the list at `rank` is unlikely to hold a row that belongs in `shortlist`.
+    ///
+    /// A row is in the list of its nearest centroid. So all rows of a list lie beyond its *boundary*:
+    /// the plane halfway between its centroid and that of the first list.
     pub fn is_list_too_far(&self, rank: usize, shortlist: &Shortlist) -> bool {
-        self.min_keys.get(rank).is_some_and(|&min_key| min_key > shortlist.get_threshold())
+        let is_too_far = |key: f32| self.key_unit * f64::from(key) > shortlist.get_threshold();
+        // A boundary limits distances, but not dot products.
+        if rank == 0
+            || self.quantizer.get_metric() == Metric::Dot
+            || !is_too_far((self.costs[rank] + self.query_squared_norm) / MAX_CENTROID_KEY_RATIO)
+        {
+            return false;
+        }
+        let [index, first_index] = [rank, 0].map(|rank| self.lists[rank] as usize);
+        let centroid_distance = dispatch(
+            #[inline(always)]
+            || self.quantizer.centroids.compute_distance(index, first_index),
+        );
+        // Costs and the assignment of rows both come from vectors that are rounded to about `step`.
+        let step = self.query.steps[0];
+        let boundary_distance =
+            (self.costs[rank] - self.costs[0]) / (2.0 * (centroid_distance + step)) - step;
+        is_too_far((boundary_distance.max(0.0) / MAX_BOUNDARY_FRACTION).powi(2))
     }
 }
 
