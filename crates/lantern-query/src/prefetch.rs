@@ -12,7 +12,7 @@ use lantern_snapshot::{RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 
 /// A search that may return more rows than this does not guess which of them it will need.
-const MAX_PREFETCHED_ROW_COUNT: Threshold = Threshold::new(48, 1..=4);
+pub(crate) const MAX_PREFETCHED_ROW_COUNT: Threshold = Threshold::new(48, 1..=4);
 
 /// Returns the output of `step`. If that has to wait, the prefetch runs until it is done.
 pub(crate) async fn overlap_prefetch<T, F: Future<Output = ()>>(

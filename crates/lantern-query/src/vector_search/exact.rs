@@ -132,7 +132,7 @@ impl<'a> VectorSearch<'a> {
                 }
             }
             options.retain_in_memory &= remaining.is_empty();
-            for (location, key) in batch.iter().zip(self.find_keys(&batch, options).await?) {
+            for (location, key) in batch.iter().zip(self.find_keys(&batch, false, options).await?) {
                 let Some(key) = key else { continue };
                 let (part_index, ordinal) = (location.part_index as u32, location.ordinal);
                 shortlist.offer_candidate(Candidate {
@@ -151,7 +151,12 @@ impl<'a> VectorSearch<'a> {
     }
 
     /// Returns the exact key of each of `locations`, which are rows with a vector, in any order.
-    pub async fn compute_keys(&self, locations: &[RowLocation]) -> Result<Vec<f64>, RunError> {
+    /// See [`VectorIndex::read_vectors`] for `caches_fields`.
+    pub async fn compute_keys(
+        &self,
+        locations: &[RowLocation],
+        caches_fields: bool,
+    ) -> Result<Vec<f64>, RunError> {
         let mut order: Vec<usize> = (0..locations.len()).collect();
         order.sort_unstable_by_key(|&index| locations[index]);
         let mut keys = vec![0.0; locations.len()];
@@ -161,7 +166,7 @@ impl<'a> VectorSearch<'a> {
             }
             let batch: Vec<RowLocation> = indexes.iter().map(|&index| locations[index]).collect();
             for (&index, key) in
-                indexes.iter().zip(self.find_keys(&batch, QUERY_READ_OPTIONS).await?)
+                indexes.iter().zip(self.find_keys(&batch, caches_fields, QUERY_READ_OPTIONS).await?)
             {
                 keys[index] =
                     key.ok_or(RunError::InvalidArgument("a row with a code has no vector"))?;
@@ -174,11 +179,12 @@ impl<'a> VectorSearch<'a> {
     async fn find_keys(
         &self,
         locations: &[RowLocation],
+        caches_fields: bool,
         options: ReadOptions,
     ) -> Result<Vec<Option<f64>>, RunError> {
         let mut reads = Vec::new();
         for group in locations.chunk_by(|left, right| left.part_index == right.part_index) {
-            reads.push(self.find_part_keys(group, options));
+            reads.push(self.find_part_keys(group, caches_fields, options));
         }
         Ok(try_join_all(reads).await?.concat())
     }
@@ -186,6 +192,7 @@ impl<'a> VectorSearch<'a> {
     async fn find_part_keys(
         &self,
         locations: &[RowLocation],
+        caches_fields: bool,
         options: ReadOptions,
     ) -> Result<Vec<Option<f64>>, RunError> {
         let part_index = locations[0].part_index;
@@ -196,9 +203,9 @@ impl<'a> VectorSearch<'a> {
                     |&ordinal: &u32| part.get_rows()[ordinal as usize].get_vector(self.field.id);
                 self.query.compute_keys(&ordinals.iter().map(get_vector).collect::<Vec<_>>())
             }
-            (PartData::Run(run), Some(index)) => self
-                .query
-                .compute_keys(&index.read_vectors(run, self.field, &ordinals, options).await?),
+            (PartData::Run(run), Some(index)) => self.query.compute_keys(
+                &index.read_vectors(run, self.field, &ordinals, caches_fields, options).await?,
+            ),
             (PartData::Run(_), None) => vec![None; ordinals.len()],
         })
     }

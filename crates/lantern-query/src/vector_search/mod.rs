@@ -9,7 +9,7 @@ mod memory;
 
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
-use lantern_api::{ApiError, VectorQuery};
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, VectorQuery};
 use lantern_index::vector::{Candidate, MIN_OBSERVED_ROW_COUNT, ProbePlan, sort_candidates};
 use lantern_run::RunError;
 use lantern_run::vector::VectorIndex;
@@ -21,7 +21,7 @@ use self::codes::scan_codes;
 use self::exact::VectorSearch;
 pub(crate) use self::exact::{get_vector_field, parse_query_vector};
 use crate::fusion::RerankSelector;
-use crate::prefetch::{join_prefetch, prefetch_rows};
+use crate::prefetch::{MAX_PREFETCHED_ROW_COUNT, join_prefetch, prefetch_rows};
 use crate::search::{Hit, keep_best_hits};
 
 /// A search whose allowed vectors are within both of these limits is exact, at next to no cost.
@@ -175,7 +175,7 @@ async fn rerank_for_fusion(
     if indexes.is_empty() {
         return Ok(());
     }
-    let likely_rows =
+    let mut likely_rows =
         selector.wait().await.select_rows(candidates.iter().take(limit).map(get_location));
     if indexes.len() <= MAX_SELECTIVE_RERANK_COUNT {
         let is_selected = |candidate: &Candidate| {
@@ -183,11 +183,12 @@ async fn rerank_for_fusion(
         };
         indexes = (0..candidates.len()).filter(|&index| is_selected(&candidates[index])).collect();
     }
+    likely_rows.truncate(DEFAULT_SEARCH_LIMIT);
     replace_estimates(search, candidates, &indexes, &likely_rows).await
 }
 
-/// Gives the candidates at `indexes` their exact keys, and sorts all. If the vectors have to be
-/// downloaded, the same GETs return the fields of `likely_rows`.
+/// Gives the candidates at `indexes` their exact keys, and sorts all. Unless they are many, the same
+/// reads cache their fields. If those reads have to wait, the other `likely_rows` are read meanwhile.
 async fn replace_estimates(
     search: &VectorSearch<'_>,
     candidates: &mut [Candidate],
@@ -198,9 +199,12 @@ async fn replace_estimates(
         return Ok(());
     }
     let locations: Vec<_> = indexes.iter().map(|&index| get_location(&candidates[index])).collect();
+    let caches_fields = !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len());
+    let mut other_rows = likely_rows.to_vec();
+    other_rows.retain(|row| !(caches_fields && locations.contains(row)));
     let prefetch =
-        || prefetch_rows(search.snapshot, likely_rows, std::slice::from_ref(search.field));
-    let keys = join_prefetch(search.compute_keys(&locations), prefetch).await?;
+        || prefetch_rows(search.snapshot, &other_rows, std::slice::from_ref(search.field));
+    let keys = join_prefetch(search.compute_keys(&locations, caches_fields), prefetch).await?;
     for (&index, key) in indexes.iter().zip(keys) {
         candidates[index] = Candidate { key, deviation: 0.0, is_exact: true, ..candidates[index] };
     }

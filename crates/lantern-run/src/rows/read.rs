@@ -136,17 +136,22 @@ pub(crate) async fn read_vectors(
     run: &Run,
     field: &VectorField,
     ordinals: &[u32],
+    caches_fields: bool,
     options: ReadOptions,
 ) -> Result<Vec<Option<Bytes>>, RunError> {
     let groups = find_groups(run, ordinals, options).await?;
-    let row_sizes = groups.iter().map(|group| (group.vectors_length / group.row_count) as usize);
+    let columns = if caches_fields { &[VECTORS, FIELDS][..] } else { &[VECTORS] };
+    let row_sizes = groups.iter().map(|group| {
+        let blocks = columns.iter().filter_map(|column| (column.get_address)(group));
+        blocks.map(|block| block.length as usize).sum::<usize>() / group.row_count as usize
+    });
     let row_bytes = row_sizes.fold(1, usize::max);
     let window_size =
         MAX_VECTOR_READ_BYTES.get_limit_for(ordinals.len() * row_bytes).div_ceil(row_bytes);
     let has_several_windows = ordinals.len() > window_size;
     let mut vectors = Vec::with_capacity(ordinals.len());
     for (ordinals, groups) in ordinals.chunks(window_size).zip(groups.chunks(window_size)) {
-        for row in read_columns(run, ordinals, groups, &[VECTORS], options).await?.0 {
+        for row in read_columns(run, ordinals, groups, columns, options).await?.0 {
             let vector = row.decompress_vector(field).map_err(|cause| run.report_corruption(cause));
             vectors.push(match vector? {
                 // A slice would keep its block alive.

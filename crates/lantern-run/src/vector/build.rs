@@ -283,7 +283,9 @@ impl<'a> VectorInputs<'a> {
                 ordinals.iter().map(get_vector).collect()
             }
             (PartData::Run(run), Some(index)) => {
-                index.read_vectors(run, self.field, ordinals, self.context.read_options).await
+                index
+                    .read_vectors(run, self.field, ordinals, false, self.context.read_options)
+                    .await
             }
             (PartData::Run(_), None) => Ok(Vec::new()),
         }

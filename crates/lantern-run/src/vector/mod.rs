@@ -92,15 +92,17 @@ impl VectorIndex {
     }
 
     /// Returns the vector of each row in `ordinals`, in any order, after at most one round trip.
+    /// With `caches_fields`, the same reads bring the rows' fields into the cache.
     pub async fn read_vectors(
         &self,
         run: &Run,
         field: &VectorField,
         ordinals: &[u32],
+        caches_fields: bool,
         options: ReadOptions,
     ) -> Result<Vec<Option<Bytes>>, RunError> {
         if run.get_reference().get_version() > 1 {
-            return crate::rows::read_vectors(run, field, ordinals, options).await;
+            return crate::rows::read_vectors(run, field, ordinals, caches_fields, options).await;
         }
         let locations: Vec<_> = ordinals.iter().map(|&o| self.values.locate_vector(o)).collect();
         let mut addresses: Vec<_> = locations.iter().flatten().map(|location| location.0).collect();
@@ -159,7 +161,7 @@ pub async fn read_vectors(
     options: ReadOptions,
 ) -> Result<Vec<Option<Bytes>>, RunError> {
     match VectorIndex::load(run, field, options).await? {
-        Some(index) => index.read_vectors(run, field, ordinals, options).await,
+        Some(index) => index.read_vectors(run, field, ordinals, false, options).await,
         None => Ok(vec![None; ordinals.len()]),
     }
 }
