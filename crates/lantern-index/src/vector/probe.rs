@@ -8,6 +8,9 @@
 //! similar depth. Rows of parts that are scanned whole are left out of it: they would crowd out the
 //! late rows and end the scan early.
 //!
+//! Near-duplicates share a list, so they are one observation. If the nearest rows are too few
+//! observations, the scan is repeated for more rows.
+//!
 //! Within a round, a list that [`super::ListRanking`] finds too far is skipped. That ends the scan at
 //! the edge of a cluster, which is often well inside the first round.
 
@@ -20,6 +23,12 @@ use super::simd::dispatch;
 
 /// The stopping rule looks at this many nearest rows or more, since fewer are too noisy.
 pub const MIN_OBSERVED_ROW_COUNT: usize = 40;
+/// The observations that those rows must amount to.
+const MIN_OBSERVATION_COUNT: usize = 24;
+/// Enough for groups of 100 near-duplicates. It bounds the cost of larger groups.
+const MAX_OBSERVED_ROW_COUNT: usize = 100 * MIN_OBSERVED_ROW_COUNT;
+/// Rows of one list are near-duplicates if their keys are within this many deviations.
+const MAX_DUPLICATE_DEVIATIONS: f64 = 0.25;
 /// The share of the nearest rows that may come from the later half when the scan stops. The lists
 /// that were not scanned then hold a smaller share still.
 const MAX_LATE_SHARE: f64 = 0.06;
@@ -39,6 +48,19 @@ fn get_minimum_factor(run_share: f64) -> f64 {
 
 fn get_min_seen_count(row_count: usize, run_share: f64) -> f64 {
     row_count as f64 * (MIN_OVERSAMPLING * run_share).max(get_minimum_factor(run_share))
+}
+
+/// Given the `nearest` rows of a scan for `row_count` rows, by ascending key, returns the row count
+/// for which it has to be repeated, if any.
+pub fn plan_repeated_scan(nearest: &[Candidate], row_count: usize) -> Option<usize> {
+    let mut rows = nearest.get(..row_count)?.to_vec();
+    rows.sort_by_key(|row| (row.part_index, row.list_rank));
+    rows.dedup_by(|row, first| {
+        (row.part_index, row.list_rank) == (first.part_index, first.list_rank)
+            && row.key - first.key <= MAX_DUPLICATE_DEVIATIONS * first.deviation
+    });
+    (rows.len() < MIN_OBSERVATION_COUNT && row_count < MAX_OBSERVED_ROW_COUNT)
+        .then(|| (row_count * MIN_OBSERVED_ROW_COUNT / rows.len()).min(MAX_OBSERVED_ROW_COUNT))
 }
 
 /// Counts the rows in both sets, with the population count instruction that the baseline lacks.

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use lantern_index::vector::{
     Candidate, CoarseBatch, ListRanking, MIN_OBSERVED_ROW_COUNT, ProbePlan, QueryVector, RunQuery,
-    Shortlist, refine_matches,
+    Shortlist, plan_repeated_scan, refine_matches,
 };
 use lantern_run::vector::{ChunkAddress, VectorIndex};
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
@@ -48,14 +48,34 @@ pub(super) async fn scan_codes(
     mut scans: Vec<RunScan<'_>>,
     limit: usize,
 ) -> Result<Shortlist, RunError> {
-    let row_count = limit.max(MIN_OBSERVED_ROW_COUNT);
-    // The rows of runs with several lists, which decide how many lists are scanned, and the others.
-    let (mut observed, mut nearest) = (Shortlist::new(row_count), Shortlist::new(limit));
     // The nearest lists of the largest run give the tightest threshold for all the rest.
     scans.sort_by_key(|scan| std::cmp::Reverse((scan.has_several_lists(), scan.allowed_count)));
+    let mut row_count = limit.max(MIN_OBSERVED_ROW_COUNT);
+    loop {
+        let [mut observed, mut nearest] = scan_in_rounds(&mut scans, row_count, limit).await?;
+        let candidates = observed.sort_candidates();
+        let Some(larger_count) = plan_repeated_scan(candidates, row_count) else {
+            for &candidate in &*candidates {
+                nearest.offer_candidate(candidate);
+            }
+            return Ok(nearest);
+        };
+        row_count = larger_count;
+    }
+}
+
+/// Returns a shortlist of `row_count` rows for the runs with several lists, which decides how many
+/// lists are scanned, and one of `limit` rows for the other runs.
+async fn scan_in_rounds(
+    scans: &mut [RunScan<'_>],
+    row_count: usize,
+    limit: usize,
+) -> Result<[Shortlist; 2], RunError> {
+    let (mut observed, mut nearest) = (Shortlist::new(row_count), Shortlist::new(limit));
     let total_count: usize = scans.iter().map(|scan| scan.allowed_count).sum();
     let get_share = |scan: &RunScan| scan.allowed_count as f64 / total_count as f64;
-    for scan in &mut scans {
+    for scan in &mut *scans {
+        scan.plan = ProbePlan::new(scan.index.get_quantizer().get_list_count(), scan.allowed_count);
         scan.pending_ranks = scan.plan.plan_first_round(row_count, get_share(scan));
     }
     while scans.iter().any(|scan| !scan.pending_ranks.is_empty()) {
@@ -81,14 +101,11 @@ pub(super) async fn scan_codes(
             scan.plan.count_late_rows(best.clone().filter(|row| row.part_index == scan.part_index))
         };
         let late_count = scans.iter().map(count_late_rows).sum();
-        for scan in &mut scans {
+        for scan in &mut *scans {
             scan.pending_ranks = scan.plan.plan_next_round(late_count, row_count, get_share(scan));
         }
     }
-    for &candidate in observed.get_candidates() {
-        nearest.offer_candidate(candidate);
-    }
-    Ok(nearest)
+    Ok([observed, nearest])
 }
 
 /// Starts to download the lists of the first round of a search without a filter.

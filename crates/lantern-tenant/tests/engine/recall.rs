@@ -19,6 +19,8 @@ struct Distribution {
     separation: f32,
     /// Added to every value.
     offset: f32,
+    /// This many consecutive rows are within 0.001 of one vector in each dimension.
+    duplicate_count: usize,
 }
 
 struct Collection {
@@ -59,9 +61,17 @@ impl Collection {
     }
 
     async fn write_rows(&mut self, rows: impl Iterator<Item = (usize, usize)>) {
-        let mut operations = Vec::new();
-        for (row, topic) in rows {
-            let vector = self.generate_vector(topic);
+        let (mut operations, mut original) = (Vec::new(), Vec::new());
+        for (index, (row, topic)) in rows.enumerate() {
+            let vector = if index % self.distribution.duplicate_count == 0 {
+                original = self.generate_vector(topic);
+                original.clone()
+            } else {
+                original
+                    .iter()
+                    .map(|value| value + self.random.random_range(-0.001..0.001))
+                    .collect()
+            };
             operations.push(upsert(
                 &format!("{row:05}"),
                 json!({"v": vector, "topic": topic, "slot": row % 1000}),
@@ -123,8 +133,13 @@ impl Collection {
     }
 }
 
-const CLUSTERED: Distribution =
-    Distribution { metric: "cosine", dimension_count: 48, separation: 1.5, offset: 0.0 };
+const CLUSTERED: Distribution = Distribution {
+    metric: "cosine",
+    dimension_count: 48,
+    separation: 1.5,
+    offset: 0.0,
+    duplicate_count: 1,
+};
 
 #[tokio::test(start_paused = true)]
 async fn recall_holds_under_filters_for_every_metric_and_distribution() {
@@ -133,9 +148,25 @@ async fn recall_holds_under_filters_for_every_metric_and_distribution() {
         Distribution { separation: 0.0, ..CLUSTERED },
         Distribution { offset: 10.0, ..CLUSTERED },
         Distribution { metric: "dot", offset: 0.5, ..CLUSTERED },
-        Distribution { metric: "euclidean", dimension_count: 24, separation: 0.5, offset: 1e4 },
-        Distribution { metric: "euclidean", dimension_count: 8, separation: 1000.0, offset: 0.0 },
+        Distribution {
+            metric: "euclidean",
+            dimension_count: 24,
+            separation: 0.5,
+            offset: 1e4,
+            ..CLUSTERED
+        },
+        Distribution { metric: "euclidean", dimension_count: 8, separation: 1000.0, ..CLUSTERED },
     ] {
+        Collection::create(distribution).await.check_filters().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_among_near_duplicates() {
+    for (dimension_count, duplicate_count) in [(16, 10), (32, 40)] {
+        let metric = "euclidean";
+        let distribution =
+            Distribution { metric, dimension_count, duplicate_count, separation: 0.0, offset: 0.0 };
         Collection::create(distribution).await.check_filters().await;
     }
 }
