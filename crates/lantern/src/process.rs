@@ -13,6 +13,14 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, limit);
 }
 
+/// Grows the descriptor table to its limit, or to 65,536 entries. Call before any other thread starts:
+/// from then on, Linux blocks a thread that opens a socket for an RCU grace period at each doubling.
+pub fn grow_descriptor_table() {
+    let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16);
+    // After a failure the table grows on demand.
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), descriptor_count as i32 - 1);
+}
+
 /// Installs the handler at once, and returns a future that completes on SIGINT.
 pub fn listen_for_interrupt() -> io::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
