@@ -52,3 +52,18 @@ and 25 ms once any has timed out.
 One node with `--cores 4`, 1,000 commits/s on 200 tenants, 3,800 more on one of them, and eight 31 MiB
 commits (0.7 to 1.3 s each) on another tenant: the other tenants had p99 134 ms and a maximum of 174 ms.
 One run, on a shared machine.
+
+## The queue was not at the bottleneck
+
+While the I/O threads were saturated, small commits were parsed and sequenced on the write pool, and the `cpu` gate watched that queue. But that is only
+27 of a commit's 125 µs at such rates. The queue drained, few commits were refused, and the backlog stayed in the sockets, where every refusal waited too.
+The I/O threads had exactly the 56% of two cores that their `nice` value gives them.
+
+A queued commit now takes its turn on the I/O threads, so it waits behind the arriving requests, and their backlog appears in the fair queue. The gate is also
+asked on the request's headers. The threads count as saturated for 1 s after the last sign, since refusals let them park.
+
+| One node on two cores that it shared with other processes; one run each | Offered | Goodput | Refusal p50 / p99 ms |
+|---|---|---|---|
+| Before | 14,000/s | 12,382/s | 778 / 2,308; void, the generator lagged by 16 ms |
+| After | 16,000/s | 10,946/s | 5 / 91 |
+| After | 24,000/s | 12,118/s | 6 / 91 |

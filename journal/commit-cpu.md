@@ -79,11 +79,37 @@ A peer message is also encoded into a buffer of its exact size. The small worklo
 - **Fewer bytes in packs.** The largest tenant has about 500 KB in each segment, and is already left out. Leaving out one with 500 commits a second
   makes its successor read some 500 whole segments. Merging only fragments below 64 KiB saves about 0.15 of the 1.4 times, for more reads in a
   takeover. Compression needs a new format.
-- **Refusing commits on their headers.** A refusal already precedes parsing, and HTTP/2 has received a small body by then. At twice the goodput
-  on two shared cores, the I/O threads took about 44 µs for each request, and refusals had a p50 of 11 ms and a p99 of 336 ms (one run).
-  I suspect the backlog in the socket before `is_io_saturated` is set, which takes 50 ms without parking. That was not traced.
+
+## A second attempt, on the commit's whole life
+
+Halving was **missed again**; the changes that were kept gain 3% of the I/O threads. One node's share of `peak`, with frame pointers and without
+LTO, on a machine with a load average of 25 to 50 for 32 cores, took 474 µs for each commit:
+
+| µs | |
+|---|---|
+| 177 | Queries, with the applies (25) and the analysis of text and attributes (17) that they run |
+| 55 | The handler, routing and replies |
+| 48 | HTTP/2 and its socket calls |
+| 46 | Parsing and sequencing |
+| 46 | The log and its 130 bucket requests a second |
+| 39 | Builds: Zstandard 7, postings 10, vectors 3, attributes 3 |
+| 32 | Parking and waking the I/O threads |
+| 7 | Writes to the disk cache |
+
+I looked for work that is done twice, and found little. Terms and attribute keys are derived once for a row, and merges copy compressed rows unchanged. A vector
+is rotated for the memtable and again in every build, which takes under 1 µs each time. Base64 is decoded twice, for 0.8 µs. The periodic statistics of 250 tenants take about 1 µs.
+
+| Variant | µs of the I/O threads, side by side, one run each | |
+|---|---|---|
+| Routes matched without `axum`'s router, a prefetch of the allocator's next free block, one UTF-8 check for a body, no allocation for an operation's tag | 275 against 284 | Kept. By the profile, the prefetch takes `alloc` from 10.7 to 5.8, and the router had about 10; the cache misses partly moved elsewhere |
+| A connection that has only commits wakes at 100 kB or every 40 ms (`SO_RCVLOWAT`) | 126 against 159; 170 against 216 | Not built. Commit p50 rose by 6 ms, which draining the sockets just before each flush would avoid. But a connection that also has queries cannot wait, and those of `peak` and of the SDKs do |
+| One I/O thread | 152 against 168 | Not kept, as above |
+| A prefetch of the next vector in a build | 5.3 against 4.9 in that function | Not kept |
+| Profile-guided optimization | Not measured | `rustc` 1.95 crashed in LLVM's `AsmPrinter` with `-Cprofile-use` and thin LTO |
+
+I guessed that cold CPU caches explained the I/O threads' time, and that batches would divide it by three. Parsing and sequencing took 46 µs for a lone commit, 37 in
+batches of 16, and 27 on a saturated node. So deferring only the parsing until the flush, which would suit every client, could gain 2 to 4% of the node's time.
 
 ## Not tried
 
-- Profile-guided optimization, which suits a flat profile.
 - A leaner client for the probes of segments. The GETs' tasks alone have 4 to 6% of the samples.

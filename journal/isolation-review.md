@@ -28,12 +28,24 @@ or of the feed, and 29 concurrent copies or restores.
 - **A build that does not fit is recorded in full**, and takes at most 7/8 of what is free at each later check.
 - **Phrases stay quadratic.** Bitmaps of positions would be faster on repetitive rows, but need allocations that ordinary rows would pay for. That was not built.
 
+## Connections and schemas
+
+| Load, one run each | Before | After | Change |
+|---|---|---|---|
+| `keep_many_connections_open` | 1,385 MiB | 434 MiB | Connections share the ledger like one tenant. Beyond that they lose keep-alive |
+| `create_large_schemas` | 1,950 MiB | 1,366 MiB | Schemas are recorded, and above 5% of the limit idle tenants are released |
+| The same | 1,366 MiB | 752 MiB | The checkpoint states that placement keeps for a minute are freed after 2 s |
+
+Refusing a connection would lock every tenant out, and closing an idle one races with its next request, whose outcome is then unknown. `Connection: close` and
+`GOAWAY` do neither. A request's 8 KiB are now reserved on its headers, since one HTTP/2 connection can open 16,384 streams and send no body.
+
+Each doubling of the descriptor table blocked a thread for 24 to 31 ms, in a test program with two threads. A node now grows the table before its threads start.
+
 ## Measured, and not changed
 
 - A tenant loaded with about 1.8 GB against a disk cache of 400 MiB had 29 runs and 18 finished merges at the end of the load, and 7 runs 6 s later.
 - One node on two cores took 10,000 small commits a second without a refusal. Offered 12,000, it committed 10,107 and refused with a p99 of 20 ms.
   Offered 20,000, it committed 10,551 and 10,755, and refused with a p99 of 242 and 1,410 ms.
 - 5,000 new connections that each send 1 MB delay a neighbour's new connections by 0.6 s; it was 1.6 s. Sockets are not read by tenant.
-- 3,000 tenants with 256 declared names of 512 bytes take 2,067 MiB. Schemas are in no reservation.
 - Loading and compacting 30,000 rows with 256 vector fields did not finish in 75 s. The profile suggests that training decodes all vectors of a row for each field.
 - A change whose parsed form exceeds 36% of the memory limit gets `limit_exceeded` from the feed. Returning stored JSON unparsed would avoid that.
