@@ -81,7 +81,6 @@ impl Cluster {
             ClusterMessage::Probe(probe) => {
                 // A received probe is no evidence that the sender is reachable: the link may be one-way.
                 self.record_report(probe.sender, probe.report);
-                self.0.state.lock().silent_members.remove(&probe.sender);
                 let reply = self.create_probe_message(probe.list_version);
                 if probe.list_version > reply.list_version {
                     // The reply to a probe has the list, which saves each member a bucket read.
@@ -89,6 +88,10 @@ impl Cluster {
                         Some(sender) if sender.is_reachable => self.request_probe(probe.sender),
                         _ => self.0.poll_request.notify_one(),
                     }
+                } else if probe.list_version == reply.list_version
+                    && self.get_view().find_member(self.0.local.id).is_some()
+                {
+                    self.0.state.lock().silent_members.remove(&probe.sender);
                 }
                 envelope.encode_message(&reply, &[])
             }

@@ -1,8 +1,9 @@
 //! Hands every tenant over before the process exits. This needs no planning round.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
+use lantern_cluster::HostId;
 use tokio::time::{sleep, timeout};
 
 use super::Placement;
@@ -50,13 +51,31 @@ impl Placement {
         tracing::info!(is_complete, has_left, "the drain has ended");
     }
 
+    /// Returns whether one host would own every planned tenant if this node's went to their standbys.
+    /// That happens in a rolling update, right after a restart so slow that its host lost its roles.
+    fn has_single_successor(&self) -> bool {
+        let view = self.context.cluster.get_view();
+        let (mut owners, mut local_count) = (BTreeSet::new(), 0);
+        for (tenant, assignment) in view.plan.iterate_assignments() {
+            if assignment.owner != self.context.get_host() {
+                owners.insert(assignment.owner);
+            } else if let Some(peer) = view.find_index_host(tenant, self.context.get_local().id) {
+                owners.insert(HostId::from(peer));
+                local_count += 1;
+            }
+        }
+        owners.len() == 1 && local_count > 1
+    }
+
     async fn drain_open_tenants(&self, warming_deadline: Duration) {
+        let uses_standbys = !self.has_single_successor();
         let drain_tenant = async |open: Arc<OpenTenant>| {
             let (now, view) = (self.context.runtime.now(), self.context.cluster.get_view());
             let is_active =
                 open.get_idle_time(now) < DRAIN_IDLE_TIME || open.tenant.get_statistics().is_busy;
             let target = view
                 .find_index_host(&open.name, self.context.get_local().id)
+                .filter(|_| uses_standbys)
                 .or(view.choose_home(open.name.as_str()));
             let mut target = target.filter(|_| is_active).cloned();
             let max_wait = warming_deadline.saturating_sub(now);

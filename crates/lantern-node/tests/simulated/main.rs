@@ -14,6 +14,7 @@ mod placement;
 mod quotas;
 mod readers;
 mod request_budget;
+mod rolling_updates;
 mod slow_takeover;
 mod status;
 mod tenants;

@@ -180,25 +180,6 @@ async fn cluster_is_not_healthy_while_the_bucket_refuses_most_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_node_is_ready_only_once_every_member_reaches_it() {
-    for (node_count, blocked_count) in [(2, 1), (3, 1), (3, 2)] {
-        let cluster = TestCluster::start(node_count, create_options(Layout::Shared)).await;
-        cluster.drain_and_stop_node(0).await;
-        // These members still resolve its name to the IP address of the previous process.
-        (1..=blocked_count)
-            .for_each(|index| cluster.network.block_link(&get_address(index), &get_address(0)));
-        cluster.start_nodes([0]).await;
-        for _ in 0..30 {
-            assert!(!cluster.get_node(0).node.is_ready(), "{blocked_count} of {node_count}");
-            sleep_seconds(1).await;
-        }
-        cluster.network.heal_partitions();
-        sleep_seconds(3).await;
-        assert!((0..node_count).all(|index| cluster.get_node(index).node.is_ready()));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn stopped_node_is_no_failure_and_makes_earlier_ones_partial() {
     let cluster = TestCluster::start(3, create_options(Layout::Dedicated)).await;
     cluster.kill_node(0);
