@@ -12,12 +12,17 @@ three nodes of a debug build, and 24 tenants that commit and query. Each row is 
 | After a probe from each member (IPv6) | 30.2 to 30.3 s | 2 | 17 | 0 |
 | The same, without a DNS cache | 1.0 to 1.2 s | 2 | 17 | 0 |
 | The same, upgrading from `f51facf` | 30.4 to 30.5 s | 2 | 24 | 0 |
+| The same, with a DNS lag of 60 s | 60.3 to 61.6 s | 2 | 24 | 0 |
+| That, with the drain's fallback | 60.6 to 61.0 s | 2 | 18 | 0 |
 
 A received probe proves that its sender reaches this process, so no message changed. A majority would not do: the one member that
 cannot reach the new node may be the next to drain. `minReadySeconds` was the first idea, but Kubernetes has ignored it under
 `podManagementPolicy: Parallel` (kubernetes/kubernetes#119234), and it is a guess at the cache's lifetime.
 
-In the last row an old node drains, and its plan has no role for the upgraded node. Not done: joining only once peers reach the node.
+We first took readiness for the whole fix. But a host that is absent for 50 s loses its roles, so all standbys were on the third node. If
+that would leave one node with every tenant, a drain now sends them to their homes. A drain of `f51facf` lacks that fallback.
+
+Not done: joining only once peers reach the node.
 It still joins, is evicted and rejoins, which can leave a failure without tenants in the status.
 
 ## Status

@@ -456,3 +456,7 @@ No second reader has checked these yet. No limit, seed, request or client count 
   Its invalid text value was `["x"]`, which is valid now, and is `["x", 5]`.
 - The engine tests run with the latest write version instead of 0. `indexing_paths_and_arrays_wait_for_write_version_3` covers the earlier behavior.
 - The model test pins for a day instead of an hour, because its indexing steps advance the clock by 15 minutes.
+
+## The exit status of `lantern status`
+
+`test_bucket_outage_gives_a_verdict_and_an_error_rate` required status 0 on a cluster that is down. It now requires 1, with the same output.
