@@ -37,7 +37,9 @@ def parse_arguments() -> argparse.Namespace:
     count.add_argument("words")
     related = commands.add_parser("related", help="list the papers that are related to one")
     related.add_argument("paper_id")
-    for command in (search, count, related):
+    suggest = commands.add_parser("suggest", help="complete a title or an author, despite typing errors")
+    suggest.add_argument("text")
+    for command in (search, count, related, suggest):
         command.add_argument("--groups", default="public", help="the reader's groups, A,B")
     share = commands.add_parser("share", help="let more groups read a paper")
     share.add_argument("paper_id")
@@ -65,6 +67,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     elif arguments.command == "count":
         total_count, paper_counts = library.count_passages(arguments.words, groups)
         print(f"{total_count} passages", *(f"{count:5} in {name}" for name, count in paper_counts.items()), sep="\n")
+    elif arguments.command == "suggest":
+        print(*library.suggest_titles(arguments.text, groups), sep="\n")
     elif arguments.command == "related":
         print(*library.find_related_papers(arguments.paper_id, groups), sep="\n")
     else:

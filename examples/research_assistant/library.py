@@ -35,8 +35,10 @@ class Library:
         self._embedder = embedder
 
     def create_schema(self) -> None:
+        """Declares the fields. Those that an existing library lacks are indexed in place."""
         vectors = {"embedding": {"dimensions": DIMENSIONS, "metric": "cosine"}}
-        self._tenant.put_schema({"vectors": vectors, "text": {"body": {"language": "english"}}})
+        text = {"body": {"language": "english"}, "title": {"language": "english"}, "authors.name": {"language": "none"}}
+        self._tenant.put_schema({"vectors": vectors, "text": text})
 
     def replace_paper(self, paper: Paper, groups: Sequence[str]) -> int:
         """Adds or replaces `paper` in one transaction, and returns its chunk count.
@@ -51,7 +53,7 @@ class Library:
             Transaction()
             .delete_where({"paper": paper.id}, max_rows=MAX_ROW_COUNT)
             .delete_edges(source=paper_row_id, label="cites")
-            .upsert(paper_row_id, {"title": paper.title, "groups": groups})
+            .upsert(paper_row_id, {"title": paper.title, "authors": authors, "groups": groups})
         )
         for cited_id, mention_count in Counter(paper.cites).items():
             transaction.upsert_edge(paper_row_id, "cites", f"paper:{cited_id}", {"mention_count": mention_count})
@@ -76,6 +78,20 @@ class Library:
                 max_rows=MAX_ROW_COUNT,
             )
         )
+
+    def suggest_titles(self, typed_text: str, groups: Sequence[str]) -> list[str]:
+        """Returns the papers whose title and authors have the words of `typed_text`, mistyped or incomplete."""
+        fields = {"title": 2, "authors.name": 1}
+        [result] = self._tenant.query(
+            {
+                "type": "search",
+                "text": {"fields": fields, "query": typed_text, "match": "all", "prefix": True, "fuzzy": True},
+                "filter": {"title": {"$exists": True}},
+                "select": ["title"],
+            },
+            filter={"groups": {"$in": groups}},
+        )["results"]
+        return [row["fields"]["title"] for row in result["rows"]]
 
     def count_passages(self, words: str, groups: Sequence[str]) -> tuple[int, dict[str, int]]:
         """Returns how many passages have all `words`: in total, and in each of the ten papers that have most."""

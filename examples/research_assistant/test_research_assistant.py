@@ -57,6 +57,7 @@ def test_counts_pages_authors_recency_and_related_papers(library):
     assert (find_ids(), find_ids(offset=2)) == (["old", "new"], ["bread"])
     assert (find_ids(prefers_recent=True), find_ids(first_author="Bo")) == (["new", "old"], ["new"])
     assert library.find_related_papers("old", ["lab"]) == ["bread", "new"]
+    assert [library.suggest_titles(text, ["lab"]) for text in ("ann dr", "suordo")] == [["Drag"], ["Sourdough"]]
     library.share_paper("old", ["staff"], ["lab"])
     assert library.count_passages("wing", ["lab"]) == (1, {"new": 1})
     assert library.count_passages("wing", ["staff"]) == (2, {"old": 1, "wings": 1})

@@ -30,6 +30,10 @@ export interface TextQuery extends FusionOptions {
   field?: string;
   fields?: Record<string, number>;
   match?: "any" | "all" | "phrase";
+  /** The last word also matches the words that start with it. */
+  prefix?: boolean;
+  /** A word also matches those one edit away from 5 characters on, and two from 9. */
+  fuzzy?: boolean;
 }
 
 export interface RowSelection {

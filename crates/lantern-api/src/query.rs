@@ -194,6 +194,12 @@ pub struct TextQuery {
     pub query: String,
     #[serde(default, rename = "match", skip_serializing_if = "is_default")]
     pub match_mode: MatchMode,
+    /// The last word also matches the words that start with it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub prefix: bool,
+    /// A word also matches those one edit away from 5 characters on, and two from 9.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub fuzzy: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weight: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -201,6 +207,10 @@ pub struct TextQuery {
 }
 
 impl TextQuery {
+    pub fn has_patterns(&self) -> bool {
+        self.prefix || self.fuzzy
+    }
+
     /// Returns the searched fields in name order, each with its weight.
     pub fn get_weighted_fields(&self) -> Vec<(&str, f64)> {
         let weighted = self.fields.iter().flatten().map(|(name, weight)| (name.as_str(), *weight));

@@ -24,9 +24,9 @@ impl Highlighter {
         let mut finders = BTreeMap::new();
         for name in fields {
             let field = *get_text_field(schema, name)?;
-            finders.entry(name.clone()).or_insert_with(|| {
-                (field, SpanFinder::new(field.get_analyzer(), &query.query, query.match_mode))
-            });
+            finders
+                .entry(name.clone())
+                .or_insert_with(|| (field, SpanFinder::from_query(field.get_analyzer(), query)));
         }
         Ok(Self { finders })
     }

@@ -22,6 +22,7 @@ mod get;
 mod highlights;
 mod limit_per;
 mod page;
+mod pattern_search;
 mod prefetch;
 mod projection;
 mod ranking;

@@ -12,6 +12,7 @@ use lantern_scheduler::StageTimer;
 
 use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
+use crate::pattern_search::search_patterns;
 use crate::ranking::keep_first_by_id;
 use crate::row_set::RowSet;
 use crate::search::{Hit, RankedRows, compare_scores, convert_hits};
@@ -46,7 +47,10 @@ impl SideQuery<'_> {
             }
             Self::Text(text) => {
                 let _timer = StageTimer::start("text");
-                search_text(execution, text, allowed, limit).await
+                match text.has_patterns() {
+                    true => Box::pin(search_patterns(execution, text, allowed, limit)).await,
+                    false => search_text(execution, text, allowed, limit).await,
+                }
             }
         }
     }

@@ -10,7 +10,7 @@ use lantern_threshold::Threshold;
 use crate::table::TableWriter;
 use crate::{
     DeadEdges, Destination, Direction, PartData, PartSummary, Run, RunError, RunStore, RunWriter,
-    SectionId, TenantSchema, attribute, edges, keys, requests, rows, text, vector,
+    SectionId, TenantSchema, attribute, edges, keys, requests, rows, text, vector, words,
 };
 
 /// The new ordinal of a row or an edge that was left out.
@@ -39,12 +39,19 @@ pub struct BuildOptions {
     pub drop_requests_before_ms: u64,
     /// Returns the replacement of a request's outcome, if it needs one.
     pub replace_outcome: fn(&[u8]) -> Option<Vec<u8>>,
+    /// The text fields that get a word section even if no input has one.
+    pub word_paths: Vec<String>,
 }
 
 impl BuildOptions {
     /// Returns options that keep the outcomes as they are.
     pub fn new(destination: Destination, drop_requests_before_ms: u64) -> Self {
-        Self { destination, drop_requests_before_ms, replace_outcome: |_| None }
+        Self {
+            destination,
+            drop_requests_before_ms,
+            replace_outcome: |_| None,
+            word_paths: Vec::new(),
+        }
     }
 }
 
@@ -122,7 +129,7 @@ pub async fn build_run(
     // Request ids outlive the rows that they wrote. Left together, each rewrite that reclaims dead
     // rows would copy a day's ids again; journal/merge-traffic.md has the figures.
     let destination = Destination::Bucket { key: format!("{key}.requests"), priority: *priority };
-    let request_options = BuildOptions { destination, ..*options };
+    let request_options = BuildOptions { destination, word_paths: Vec::new(), ..*options };
     let (data, requests) = futures::try_join!(
         Box::pin(build_sections(store, schema, inputs, &[], options)),
         Box::pin(build_sections(store, schema, &[], inputs, &request_options)),
@@ -188,9 +195,18 @@ async fn build_sections(
     let vector_fields = vector::train_quantizers(&context).await?;
     let create_builder = |field| vector::IndexBuilder::new(&context, field, vector_fields.len());
     let mut vector_builders: Vec<_> = vector_fields.iter().map(create_builder).collect();
+    let mut word_builder = words::SectionBuilder::new(&context, &options.word_paths).await?;
     let mut entry_sizes = Vec::new();
-    summary.logical_size =
-        rows::build_section(&context, &mut vector_builders, &mut entry_sizes, writer).await?;
+    summary.logical_size = rows::build_section(
+        &context,
+        &mut vector_builders,
+        &mut word_builder,
+        &mut entry_sizes,
+        writer,
+    )
+    .await?;
+    let header = word_builder.finish_section(writer).await?;
+    writer.set_section_header(SectionId::Words, header).await?;
     let header = vector::finish_section(vector_builders, writer).await?;
     writer.set_section_header(SectionId::Vector, header).await?;
     let header = text::build_section(&context, writer).await?;

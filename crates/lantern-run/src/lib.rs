@@ -29,6 +29,7 @@ mod sizes;
 mod table;
 pub mod text;
 pub mod vector;
+pub mod words;
 
 pub use build::{
     BuildContext, BuildInput, BuildOptions, BuildOutput, DEAD_ORDINAL, OrdinalMaps, RowSource,

@@ -32,6 +32,7 @@ pub struct MemoryPart {
 #[derive(Default)]
 pub(crate) struct FieldCaches {
     pub text: FieldCache<TextColumns>,
+    pub words: crate::words::DerivedSegments,
     pub coarse_blocks: FieldCache<Vec<Vec<u8>>>,
 }
 

@@ -24,7 +24,9 @@ pub(crate) async fn merge_parts(
         Destination::Bucket { priority: Priority::Background, .. } => Class::Merge,
         _ => Class::Checkpoint,
     };
-    let memory_bytes = estimate_build_memory(&view.snapshot, &part_ids).await?;
+    let word_paths = scope.get_word_paths().list_paths();
+    let memory_bytes =
+        estimate_build_memory(&view.snapshot, &part_ids, !word_paths.is_empty()).await?;
     let memory_use = if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
     let _memory = scope.get_context().ledger.reserve_build(memory_use, memory_bytes).await;
     // Within a tenant, the oldest task runs first. A short merge must not wait for a long one.
@@ -34,8 +36,12 @@ pub(crate) async fn merge_parts(
         false => TaskSize::Unbounded,
     };
     let deadline = merge_size.map(|size| scope.get_runtime().now() + size.estimate_duration());
-    let options =
-        BuildOptions { destination, drop_requests_before_ms, replace_outcome: redact_outcome };
+    let options = BuildOptions {
+        destination,
+        drop_requests_before_ms,
+        replace_outcome: redact_outcome,
+        word_paths,
+    };
     let view = view.clone();
     let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
     let context = WorkContext { class, tenant: scope.get_tenant_key(), deadline };

@@ -58,6 +58,7 @@ mod search_pages;
 mod sequencer;
 mod tenant;
 mod view;
+mod word_paths;
 
 pub use checkpoint_state::{encode_initial_state, has_pins, verify_checkpoint};
 pub use collection::format_object_prefix;

@@ -40,6 +40,7 @@ pub(crate) struct Maintenance {
     replica: Arc<Replica>,
     checkpointer: Arc<Checkpointer>,
     checkpoint_job: Job,
+    word_section_job: Job,
     /// Shared by each background merge; exclusive for whoever needs that none is running. It is
     /// taken before the checkpoint's lock.
     merge_gate: Arc<tokio::sync::RwLock<()>>,
@@ -58,6 +59,7 @@ impl Maintenance {
     ) -> Arc<Self> {
         Arc::new(Self {
             checkpoint_job: Job::new("Checkpoint", &scope),
+            word_section_job: Job::new("Indexing", &scope),
             scope,
             log,
             head,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use lantern_run::{
     PartData, Row, RunError, attribute::get_max_cached_key_bytes, text::estimate_analysis_bytes,
-    vector::estimate_code_buffer_bytes,
+    vector::estimate_code_buffer_bytes, words::estimate_word_buffer_bytes,
 };
 use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, Reservation, TenantKey};
 use lantern_snapshot::{PartId, Snapshot};
@@ -116,6 +116,7 @@ fn count_terms(fields: &[u8]) -> usize {
 pub(crate) async fn estimate_build_memory(
     snapshot: &Snapshot,
     part_ids: &[PartId],
+    indexes_words: bool,
 ) -> Result<u64, RunError> {
     let (mut working_bytes, mut output_bytes) = (0, 0u64);
     let (mut row_count, mut row_bytes) = (0, 0u64);
@@ -147,5 +148,6 @@ pub(crate) async fn estimate_build_memory(
     }
     working_bytes += estimate_code_buffer_bytes(schema, row_count, row_bytes)
         + estimate_analysis_bytes(unindexed_bytes);
+    working_bytes += if indexes_words { estimate_word_buffer_bytes(row_bytes) } else { 0 };
     Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))
 }

@@ -14,7 +14,10 @@ use lantern_runtime::{AbortOnDrop, Pool, Runtime, Task};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{TenantContext, TenantError, TenantOptions, error::Result, objects::ObjectRegistry};
+use crate::{
+    TenantContext, TenantError, TenantOptions, error::Result, objects::ObjectRegistry,
+    word_paths::WordPaths,
+};
 
 /// One epoch of one tenant on this node. Its tasks end when it is cancelled.
 pub(crate) struct TenantScope {
@@ -24,6 +27,7 @@ pub(crate) struct TenantScope {
     epoch: Epoch,
     objects: ObjectRegistry,
     cancellation: CancellationToken,
+    word_paths: WordPaths,
 }
 
 impl TenantScope {
@@ -37,7 +41,18 @@ impl TenantScope {
         let tenant_key = TenantKey::from_name(tenant.as_str());
         let cancellation = CancellationToken::new();
         let guard = cancellation.clone().drop_guard();
-        (Arc::new(Self { context, tenant, tenant_key, epoch, objects, cancellation }), guard)
+        (
+            Arc::new(Self {
+                context,
+                tenant,
+                tenant_key,
+                epoch,
+                objects,
+                cancellation,
+                word_paths: WordPaths::default(),
+            }),
+            guard,
+        )
     }
 
     pub fn get_context(&self) -> &TenantContext {
@@ -70,6 +85,10 @@ impl TenantScope {
 
     pub fn get_objects(&self) -> &ObjectRegistry {
         &self.objects
+    }
+
+    pub fn get_word_paths(&self) -> &WordPaths {
+        &self.word_paths
     }
 
     pub fn cancel_tasks(&self) {

@@ -39,6 +39,12 @@ struct QueryFlags {
     /// Search every text field for these words
     #[arg(long)]
     text: Option<String>,
+    /// Complete the last word of --text
+    #[arg(long, requires = "text")]
+    prefix: bool,
+    /// Allow typing errors in --text
+    #[arg(long, requires = "text")]
+    fuzzy: bool,
     /// Search for this vector, a JSON array or base64; with --text, the search is hybrid
     #[arg(long)]
     vector: Option<String>,
@@ -108,11 +114,12 @@ fn read_request(source: String) -> Result<Vec<u8>> {
 async fn build_request(tenant: &TenantClient, flags: QueryFlags) -> Result<QueryRequest> {
     let QueryFlags { text, vector, vector_field, id: ids, count, filter, limit, select, .. } =
         flags;
-    let QueryFlags { vector_id, offset, boost, snippets, group_by, .. } = flags;
+    let QueryFlags { vector_id, offset, boost, snippets, group_by, prefix, fuzzy, .. } = flags;
     let has_vector = vector.is_some() || vector_id.is_some();
     let query: Query = if text.is_some() || has_vector {
         let schema = tenant.describe().await?.schema;
         let text = text.map(|text| build_text_query(&schema, text)).transpose()?;
+        let text = text.map(|text| TextQuery { prefix, fuzzy, ..text });
         let vector = has_vector
             .then(|| build_vector_query(&schema, vector_field, vector, vector_id))
             .transpose()?;

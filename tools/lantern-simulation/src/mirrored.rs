@@ -129,6 +129,10 @@ impl MirroredClient {
         ];
         let late_queries = self.transcript.lock().has_late_schema.then(|| {
             [
+                create_text_search(
+                    &json!({"field": "body", "query": "fenec l", "prefix": true, "fuzzy": true}),
+                    ALL_ROWS,
+                ),
                 create_text_search(&json!({"field": "tag", "query": "seal fence"}), ALL_ROWS),
                 json!({"type": "search", "vector": {"field": "point", "value": [0, 0]}}),
             ]

@@ -61,6 +61,8 @@ class TextQuery(TypedDict, total=False):
     field: str
     fields: Mapping[str, float]
     match: Literal["any", "all", "phrase"]
+    prefix: bool
+    fuzzy: bool
     weight: float
     candidates: int
 

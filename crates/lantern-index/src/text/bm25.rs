@@ -10,7 +10,7 @@ const B: f64 = 0.75;
 
 /// Scores one clause.
 #[derive(Clone, Copy)]
-pub(super) struct ClauseScorer {
+pub struct ClauseScorer {
     /// The limit of the score for an infinite frequency.
     max_score: f64,
     length_factor: f64,
@@ -20,6 +20,18 @@ pub(super) struct ClauseScorer {
 }
 
 impl ClauseScorer {
+    /// Returns a scorer that does not round, for a term of `matching_count` rows.
+    pub fn new(weight: f64, statistics: FieldStatistics, matching_count: u64) -> Self {
+        let FieldStatistics { row_count, total_length } = statistics;
+        let other_count = row_count.saturating_sub(matching_count) as f64;
+        let idf = ((other_count + 0.5) / (matching_count as f64 + 0.5)).ln_1p();
+        Self {
+            max_score: (weight * idf * (K1 + 1.0)).clamp(0.0, 1e300),
+            length_factor: K1 * B * row_count as f64 / total_length.max(1) as f64,
+            rounding_offset: 0.0,
+        }
+    }
+
     #[inline]
     pub fn compute_score(&self, frequency: u32, length: u32) -> f64 {
         let frequency = f64::from(frequency);
@@ -30,7 +42,7 @@ impl ClauseScorer {
     /// Returns at most the frequency of every posting in a block that reaches `min_score`, or `None`
     /// if none can.
     #[inline(always)]
-    pub fn compute_min_frequency(&self, bound: BlockBound, min_score: f64) -> Option<u32> {
+    pub(super) fn compute_min_frequency(&self, bound: BlockBound, min_score: f64) -> Option<u32> {
         if self.compute_bound(bound) < min_score {
             return None;
         }
@@ -47,7 +59,7 @@ impl ClauseScorer {
 
     /// Returns at least the score of every posting in a block.
     #[inline]
-    pub fn compute_bound(&self, bound: BlockBound) -> f64 {
+    pub(super) fn compute_bound(&self, bound: BlockBound) -> f64 {
         let frequency = match bound.max_frequency {
             u16::MAX => f64::INFINITY,
             frequency => f64::from(frequency),
@@ -85,14 +97,7 @@ impl<'a> Bm25Scorer<'a> {
     ) -> Self {
         let mut clauses: Vec<_> = (query.clauses.iter().zip(document_frequencies))
             .map(|(clause, &matching_count)| {
-                let FieldStatistics { row_count, total_length } = statistics[clause.field_index];
-                let other_count = row_count.saturating_sub(matching_count) as f64;
-                let idf = ((other_count + 0.5) / (matching_count as f64 + 0.5)).ln_1p();
-                ClauseScorer {
-                    max_score: (clause.weight * idf * (K1 + 1.0)).clamp(0.0, 1e300),
-                    length_factor: K1 * B * row_count as f64 / total_length.max(1) as f64,
-                    rounding_offset: 0.0,
-                }
+                ClauseScorer::new(clause.weight, statistics[clause.field_index], matching_count)
             })
             .collect();
         let max_total: f64 = clauses.iter().map(|clause| clause.max_score).sum();

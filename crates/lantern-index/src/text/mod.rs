@@ -15,6 +15,7 @@ mod lengths;
 mod merge;
 mod occurrences;
 mod passes;
+mod pattern;
 mod phrase;
 mod posting_batch;
 mod postings;
@@ -26,21 +27,26 @@ mod stem_cache;
 mod term_block;
 #[cfg(test)]
 mod tests;
+mod word_segment;
 
 pub use analyzed::AnalyzedText;
 pub use analyzer::{
     Analyzer, AnalyzerVersion, LEADING_FRAGMENT_OFFSET, QueryWord, TRAILING_FRAGMENT_OFFSET, Term,
     Token, TokenKind, TokenText,
 };
-pub use bm25::{Bm25Scorer, RowPosting};
+pub use bm25::{Bm25Scorer, ClauseScorer, RowPosting};
 pub use columns::{RowTerms, TextColumns};
 pub use lengths::{CountedRows, FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
 pub use occurrences::{OccurrenceIndex, OccurrenceIndexBuilder};
 pub use passes::SearchPass;
+pub use pattern::{PatternQuery, PatternWord, WordPattern};
 pub use phrase::PhraseMatcher;
 pub use postings::PostingList;
 pub use query::{Clause, ParsedQuery};
 pub use search::{ClausePostings, RunSearch, ScoredRow};
 pub use spans::SpanFinder;
 pub use term_block::{EncodedTermBlock, TermBlock};
+pub use word_segment::{
+    MAX_WORD_FREQUENCY, WordCounts, WordSegment, WordSegmentBuilder, find_word_lists,
+};

@@ -71,7 +71,7 @@ impl PhraseMatcher {
 
 /// A word of the row that has fragments matches one word of the phrase, or two with its fragments.
 /// The phrase may also start at its trailing fragment, or end at its leading one.
-fn has_phrase_at<'a>(
+pub(super) fn has_phrase_at<'a>(
     phrase: &[PhraseWord],
     start: u32,
     get_positions: impl Fn(usize) -> &'a [u32],

@@ -230,6 +230,27 @@ impl<'a> PostingList<'a> {
         }
     }
 
+    /// Calls `visit` with the ordinal and the frequency of each posting.
+    #[inline]
+    pub fn visit_postings(
+        mut self,
+        row_count: u32,
+        mut visit: impl FnMut(u32, u32),
+    ) -> Result<(), DecodeError> {
+        let (mut ordinals, mut frequencies) = ([0; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
+        loop {
+            let length = self.decode_block(&mut ordinals, &mut frequencies)?;
+            if ordinals[..length].last() >= Some(&row_count) {
+                return Err(MALFORMED_BLOCK);
+            }
+            (0..length).for_each(|index| visit(ordinals[index], frequencies[index]));
+            if self.is_at_tail() {
+                return Ok(());
+            }
+            self.skip_block();
+        }
+    }
+
     /// Returns the current block if its ordinals are a bitmap.
     #[inline(always)]
     pub(super) fn get_dense_block(&self) -> Result<Option<DenseBlock<'a>>, DecodeError> {

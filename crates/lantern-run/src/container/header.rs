@@ -21,9 +21,10 @@ pub enum SectionId {
     Vector,
     /// Older runs end their header before this section, and older readers ignore it.
     Sizes,
+    Words,
 }
 
-pub(super) const SECTION_COUNT: usize = SectionId::Sizes as usize + 1;
+pub(super) const SECTION_COUNT: usize = SectionId::Words as usize + 1;
 
 /// The decoded header of a section, which a run keeps until it is closed.
 pub trait Section: Any + Send + Sync {

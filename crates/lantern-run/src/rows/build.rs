@@ -150,6 +150,7 @@ impl GroupWriter {
 pub(crate) async fn build_section(
     context: &BuildContext<'_>,
     vector_builders: &mut [IndexBuilder<'_>],
+    word_builder: &mut crate::words::SectionBuilder<'_>,
     entry_sizes: &mut Vec<u8>,
     writer: &mut RunWriter,
 ) -> Result<LogicalSize, RunError> {
@@ -194,7 +195,10 @@ pub(crate) async fn build_section(
             for builder in &mut *vector_builders {
                 builder.add_rows(start - rows.len(), &rows, writer).await?;
             }
-            for mut row in rows.drain(..) {
+            for (ordinal, mut row) in ((start - rows.len()) as u32..).zip(rows.drain(..)) {
+                if !word_builder.is_empty() {
+                    word_builder.add_row(ordinal, &row, writer).await?;
+                }
                 let vector_bytes: usize = row.vectors.iter().map(|(_, vector)| vector.length).sum();
                 let row_bytes = (row.id.len() + row.fields.length + vector_bytes) as u64;
                 write_varint(entry_sizes, row_bytes);

@@ -31,7 +31,7 @@ thread_local! {
 }
 
 /// The fields or one vector of a row.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct StoredValue {
     /// The uncompressed size.
     pub length: usize,
@@ -68,7 +68,7 @@ impl StoredValue {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct StoredRow {
     pub id: CompactString,
     version: Position,

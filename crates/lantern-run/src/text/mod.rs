@@ -8,6 +8,7 @@
 
 mod build;
 mod memory;
+mod part_terms;
 mod row_text;
 mod unindexed;
 
@@ -24,6 +25,7 @@ use lantern_index::text::{
 use parking_lot::Mutex;
 
 pub(crate) use build::build_section;
+pub use part_terms::PartTerms;
 pub use row_text::RowCache;
 pub use unindexed::estimate_analysis_bytes;
 

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_run::TenantSchema;
+use lantern_api::QueryRequest;
+use lantern_run::{QUERY_READ_OPTIONS, TenantSchema, words::has_stored_words};
 use lantern_snapshot::{Part, PartId};
 
 use super::Maintenance;
@@ -10,6 +11,9 @@ use crate::error::Result;
 
 /// How often the runs are listed again. A merge from before the declaration may have added one.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A query derives the words of this many rows in about 50 ms, which is not worth a rewrite.
+const MAX_DERIVED_WORDS_ROW_COUNT: u32 = 4096;
 
 impl Maintenance {
     /// Completes once the manifest's runs have the indexes of all fields of the confirmed `schema`.
@@ -41,6 +45,37 @@ impl Maintenance {
                 }
                 return Ok(());
             }
+        }
+    }
+
+    /// Has the words stored of each field that `request` is the first to search with patterns.
+    pub fn request_word_sections(self: &Arc<Self>, request: &QueryRequest) {
+        let is_declared = |path: &str| self.head.lock_state().get_schema().text.contains_key(path);
+        if self.scope.get_word_paths().record_request(request, is_declared) {
+            self.word_section_job.start_or_repeat(self, Self::write_word_sections);
+        }
+    }
+
+    async fn write_word_sections(self: Arc<Self>) -> Result<()> {
+        loop {
+            let view = self.checkpointer.lock_checkpoint().await.get_view().clone();
+            let mut part_ids = Vec::new();
+            for path in self.scope.get_word_paths().list_paths() {
+                for part in view.snapshot.load_parts().await? {
+                    if part.get_row_count() > MAX_DERIVED_WORDS_ROW_COUNT
+                        && let Some(field) = view.snapshot.get_schema().text.get(&path)
+                        && let Some(run) = part.get_data().get_run()
+                        && !has_stored_words(run, field.id, QUERY_READ_OPTIONS).await?
+                    {
+                        part_ids.push(part.get_id());
+                    }
+                }
+            }
+            if part_ids.is_empty() {
+                return Ok(());
+            }
+            drop(view);
+            self.request_rewrites(part_ids).await?;
         }
     }
 

@@ -109,6 +109,9 @@ impl TenantReader {
     ) -> Result<T, ReaderRefusal> {
         let replica = timeout(RECORD_TIMEOUT, self.wait_for_position(min_position)).await;
         let replica = replica.ok().flatten().ok_or(ReaderRefusal::NotReady)?;
+        let is_declared =
+            |path: &str| replica.get_view().snapshot.get_schema().text.contains_key(path);
+        self.scope.get_word_paths().record_request(&request, is_declared);
         let size = classify_query(&request);
         self.scope.admit_task(Class::Query, size)?;
         let query = QueryProfiler::new(&self.scope, &request).profile_query(async move {

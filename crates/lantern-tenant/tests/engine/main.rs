@@ -11,6 +11,7 @@ mod indexing;
 mod maintenance;
 mod merge_schedule;
 mod model;
+mod patterns;
 mod query_limits;
 mod ranking;
 mod readers;

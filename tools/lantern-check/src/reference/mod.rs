@@ -6,6 +6,7 @@ mod compare;
 mod declarations;
 mod field_updates;
 mod nested_filters;
+mod patterns;
 mod query;
 mod search;
 mod search_options;

@@ -10,12 +10,15 @@ use lantern_index::text::{
 use serde_json::Value;
 
 use super::declarations::report_missing_index;
+use super::patterns::{Patterns, get_pattern_term};
 use super::query::{View, create_row_result};
 use super::search_options::{create_boost_function, create_snippet};
 use super::values::{are_equal, collect_values};
 
 const BM25_K1: f64 = 1.2;
 const BM25_B: f64 = 0.75;
+const PATTERN_WEIGHT: f64 = 0.5;
+const MAX_PATTERN_FREQUENCY: f64 = 4.0;
 const FUSION_RANK_OFFSET: f64 = 60.0;
 const MIN_FUSION_WEIGHT: f64 = 1e-200;
 
@@ -38,20 +41,14 @@ fn compute_distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
     }
 }
 
-fn tokenize_text(analyzer: Analyzer, text: &str) -> Vec<Token> {
-    let mut tokens = Vec::new();
-    analyzer.visit_tokens(text, |token| tokens.push(token));
-    tokens
-}
-
 /// A gap between the positions of two strings keeps a phrase within one.
-fn tokenize_array(analyzer: Analyzer, texts: &[&str]) -> Vec<Token> {
+fn tokenize_array(patterns: &Patterns, texts: &[&str]) -> Vec<Token> {
     let mut tokens = Vec::<Token>::new();
     for text in texts {
         let ends = tokens.iter().map(|token| token.position % LEADING_FRAGMENT_OFFSET + 2);
         let start = ends.max().unwrap_or(0);
         let shift = |token: Token| Token { position: start + token.position, ..token };
-        tokens.extend(tokenize_text(analyzer, text).into_iter().map(shift));
+        tokens.extend(patterns.tokenize_text(text).into_iter().map(shift));
     }
     tokens
 }
@@ -91,6 +88,7 @@ fn contains_phrase(document: &[Token], phrase: &[QueryWord]) -> bool {
 struct TextCorpus<'a> {
     weight: f64,
     query: Vec<QueryWord>,
+    exact_query: Vec<QueryWord>,
     documents: BTreeMap<&'a str, Vec<Token>>,
 }
 
@@ -103,16 +101,25 @@ impl<'a> TextCorpus<'a> {
         let documents = || self.documents.values();
         let document_count = documents().count() as f64;
         let total_length: f64 = documents().map(|document| get_document_length(document)).sum();
-        let terms = (self.query.iter())
-            .flat_map(|word| word.terms.iter().map(|&term| (term, self.weight * word.term_weight)));
-        for (term, weight) in terms {
+        let terms =
+            self.query.iter().flat_map(|word| word.terms.iter().map(move |&term| (word, term)));
+        for (word, term) in terms {
+            let is_pattern = term == get_pattern_term(word);
+            let (weight, counted_terms) = match is_pattern {
+                true => (self.weight * PATTERN_WEIGHT, &word.terms[..]),
+                false => (self.weight * word.term_weight, &[term][..]),
+            };
             let matching_count =
-                documents().filter(|text| count_terms(text, &[term]) > 0.0).count();
+                documents().filter(|text| count_terms(text, counted_terms) > 0.0).count();
             let matching_count = matching_count as f64;
             let idf =
                 f64::ln(1.0 + (document_count - matching_count + 0.5) / (matching_count + 0.5));
             for (id, document) in &self.documents {
-                let frequency = count_terms(document, &[term]);
+                let frequency = match count_terms(document, &[term]) {
+                    count if is_pattern && count < count_terms(document, &word.terms) => 0.0,
+                    count if is_pattern => count.min(MAX_PATTERN_FREQUENCY),
+                    count => count,
+                };
                 if frequency > 0.0 {
                     let length = get_document_length(document) / (total_length / document_count);
                     let saturation = frequency + BM25_K1 * (1.0 - BM25_B + BM25_B * length);
@@ -130,12 +137,26 @@ fn contains_all_words(corpora: &[TextCorpus], id: &str) -> bool {
         let mut is_found = false;
         for corpus in corpora {
             match corpus.query.iter().find(|other| other.byte_offset == word.byte_offset) {
+                Some(word) if word.terms == [get_pattern_term(word)] => return true,
                 Some(word) => is_found |= count_terms(corpus.get_document(id), &word.terms) > 0.0,
                 None => return true,
             }
         }
         is_found
     })
+}
+
+fn matches_row(corpora: &[TextCorpus], mode: MatchMode, id: &str) -> bool {
+    let has_word = |corpus: &TextCorpus| {
+        corpus.query.iter().any(|word| count_terms(corpus.get_document(id), &word.terms) > 0.0)
+    };
+    match mode {
+        MatchMode::Any => corpora.iter().any(has_word),
+        MatchMode::All => corpora.iter().any(has_word) && contains_all_words(corpora, id),
+        MatchMode::Phrase => {
+            corpora.iter().any(|corpus| contains_phrase(corpus.get_document(id), &corpus.query))
+        }
+    }
 }
 
 impl<'a> View<'a> {
@@ -261,24 +282,32 @@ impl<'a> View<'a> {
     ) -> Result<Scores<'a>, ApiError> {
         let mut corpora = Vec::new();
         for (field, weight) in query.get_weighted_fields() {
-            let analyzer = self.get_analyzer(field)?;
+            let patterns = Patterns::new(self.get_analyzer(field)?, query);
             let documents = self.select_ids(None).into_iter().filter_map(|id| {
                 let texts = self.get_texts(id, field);
-                (!texts.is_empty()).then(|| (id, tokenize_array(analyzer, &texts)))
+                (!texts.is_empty()).then(|| (id, tokenize_array(&patterns, &texts)))
             });
-            let query = analyzer.analyze_query(&query.query, query.match_mode);
-            corpora.push(TextCorpus { weight, query, documents: documents.collect() });
+            let documents = documents.collect();
+            corpora.push(TextCorpus {
+                weight,
+                documents,
+                query: patterns.words,
+                exact_query: patterns.exact_words,
+            });
         }
         let mut scores = Scores::new();
         corpora.iter().for_each(|corpus| corpus.add_scores(&mut scores));
-        scores.retain(|id, _| match query.match_mode {
-            _ if !allowed_ids.contains(id) => false,
-            MatchMode::Any => true,
-            MatchMode::All => contains_all_words(&corpora, id),
-            MatchMode::Phrase => {
-                corpora.iter().any(|corpus| contains_phrase(corpus.get_document(id), &corpus.query))
-            }
-        });
+        let mut result_ids = allowed_ids.clone();
+        result_ids.retain(|id| matches_row(&corpora, query.match_mode, id));
+        // A phrase has the scores of `all`.
+        let mode = if query.match_mode == MatchMode::Any { MatchMode::Any } else { MatchMode::All };
+        scores.retain(|id, _| matches_row(&corpora, mode, id));
+        corpora.iter_mut().for_each(|corpus| corpus.query = corpus.exact_query.clone());
+        let (exact, inexact): (Vec<_>, Vec<_>) =
+            scores.iter_mut().partition(|(id, _)| matches_row(&corpora, mode, id));
+        let exact_bonus = inexact.into_iter().map(|(_, score)| *score).fold(0.0, f64::max);
+        exact.into_iter().for_each(|(_, score)| *score += exact_bonus);
+        scores.retain(|id, _| result_ids.contains(id));
         Ok(scores)
     }
 
@@ -311,15 +340,14 @@ impl<'a> View<'a> {
         };
         let mut highlights = Highlights::new();
         for field in &query.highlight {
-            let analyzer = self.get_analyzer(field)?;
-            let words = analyzer.analyze_query(&text_query.query, text_query.match_mode);
+            let patterns = Patterns::new(self.get_analyzer(field)?, text_query);
+            let is_scored =
+                |word: &&QueryWord| word.term_weight > 0.0 || patterns.find_pattern(word).is_some();
+            let words = Vec::from_iter(patterns.words.iter().filter(is_scored));
             let text = &self.get_texts(id, field).join("\n");
             let mut ranges: Vec<[usize; 2]> = Vec::new();
-            for token in tokenize_text(analyzer, text) {
-                if words
-                    .iter()
-                    .any(|word| word.term_weight > 0.0 && word.terms.contains(&token.term))
-                {
+            for token in patterns.tokenize_text(text) {
+                if words.iter().any(|word| word.terms.contains(&token.term)) {
                     let [start, end] =
                         [token.span.start, token.span.end].map(|end| text[..end].chars().count());
                     match ranges.last_mut() {

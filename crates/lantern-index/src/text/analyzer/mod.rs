@@ -32,6 +32,9 @@ pub const LEADING_FRAGMENT_OFFSET: u32 = 1 << 30;
 /// Added to the position of a word for its last fragment.
 pub const TRAILING_FRAGMENT_OFFSET: u32 = 1 << 31;
 
+/// Longer words match only by their terms.
+const MAX_SURFACE_FORM_BYTES: usize = 64;
+
 /// One occurrence of a term.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Token {
@@ -87,6 +90,7 @@ pub struct QueryWord {
     pub position: u32,
     /// Its start in the query, which identifies it across analyzers.
     pub byte_offset: usize,
+    pub byte_length: usize,
 }
 
 /// A text field keeps the version that it was last declared with.
@@ -156,6 +160,7 @@ impl Analyzer {
                 term_weight: f64::from(is_scored) / tokens.len() as f64,
                 position: tokens[0].position,
                 byte_offset: tokens[0].span.start,
+                byte_length: tokens[0].span.len(),
             }
         };
         tokens.chunk_by(|left, right| left.position == right.position).map(create_word).collect()
@@ -164,6 +169,21 @@ impl Analyzer {
     /// Calls `visit` for every token of a field's `text`, in order of the start of its span.
     pub fn visit_tokens(self, text: &str, visit: impl FnMut(Token)) {
         Tokenizer::visit_tokens(self, text, TextRole::Document, visit);
+    }
+
+    /// Returns the form of the token `span` that `prefix` and `fuzzy` compare, in `buffer`: the
+    /// token after every step but stemming. CJK tokens and very long words have none.
+    pub fn find_surface_form<'a>(self, span: &str, buffer: &'a mut String) -> Option<&'a str> {
+        buffer.clear();
+        if span.bytes().all(|byte| byte.is_ascii_alphanumeric()) && !self.has_dotless_i() {
+            buffer.push_str(span);
+            buffer.make_ascii_lowercase();
+        } else if !span.starts_with(|c| self.is_unspaced(c)) {
+            buffer.push_str(&self.remove_accents(&self.normalize_word(span)));
+        } else if !span.starts_with(|c| self.is_cjk(c)) {
+            self.append_unspaced_text(span, buffer);
+        }
+        (1..=MAX_SURFACE_FORM_BYTES).contains(&buffer.len()).then_some(buffer)
     }
 
     /// Returns the surface form and the stem of a token of `text`. It runs the stemmer uncached.

@@ -1,4 +1,4 @@
-//! Fields that are declared after rows use them, among them paths and arrays.
+//! Fields that are declared after rows use them, among them paths and arrays; `prefix` and `fuzzy`.
 
 use std::time::Duration;
 
@@ -68,13 +68,37 @@ impl Generator {
         schema
     }
 
-    fn generate_indexed_queries(&mut self) -> [Value; 4] {
+    /// Returns words that lack a character or have two transposed, and may end early.
+    fn generate_typed_words(&mut self) -> String {
+        let mut characters = Vec::from_iter(self.generate_words(3).chars());
+        for _ in 0..self.draw_below(3) {
+            let index = self.draw_below(characters.len());
+            match self.draw_chance(50) {
+                true => characters.swap(index.saturating_sub(1), index),
+                false => _ = characters.remove(index),
+            }
+        }
+        String::from_iter(&characters[..characters.len().saturating_sub(self.draw_below(4))])
+    }
+
+    fn generate_pattern_search(&mut self, path: &str, mode: &str) -> Value {
+        let (prefix, fuzzy) = self.choose(&[(true, false), (false, true), (true, true)]);
+        let (fields, query) = (json!({"body": 1, path: 2}), self.generate_typed_words());
+        let text = json!({"fields": fields, "query": query, "match": mode, "prefix": prefix, "fuzzy": fuzzy});
+        let filter = if self.draw_chance(30) { self.generate_filter() } else { json!({}) };
+        let limit = self.choose(&[2, 100]);
+        json!({"type": "search", "text": text, "filter": filter, "highlight": [path], "limit": limit})
+    }
+
+    fn generate_indexed_queries(&mut self) -> [Value; 6] {
         let (path, mode) = (self.choose(&TEXT_PATHS), self.choose(&["any", "all", "phrase"]));
         let text = json!({"field": path, "query": self.generate_words(2), "match": mode});
         let vector =
             json!({"field": "extra", "value": self.generate_vector("extra"), "exact": true});
         let condition = self.choose(&[json!({"$exists": true}), json!(1)]);
         [
+            self.generate_pattern_search(path, mode),
+            self.generate_pattern_search("body", mode),
             json!({"type": "search", "text": text, "highlight": [path], "limit": 100}),
             json!({"type": "search", "vector": vector}),
             json!({"type": "scan", "filter": {"extra": condition}, "select": ["*"]}),

@@ -1,0 +1,182 @@
+//! The surface forms of a text field in a range of rows, each with its postings.
+//!
+//! ```text
+//! vocabulary = an `fst::Map` from each word to block_index << 32 | offset
+//! block      = list:bytes*
+//! list       = (ordinal_gap << 2 | frequency - 1):varint*
+//! ```
+//!
+//! One or two characters followed by `*` have the postings of all words that start with them, since
+//! such a prefix would otherwise read up to a tenth of the segment.
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use fst::{Automaton, MapBuilder, raw::Fst};
+use lantern_threshold::Threshold;
+
+use super::{Analyzer, TokenKind, WordPattern};
+use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
+
+/// Further occurrences of a pattern in a row do not raise its score.
+pub const MAX_WORD_FREQUENCY: u8 = 1 << FREQUENCY_BITS;
+const FREQUENCY_BITS: u32 = 2;
+const TARGET_BLOCK_BYTES: Threshold = Threshold::new(32 << 10, 8..=256);
+/// The memory of a word in a builder, besides its postings.
+const WORD_BYTES: usize = 128;
+
+/// One or two characters.
+type ShortPrefix = [Option<char>; 2];
+
+fn format_prefix_key(prefix: ShortPrefix) -> String {
+    prefix.into_iter().flatten().chain(['*']).collect()
+}
+
+#[derive(Default)]
+struct WordList {
+    bytes: Vec<u8>,
+    last_ordinal: u32,
+    last_offset: u32,
+}
+
+impl WordList {
+    /// Returns the memory that this adds.
+    #[inline]
+    fn add_occurrence(&mut self, ordinal: u32) -> usize {
+        let length = self.bytes.len();
+        if length > 0 && ordinal == self.last_ordinal {
+            let byte = &mut self.bytes[self.last_offset as usize];
+            *byte += u8::from(*byte % MAX_WORD_FREQUENCY + 1 < MAX_WORD_FREQUENCY);
+            return 0;
+        }
+        write_varint(&mut self.bytes, u64::from(ordinal - self.last_ordinal) << FREQUENCY_BITS);
+        (self.last_ordinal, self.last_offset) = (ordinal, length as u32);
+        if length == 0 { WORD_BYTES } else { self.bytes.len() - length }
+    }
+}
+
+#[derive(Default)]
+pub struct WordSegmentBuilder {
+    words: HashMap<String, WordList>,
+    prefixes: HashMap<ShortPrefix, WordList>,
+    buffer: String,
+    byte_count: usize,
+}
+
+pub struct WordSegment {
+    pub vocabulary: Bytes,
+    pub blocks: Vec<Bytes>,
+}
+
+impl WordSegmentBuilder {
+    /// `ordinal` must not descend.
+    pub fn add_texts(&mut self, ordinal: u32, analyzer: Analyzer, texts: &[&str]) {
+        for text in texts {
+            analyzer.visit_tokens(text, |token| {
+                let word = analyzer.find_surface_form(&text[token.span], &mut self.buffer);
+                let Some(word) = word.filter(|_| token.kind != TokenKind::Variant) else { return };
+                self.byte_count += match self.words.get_mut(word) {
+                    Some(list) => list.add_occurrence(ordinal),
+                    None => self.words.entry(word.into()).or_default().add_occurrence(ordinal),
+                };
+                let mut characters = word.chars();
+                let (first, second) = (characters.next(), characters.next());
+                for prefix in second.map(|_| [first, second]).into_iter().chain([[first, None]]) {
+                    self.byte_count +=
+                        self.prefixes.entry(prefix).or_default().add_occurrence(ordinal);
+                }
+            });
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn finish(self) -> WordSegment {
+        let prefixes = self.prefixes.into_iter().map(|(key, list)| (format_prefix_key(key), list));
+        let mut lists = Vec::from_iter(self.words.into_iter().chain(prefixes));
+        lists.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let (mut vocabulary, mut blocks, mut block) =
+            (MapBuilder::memory(), Vec::new(), Vec::new());
+        for (word, list) in lists {
+            if !block.is_empty()
+                && TARGET_BLOCK_BYTES.is_exceeded_by(block.len() + list.bytes.len())
+            {
+                blocks.push(Bytes::copy_from_slice(&block));
+                block.clear();
+            }
+            let location = (blocks.len() as u64) << 32 | block.len() as u64;
+            vocabulary.insert(word, location).expect("the words are distinct and sorted");
+            write_bytes(&mut block, &list.bytes);
+        }
+        blocks.push(Bytes::copy_from_slice(&block));
+        WordSegment {
+            vocabulary: Bytes::copy_from_slice(&vocabulary.into_map().into_fst().into_inner()),
+            blocks,
+        }
+    }
+}
+
+/// Returns the block index and the offset of each list that `pattern` selects, in ascending order.
+pub fn find_word_lists(
+    vocabulary: &[u8],
+    pattern: &WordPattern,
+) -> Result<Vec<(usize, usize)>, DecodeError> {
+    let vocabulary = Fst::new(vocabulary).map_err(|_| DecodeError("vocabulary is not an FST"))?;
+    let split_location = |location: u64| ((location >> 32) as usize, location as u32 as usize);
+    if let Some(mut characters) = pattern.find_exact_prefix().map(str::chars)
+        && let (prefix, None) = ([characters.next(), characters.next()], characters.next())
+    {
+        let location = vocabulary.get(format_prefix_key(prefix));
+        return Ok(Vec::from_iter(location.map(|location| split_location(location.value()))));
+    }
+    // `Fst::search` also decodes each node that the automaton rejects, and those are most.
+    let (mut lists, mut stack) = (Vec::new(), vec![(vocabulary.root().addr(), pattern.start(), 0)]);
+    while let Some((address, state, location)) = stack.pop() {
+        let node = vocabulary.node(address);
+        if node.is_final() && pattern.is_match(&state) {
+            lists.push(split_location(location + node.final_output().value()));
+        }
+        for transition in node.transitions() {
+            let state = pattern.accept(&state, transition.inp);
+            if pattern.can_match(&state) {
+                stack.push((transition.addr, state, location + transition.out.value()));
+            }
+        }
+    }
+    lists.sort_unstable();
+    Ok(lists)
+}
+
+/// The occurrences of one pattern in the rows of a part.
+pub struct WordCounts {
+    pub rows: FixedBitSet,
+    frequencies: Vec<u8>,
+}
+
+impl WordCounts {
+    pub fn new(row_count: usize) -> Self {
+        Self { rows: FixedBitSet::with_capacity(row_count), frequencies: vec![0; row_count] }
+    }
+
+    /// Adds the list at `offset` in `block`.
+    pub fn add_list(&mut self, block: &[u8], offset: usize) -> Result<(), DecodeError> {
+        let list = Reader::new(block.get(offset..).unwrap_or_default()).read_bytes()?;
+        let (mut reader, mut ordinal) = (Reader::new(list), 0);
+        while !reader.is_empty() {
+            let posting = reader.read_varint()?;
+            ordinal += (posting >> FREQUENCY_BITS) as usize;
+            let frequency = (self.frequencies.get_mut(ordinal))
+                .ok_or(DecodeError("posting ordinal exceeds the row count"))?;
+            *frequency = frequency.saturating_add(posting as u8 % MAX_WORD_FREQUENCY + 1);
+            self.rows.insert(ordinal);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn get_frequency(&self, ordinal: usize) -> u32 {
+        self.frequencies[ordinal].min(MAX_WORD_FREQUENCY).into()
+    }
+}

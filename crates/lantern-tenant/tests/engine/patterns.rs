@@ -1,0 +1,91 @@
+//! `prefix` and `fuzzy`. The model test covers their scores.
+
+use lantern_api::{ErrorCode, ResultRow};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn create_request(query: &str, options: &[&str]) -> Value {
+    let mut text = json!({"field": "body", "query": query});
+    options.iter().for_each(|option| text[option] = true.into());
+    json!({"filter": {"hidden": {"$ne": true}}, "queries": [{"type": "search", "text": text}]})
+}
+
+async fn search_rows(owner: &Owner, query: &str, options: &[&str]) -> Vec<ResultRow> {
+    owner.query(create_request(query, options)).await.unwrap().results.remove(0).rows.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn patterns_match_typed_words_rank_exact_matches_first_and_ignore_hidden_rows() {
+    let owner = Owner::create().await;
+    let long_text = format!("hypersonic {}", "wing ".repeat(500));
+    let rows = [
+        ("long", &*long_text),
+        ("similar", "hypertonic hypertonic"),
+        ("stem", "runs"),
+        ("word", "Running"),
+    ];
+    owner.commit(json!(rows.map(|(id, body)| upsert(id, json!({"body": body}))))).await;
+    let cases: [(_, &[_], &[_]); 8] = [
+        ("hyperso", &["prefix"], &["long"]),
+        ("runni", &["prefix"], &["word"]),
+        ("wingi", &["prefix"], &[]),
+        ("hypersonic", &["fuzzy"], &["long", "similar"]),
+        ("rnuning", &["fuzzy"], &["word"]),
+        ("rnuninx rins", &["fuzzy"], &[]),
+        ("hyperso wi", &["prefix"], &["long"]),
+        ("rinni", &["prefix", "fuzzy"], &["word"]),
+    ];
+    let mut results = Vec::new();
+    for (query, options, expected_ids) in cases {
+        let rows = search_rows(&owner, query, options).await;
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| &*row.id)), expected_ids, "{query}");
+        results.push(rows);
+    }
+    let fields = json!({"body": "winging hypersonix runnier", "hidden": true});
+    owner.commit(json!([upsert("hidden", fields)])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    for ((query, options, _), expected) in cases.into_iter().zip(results) {
+        assert_eq!(search_rows(&owner, query, options).await, expected, "{query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn runs_store_words_from_the_first_pattern_query_on() {
+    let owner = Owner::create().await;
+    let create_row =
+        |index: u32| upsert(&index.to_string(), json!({"body": format!("word{index}")}));
+    owner.commit((0..5000).map(create_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
+    search_rows(&owner, "word99", &[]).await;
+    sleep_seconds(2).await;
+    let min_run_bytes = owner.tenant.get_statistics().run_bytes + 10_000;
+    let rows = search_rows(&owner, "word99", &["prefix"]).await;
+    sleep_seconds(2).await;
+    assert!(owner.tenant.get_statistics().run_bytes > min_run_bytes);
+
+    let owner = owner.take_over().await;
+    owner.commit(json!([create_row(0)])).await;
+    owner.tenant.compact().await.unwrap();
+    assert!(owner.tenant.get_statistics().run_bytes > min_run_bytes);
+    assert_eq!((rows.len(), &rows), (10, &search_rows(&owner, "word99", &["prefix"]).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pattern_queries_are_refused_past_their_limits() {
+    let owner = Owner::create().await;
+    for indexes in [0..10_000, 10_000..10_001] {
+        owner
+            .commit(
+                indexes
+                    .map(|index| upsert(&index.to_string(), json!({"body": "log seal"})))
+                    .collect(),
+            )
+            .await;
+    }
+    let mut phrase = create_request("seal lo", &["prefix"]);
+    phrase["queries"][0]["text"]["match"] = "phrase".into();
+    for request in [phrase, create_request(&"seal ".repeat(129), &["fuzzy"])] {
+        assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
+    }
+}
