@@ -184,6 +184,27 @@ async fn released_runs_accept_a_bulk_patch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn released_runs_answer_patterns_and_get_the_latest_analyzer_in_place() {
+    for fixture in ["0.1-archive", "format-2-archive"] {
+        let node = open_fixture(fixture).await;
+        let send = async |operation, body| send_request(&node, "archive", operation, body).await;
+        let text = json!({"field": "body", "query": "comon ra", "match": "phrase", "prefix": true, "fuzzy": true});
+        let search = json!({"type": "search", "text": text});
+        assert_eq!(find_chunks(&node, "archive", None, search.clone()).await, [7, 207]);
+        // The write version rises after 10 minutes.
+        tokio::time::sleep(Duration::from_mins(12)).await;
+        let schema = send(TenantOperation::Describe, json!({})).await["schema"].take();
+        for is_pending in [true, false] {
+            let description = send(TenantOperation::PutSchema, schema.clone()).await;
+            assert_eq!(description["indexing"]["body"].is_object(), is_pending, "{description}");
+            check_archive(&node).await;
+            assert_eq!(find_chunks(&node, "archive", None, search.clone()).await, [7, 207]);
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn released_runs_compare_instants_and_row_versions() {
     for fixture in ["0.1-times", "format-2-times"] {
         let node = open_fixture(fixture).await;
