@@ -69,6 +69,8 @@ enum Command {
     Rollback(TenantCommand<rollback::RollbackArguments>),
     /// Bring a deleted tenant back with its last state
     Undelete(TenantCommand<rollback::UndeleteArguments>),
+    /// Create an independent tenant with the present or an earlier state of another
+    Copy(TenantCommand<rollback::CopyArguments>),
     /// Show the verdict, the nodes and recent failures; the exit status is 1 if the cluster is down
     Status(status::StatusArguments),
     /// Run a workload, check every answer, and report latency, cost and CPU
@@ -124,6 +126,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Changes(command) => run_async(command.run_with_flags(changes::print_changes)),
         Command::Rollback(command) => run_async(command.run_with_flags(rollback::roll_back_tenant)),
         Command::Undelete(command) => run_async(command.run(rollback::undelete_tenant)),
+        Command::Copy(command) => run_async(command.run(rollback::copy_tenant)),
         Command::Status(arguments) => run_async(status::print_status(arguments)),
         #[cfg(feature = "tools")]
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use lantern_api::{
-    Boost, CountQuery, Filter, GetQuery, Query, QueryRequest, QueryResult, ResultRow, ScanQuery,
-    Schema, SearchQuery, SnippetOptions, TextQuery, VectorQuery, parse_request,
+    Boost, CountQuery, Filter, GetQuery, Position, Query, QueryRequest, QueryResult, ResultRow,
+    ScanQuery, Schema, SearchQuery, SnippetOptions, TextQuery, VectorQuery, parse_request,
 };
 use lantern_client::TenantClient;
 use serde_json::Value;
@@ -23,6 +23,12 @@ pub struct QueryArguments {
     request: Option<String>,
     #[command(flatten)]
     flags: QueryFlags,
+    /// Read this position, which must be pinned or within the retention
+    #[arg(long, value_name = "POSITION", conflicts_with = "at_time")]
+    at_position: Option<u64>,
+    /// Read the state at this RFC 3339 time
+    #[arg(long, value_name = "TIME")]
+    at_time: Option<String>,
     /// Also print the times and the reads of the request; with --filter, only the times
     #[arg(long)]
     explain: bool,
@@ -88,6 +94,8 @@ pub async fn run_query(tenant: TenantClient, arguments: QueryArguments) -> Resul
         Some(source) => parse_request(&read_request(source)?)?,
         None => build_request(&tenant, arguments.flags).await?,
     };
+    request.at_position = arguments.at_position.map(Position).or(request.at_position);
+    request.at_time = arguments.at_time.or(request.at_time);
     request.explain |= arguments.explain;
     let response = tenant.query(request).await?;
     if arguments.json {

@@ -1,4 +1,4 @@
-//! `lantern rollback` and `lantern undelete`, which restore a tenant from its own history.
+//! `lantern rollback`, `undelete` and `copy`, which restore or copy a state of a tenant.
 
 use std::io::{self, Write};
 
@@ -23,17 +23,38 @@ pub struct RollbackArguments {
 #[derive(Args)]
 pub struct UndeleteArguments {}
 
+#[derive(Args)]
+pub struct CopyArguments {
+    /// The name of the new tenant
+    #[arg(long = "as", value_name = "NAME")]
+    new_name: TenantName,
+    /// Copy this position, which must be pinned or within the retention [default: the present one]
+    #[arg(long, conflicts_with = "time")]
+    position: Option<u64>,
+    /// Copy the state at this RFC 3339 time
+    #[arg(long)]
+    time: Option<String>,
+}
+
+pub async fn copy_tenant(
+    tenant: TenantClient,
+    CopyArguments { new_name: target, position, time }: CopyArguments,
+) -> Result<()> {
+    let (request_id, position) = (generate_request_id(), position.map(Position));
+    let request = CopyRequest { request_id, target, position, time };
+    tenant.copy(&request).await?;
+    Ok(writeln!(io::stdout(), "created tenant {}", request.target)?)
+}
+
 pub async fn roll_back_tenant(
     tenant: TenantClient,
     RollbackArguments { position, time, new_name }: RollbackArguments,
     flags: &str,
 ) -> Result<()> {
-    let (request_id, position) = (generate_request_id(), position.map(Position));
-    if let Some(target) = new_name {
-        let request = CopyRequest { request_id, target, position, time };
-        tenant.copy(&request).await?;
-        return Ok(writeln!(io::stdout(), "created tenant {}", request.target)?);
+    if let Some(new_name) = new_name {
+        return copy_tenant(tenant, CopyArguments { new_name, position, time }).await;
     }
+    let (request_id, position) = (generate_request_id(), position.map(Position));
     let replaced_position =
         restore_tenant(&tenant, RestoreRequest { request_id, position, time }).await?.0 - 1;
     // A pin can be restored without a history.

@@ -125,7 +125,14 @@ async fn deletions_are_found_and_undone_with_the_printed_commands() {
     assert!(output.contains("rows deleted: 3") && !output.contains("small"), "{output}");
     run_suggestion(&format!("{output} --as before")).await;
     assert_eq!([count_rows("t").await, count_rows("before").await], [Some(1), Some(4)]);
+    run_lantern("copy --tenant t --as broken").await;
     let output = run_suggestion(&output).await;
+    let position = output.rsplit(' ').next().unwrap();
+    for flags in ["broken".to_owned(), format!("t --at-position {position}")] {
+        let reply = run_lantern(&format!("query --count --json --tenant {flags}")).await;
+        assert_eq!(serde_json::from_str::<Value>(&reply).unwrap()["results"][0]["count"], 1);
+    }
+    cluster.call_route("DELETE /v1/tenants/broken?purge=true", Value::Null).await;
     assert_eq!(count_rows("t").await, Some(4));
     run_suggestion(&output).await;
 
