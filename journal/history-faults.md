@@ -26,6 +26,8 @@ location, and a retry, which has the same content, fills in the rest. A retry no
 | Compact the copy in the background | It keeps the copy quick, but the copy's first root would hold the runs for its whole retention |
 | **Rewrite the runs with dead data before the manifest** | A million small rows, 34 MB: 1.2 s if clean, 1.9 s with one deleted row. The time grows with the largest such run, so gigabytes will miss the target of 5 s |
 
+They did, and large copies are now [cleaned after the reply](copy-cleaning.md).
+
 ## Spacing of roots
 
 A deletion has 40 bytes and three effects, and a bulk patch may rewrite every replayed row, so 32 MiB of them cost far more than 32 MiB of chunks.

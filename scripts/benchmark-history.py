@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times restores and copies of one large tenant, on a running cluster that was started with `--retention`."""
+"""Times restores and copies of one large tenant, which has a retention, on a running cluster."""
 
 import argparse
 import json
@@ -29,9 +29,9 @@ def main() -> None:
         call_route("POST", f"{tenant}/{route}", {"request_id": str(uuid.uuid4()), **body})
         return time.monotonic() - start_time
 
-    last_position = call_route("GET", tenant)["position"]
-    # The last tenth of the positions of a load have nearly all of its rows.
-    positions = [random.randint(last_position * 9 // 10, last_position) for _ in range(arguments.restores - 1)]
+    history = call_route("GET", f"{tenant}/history")
+    first_position, last_position = history["earliest_position"], history["position"]
+    positions = [random.randint(first_position, last_position) for _ in range(arguments.restores - 1)]
     for position in [*positions, last_position]:
         seconds = measure_seconds("restore", {"position": position})
         row_count = call_route("GET", tenant)["row_count"]
