@@ -460,3 +460,8 @@ No second reader has checked these yet. No limit, seed, request or client count 
 ## The exit status of `lantern status`
 
 `test_bucket_outage_gives_a_verdict_and_an_error_rate` required status 0 on a cluster that is down. It now requires 1, with the same output.
+
+## Schemas in the ledger
+
+`memtable_of_small_rows_is_reserved_after_replay_and_until_its_checkpoint` required that only run headers stay reserved after a checkpoint. The
+schema is now in the ledger too, so it requires exactly those two.

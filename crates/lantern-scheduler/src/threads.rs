@@ -204,8 +204,12 @@ impl PoolThreads {
         let has_free_core = state.running_count < self.core_count;
         let admits_long_poll = state.long_poll_count < self.core_count;
         let (_, task) = state.queue.pop_eligible(|_, task| {
-            let is_eligible = (has_free_core || state.groups[&task.group].running_count == 0)
-                && (admits_long_poll || !task.group.has_long_polls());
+            // These run on the I/O threads, where one turn at a time would limit a tenant's rate.
+            let is_small_commit =
+                (task.group.class, task.group.size) == (Class::Commit, TaskSize::Short);
+            let is_eligible =
+                (has_free_core || is_small_commit || state.groups[&task.group].running_count == 0)
+                    && (admits_long_poll || !task.group.has_long_polls());
             if is_eligible { Eligibility::Ready } else { Eligibility::SkipTenant }
         })?;
         state.get_group(&task).backlog.remove_waiter();

@@ -63,7 +63,8 @@ async fn memtable_of_small_rows_is_reserved_after_replay_and_until_its_checkpoin
     let ledger = successor.context.get_ledger();
     assert_eq!(ledger.get_bytes(MemoryUse::Memtable), reserved_bytes);
     successor.tenant.checkpoint().await.unwrap();
-    assert_eq!(ledger.get_total_bytes(), ledger.get_bytes(MemoryUse::Index));
+    let expected_bytes = ledger.get_bytes(MemoryUse::Index) + ledger.get_bytes(MemoryUse::Schema);
+    assert_eq!(ledger.get_total_bytes(), expected_bytes);
 }
 
 #[tokio::test(start_paused = true)]
