@@ -11,11 +11,12 @@ use super::postings::{Posting, encode_postings};
 use super::{PostingList, RowLengths, Term};
 use crate::codec::DecodeError;
 
-/// A block ends once its terms and lists reach this size.
-const TARGET_BLOCK_BYTES: Threshold = Threshold::new(16 << 10, 16..=512);
+/// A block ends once its terms and lists reach this size. A query reads one from the disk cache for
+/// each rare term and run.
+const TARGET_BLOCK_BYTES: Threshold = Threshold::new(4 << 10, 16..=512);
 
 /// A term with this many postings starts a block, so that reading a rare term stays cheap.
-const LARGE_LIST_POSTING_COUNT: Threshold = Threshold::new(8 << 10, 1..=32);
+const LARGE_LIST_POSTING_COUNT: Threshold = Threshold::new(2 << 10, 1..=32);
 
 /// The two blocks of one range of terms.
 pub struct EncodedTermBlock {
