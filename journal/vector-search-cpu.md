@@ -99,7 +99,7 @@ allows the rows whose first value exceeds the query's by a gap. Each cell is rec
 
 Skipping costs about 0.02 at most, and a boundary bound of 0.7 would recover most of that. **Groups miss the goal of 0.95 with or
 without it.** The likely cause is the stopping rule, which takes the nearest 40 rows for independent samples, although the rows of a
-group share a list. A rule on the nearest row of each list would not, but it needs the fine codes of every scanned list. It has not been tried.
+group share a list. A rule on the nearest row of each list would not, but it needs the fine codes of every scanned list. It has not been tried; [another rule](query-work.md#near-duplicates) has.
 
 ## Not kept
 
