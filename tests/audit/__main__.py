@@ -30,7 +30,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=0, help="seconds of load; each fault runs at least once")
     parser.add_argument("--layout", choices=["shared", "dedicated"], default="shared")
     parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS + LARGE_FAULT_KINDS + PARTITION_FAULT_KINDS)
-    parser.add_argument("--bulk-tenant", action="store_true", help="add a tenant of 200,000 rows with bulk patches")
+    parser.add_argument(
+        "--bulk-tenant", action="store_true", help="add bulk patches of 200,000 rows, and restores of 50 MB"
+    )
     parser.add_argument(
         "--peer-partitions",
         action="store_true",

@@ -71,13 +71,15 @@ class BulkClient(HistoryClient):
         alternatives: list[list[Json]] = [
             [patch | {"set": {"readers": self.random.choice(READER_LISTS)}}],
             [patch | {"set": revision}],
+            [patch | {"increment": {"edit_count": 1}}],
+            [patch | {key: {"readers": [self.random.choice(["everyone", "staff"])]} for key in ("add", "remove")}],
             [patch | {"unset": [self.random.choice(["readers", "revision"])]}],
             # A patch of a text field, like a patch by id, reads and rewrites whole rows.
             [patch | self.generate_selection(1) | {"set": {"body": self.random.choice(WORDS)}}],
             [{"op": "patch", "id": row_id, "set": revision, "create": True} for row_id in row_ids],
             [{"op": "delete_where"} | self.generate_selection(1)],
         ]
-        return self.random.choices(alternatives, [8, 4, 2, 1, 4, 1])[0]
+        return self.random.choices(alternatives, [8, 4, 2, 2, 2, 1, 4, 1])[0]
 
     def generate_query(self, tenant: str) -> Json:
         row_ids = [format_row_id(index) for index in self.random.sample(range(ROW_COUNT), 50)]

@@ -20,7 +20,7 @@ from .model import Abort, Model
 from .outcomes import Watermark, get_outcome
 from .parallel_checks import run_checks
 from .record import NOT_DELIVERED, Backup, Exchange, Json, Record, Report
-from .workload import ACCOUNT_IDS, BALANCE_QUERY, INITIAL_BALANCE
+from .workload import ACCOUNT_IDS, BALANCE_QUERY, INITIAL_BALANCE, SEARCH_PAGES_LABEL, UNPINNED_PAGES_LABEL
 
 MAX_UNAVAILABLE_SECONDS = 10
 MAX_DRAIN_SECONDS = 30
@@ -65,13 +65,19 @@ def check_request_id(exchanges: list[Exchange], report: Report) -> Request:
     return Request(attempts[0].request, attempts, position)
 
 
+def get_read_promise(read: Exchange) -> str:
+    if read.label.startswith(SEARCH_PAGES_LABEL):
+        return "search-pages"
+    return "snapshot" if "at_position" in read.request else "cursor" if read.label else "P3"
+
+
 def merge_pages(pages: list[Exchange], report: Report) -> Exchange | None:
-    """Returns the pages of one cursor as a single reply, or None if the cursor expired before its end."""
-    positions = {page.reply["position"] for page in pages}
-    report.check("cursor", len(positions) == 1, f"the pages have the positions {positions}", pages[0])
-    results = [page.reply["results"][0] for page in pages]
-    if results[-1].get("next_cursor"):
+    """Returns the pages of one cursor or search as a single reply, or None if it expired before its end."""
+    positions = {page.reply["position"] for page in pages if page.status == 200}
+    report.check(get_read_promise(pages[0]), len(positions) <= 1, f"the pages have the positions {positions}", pages[0])
+    if any(page.status != 200 for page in pages):
         return None
+    results = [page.reply["results"][0] for page in pages]
     key = "rows" if "rows" in results[0] else "edges"
     reply = pages[0].reply | {"results": [{key: [item for result in results for item in result[key]]}]}
     return replace(pages[0], reply=reply)
@@ -121,9 +127,10 @@ class TenantChecker:
             if (pinned_position := read.request.get("at_position")) is not None:
                 route = f"/snapshots/{pinned_position}"
                 is_unpinned = any(unpin.route == route and unpin.start_time < read.end_time for unpin in unpins)
+                is_unpinned |= read.label.startswith(UNPINNED_PAGES_LABEL) and read.status == 410
                 if 0 < read.status < 429 and not is_unpinned:
                     holds = read.reply.get("position") == pinned_position
-                    self.report.check("snapshot", holds, f"position {pinned_position} is pinned", read)
+                    self.report.check(get_read_promise(read), holds, f"position {pinned_position} is pinned", read)
             elif "cursor" in read.request.get("queries", [{}])[0] or not 0 < read.status < 429:
                 continue
             elif "min_position" in read.request:
@@ -136,9 +143,9 @@ class TenantChecker:
     def collect_reads(self) -> dict[int, list[Exchange]]:
         reads = [reply for reply in self.replies if reply.route == "/query" and not reply.label]
         cursors = defaultdict(list)
-        for reply in self.replies:
-            if reply.label.startswith("pages-"):
-                cursors[reply.label].append(reply)
+        for page in self.exchanges:
+            if page.label.startswith("pages-") and is_answered(page):
+                cursors[page.label].append(page)
         reads += [read for pages in cursors.values() if (read := merge_pages(pages, self.report))]
         by_position = defaultdict(list)
         for read in reads:
@@ -166,7 +173,7 @@ class TenantChecker:
         return model.run_commit(abort.request, 0, dry_run=True) == cause
 
     def check_read(self, model: Model, read: Exchange, increment_count: int) -> None:
-        promise = "snapshot" if "at_position" in read.request else "cursor" if read.label else "P3"
+        promise = get_read_promise(read)
         for query, result in zip(read.request["queries"], read.reply["results"], strict=True):
             if query["type"] == "scan" and query["filter"] == {"kind": "receipt"}:
                 self.check_receipts(model, result["rows"])

@@ -32,6 +32,8 @@ class SharedState:
     note_index: int = 0
     # The marker strings of the tenants whose deletion was acknowledged.
     deleted_markers: list[str] = field(default_factory=list)
+    # The expected rows of each copy that gets no request until the erasure check has ended.
+    unused_copies: dict[str, Json] = field(default_factory=dict)
 
 
 class Client:

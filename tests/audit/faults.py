@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node, wait_until
+from .large_history import LargeRowClient
 from .lifecycle import build_upsert
 from .overload import apply_query_load
 from .record import Fault, Json
@@ -34,6 +35,7 @@ FAULT_KINDS = [
     "kill_all_in_overload",
     "rolling_restart_in_overload",
     "queried_creation",
+    "kill_all_after_copy",
 ]
 PARTITION_FAULT_KINDS = ["isolated_node", "one_way_partition", "even_partition", "broken_link"]
 # These change the simulator's profile, so they cannot run on another S3 server.
@@ -171,6 +173,14 @@ class Injector(Workload):
         with ThreadPoolExecutor(len(nodes)) as executor:
             list(executor.map(self.restart_node, range(len(nodes))))
         fault.outage_end_time = self.state.recorder.get_time()
+
+    def inject_kill_all_after_copy(self, index: int, fault: Fault) -> None:
+        """Interrupts the cleaning of a large copy. Nobody opens that copy again before the erasure check."""
+        source = LargeRowClient(self.state, f"{self.random.random()}").create_unused_copy()
+        # The outage excuses no gap during the load of the source.
+        fault.start_time = self.state.recorder.get_time()
+        self.inject_kill_all(index, fault)
+        self.send_conditionally(source, "DELETE", "?purge=true")
 
     def inject_stale_cache(self, index: int, _: Fault) -> None:
         """Restarts a node with a copy of its cache from before its last few seconds of work."""

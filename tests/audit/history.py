@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
+from urllib.parse import urlencode
 
 from .bulk_model import BULK_TENANT, build_class_queries
 from .client import LONG_TIMEOUT, MAX_ATTEMPT_COUNT, PADDING_OPERATIONS, SHORT_TIMEOUT, SharedState
@@ -17,6 +18,7 @@ from .workload import SCHEMA, Workload
 
 HISTORY_PREFIX = "history-"
 COPY_SEPARATOR = ".copy-"
+LARGE_FEED_TENANT = "large-feed"
 # Times have a resolution of 1 ms, so the interval that a recorded time lies in has this margin on each side.
 TIME_MARGIN_SECONDS = 0.002
 
@@ -28,6 +30,8 @@ class HistoryTenant:
     incarnation: int = 0
     earliest_position: int = 0
     feed_position: int = 0
+    # None for a consumer that sends no cursor.
+    feed_cursor: str | None = None
     # The route and body of each commit and restore of the present incarnation.
     requests: list[tuple[str, Json]] = field(default_factory=list)
     # The incarnation and body of each restore of a deleted tenant.
@@ -162,15 +166,17 @@ class HistoryClient(Workload):
 
     def read_feed_page(self) -> bool:
         """Returns whether the feed advanced."""
-        after, limit = self.tenant.feed_position, self.random.choice([1, 5, 1000])
-        route = f"/changes?after={after}&limit={limit}&wait_ms={self.random.choice([0, 200])}"
+        after, cursor = self.tenant.feed_position, self.tenant.feed_cursor
+        parameters: Json = {"after": after, "limit": self.random.choice([1, 5, 1000])}
+        parameters |= {"wait_ms": self.random.choice([0, 200])} | ({} if cursor is None else {"cursor": cursor})
         # The body of a GET is recorded but not sent.
-        page = self.send_to_tenant("GET", route, {"after": after, "limit": limit})
+        page = self.send_to_tenant("GET", f"/changes?{urlencode(parameters)}", parameters)
         if page.status == 200:
             self.tenant.feed_position = page.reply["position"]
+            self.tenant.feed_cursor = None if cursor is None else page.reply["cursor"]
         elif position := page.get_error("resume_position"):
-            self.start_feed(position)
-        return self.tenant.feed_position > after
+            self.tenant.feed_position, self.tenant.feed_cursor = position, cursor and ""
+        return (self.tenant.feed_position, self.tenant.feed_cursor) != (after, cursor)
 
     def repeat_step(self, run_step: Callable[[], object], interval: float) -> None:
         deadline = time.monotonic() + self.phase_seconds
@@ -273,7 +279,7 @@ def list_live_tenants(exchanges: list[Exchange], prefix: str) -> list[str]:
 
 def run_history_tenant(parent: Workload) -> None:
     suffix = f"{parent.random.getrandbits(64):016x}"
-    tenant = HistoryTenant(HISTORY_PREFIX + suffix, f"ERASE{suffix}")
+    tenant = HistoryTenant(HISTORY_PREFIX + suffix, f"ERASE{suffix}", feed_cursor=parent.random.choice([None, ""]))
     HistoryClient(parent.state, suffix, LONG_TIMEOUT, tenant).run_tenant()
 
 

@@ -3,10 +3,11 @@
 import bisect
 import math
 from collections import defaultdict
+from dataclasses import replace
 from functools import partial
 
 from .bulk_model import BULK_TENANT, BulkState
-from .history import COPY_SEPARATOR, HISTORY_PREFIX
+from .history import COPY_SEPARATOR, HISTORY_PREFIX, LARGE_FEED_TENANT
 from .lifecycle import is_answered
 from .model import Abort, State, list_declared_fields
 from .outcomes import Watermark, get_outcome
@@ -29,6 +30,15 @@ EXPECTED_STATUSES = {
 }
 
 
+def join_feed_pages(page: Exchange, next_page: Exchange) -> Exchange:
+    """Returns both pages as one. `next_page` continues the last change of `page`."""
+    *changes, part = page.reply["changes"]
+    next_changes = list(next_page.reply["changes"])
+    if next_changes and next_changes[0]["position"] == part["position"]:
+        part = part | {"operations": part["operations"] + next_changes.pop(0)["operations"]}
+    return replace(page, reply=next_page.reply | {"changes": [*changes, part, *next_changes]})
+
+
 class HistoryChecker:
     def __init__(self, record: Record, exchanges: list[Exchange], report: Report) -> None:
         self.record, self.exchanges, self.report = record, exchanges, report
@@ -43,8 +53,8 @@ class HistoryChecker:
         # The positions of a deleted tenant, and those at which a resent change without an id may have taken effect.
         self.undefined_positions: set[int] = set()
         self.time_positions: dict[str, int] = {}
-        # The positions of the restores that undo a field drop, or another of these restores.
-        self.feed_interruptions: set[int] = set()
+        # For the `position` and `cursor` of a page that ends within a change: all pages so far, joined.
+        self.unfinished_pages: dict[tuple[int, str], Exchange] = {}
         for answer in self.answers:
             if "at_time" in answer.request and answer.status == 200:
                 self.time_positions.setdefault(answer.request["at_time"], answer.reply["position"])
@@ -117,9 +127,6 @@ class HistoryChecker:
             elif event.route == "/restore":
                 if (point := self.get_point(event.request)) is not None:
                     state = self.get_state(point)
-                    undone_events = ((p, other) for p, other in self.events.items() if point < p < position)
-                    if any(other.label == "history-drop" or p in self.feed_interruptions for p, other in undone_events):
-                        self.feed_interruptions.add(position)
             elif event.label == "history-drop":
                 state.drop_field(event.route.removeprefix("/fields/"), position)
             else:
@@ -166,17 +173,19 @@ class HistoryChecker:
             self.report.check("past-read", actual == expected, f"expected {expected}", description)
 
     def check_feed_page(self, page: Exchange) -> None:
-        after = page.request["after"]
+        # No consumer meets a purge, and those without a cursor meet no restore of 32 MiB.
+        self.report.check("feed", page.status == 200, "an interruption without a cause", page)
         if page.status != 200:
-            position = page.get_error("resume_position") or 0
-            skipped = [other for other in self.events if after < other < position]
-            holds = position > after and not skipped and position in self.feed_interruptions
-            self.report.check("feed", holds, f"an interruption without a cause, or one that omits {skipped}", page)
             return
-        end_position, changes = page.reply["position"], page.reply["changes"]
+        self.report.check("feed", len(page.reply["changes"]) <= page.request["limit"], "it exceeds the limit", page)
+        if cursor := page.request.get("cursor"):
+            page = join_feed_pages(self.unfinished_pages[page.request["after"], cursor], page)
+        if cursor := page.reply.get("cursor"):
+            self.unfinished_pages[page.reply["position"], cursor] = page
+            return
+        after, end_position, changes = page.request["after"], page.reply["position"], page.reply["changes"]
         positions = [after, *(change["position"] for change in changes), end_position + 1]
-        holds = positions == sorted(set(positions)) and len(changes) <= page.request["limit"]
-        self.report.check("feed", holds, "the changes are out of order, repeated or above the limit", page)
+        self.report.check("feed", positions == sorted(set(positions)), "the changes are out of order or repeated", page)
         floor = self.acknowledged.get_position(page.start_time)
         self.report.check("feed", end_position > after or after >= floor, f"it ends before position {floor}", page)
         if after in self.undefined_positions:
@@ -227,7 +236,7 @@ def build_history_checks(record: Record) -> list[Check]:
     """Returns one check for each tenant with a retention, which includes its copies."""
     by_tenant, copies = defaultdict(list), defaultdict(list)
     for exchange in sorted(record.exchanges, key=lambda exchange: exchange.start_time):
-        if exchange.tenant.startswith(HISTORY_PREFIX):
+        if exchange.tenant.startswith((HISTORY_PREFIX, LARGE_FEED_TENANT)):
             by_tenant[exchange.tenant].append(exchange)
             if exchange.route == "/copy" and not exchange.label:
                 copies[exchange.request["target"]].append(exchange)

@@ -98,6 +98,26 @@ class LostReplyClient(Client):
                 pins = self.send_until_answered(name, "GET", "/snapshots").reply["snapshots"]
                 self.record_observation("lost-reply", f"the pin count of {name}", len(pins), [1])
 
+    def change_named_pin(self, name: str, method: str) -> None:
+        self.send_until_answered(name, method, "/pins/named", headers={"Idempotency-Key": self.create_request_id()})
+
+    def repeat_pin_change(self, name: str, make_call: Callable[[lantern_client.Tenant], object], method: str) -> None:
+        """Sends `method`, the opposite of `make_call`, before that call and again before its repetition."""
+        self.send_conditionally(name, "PUT", "")
+        self.change_named_pin(name, method)
+        resends_request = self.random.random() < 0.5
+        with self.open_tenant(name, lambda: self.change_named_pin(name, method), resends_request) as (tenant, proxy):
+            get_call_outcome(lambda: make_call(tenant))
+            if proxy.wait_for_dropped_reply():
+                pins = self.send_until_answered(name, "GET", "/snapshots").reply["snapshots"]
+                self.record_observation("lost-reply", f"the pin count of {name}", len(pins), [int(method == "PUT")])
+
+    def repeat_pin_creation(self, name: str) -> None:
+        self.repeat_pin_change(name, lambda tenant: tenant.create_pin(pin_id="named"), "DELETE")
+
+    def repeat_pin_deletion(self, name: str) -> None:
+        self.repeat_pin_change(name, lambda tenant: tenant.delete_pin("named"), "PUT")
+
     def repeat_restore(self, name: str) -> None:
         position = self.create_incarnation(name)
         change_tenant = self.random.choice([self.commit_row, self.create_incarnation])
@@ -127,7 +147,7 @@ class LostReplyClient(Client):
         self.record_observation("lost-reply", f"the list of outcomes on {name}", outcomes, allowed)
 
     def run_repetitions(self) -> None:
-        for kind in ("restore", "copy", "pin", "commit"):
+        for kind in ("restore", "copy", "pin", "commit", "pin_creation", "pin_deletion"):
             if not self.state.stop_flag.is_set():
                 name = f"repeated-{kind}-{self.random.getrandbits(48):x}"
                 getattr(self, f"repeat_{kind}")(name)

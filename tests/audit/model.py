@@ -37,6 +37,18 @@ def match_filter(fields: Json, row_filter: Json) -> bool:
     return True
 
 
+def apply_updates(fields: Json, patch: Json) -> None:
+    """Applies the `increment`, `remove` and `add` of `patch`. It replaces arrays, which other states share."""
+    for name, amount in patch.get("increment", {}).items():
+        fields[name] = fields.get(name, 0) + amount
+    for name, values in patch.get("remove", {}).items():
+        if name in fields:
+            fields[name] = [value for value in fields[name] if value not in values]
+    for name, values in patch.get("add", {}).items():
+        elements = fields.get(name, [])
+        fields[name] = elements + [value for value in dict.fromkeys(values) if value not in elements]
+
+
 class Model:
     def __init__(self) -> None:
         # Each row is replaced, never changed in place, so that a shallow copy is a snapshot.
@@ -93,6 +105,7 @@ class Model:
             case "patch":
                 fields = self.rows.get(row_id, {"fields": {}})["fields"] | operation.get("set", {})
                 fields = {name: value for name, value in fields.items() if name not in operation.get("unset", [])}
+                apply_updates(fields, operation)
                 self.rows[row_id] = {"id": row_id, "version": position, "fields": fields}
             case "delete":
                 self.rows.pop(row_id, None)

@@ -16,6 +16,7 @@ from .client import LONG_TIMEOUT, SHORT_TIMEOUT, SharedState
 from .cluster import Cluster, Recorder
 from .faults import PARTITION_FAULT_KINDS, Injector
 from .history import HISTORY_PREFIX, list_live_tenants, read_final_history, run_history_tenant
+from .large_history import LargeRowClient, create_large_feed_tenant
 from .large_workload import PASSAGE_SCAN, PASSAGE_SCHEMA, LargeWorkload
 from .lifecycle import MARKER_PATTERN, Lifecycle
 from .lost_replies import LostReplyClient
@@ -68,6 +69,7 @@ def build_client_loops(
         (Workload.run_transaction, 6, 0.04),
         (Workload.run_reader, 6, 0.08),
         (Workload.run_cursor, 2, 0.1),
+        (Workload.run_search_pages, 2, 0.1),
         (Workload.run_snapshot, 3, 0.1),
         (Workload.run_maintenance, 2, 0.5),
     ]:
@@ -85,6 +87,7 @@ def build_client_loops(
     if options.has_bulk_tenant:
         bulk_client = create_bulk_tenant(state, seed)
         loops += [(bulk_client.run_tenant, 0), (bulk_client.run_copy_checks, 0)]
+        loops.append((create_large_feed_tenant(state, seed).run_restore_and_feed, 0))
     record = state.recorder.record
     for tenant in record.tenants:
         client = Workload(state, f"{seed}-{tenant}", SHORT_TIMEOUT)
@@ -178,6 +181,7 @@ def read_final_state(state: SharedState, client: Workload) -> None:
         futures += [executor.submit(read_final_rows, state, tenant, kind) for tenant, kind in client_kinds.items()]
         history_tenants = list_live_tenants(record.exchanges, HISTORY_PREFIX)
         futures += [executor.submit(read_final_history, client, tenant) for tenant in history_tenants]
+        futures.append(executor.submit(LargeRowClient(state, "final").read_unused_copies))
     for future in futures:
         future.result()
     for tenant in record.tenants + record.sparse_tenants:

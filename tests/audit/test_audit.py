@@ -10,9 +10,9 @@ import pytest
 from .checks import check_record
 from .corpus import compute_bm25_score
 from .history_falsifications import HISTORY_FALSIFICATIONS
-from .record import PROMISES, Call, Exchange, Fault, Json, Record
+from .record import PROMISES, Call, Exchange, Fault, Json, Observation, Record
 from .scenario import Options, run_scenario
-from .workload import RECEIPT_SCAN
+from .workload import RECEIPT_SCAN, SEARCH_PAGES_LABEL
 
 # These depend on the speed of the machine, so only `python3 -m tests.audit` enforces them.
 TIMED_PROMISES = {"P5-10s", "sigterm", "audit-stall"}
@@ -164,6 +164,44 @@ def mix_page_positions(record: Record) -> None:
     append_copy(record, page, {"reply": page.reply | {"position": 0}})
 
 
+def edit_totals(record: Record) -> Json:
+    fields: Json = edit_read(record).reply["results"][1]["rows"][-1]["fields"]
+    return fields
+
+
+def repeat_increment(record: Record) -> None:
+    edit_totals(record)["views"] += 1
+
+
+def lose_added_element(record: Record) -> None:
+    edit_totals(record)["tags"].pop()
+
+
+def edit_search_page(record: Record) -> Exchange:
+    """Returns a page that has hits, of a search that was read to its end."""
+    expired_labels = {exchange.label for exchange in record.exchanges if exchange.status == 410}
+    index = next(
+        index
+        for index, page in enumerate(record.exchanges)
+        if page.label.startswith(SEARCH_PAGES_LABEL) and page.label not in expired_labels
+        if page.status == 200 and page.reply["results"][0]["rows"]
+    )
+    record.exchanges[index] = copy.deepcopy(record.exchanges[index])
+    return record.exchanges[index]
+
+
+def skip_search_hit(record: Record) -> None:
+    edit_search_page(record).reply["results"][0]["rows"].pop()
+
+
+def repeat_search_page(record: Record) -> None:
+    append_copy(record, edit_search_page(record), {})
+
+
+def expire_search_within_epoch(record: Record) -> None:
+    record.observations = [Observation("search-pages", "a change of the epoch", 0, False, [True])]
+
+
 def expire_pinned_snapshot(record: Record) -> None:
     request = {"at_position": UNUSED_POSITION}
     append_failure(record, edit_read(record), 410, {"code": "snapshot_expired"}, {"request": request})
@@ -267,6 +305,11 @@ FALSIFICATIONS: dict[Callable[[Record], None], str] = {
     abort_without_cause: "abort-cause",
     create_money: "invariants",
     mix_page_positions: "cursor",
+    repeat_increment: "P3",
+    lose_added_element: "P3",
+    skip_search_hit: "search-pages",
+    repeat_search_page: "search-pages",
+    expire_search_within_epoch: "search-pages",
     expire_pinned_snapshot: "snapshot",
     restore_dropped_field: "schema",
     restore_deleted_rows: "deletion",

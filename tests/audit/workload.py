@@ -15,7 +15,9 @@ INITIAL_BALANCE = 100
 WORDS = ["ash", "birch", "cedar", "elm", "fir", "oak"]
 CHUNK_SCAN: Json = {"type": "scan", "filter": {"kind": "chunk"}, "select": ["*"]}
 RECEIPT_SCAN: Json = {"type": "scan", "filter": {"kind": "receipt"}, "limit": 5000}
-BALANCE_QUERY: Json = {"type": "get", "ids": [*ACCOUNT_IDS, "counter"]}
+BALANCE_QUERY: Json = {"type": "get", "ids": [*ACCOUNT_IDS, "counter", "totals"]}
+SEARCH_PAGES_LABEL = "pages-search-"
+UNPINNED_PAGES_LABEL = SEARCH_PAGES_LABEL + "unpinned-"
 
 
 class Workload(Client):
@@ -54,7 +56,14 @@ class Workload(Client):
             {"op": "upsert", "id": row_id, "fields": fields | {"kind": "chunk"}},
             {"op": "upsert_edge", **edge, "fields": {"stamp": self.random.getrandbits(32)}},
         ]
+        updates: Json = {key: {"tags": self.random.sample(WORDS, 2)} for key in ("add", "remove")}
+        updates["increment"] = {"views": self.random.randint(1, 1000)}
         alternatives: list[list[Json]] = [
+            # Nothing replaces this row, so a lost or repeated increment shows in every later read.
+            [
+                {"op": "patch", "id": "totals", "set": {"kind": "totals"}, **updates, "create": True},
+                {"op": "patch_where", **where, **updates},
+            ],
             [{"op": "patch", "id": row_id, "set": {name: fields[name]}}],
             [{"op": "patch", "id": row_id, "set": {"kind": "chunk"}, "unset": [name], "create": True}],
             [{"op": "delete", "id": row_id, "edges": edge_mode}],
@@ -153,12 +162,37 @@ class Workload(Client):
         query = self.random.choice([CHUNK_SCAN, {"type": "edges"}]) | {"limit": 4}
         self.read_pages(self.choose_tenant(), query, {}, self.random.random())
 
+    def read_search_pages(self, tenant: str, options: Json, page_interval: float) -> bool:
+        """Reads a search's pages by `offset` at one position, and returns whether each was answered with 200."""
+        label = f"{SEARCH_PAGES_LABEL if options else UNPINNED_PAGES_LABEL}{self.random.getrandbits(64):x}"
+        search = self.random.choice(self.generate_query(tenant)["queries"][-2:]) | {"limit": 4}
+        if "vector" in search and options:
+            # After a takeover, only an exact ranking is guaranteed to stay the same.
+            search["vector"]["exact"] = True
+        for offset in range(0, len(CHUNK_IDS) + search["limit"] + 1, search["limit"]):
+            request = options | {"queries": [search | {"offset": offset}]}
+            page = self.send_until_answered(tenant, "POST", "/query", request, label)
+            if page.status != 200 or len(page.reply["results"][0]["rows"]) < search["limit"]:
+                break
+            options = {"at_position": page.reply["position"]} | options
+            self.state.stop_flag.wait(page_interval)
+        return page.status == 200
+
+    def run_search_pages(self) -> None:
+        """Pages without a pin, whose snapshot may expire only with a change of the tenant's epoch."""
+        tenant = self.choose_tenant()
+        epoch = self.send_until_answered(tenant, "GET", "").reply["epoch"]
+        if not self.read_search_pages(tenant, {}, self.random.random()):
+            has_changed = self.send_until_answered(tenant, "GET", "").reply["epoch"] > epoch
+            self.record_observation("search-pages", f"a change of {tenant}'s epoch at an expiry", has_changed, [True])
+
     def run_snapshot(self) -> None:
         tenant = self.choose_tenant()
         pin = self.send(tenant, "POST", "/snapshots", {"ttl_seconds": 3600})
         if pin.status == 200:
             options = {"at_position": pin.reply["position"]}
             self.read_pages(tenant, CHUNK_SCAN | {"limit": 4}, options, 3 * self.random.random())
+            self.read_search_pages(tenant, options, self.random.random())
             query = options | {"queries": self.generate_query(tenant)["queries"]}
             self.send_until_answered(tenant, "POST", "/query", query)
             self.send(tenant, "DELETE", f"/snapshots/{pin.reply['position']}")
