@@ -249,7 +249,8 @@ impl HistoryClient {
         self.read_position(None).await;
         let first_position =
             *self.transcript.lock().events.keys().next().expect("one commit is sent first");
-        let (mut changes, mut after) = (Vec::new(), Position(first_position.0 - 1));
+        let (mut changes, mut after) =
+            (Vec::<CommittedChange>::new(), Position(first_position.0 - 1));
         let mut cursor = Some(String::new());
         while !self.is_expiring
             && let Ok(page) = from_value::<ChangePage>(
@@ -261,6 +262,14 @@ impl HistoryClient {
             )
             && !page.changes.is_empty()
         {
+            // Only a cursor continues the last change, and only at the start of a page.
+            let last_change = changes.last().filter(|_| cursor.as_deref() == Some(""));
+            let positions =
+                last_change.into_iter().chain(&page.changes).map(|change| change.position);
+            if !positions.is_sorted_by(|left, right| left < right) {
+                let message = format!("history: the page after {after} repeats a position");
+                self.cluster.recorder.record_failure(message);
+            }
             (after, cursor) = (page.position, page.cursor);
             changes.extend(page.changes);
         }

@@ -71,17 +71,46 @@ async fn node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more() {
     describe_tenants(&cluster).await;
     assert_eq!(list_tenant_counts(&cluster), [4, 2]);
     assert_eq!(cluster.sum_metric(|metrics| metrics.moves_total), 2);
+    scan_tenants(&cluster).await;
 }
 
 /// Reads every row of every tenant twice, which makes the tenants worth caching.
 async fn scan_tenants(cluster: &TestCluster) {
     let query = json!({"queries": [{"type": "scan", "limit": ROW_COUNT + 1}]});
+    let node = cluster.list_running_nodes()[0];
     for index in (0..TENANT_COUNT).chain(0..TENANT_COUNT) {
         let reply = cluster
-            .send_request(0, &format!("tenant{index}"), TenantOperation::Query, &query)
+            .send_request(node, &format!("tenant{index}"), TenantOperation::Query, &query)
             .await;
         assert_eq!(reply.unwrap().body["results"][0]["rows"].as_array().unwrap().len(), ROW_COUNT);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_and_moves_end_after_a_takeover_without_standbys() {
+    let (cluster, _directory) = start_cluster(9, 40 << 20).await;
+    let count_downloaded_bytes = || cluster.sum_metric(|metrics| metrics.bucket.downloaded_bytes);
+    for tenant in (0..TENANT_COUNT).map(|index| format!("tenant{index}").parse().unwrap()) {
+        assert_eq!(cluster.get_node(1).node.find_standby(&tenant), None);
+    }
+    cluster.kill_node(0);
+    // A count reads no payload, so only warming downloads it.
+    let query = json!({"queries": [{"type": "count"}]});
+    for index in 0..3 * TENANT_COUNT {
+        let tenant = format!("tenant{}", index % TENANT_COUNT);
+        let reply = cluster.send_request(1, &tenant, TenantOperation::Query, &query).await;
+        assert_eq!(reply.unwrap().body["results"][0]["count"], ROW_COUNT);
+    }
+    sleep_seconds(10).await;
+    let move_count = cluster.sum_metric(|metrics| metrics.moves_total);
+    assert!(move_count < TENANT_COUNT as u64, "{move_count}");
+    sleep_seconds(60).await;
+    assert_eq!(cluster.sum_metric(|metrics| metrics.cold_bytes), 0);
+    assert_eq!(cluster.sum_metric(|metrics| metrics.moves_total), move_count);
+    assert!(count_downloaded_bytes() > TENANT_COUNT as u64 * 3_900_000);
+    let miss_count = cluster.sum_metric(|metrics| metrics.cache.miss_count);
+    scan_tenants(&cluster).await;
+    assert_eq!(cluster.sum_metric(|metrics| metrics.cache.miss_count), miss_count);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_api::{TenantGeneration, TenantOperation::*};
-use lantern_bucket::{Connectivity, FaultProfile};
+use lantern_bucket::{Backend, Condition, Connectivity, FaultProfile};
 use lantern_log::format::{HEADER_BYTES, decode_manifest, encode_manifest};
 use lantern_node::Layout;
 use serde_json::json;
@@ -45,13 +45,17 @@ async fn start_cluster(layout: Layout) -> TestCluster {
     cluster
 }
 
-fn change_checkpoint_state(cluster: &TestCluster, change: impl FnOnce(&mut Vec<u8>)) {
+fn encode_changed_manifest(cluster: &TestCluster, change: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let object = cluster.store.inspect_object(MANIFEST_KEY).unwrap();
     let mut manifest = decode_manifest(&"lab".parse().unwrap(), &object).unwrap();
     let mut state = manifest.checkpoint_state.to_vec();
     change(&mut state);
     manifest.checkpoint_state = state.into();
-    cluster.store.overwrite_object(MANIFEST_KEY, Some(encode_manifest(&manifest)));
+    encode_manifest(&manifest)
+}
+
+fn change_checkpoint_state(cluster: &TestCluster, change: impl FnOnce(&mut Vec<u8>)) {
+    cluster.store.overwrite_object(MANIFEST_KEY, Some(encode_changed_manifest(cluster, change)));
 }
 
 /// Returns the damaged keys.
@@ -123,7 +127,8 @@ async fn tenant_with_a_damaged_checkpoint_state_is_erased() {
 
 #[tokio::test(start_paused = true)]
 async fn erasure_outlasts_stale_and_failing_listings() {
-    for outage_seconds in [0, 1200] {
+    for (is_damaged, outage_seconds) in [(false, 0), (false, 1200), (true, 0), (true, 1200)] {
+        println!("damaged: {is_damaged}");
         let mut options = create_options(Layout::Shared);
         options.tenant.orphan_collection_delay = Duration::from_millis(500);
         let cluster = TestCluster::start(1, options).await;
@@ -132,6 +137,14 @@ async fn erasure_outlasts_stale_and_failing_listings() {
         cluster.create_tenant(0, "lab").await;
         commit_secret(&cluster, "in-run", 1).await;
         cluster.call_operation(0, "lab", Checkpoint).await;
+        if is_damaged {
+            // `overwrite_object` would also bring the listings up to date.
+            let manifest = encode_changed_manifest(&cluster, |state| state.truncate(9));
+            cluster.store.put(MANIFEST_KEY, manifest.into(), Condition::None).await.unwrap();
+            restart_node(&cluster).await;
+            let reply = commit_secret(&cluster, "refused", 1).await;
+            assert_eq!(reply.body["error"]["code"], "corruption");
+        }
         assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
         // The listings whose times derive from `orphan_collection_delay` have missed the run.
         sleep_seconds(20).await;

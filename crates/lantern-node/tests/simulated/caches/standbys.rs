@@ -172,8 +172,8 @@ async fn payload_of_an_absent_node_does_not_displace_the_indexes_for_the_next_fa
 }
 
 /// Returns the cache misses of one text search in each tenant after a crash of the owner.
-async fn count_misses_of_first_searches(has_standbys: bool) -> u64 {
-    let fixture = Fixture::start(4, 12, false).await;
+async fn count_misses_of_first_searches(has_standbys: bool) -> Vec<u64> {
+    let mut fixture = Fixture::start(4, 12, false).await;
     if has_standbys {
         fixture.wait_for_standbys().await;
     }
@@ -181,18 +181,24 @@ async fn count_misses_of_first_searches(has_standbys: bool) -> u64 {
     fixture.cluster.store.set_profile(profile);
     fixture.cluster.kill_node(0);
     let text = json!({"field": "body", "query": "sealed 7"});
-    let replies =
-        fixture.query_tenants(json!({"type": "search", "text": text, "select": []})).await;
-    assert!(replies.iter().all(|(_, result)| result["rows"].as_array().unwrap().len() == 10));
-    fixture.count_misses()
+    let mut miss_counts = Vec::new();
+    for tenant in fixture.tenants.clone() {
+        fixture.tenants = vec![tenant];
+        let replies =
+            fixture.query_tenants(json!({"type": "search", "text": text, "select": []})).await;
+        assert_eq!(replies[0].1["rows"].as_array().unwrap().len(), 10);
+        miss_counts.push(fixture.count_misses() - miss_counts.iter().sum::<u64>());
+    }
+    miss_counts
 }
 
 #[tokio::test(start_paused = true)]
 async fn standbys_save_the_index_misses_of_the_first_text_searches() {
-    let warm_count = count_misses_of_first_searches(true).await;
-    let cold_count = count_misses_of_first_searches(false).await;
+    let warm_counts = count_misses_of_first_searches(true).await;
+    let cold_counts = count_misses_of_first_searches(false).await;
     // The returned rows are payload, which no standby caches.
-    assert!(warm_count + 12 <= cold_count, "{warm_count}, {cold_count}");
+    let mut pairs = warm_counts.iter().zip(&cold_counts);
+    assert!(pairs.all(|(warm, cold)| warm < cold), "{warm_counts:?}, {cold_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
