@@ -15,6 +15,7 @@ from .bulk_model import BULK_TENANT
 from .call_checks import check_calls
 from .client import SHORT_TIMEOUT
 from .history_checks import build_history_checks
+from .indexing import INDEXED_PREFIX
 from .lifecycle import check_lifecycles, is_answered
 from .model import Abort, Model
 from .outcomes import Watermark, get_outcome
@@ -66,6 +67,8 @@ def check_request_id(exchanges: list[Exchange], report: Report) -> Request:
 
 
 def get_read_promise(read: Exchange) -> str:
+    if read.tenant.startswith(INDEXED_PREFIX):
+        return "indexing"
     if read.label.startswith(SEARCH_PAGES_LABEL):
         return "search-pages"
     return "snapshot" if "at_position" in read.request else "cursor" if read.label else "P3"
@@ -340,8 +343,9 @@ def check_record(record: Record, process_count: int = 1) -> Report:
     for exchange in sorted(record.exchanges, key=lambda exchange: exchange.start_time):
         by_tenant[exchange.tenant].append(exchange)
     record_checks = (check_lifecycles, check_calls, check_backup_commands, check_errors, check_observations)
+    tenants = record.tenants + record.sparse_tenants + record.indexed_tenants
     checks = [
-        *(partial(check_tenant, record, by_tenant[tenant]) for tenant in record.tenants + record.sparse_tenants),
+        *(partial(check_tenant, record, by_tenant[tenant]) for tenant in tenants),
         *build_history_checks(record),
         *(partial(check, record) for check in record_checks),
     ]

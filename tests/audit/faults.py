@@ -8,11 +8,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node, wait_until
+from .indexing import IndexingClient
 from .large_history import LargeRowClient
 from .lifecycle import build_upsert
 from .overload import apply_query_load
 from .record import Fault, Json
-from .workload import Workload
+from .workload import SCHEMA, Workload
 
 FAULT_KINDS = [
     "sigterm",
@@ -36,6 +37,7 @@ FAULT_KINDS = [
     "rolling_restart_in_overload",
     "queried_creation",
     "kill_all_after_copy",
+    "kill_all_in_indexing",
 ]
 PARTITION_FAULT_KINDS = ["isolated_node", "one_way_partition", "even_partition", "broken_link"]
 # These change the simulator's profile, so they cannot run on another S3 server.
@@ -181,6 +183,17 @@ class Injector(Workload):
         fault.start_time = self.state.recorder.get_time()
         self.inject_kill_all(index, fault)
         self.send_conditionally(source, "DELETE", "?purge=true")
+
+    def inject_kill_all_in_indexing(self, index: int, fault: Fault) -> None:
+        """Declares the fields of tenants one after another, so that the kill interrupts each at another step."""
+        client = IndexingClient(self.state, f"{self.random.random()}", self.timeout)
+        with ThreadPoolExecutor(12) as executor:
+            tenants = list(executor.map(lambda _: client.load_unindexed_tenant(), range(12)))
+            for tenant in tenants:
+                client.send_until_answered(tenant, "PUT", "", SCHEMA)
+            fault.start_time = self.state.recorder.get_time()
+            self.inject_kill_all(index, fault)
+            list(executor.map(client.wait_for_activation, tenants))
 
     def inject_stale_cache(self, index: int, _: Fault) -> None:
         """Restarts a node with a copy of its cache from before its last few seconds of work."""

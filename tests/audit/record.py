@@ -117,6 +117,8 @@ class Record:
     tenants: list[str] = field(default_factory=list)
     # Each has one sequential client, and neither its receipts nor its availability are checked.
     sparse_tenants: list[str] = field(default_factory=list)
+    # Like those, but their text and vector fields are indexed in place.
+    indexed_tenants: list[str] = field(default_factory=list)
     # Those of `tenants` that start with thousands of passages.
     large_tenants: list[str] = field(default_factory=list)
     # The planned moves that the nodes' metrics showed, by the placement rule that caused them.
@@ -185,6 +187,7 @@ PROMISES = {
     "search-pages": "the pages of a search at one position have each hit once, and expire only with an epoch",
     "snapshot": "a pinned snapshot stays readable and unchanged across takeovers",
     "schema": "declared and dropped fields take effect, and dropped values never return",
+    "indexing": "a declaration over existing rows becomes active, and every search that succeeds covers all rows",
     "deletion": "a deleted tenant is gone at once, and is empty at later positions when recreated",
     "once-sdk": "an SDK call takes effect at most once, through retries, a load balancer and recreation",
     "once-headers": "an HTTP call with the conditional headers takes effect at most once",

@@ -16,6 +16,7 @@ from .client import LONG_TIMEOUT, SHORT_TIMEOUT, SharedState
 from .cluster import Cluster, Recorder
 from .faults import PARTITION_FAULT_KINDS, Injector
 from .history import HISTORY_PREFIX, list_live_tenants, read_final_history, run_history_tenant
+from .indexing import IndexingClient
 from .large_history import LargeRowClient, create_large_feed_tenant
 from .large_workload import PASSAGE_SCAN, PASSAGE_SCHEMA, LargeWorkload
 from .lifecycle import MARKER_PATTERN, Lifecycle
@@ -84,6 +85,7 @@ def build_client_loops(
     for index in range(3):
         loops.append((functools.partial(run_history_tenant, Workload(state, f"{seed}-history-{index}", 0)), 0.1))
     loops.append((LostReplyClient(state, f"{seed}-lost-replies").run_repetitions, 0.1))
+    loops.append((IndexingClient(state, f"{seed}-indexing", LONG_TIMEOUT).run_indexing, 1))
     if options.has_bulk_tenant:
         bulk_client = create_bulk_tenant(state, seed)
         loops += [(bulk_client.run_tenant, 0), (bulk_client.run_copy_checks, 0)]
@@ -181,6 +183,12 @@ def read_final_state(state: SharedState, client: Workload) -> None:
         futures += [executor.submit(read_final_rows, state, tenant, kind) for tenant, kind in client_kinds.items()]
         history_tenants = list_live_tenants(record.exchanges, HISTORY_PREFIX)
         futures += [executor.submit(read_final_history, client, tenant) for tenant in history_tenants]
+        futures += [
+            executor.submit(
+                client.send_until_answered, tenant, "POST", "/query", Workload.generate_query(client, tenant)
+            )
+            for tenant in record.indexed_tenants
+        ]
         futures.append(executor.submit(LargeRowClient(state, "final").read_unused_copies))
     for future in futures:
         future.result()

@@ -351,7 +351,7 @@ def test_checker_rejects_falsified_history(record: Record, falsify: Callable[[Re
     # Replaying the long-lived tenants takes most of a check's time.
     tenants = record.tenants[-1:] if promise == "backup" else []
     falsified = dataclasses.replace(
-        record, exchanges=list(record.exchanges), tenants=tenants, sparse_tenants=[], calls=[]
+        record, exchanges=list(record.exchanges), tenants=tenants, sparse_tenants=[], indexed_tenants=[], calls=[]
     )
     assert promise not in check_record(falsified).get_violated_promises()
     falsify(falsified)

@@ -7,13 +7,15 @@ from collections.abc import Iterator
 
 import pytest
 
-from . import large_history
+from . import indexing, large_history
 from .checks import check_record
-from .client import SharedState
+from .client import LONG_TIMEOUT, SharedState
 from .cluster import Cluster, Recorder
+from .indexing import IndexingClient
 from .load_balancer import Request, Response
 from .lost_replies import LostReplyClient, ReplyDroppingProxy
 from .record import Record
+from .workload import SCHEMA
 
 
 @pytest.fixture(scope="module")
@@ -77,3 +79,34 @@ def test_row_that_is_missing_from_an_unused_copy_is_reported(
     client.send_until_answered(target, "POST", "/commit", client.build_commit([{"op": "delete", "id": "b"}]))
     client.read_unused_copies()
     assert check_record(state.recorder.record).get_violated_promises() == {"copy"}
+
+
+def test_row_that_is_missing_from_an_index_built_in_place_is_reported(state: SharedState) -> None:
+    client, record = IndexingClient(state, "complete", LONG_TIMEOUT), state.recorder.record
+    client.run_indexing()
+    (tenant,) = record.indexed_tenants
+    read = client.send_until_answered(tenant, "POST", "/query", client.generate_query(tenant))
+    for result in read.reply["results"][-2:]:
+        assert not check_record(record).get_violated_promises()
+        row = result["rows"].pop()
+        assert check_record(record).get_violated_promises() == {"indexing"}
+        result["rows"].append(row)
+
+
+def test_lost_declaration_is_reported(state: SharedState) -> None:
+    client = IndexingClient(state, "lost", LONG_TIMEOUT)
+    tenant = client.load_unindexed_tenant()
+    client.send_conditionally(tenant, "PUT", "", {"text": SCHEMA["text"]})
+    client.wait_for_activation(tenant)
+    assert "indexing" in check_record(state.recorder.record).get_violated_promises()
+
+
+def test_declaration_that_stays_pending_is_reported(state: SharedState, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(indexing, "MAX_ATTEMPT_COUNT", 1)
+    client = IndexingClient(state, "pending", LONG_TIMEOUT)
+    tenant = client.load_unindexed_tenant()
+    invalid_row = {"op": "upsert", "id": "invalid", "fields": {"kind": "invalid", "embedding": [1]}}
+    client.send_until_answered(tenant, "POST", "/commit", client.build_commit([invalid_row]))
+    client.send_conditionally(tenant, "PUT", "", SCHEMA)
+    client.wait_for_activation(tenant)
+    assert check_record(state.recorder.record).get_violated_promises() == {"indexing"}

@@ -32,6 +32,9 @@ class Workload(Client):
 
     def create_tenant(self, tenant: str) -> None:
         self.send_until_answered(tenant, "PUT", "", SCHEMA)
+        self.create_accounts(tenant)
+
+    def create_accounts(self, tenant: str) -> None:
         rows: dict[str, Json] = {row_id: {"kind": "account", "balance": INITIAL_BALANCE} for row_id in ACCOUNT_IDS}
         rows["counter"] = {"kind": "counter", "value": 0}
         operations = [{"op": "upsert", "id": row_id, "fields": fields} for row_id, fields in rows.items()]
