@@ -334,8 +334,8 @@ def test_parallel_check_gives_the_same_report(record: Record) -> None:
 
 
 def test_every_promise_has_a_falsification() -> None:
-    """`test_bulk_model.py` falsifies `bulk`, since the short audit has no bulk tenant."""
-    assert {*FALSIFICATIONS.values(), *HISTORY_FALSIFICATIONS.values(), "bulk"} == set(PROMISES)
+    """`test_bulk_model.py` falsifies `bulk`, and `test_sequential_clients.py` falsifies `indexing`."""
+    assert {*FALSIFICATIONS.values(), *HISTORY_FALSIFICATIONS.values(), "bulk", "indexing"} == set(PROMISES)
 
 
 @pytest.mark.parametrize("falsify", FALSIFICATIONS, ids=lambda function: function.__name__)
