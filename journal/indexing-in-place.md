@@ -28,6 +28,12 @@ refuses queries, and an owner rewrites its runs. Activating by a manifest write,
 | Refuse invalid commits from the declaration on | A mistaken declaration, such as `year` as text, stops the application's writes |
 | Stay pending, and constrain nothing until the activation | Chosen. The last check runs with the append gate closed, on the few records since the previous one |
 
+## Scheduling
+
+The first version bounded rewrites for each tenant, at half of its merges, and forgot that applications send every tenant's schema when they start. At full size that
+queued 4,800 rewrites ahead of the tiering merges: they took 17 of 60 cores, tenants rose to 51 runs, and queries were refused for 2 minutes. Now a node has one permit for each four cores.
+A rewrite reserves its runs only once it has that, and takes a merge permit only if one is free. With 60 tenants on virtual time, the most pending merges fell from 57 to 1.
+
 ## Memory
 
 Inverting rows takes 48 bytes for each term occurrence, which is 7 GB for a million chunks of 150 words. Each batch of 8 MiB is therefore encoded into term blocks at

@@ -58,6 +58,8 @@ pub struct TenantContext {
     /// One for each background merge that may run on this node. A short merge never waits for a long one.
     pub(crate) short_merge_permits: Arc<Semaphore>,
     pub(crate) long_merge_permits: Arc<Semaphore>,
+    /// One for each of those merges that may run only to add an index.
+    pub(crate) indexing_permits: Arc<Semaphore>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     write_version_source: Arc<dyn Fn() -> u8 + Send + Sync>,
 }
@@ -94,6 +96,7 @@ impl TenantContext {
             deletion_queue,
             short_merge_permits: Arc::new(Semaphore::new(core_count)),
             long_merge_permits: Arc::new(Semaphore::new(core_count.div_ceil(2))),
+            indexing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
             flush_requests,
             write_version_source: Arc::new(|| 0),
         }

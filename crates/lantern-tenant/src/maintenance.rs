@@ -145,9 +145,8 @@ impl Maintenance {
     fn start_merges(self: &Arc<Self>, checkpoint: &mut Checkpoint) {
         while self.pending_merges.get_count() < self.scope.get_options().max_merge_count {
             let parts = checkpoint.get_view().snapshot.get_part_statistics();
-            let schedule = checkpoint.get_schedule();
-            let Some(part_ids) = (schedule.select_background_runs(&parts, self.get_record_count()))
-                .or_else(|| schedule.select_unindexed_runs(&parts))
+            let Some(part_ids) =
+                checkpoint.get_schedule().select_background_runs(&parts, self.get_record_count())
             else {
                 return;
             };

@@ -21,8 +21,6 @@ pub(crate) struct MergeSchedule {
     conditions: TenantConditions,
     /// Runs that a merge could not read because one of them is corrupt.
     unmergeable_parts: BTreeSet<PartId>,
-    /// Runs that must be rewritten because they lack an index.
-    unindexed_parts: BTreeSet<PartId>,
 }
 
 impl MergeSchedule {
@@ -35,7 +33,6 @@ impl MergeSchedule {
             idle_record_count: None,
             conditions: TenantConditions { jitter, ..Default::default() },
             unmergeable_parts: BTreeSet::new(),
-            unindexed_parts: BTreeSet::new(),
         };
         schedule.record_runs(view);
         schedule
@@ -67,34 +64,25 @@ impl MergeSchedule {
         self.unmergeable_parts.extend(part_ids);
     }
 
-    /// Fails if no merge can read one of `part_ids`.
-    pub fn add_unindexed_parts(&mut self, part_ids: Vec<PartId>) -> Result<(), ApiError> {
+    /// Returns one of the runs `part_ids` that no merge has reserved, or several small ones. Fails if
+    /// no merge can read one of them.
+    pub fn select_unindexed_runs(
+        &self,
+        mut parts: Vec<PartStatistics>,
+        part_ids: &[PartId],
+    ) -> Result<Vec<PartId>, ApiError> {
         if part_ids.iter().any(|id| self.unmergeable_parts.contains(id)) {
             return Err(ApiError::new(ErrorCode::Corruption, "a corrupt run cannot be indexed"));
         }
-        self.unindexed_parts.extend(part_ids);
-        Ok(())
-    }
-
-    /// Returns an unindexed run, or several small ones. Their merges take at most half of the
-    /// tenant's, so that those which bound the run count still start when they are due.
-    pub fn select_unindexed_runs(&self, parts: &[PartStatistics]) -> Option<Vec<PartId>> {
-        let options = &self.context.options;
-        let (reserved_parts, mut parts): (Vec<_>, Vec<_>) = (parts.iter())
-            .filter(|part| self.unindexed_parts.contains(&part.id))
-            .filter(|part| !self.unmergeable_parts.contains(&part.id))
-            .partition(|part| part.is_reserved);
-        if self.is_closing || 2 * reserved_parts.len() >= options.max_merge_count {
-            return None;
-        }
+        parts.retain(|part| part_ids.contains(&part.id) && !part.is_reserved && !self.is_closing);
         parts.sort_by_key(|part| part.summary.byte_count);
-        let mut remaining_bytes =
-            parts.first()?.summary.byte_count.max(options.max_inline_merge_bytes);
-        let select_part = |part: &&PartStatistics| {
+        let first_bytes = parts.first().map_or(0, |part| part.summary.byte_count);
+        let mut remaining_bytes = first_bytes.max(self.context.options.max_inline_merge_bytes);
+        let select_part = |part: &PartStatistics| {
             remaining_bytes = remaining_bytes.checked_sub(part.summary.byte_count)?;
             Some(part.id)
         };
-        Some(parts.iter().map_while(select_part).collect())
+        Ok(parts.iter().map_while(select_part).collect())
     }
 
     fn is_idle(&self, record_count: u64) -> bool {

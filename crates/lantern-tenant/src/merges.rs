@@ -6,7 +6,7 @@ use std::{
 };
 
 use lantern_snapshot::PartId;
-use tokio::sync::{SemaphorePermit, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use crate::{policy::RunSize, scope::TenantScope, view::View};
 
@@ -27,6 +27,11 @@ impl MergeSize {
         let output_bytes = inputs.map(|part| RunSize::estimate(part, 0).live_bytes).sum();
         let is_short = output_bytes <= scope.get_options().compaction.max_short_merge_bytes;
         Self { output_bytes, is_short }
+    }
+
+    pub fn get_permits(self, scope: &TenantScope) -> &Semaphore {
+        let context = scope.get_context();
+        if self.is_short { &context.short_merge_permits } else { &context.long_merge_permits }
     }
 
     /// Gives the merge its deadline. A tenant's transfers are sent in that order, so its merges
@@ -83,13 +88,7 @@ impl PendingMerges {
 
 impl PendingMerge {
     pub async fn acquire_permit(&self) -> SemaphorePermit<'_> {
-        let context = self.scope.get_context();
-        let permits = if self.size.is_short {
-            &context.short_merge_permits
-        } else {
-            &context.long_merge_permits
-        };
-        permits.acquire().await.expect("the semaphore is never closed")
+        self.size.get_permits(&self.scope).acquire().await.expect("the semaphore is never closed")
     }
 }
 

@@ -1,16 +1,23 @@
-//! Has the runs that lack an index rewritten by background merges.
+//! Rewrites the runs that lack an index, one merge at a time.
+//!
+//! All tenants of a node may need that at once, so each merge first waits for one of the node's indexing
+//! permits. It reserves no run meanwhile, and never queues for a merge permit: due merges go first.
 
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::QueryRequest;
 use lantern_run::{QUERY_READ_OPTIONS, TenantSchema, words::has_stored_words};
 use lantern_snapshot::{Part, PartId};
+use tokio::sync::SemaphorePermit;
 
 use super::Maintenance;
-use crate::error::Result;
+use crate::{
+    error::{Result, verify_corruption},
+    merges::MergeSize,
+};
 
-/// How often the runs are listed again. A merge from before the declaration may have added one.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The pause when other merges hold the runs or all merge permits.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// A query derives the words of this many rows in about 50 ms, which is not worth a rewrite.
 const MAX_DERIVED_WORDS_ROW_COUNT: u32 = 4096;
@@ -25,6 +32,7 @@ impl Maintenance {
             let snapshot = checkpoint.get_view().snapshot.clone();
             if snapshot.get_schema().get_drop_generation() < generation {
                 drop(checkpoint);
+                let _permit = self.acquire_indexing_permit().await;
                 self.write_checkpoint().await?;
             } else if snapshot.count_rows_before(generation) > 0 {
                 drop(checkpoint);
@@ -34,7 +42,7 @@ impl Maintenance {
                 };
                 let parts = snapshot.load_parts().await?;
                 let part_ids = parts.iter().filter(is_unindexed).map(Part::get_id).collect();
-                self.request_rewrites(part_ids).await?;
+                self.rewrite_next_runs(part_ids).await?;
             } else {
                 if checkpoint.indexed_generation < generation
                     && !schema.get_pending_fields().is_empty()
@@ -75,17 +83,59 @@ impl Maintenance {
                 return Ok(());
             }
             drop(view);
-            self.request_rewrites(part_ids).await?;
+            if let Err(error) = self.rewrite_next_runs(part_ids).await {
+                self.scope.report_failure("Indexing", &error);
+                tokio::time::sleep(self.scope.get_options().settle_delay).await;
+            }
         }
     }
 
-    /// Makes the merges of `part_ids` due, and waits for one poll interval.
-    async fn request_rewrites(self: &Arc<Self>, part_ids: Vec<PartId>) -> Result<()> {
-        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        checkpoint.get_schedule().add_unindexed_parts(part_ids)?;
-        self.start_merges(&mut checkpoint);
-        drop(checkpoint);
-        tokio::time::sleep(POLL_INTERVAL).await;
+    async fn acquire_indexing_permit(&self) -> SemaphorePermit<'_> {
+        self.scope
+            .get_context()
+            .indexing_permits
+            .acquire()
+            .await
+            .expect("the semaphore is never closed")
+    }
+
+    /// Merges some of `part_ids`, or pauses if that is not possible now.
+    async fn rewrite_next_runs(self: &Arc<Self>, part_ids: Vec<PartId>) -> Result<()> {
+        if !self.try_rewrite_runs(&part_ids).await? {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
         Ok(())
+    }
+
+    async fn try_rewrite_runs(self: &Arc<Self>, part_ids: &[PartId]) -> Result<bool> {
+        let _indexing_permit = self.acquire_indexing_permit().await;
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        self.start_merges(&mut checkpoint);
+        let view = checkpoint.get_view().clone();
+        let parts = view.snapshot.get_part_statistics();
+        let part_ids = checkpoint.get_schedule().select_unindexed_runs(parts, part_ids)?;
+        let size = MergeSize::estimate(&self.scope, &view, &part_ids);
+        let (false, Ok(_gate_guard), Ok(_merge_permit)) = (
+            part_ids.is_empty(),
+            self.merge_gate.try_read(),
+            size.get_permits(&self.scope).try_acquire(),
+        ) else {
+            return Ok(false);
+        };
+        let reservation = view.reserve_parts(&part_ids)?;
+        let merge = self.pending_merges.add_merge(&self.scope, size);
+        drop(checkpoint);
+        let result =
+            verify_corruption(&self.log, self.merge_runs(view, part_ids.clone()).await).await;
+        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        drop((merge, reservation));
+        match &result {
+            Ok(()) => self.start_merges(&mut checkpoint),
+            Err(error) if error.get_unreadable_data_error().is_some() => {
+                checkpoint.get_schedule().exclude_parts(part_ids)
+            }
+            Err(_) => {}
+        }
+        result.map(|()| true)
     }
 }

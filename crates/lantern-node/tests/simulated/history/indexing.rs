@@ -122,3 +122,30 @@ async fn indexing_paths_and_arrays_wait_for_write_version_3() {
     tenant.commit_operations([upsert]).await;
     assert_eq!(tenant.list_ids(scan).await, json!(["a", "b"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn tenants_that_index_at_once_share_a_quarter_of_the_cores() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    let names = Vec::from_iter((0..60).map(|index| format!("tenant{index}")));
+    let send_to_all = async |operation: lantern_api::TenantOperation, body: Value| {
+        let requests =
+            names.iter().map(|name| cluster.send_request(0, name, operation.clone(), &body));
+        Vec::from_iter(
+            futures::future::join_all(requests).await.into_iter().map(|reply| reply.unwrap().body),
+        )
+    };
+    let upsert = json!({"op": "upsert", "id": "a", "fields": {"text": "sealed"}});
+    send_to_all(PutSchema, json!({})).await;
+    send_to_all(Commit, json!({"request_id": "a", "operations": [upsert]})).await;
+    send_to_all(Checkpoint, json!({})).await;
+    send_to_all(PutSchema, create_declarations()).await;
+    let mut max_merge_count = 0;
+    for _ in 0..4000 {
+        max_merge_count = max_merge_count.max(cluster.get_metrics(0).tenant.pending_merge_count);
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    assert_eq!(max_merge_count as usize, cluster.runtime.get_core_count().div_ceil(4));
+    for description in send_to_all(Describe, json!({})).await {
+        assert!(description["schema"]["text"]["text"].is_object(), "{description}");
+    }
+}
