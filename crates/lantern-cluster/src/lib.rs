@@ -40,7 +40,9 @@ pub use lease::MEMBERSHIP_LEASE_WAIT;
 pub use member_list::{MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate};
-pub use planner::{ChangeReason, NodeLoad, Planner, RoleChange, TenantLoad};
+pub use planner::{
+    ChangeReason, MIN_OVERLOAD_UTILIZATION, NodeLoad, Planner, RoleChange, TenantLoad,
+};
 pub use probe::PeerReport;
 pub use protocol::{Channel, Envelope, VersionRange};
 pub use transport::{PeerTransport, TransportError, select_connection};

@@ -49,8 +49,10 @@ impl Assignment {
         self.standby.iter().chain(&self.readers).chain(&self.cache_homes).copied()
     }
 
+    /// Returns whether `host` is one of [`Self::iterate_caches`], or is about to get the tenant.
     pub fn has_cache_on(&self, host: HostId) -> bool {
         self.iterate_caches().any(|other| other == host)
+            || (self.planned_owner == host && self.owner != host)
     }
 
     /// Returns the home of the object with `key`, by rendezvous hashing among the eligible ones.

@@ -106,9 +106,10 @@ pub(crate) enum MoveReadiness {
     /// It can serve the tenant, but its warming has failed or its cache has no space.
     Cold,
     Declined,
-    /// Its downloads have not finished yet. Before write version 3, that is `Cold` too.
-    Warming {
+    /// Replaces `Cold` from write version 3 on.
+    Incomplete {
         missing_bytes: u64,
+        is_downloading: bool,
     },
 }
 

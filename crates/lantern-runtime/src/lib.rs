@@ -68,11 +68,11 @@ impl Runtime {
         }
     }
 
-    /// Returns the CPU time of this process plus the idle time of the cores that it may run on, if
-    /// the system reports that. Other processes and the hypervisor have taken the rest.
-    pub fn read_available_cpu_time(&self) -> Option<Duration> {
+    /// Returns the idle time of the cores that this process may run on, if the system reports it.
+    /// Stolen time is subtracted, since a contended hypervisor would not grant all idle time.
+    pub fn read_spare_cpu_seconds(&self) -> Option<f64> {
         match &self.0 {
-            Backend::Real(_) => real::read_available_cpu_time(),
+            Backend::Real(_) => real::read_spare_cpu_seconds(),
             Backend::Simulated(_) => None,
         }
     }

@@ -33,8 +33,8 @@ impl ThreadPools {
             builder.enable_all().thread_name(name).worker_threads(thread_count.max(1));
             builder
         };
-        // Under overload, refusals need I/O time too, so a two-core node may use both for it.
-        let io_thread_count = core_count.div_ceil(2).clamp(core_count.min(2), MAX_IO_THREAD_COUNT);
+        // A backlog of commits and their retries must be able to take cores from queries.
+        let io_thread_count = (core_count * 3).div_ceil(4).min(MAX_IO_THREAD_COUNT);
         Ok(Self {
             io: create_builder("io", io_thread_count).build()?,
             write: create_builder("write", count_compute_threads(core_count))
@@ -120,19 +120,24 @@ pub(crate) fn get_thread_cpu_time() -> Duration {
 }
 
 #[cfg(target_os = "linux")]
-pub(crate) fn read_available_cpu_time() -> Option<Duration> {
+pub(crate) fn read_spare_cpu_seconds() -> Option<f64> {
     use procfs::CurrentSI;
     let affinity = rustix::thread::sched_getaffinity(None).ok()?;
     let cores = procfs::KernelStats::current().ok()?.cpu_time.into_iter();
     let cores = (0..rustix::thread::CpuSet::MAX_CPU).zip(cores);
     let cores = cores.filter(|(index, _)| affinity.is_set(*index));
-    let idle_ms = cores.map(|(_, time)| time.idle_ms() + time.iowait_ms().unwrap_or(0)).sum();
+    let (idle_ms, stolen_ms) = cores.fold((0, 0), |(idle_ms, stolen_ms), (_, time)| {
+        (
+            idle_ms + time.idle_ms() + time.iowait_ms().unwrap_or(0),
+            stolen_ms + time.steal_ms().unwrap_or(0),
+        )
+    });
     // A sandboxed kernel reports zeros.
-    (idle_ms > 0).then(|| read_clock(ClockId::ProcessCPUTime) + Duration::from_millis(idle_ms))
+    (idle_ms > 0).then(|| (idle_ms as f64 - stolen_ms as f64) / 1000.0)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn read_available_cpu_time() -> Option<Duration> {
+pub(crate) fn read_spare_cpu_seconds() -> Option<f64> {
     None
 }
 

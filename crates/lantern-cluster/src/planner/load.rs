@@ -5,13 +5,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
+/// The time of one request on the I/O threads, with the transfers of its data. No task is charged
+/// for that.
+pub(super) const REQUEST_CPU_SECONDS: f64 = 350e-6;
+
+/// On a machine without idle time, the kernel would give a node about this fraction of its cores.
+const MIN_AVAILABLE_FRACTION: f64 = 0.25;
+
 /// The capacity of a node, and what its tenants use.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeLoad {
     pub host: HostId,
     /// Whether it may get new roles and tenants. It keeps its present ones in any case.
     pub accepts_roles: bool,
-    /// Without those that other processes and the hypervisor take.
     pub core_count: f64,
     /// The work that one core does in a second, in a unit that all nodes share.
     pub core_speed: f64,
@@ -22,6 +28,21 @@ pub struct NodeLoad {
     pub tenants: Vec<TenantLoad>,
     /// The cores that the node uses as a reader of other nodes' tenants.
     pub reader_cores: Vec<(TenantName, f32)>,
+}
+
+impl NodeLoad {
+    /// Counts only the cores that tenants use, and `idle_cores`. A node without idle time is then
+    /// fully utilized, whether refusals, the kernel, other processes or the hypervisor take the rest.
+    pub fn limit_core_count(self, idle_cores: f64) -> Self {
+        let owner_cores = self.tenants.iter().map(|tenant| {
+            f64::from(tenant.write_cores + tenant.query_cores)
+                + f64::from(tenant.request_rate) * REQUEST_CPU_SECONDS
+        });
+        let reader_cores = self.reader_cores.iter().map(|(_, cores)| f64::from(*cores));
+        let core_count = (idle_cores + owner_cores.chain(reader_cores).sum::<f64>())
+            .clamp(MIN_AVAILABLE_FRACTION * self.core_count, self.core_count);
+        Self { core_count, ..self }
+    }
 }
 
 /// What one tenant uses on its owner.

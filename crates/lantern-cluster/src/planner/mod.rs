@@ -26,6 +26,7 @@ use std::{
 
 use lantern_api::TenantName;
 pub use load::{NodeLoad, TenantLoad};
+pub use moves::MIN_OVERLOAD_UTILIZATION;
 
 use self::model::ClusterModel;
 use crate::{Assignment, HostId, Plan};
@@ -35,7 +36,7 @@ use crate::{Assignment, HostId, Plan};
 const RETENTION_ROUND_COUNT: u32 = 15 * 60 / 2;
 
 /// A tenant with cache homes takes minutes to warm, so it keeps the roles that it does not need,
-/// readers included, until after the next day's peak.
+/// readers included, until after the next day's peak. A busy cluster with full caches does not wait.
 const DIVIDED_RETENTION_ROUND_COUNT: u32 = 36 * 3600 / 2;
 
 /// Such a tenant gets another reader only after it has needed one for this many rounds. A shorter
@@ -83,6 +84,8 @@ pub struct Planner {
     surpluses: RoundCounts,
     /// Of those that need more readers.
     shortages: RoundCounts,
+    /// Whether the roles of the previous round left too little cache for standbys.
+    are_caches_full: bool,
 }
 
 /// For how many consecutive rounds a condition has held for each tenant.
@@ -116,10 +119,13 @@ impl Planner {
     ) -> (Plan, Vec<RoleChange>) {
         self.surpluses.start_round();
         self.shortages.start_round();
-        let mut retains_surplus = |name: &TenantName, assignment: &Assignment| {
+        let mut retains_surplus = |name: &TenantName, assignment: &Assignment, is_peak: bool| {
             let round_count = self.surpluses.count_round(name);
             match assignment.cache_homes.is_empty() {
                 true => round_count <= RETENTION_ROUND_COUNT,
+                false if is_peak && self.are_caches_full => {
+                    round_count <= DIVIDED_SURGE_ROUND_COUNT
+                }
                 false => round_count <= DIVIDED_RETENTION_ROUND_COUNT,
             }
         };
@@ -129,7 +135,7 @@ impl Planner {
         let mut assignments: BTreeMap<_, _> = (previous.iterate_assignments())
             .filter(|(name, assignment)| {
                 tenants.binary_search_by_key(name, |tenant| &tenant.load.name).is_err()
-                    && retains_surplus(name, assignment)
+                    && retains_surplus(name, assignment, false)
             })
             .map(|(name, assignment)| (name.clone(), assignment.clone()))
             .collect();
@@ -139,7 +145,10 @@ impl Planner {
             let count = roles::count_readers(tenant).max(min_count);
             let is_deferred = match count.cmp(&present_count) {
                 Ordering::Less if tenant.load.is_recently_opened => true,
-                Ordering::Less => tenant.is_divided() && retains_surplus(name, &tenant.previous),
+                Ordering::Less => {
+                    tenant.is_divided()
+                        && retains_surplus(name, &tenant.previous, tenant.nominal_cpu == 0.0)
+                }
                 Ordering::Equal => false,
                 Ordering::Greater => {
                     tenant.is_divided()
@@ -155,8 +164,10 @@ impl Planner {
 
         roles::assign_roles(&mut tenants, &mut cluster);
         tenants.iter().for_each(|tenant| tenant.charge_successor(&mut cluster.nodes));
+        moves::pace_returns(&mut tenants, &cluster.nodes);
         moves::plan_moves(&mut tenants, &mut cluster);
 
+        self.are_caches_full = cluster.get_mean_fill(0.0) > model::MAX_MEAN_FILL;
         tracing::debug!(has_budget = cluster.has_download_budget(), nodes = %cluster, "planned");
 
         let mut changes = Vec::new();

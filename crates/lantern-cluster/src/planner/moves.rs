@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL},
+    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel},
     tenant::TenantModel,
 };
 
@@ -43,7 +43,7 @@ const STOP_TOLERANCE: Tolerance = Tolerance {
 };
 
 /// A node with less planned CPU utilization is not overloaded, however idle another one is.
-const MIN_OVERLOAD_UTILIZATION: f64 = 0.75;
+pub const MIN_OVERLOAD_UTILIZATION: f64 = 0.75;
 
 /// A full cache moves no tenant to a node whose CPU utilization would exceed this. At
 /// [`MIN_OVERLOAD_UTILIZATION`], the tenant would come back.
@@ -60,6 +60,23 @@ const MAX_PENDING_DOWNLOAD: f64 = 0.08;
 /// A tenant above either of these delays many requests at once, and moves only as a last resort.
 const MAX_SMALL_TENANT_CPU: f64 = 0.04;
 const MAX_SMALL_TENANT_BYTES: u64 = 512 << 20;
+
+/// A node that has returned gets tenants for this fraction of its CPU in each round. With its cold
+/// memory, they take about twice their usual CPU time at first.
+const RETURN_CPU_PER_ROUND: f64 = 0.08;
+
+/// Defers the returns that exceed [`RETURN_CPU_PER_ROUND`].
+pub(super) fn pace_returns(tenants: &mut [TenantModel], nodes: &[NodeModel]) {
+    let mut budgets =
+        Vec::from_iter(nodes.iter().map(|node| RETURN_CPU_PER_ROUND * node.capacity.cpu));
+    for tenant in tenants {
+        if tenant.can_move(nodes) && !tenant.previous.is_moving {
+            let budget = &mut budgets[tenant.planned_owner];
+            tenant.is_return_deferred = *budget <= 0.0;
+            *budget -= tenant.write_cpu + tenant.query_cpu;
+        }
+    }
+}
 
 pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
     let fill_scale = (cluster.get_mean_fill(0.0) / MAX_MEAN_FILL).max(1.0);

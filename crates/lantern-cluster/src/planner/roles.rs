@@ -56,7 +56,9 @@ pub(super) fn count_readers(tenant: &TenantModel) -> usize {
         true => (tenant.write_cpu.min(MAX_OWNER_CPU) + tenant.query_cpu) / MAX_OWNER_CPU,
         false => tenant.query_cpu / (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU),
     };
-    count_nodes(node_demand, 1 + tenant.previous.readers.len()).saturating_sub(1)
+    let count = count_nodes(node_demand, 1 + tenant.previous.readers.len());
+    let max_count = if tenant.is_divided() { (node_demand + 0.5).ceil() as usize } else { count };
+    count.min(max_count).saturating_sub(1)
 }
 
 /// Returns the number of readers that are ready before the tenant's queries come.

@@ -6,14 +6,10 @@ use twox_hash::XxHash3_64;
 
 use super::{
     ChangeReason,
-    load::{NodeLoad, TenantLoad},
+    load::{NodeLoad, REQUEST_CPU_SECONDS, TenantLoad},
     model::{ClusterModel, NodeModel, Resources},
 };
 use crate::{Assignment, HostId, Plan};
-
-/// The time of one request on the I/O threads, with the transfers of its data. No task is charged
-/// for that.
-const REQUEST_CPU_SECONDS: f64 = 350e-6;
 
 /// Each reader adds this fraction of that time, since the owner sends it every record.
 const READER_REQUEST_FRACTION: f64 = 0.15;
@@ -39,6 +35,8 @@ pub(super) struct TenantModel<'a> {
     pub reasons: Vec<ChangeReason>,
     pub owner: usize,
     pub planned_owner: usize,
+    /// Whether its return to `planned_owner` waits for a later round.
+    pub is_return_deferred: bool,
     pub standby: Option<usize>,
     pub readers: Vec<usize>,
     /// The number of readers that it should have.
@@ -47,7 +45,8 @@ pub(super) struct TenantModel<'a> {
     pub write_cpu: f64,
     /// On the owner and all readers together.
     pub query_cpu: f64,
-    nominal_cpu: f64,
+    /// It is 0 while the cluster is busy.
+    pub nominal_cpu: f64,
     pub index_cache: f64,
     pub payload_cache: f64,
 }
@@ -143,6 +142,10 @@ impl TenantModel<'_> {
         }
     }
 
+    pub fn can_move(&self, nodes: &[NodeModel]) -> bool {
+        self.owner != self.planned_owner && nodes[self.planned_owner].accepts_roles
+    }
+
     pub fn create_assignment(&self, nodes: &[NodeModel]) -> Assignment {
         let list_hosts = |indexes: &[usize]| {
             let mut hosts: Vec<_> = indexes.iter().map(|node| nodes[*node].host).collect();
@@ -152,7 +155,7 @@ impl TenantModel<'_> {
         Assignment {
             owner: nodes[self.owner].host,
             planned_owner: nodes[self.planned_owner].host,
-            is_moving: self.owner != self.planned_owner && nodes[self.planned_owner].accepts_roles,
+            is_moving: self.can_move(nodes) && !self.is_return_deferred,
             has_queries: self.load.has_queries,
             standby: self.standby.map(|node| nodes[node].host),
             readers: list_hosts(&self.readers),
@@ -193,6 +196,7 @@ pub(super) fn create_tenant_models<'a>(
             reasons: Vec::new(),
             owner,
             planned_owner: owner,
+            is_return_deferred: false,
             standby: None,
             readers: Vec::new(),
             reader_count: 0,

@@ -364,6 +364,21 @@ fn slow_node_gets_less_and_new_node_gets_its_share() {
 }
 
 #[test]
+fn node_without_idle_time_sheds_tenants_although_their_cpu_time_is_normal() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.run_until_stable();
+    let saturated = cluster.tenants[2999].1;
+    let limit_cores = |load: NodeLoad| {
+        let idle_cores = if load.host == saturated { 0.0 } else { CORE_COUNT };
+        load.limit_core_count(idle_cores)
+    };
+    let loads: Vec<_> = cluster.create_loads().into_iter().map(limit_cores).collect();
+    let (plan, _) = cluster.planner.compute_plan(&cluster.plan, &loads, &BTreeSet::new());
+    let assignments = plan.iterate_assignments().filter(|(_, assignment)| assignment.is_moving);
+    assert_eq!(BTreeSet::from_iter(assignments.map(|(_, moved)| moved.owner)), [saturated].into());
+}
+
+#[test]
 fn light_load_moves_tenants_only_to_a_new_node() {
     let mut cluster = ModelCluster::new(0.05);
     for (index, (load, owner)) in cluster.tenants.iter_mut().enumerate() {

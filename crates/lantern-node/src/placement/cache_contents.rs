@@ -31,7 +31,7 @@ pub(super) enum CacheUse {
 
 impl CacheUse {
     pub fn is_queried(self) -> bool {
-        self < Self::Announced
+        !matches!(self, Self::Announced | Self::StandbyIndex)
     }
 }
 
@@ -80,15 +80,15 @@ impl Placement {
         let host = self.context.get_host();
         let is_standby = assignment.is_some_and(|assignment| assignment.standby == Some(host));
         let is_reader = assignment.is_some_and(|assignment| assignment.readers.contains(&host));
+        let is_planned_owner = assignment.is_none_or(|assignment| assignment.planned_owner == host);
         let (index_use, payload_use) = match open {
             Some(_) => (Some(CacheUse::QueriedIndex), Some(CacheUse::OwnedPayload)),
             None if is_reader => (Some(CacheUse::QueriedIndex), Some(CacheUse::SharedPayload)),
-            None if announcement.is_some() => {
+            None if announcement.is_some() || is_planned_owner => {
                 (Some(CacheUse::Announced), Some(CacheUse::Announced))
             }
             None => (is_standby.then_some(CacheUse::StandbyIndex), None),
         };
-        let is_planned_owner = assignment.is_none_or(|assignment| assignment.planned_owner == host);
         let byte_count = checkpoint.count_bytes().iter().sum::<u64>() as f64;
         let weight = open.map_or(byte_count, |open| {
             (open.activity.lock().recent_query_count + 1.0) / byte_count

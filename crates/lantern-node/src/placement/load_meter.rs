@@ -18,11 +18,7 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Averages cover about this many samples. That of queries is shorter so that readers are added soon.
 const WRITE_SAMPLE_COUNT: u32 = 60;
 const QUERY_SAMPLE_COUNT: u32 = 15;
-const CAPACITY_SAMPLE_COUNT: u32 = 15;
-
-/// Without idle time, a process that uses little would seem to have no capacity. The kernel would
-/// give it at least about this fraction of its cores.
-const MIN_AVAILABLE_FRACTION: f64 = 0.5;
+const IDLE_SAMPLE_COUNT: u32 = 15;
 
 /// The speed of a core is measured on this many dependent hashes, which take about 0.1 ms.
 const CALIBRATION_HASH_COUNT: usize = 20_000;
@@ -52,9 +48,8 @@ struct Measurements {
     calibration_times: VecDeque<Duration>,
     /// The cores used for writes and for queries and the request rate, until `sample_time`.
     tenants: BTreeMap<TenantName, [MovingAverage; 3]>,
-    /// The cores that other processes and the hypervisor take from this node.
-    lost_cores: MovingAverage,
-    available_cpu_time: Option<Duration>,
+    idle_cores: Option<MovingAverage>,
+    spare_seconds: Option<f64>,
     sample_time: Duration,
 }
 
@@ -86,17 +81,15 @@ impl LoadMeter {
     pub fn sample_tenants(&self, tenants: BTreeMap<TenantName, f64>) {
         let now = self.context.runtime.now();
         let cpu_times = self.context.tenant_context.get_cpu_scheduler().take_cpu_times();
-        let available_time = self.context.runtime.read_available_cpu_time();
-        let Measurements { tenants: averages, lost_cores, available_cpu_time, sample_time, .. } =
+        let latest_spare_seconds = self.context.runtime.read_spare_cpu_seconds();
+        let Measurements { tenants: averages, idle_cores, spare_seconds, sample_time, .. } =
             &mut *self.measurements.lock();
         let interval = now.saturating_sub(std::mem::replace(sample_time, now)).max(SAMPLE_INTERVAL);
         if let Some((previous, current)) =
-            std::mem::replace(available_cpu_time, available_time).zip(available_time)
+            std::mem::replace(spare_seconds, latest_spare_seconds).zip(latest_spare_seconds)
         {
-            let core_count = self.context.runtime.get_core_count() as f64;
-            let fraction = current.saturating_sub(previous).div_duration_f64(interval) / core_count;
-            let fraction = fraction.clamp(MIN_AVAILABLE_FRACTION, 1.0);
-            lost_cores.add_sample((1.0 - fraction) * core_count, CAPACITY_SAMPLE_COUNT);
+            let sample = (current - previous).max(0.0) / interval.as_secs_f64();
+            idle_cores.get_or_insert_default().add_sample(sample, IDLE_SAMPLE_COUNT);
         }
         averages.retain(|tenant, _| tenants.contains_key(tenant));
         for (tenant, latest_rate) in tenants {
@@ -124,8 +117,9 @@ impl LoadMeter {
         averages.map(|average| average.value as f32)
     }
 
-    pub fn count_available_cores(&self) -> f64 {
-        self.context.runtime.get_core_count() as f64 - self.measurements.lock().lost_cores.value
+    /// Returns the idle cores among those that the process may run on, or infinity if that is unknown.
+    pub fn get_idle_cores(&self) -> f64 {
+        self.measurements.lock().idle_cores.map_or(f64::INFINITY, |average| average.value)
     }
 
     /// Returns `None` before the first calibration.

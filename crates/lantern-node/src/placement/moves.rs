@@ -30,6 +30,9 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// A target keeps what it has downloaded for a move for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// With a smaller fraction of idle cores, the planner regards a node as overloaded.
+const MIN_IDLE_FRACTION: f64 = 1.0 - lantern_cluster::MIN_OVERLOAD_UTILIZATION;
+
 impl Placement {
     /// Starts each move of the plan that has not been started yet.
     pub(super) fn start_planned_moves(self: &Arc<Self>) {
@@ -69,9 +72,13 @@ impl Placement {
         };
         let is_prepared = match readiness {
             MoveReadiness::Warm => true,
-            // When the data exceeds all caches, the plan spreads the excess evenly.
-            MoveReadiness::Cold => self.get_excess_bytes() > 0,
-            MoveReadiness::Warming { .. } | MoveReadiness::Declined => false,
+            MoveReadiness::Declined => false,
+            // The plan spreads data that exceeds all caches, and misses are better than refusals.
+            _ => {
+                self.get_excess_bytes() > 0
+                    || self.load_meter.get_idle_cores()
+                        < MIN_IDLE_FRACTION * self.context.runtime.get_core_count() as f64
+            }
         };
         let _permit = self.handover_permits.acquire().await;
         let is_planned = is_planned();
@@ -102,7 +109,7 @@ impl Placement {
             let message = Message::PrepareMove {
                 tenant: open.name.clone(),
                 has_queries: self.needs_cache(open, &self.context.cluster.get_view()),
-                max_wait: match self.reports_warming() {
+                max_wait: match self.reports_missing_bytes() {
                     true => remaining_time.min(ANNOUNCEMENT_INTERVAL),
                     false => remaining_time,
                 },
@@ -113,12 +120,14 @@ impl Placement {
             let readiness = match reply.map_or(MoveReadiness::Declined, |(readiness, _)| readiness)
             {
                 // Waiting would have both nodes download the tenant.
-                MoveReadiness::Warming { missing_bytes } if missing_bytes <= own_missing_bytes => {
+                MoveReadiness::Incomplete { missing_bytes, .. }
+                    if missing_bytes <= own_missing_bytes =>
+                {
                     MoveReadiness::Warm
                 }
                 readiness => readiness,
             };
-            if !matches!(readiness, MoveReadiness::Warming { .. })
+            if !matches!(readiness, MoveReadiness::Incomplete { is_downloading: true, .. })
                 || self.context.runtime.now() >= deadline
             {
                 break (readiness, state);
@@ -174,7 +183,8 @@ impl Placement {
         let status = self.warming_status.borrow();
         match result {
             Ok(true) => MoveReadiness::Warm,
-            Err(_elapsed) if self.reports_warming() => MoveReadiness::Warming {
+            _ if self.reports_missing_bytes() => MoveReadiness::Incomplete {
+                is_downloading: result.is_err(),
                 missing_bytes: match status.announcements.contains(&checksum) {
                     true => status.get_missing_bytes(&tenant),
                     false => u64::MAX,
@@ -184,8 +194,8 @@ impl Placement {
         }
     }
 
-    /// Returns whether all members know [`MoveReadiness::Warming`].
-    fn reports_warming(&self) -> bool {
+    /// Returns whether all members know [`MoveReadiness::Incomplete`].
+    fn reports_missing_bytes(&self) -> bool {
         self.context.cluster.get_write_version() >= 3
     }
 

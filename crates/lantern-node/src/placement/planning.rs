@@ -143,13 +143,14 @@ impl Placement {
         let load = NodeLoad {
             host,
             accepts_roles: true,
-            core_count: self.load_meter.count_available_cores(),
+            core_count: self.context.runtime.get_core_count() as f64,
             core_speed: self.load_meter.find_core_speed()?,
             cache_bytes: self.context.cache.get_capacity(),
             queried_cold_bytes: self.warming_status.borrow().queried_cold_bytes,
             tenants: tenants.iter().map(|open| self.measure_tenant(open, &view)).collect(),
             reader_cores: reader_cores.collect(),
         };
+        let load = load.limit_core_count(self.load_meter.get_idle_cores());
         Some(LoadReport { load, plan_checksum: view.plan.get_checksum() })
     }
 

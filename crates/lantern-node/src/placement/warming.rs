@@ -17,7 +17,10 @@ use lantern_cache::Cache;
 use lantern_scheduler::{Class, TenantKey, WorkContext};
 use tokio::time::{sleep, timeout};
 
-use super::{Placement, WarmingStatus, cache_contents::Extent};
+use super::{
+    Placement, WarmingStatus,
+    cache_contents::{CacheUse, Extent},
+};
 
 /// The cache is compared with the roles this often, and sooner when its downloads have finished.
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,10 +33,14 @@ const MAX_FILL_PERCENT: u64 = 94;
 /// A cached extent yields its space only to one with this many times its weight.
 const REPLACEMENT_FACTOR: f64 = 4.0;
 
-/// Downloads start until either bound is reached. They are twice what the bucket's scheduler sends
-/// at once, so an urgent extent waits behind few others.
+/// Downloads start until either bound is reached. They are a little more than the bucket's scheduler
+/// sends at once, so an urgent extent waits behind few others.
 const MAX_DOWNLOAD_COUNT: usize = 32;
 const MAX_DOWNLOAD_BYTES_PER_CORE: u64 = 10 << 20;
+
+/// Downloads that neither a query nor a move waits for get this fraction of those bytes. At full
+/// speed, they would take a core from a node that has just taken tenants over.
+const OPTIONAL_DOWNLOAD_DIVISOR: u64 = 8;
 
 /// An extent is downloaded at most this often, also if that fails or it does not stay in the cache.
 const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -47,15 +54,20 @@ impl Placement {
         loop {
             let now = self.context.runtime.now();
             retry_times.retain(|_, time| now < *time);
-            let mut queue = self.compare_cache().into_iter();
+            let mut queue = self.compare_cache().into_iter().peekable();
             let mut pass_end = pin!(timeout(PASS_INTERVAL, async {
                 sleep(MIN_PASS_INTERVAL).await;
                 self.warming_request.notified().await;
             }));
             loop {
                 while downloads.len() < MAX_DOWNLOAD_COUNT
-                    && download_bytes < max_download_bytes
-                    && let Some(extent) = queue.next()
+                    && let Some(extent) =
+                        queue.next_if(|extent| match extent.cache_use < CacheUse::StandbyIndex {
+                            true => download_bytes < max_download_bytes,
+                            false => {
+                                download_bytes < max_download_bytes / OPTIONAL_DOWNLOAD_DIVISOR
+                            }
+                        })
                 {
                     if let Entry::Vacant(entry) =
                         retry_times.entry((extent.object.get_id(), extent.range.start))
@@ -90,14 +102,16 @@ impl Placement {
         for extent in extents.iter().chain(&excess).filter(|extent| extent.missing_bytes > 0) {
             *missing_bytes.entry(extent.tenant.clone()).or_default() += extent.missing_bytes;
         }
-        let [queried_cold_bytes, excess_bytes] = [&extents, &excess].map(|extents| {
-            let queried_extents = extents.iter().filter(|extent| extent.cache_use.is_queried());
-            queried_extents.map(|extent| extent.missing_bytes).sum()
-        });
+        let sum_missing_bytes = |extents: &[Extent], is_counted: fn(CacheUse) -> bool| -> u64 {
+            let extents = extents.iter().filter(|extent| is_counted(extent.cache_use));
+            extents.map(|extent| extent.missing_bytes).sum()
+        };
         self.warming_status.send_replace(WarmingStatus {
-            cold_bytes: extents.iter().map(|extent| extent.missing_bytes).sum(),
-            queried_cold_bytes,
-            excess_bytes,
+            cold_bytes: sum_missing_bytes(&extents, |_| true),
+            queried_cold_bytes: sum_missing_bytes(&extents, |cache_use| {
+                cache_use < CacheUse::Announced
+            }),
+            excess_bytes: sum_missing_bytes(&excess, CacheUse::is_queried),
             announcements: announcements.values().map(|checkpoint| checkpoint.checksum).collect(),
             pending_tenants: extents.iter().map(|extent| extent.tenant.clone()).collect(),
             missing_bytes,

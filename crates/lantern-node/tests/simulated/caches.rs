@@ -116,8 +116,8 @@ async fn downloads_and_moves_end_after_a_takeover_without_standbys() {
 #[tokio::test(start_paused = true)]
 async fn target_of_a_move_reports_a_tenant_that_does_not_fit_its_cache_as_cold() {
     const WARM: u8 = 0;
-    const COLD: u8 = 1;
-    for (cache_limit, expected_readiness) in [(3 << 20, COLD), (20 << 20, WARM)] {
+    const INCOMPLETE: u8 = 3;
+    for (cache_limit, expected_readiness) in [(3 << 20, INCOMPLETE), (20 << 20, WARM)] {
         let (mut cluster, _directory) = start_cluster(1, 100 << 20).await;
         cluster.options.cache_limit = cache_limit;
         cluster.start_nodes([1]).await;
