@@ -7,7 +7,7 @@ years, three of 1,000 authors and one edge. It needs the Python SDK.
 
 import argparse
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from functools import partial
 from typing import Any
@@ -20,6 +20,8 @@ DIMENSION_COUNT = 128
 DAY_SECONDS = 86_400
 END_TIME = 1_800_000_000
 HUB_DEGREE = 1000
+# A commit that follows another sooner would wait for the log's next segment.
+COMMIT_INTERVAL_SECONDS = 0.1
 random = np.random.default_rng(1)
 CENTERS = random.normal(size=(300, DIMENSION_COUNT))
 
@@ -78,7 +80,7 @@ def generate_queries(row_count: int) -> dict[str, Any]:
     return queries
 
 
-def generate_calls(tenant: Tenant, row_count: int) -> dict[str, Callable[[], object]]:
+def generate_calls(tenant: Tenant, row_count: int) -> dict[str, partial[Any]]:
     batch, groups = {"batch": int(random.integers(row_count // 1000))}, {"groups": ["lab"]}
     transactions = {
         "patch, set": Transaction().patch(str(random.integers(row_count)), {"views": 1}),
@@ -89,9 +91,9 @@ def generate_calls(tenant: Tenant, row_count: int) -> dict[str, Callable[[], obj
     }
     return {
         **{name: partial(tenant.query, query) for name, query in generate_queries(row_count).items()},
+        "hybrid, explain": partial(tenant.query, generate_queries(row_count)["hybrid"], explain=True),
         **{name: partial(tenant.commit, transaction) for name, transaction in transactions.items()},
         "count, after the patches": partial(tenant.query, {"type": "count"}),
-        "hybrid, explain": partial(tenant.query, generate_queries(row_count)["hybrid"], explain=True),
     }
 
 
@@ -115,6 +117,8 @@ def main() -> None:
     durations_ms: dict[str, list[float]] = {}
     for _ in range(arguments.rounds + 1):
         for name, call in generate_calls(tenant, row_count).items():
+            if isinstance(call.args[0], Transaction):
+                time.sleep(COMMIT_INTERVAL_SECONDS)
             start_time = time.perf_counter()
             call()
             durations_ms.setdefault(name, []).append(1000 * (time.perf_counter() - start_time))
