@@ -165,6 +165,7 @@ impl Engine {
         };
         let pins = pins.values().filter(|pin| holds_replaced_data(&pin.view));
         let mut holders: Vec<_> = pins.flat_map(Pin::list_holders).map(DataHolder::Pin).collect();
+        let mut expiry_times: BTreeMap<Position, u64> = BTreeMap::new();
         for (view, last_use_time) in
             self.cursors.list_views().into_iter().chain(self.reads.search_pages.views.list_views())
         {
@@ -172,9 +173,12 @@ impl Engine {
             if holds_replaced_data(&view) {
                 let end_time = last_use_time + self.scope.get_options().cursor_retention;
                 let expires_at = (unix_time + end_time.saturating_sub(now)).as_secs() + 1;
-                holders.push(DataHolder::Cursor { position: view.get_position(), expires_at });
+                let last_expiry_time = expiry_times.entry(view.get_position()).or_default();
+                *last_expiry_time = expires_at.max(*last_expiry_time);
             }
         }
+        let create_holder = |(position, expires_at)| DataHolder::Cursor { position, expires_at };
+        holders.extend(expiry_times.into_iter().map(create_holder));
         let history = self.checkpointer.get_history().filter(|history| history.has_past());
         let retention_seconds = current_view.snapshot.get_schema().get_retention_ms() / 1000;
         holders.extend(history.map(|_| DataHolder::History { retention_seconds }));

@@ -278,7 +278,9 @@ async fn pages_of_a_hybrid_search_keep_their_ranking_through_merges_and_commits(
     search["offset"] = 0.into();
     assert_eq!(find_scores(&owner, &search, 30).await, expected[..30]);
 
-    owner.tenant.compact().await.unwrap();
+    let other_search = json!({"type": "search", "text": search["text"], "offset": 0});
+    find_scores(&owner, &other_search, 1).await;
+    assert_eq!(owner.tenant.compact().await.unwrap().retained_by.len(), 1);
     search["offset"] = 30.into();
     assert_eq!(find_scores(&owner, &search, 30).await, expected[30..60]);
 
