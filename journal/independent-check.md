@@ -36,19 +36,21 @@ memory for each minute of load, and several times that with `--large-tenants`.
 | `abort-cause` | No abort without a reason | The reported row and version existed at some position during the request |
 | `invariants` | Conditional updates lose nothing | Transfers keep their total, and a counter equals its committed increments, in every read |
 | `cursor`, `snapshot` | Pages never mix positions; pins survive takeovers | Slow paging during faults; the concatenated pages equal the model |
+| `search-pages` | Pages with `offset` never repeat or skip a row | Slow paging of text and vector searches, with and without a pin. Without one, the snapshot may expire only if the tenant's epoch has changed |
+| `indexing` | A declaration over existing rows becomes active, also across takeovers | New tenants declare both fields late. Each description has them as pending or active, and each successful search equals the model |
 | `schema`, `deletion` | Declared and dropped fields; deleted and recreated tenants | Sequential clients take names through three incarnations. Busy tenants have a field dropped every few seconds |
 | `past-read` | Any position or time within the retention is readable | The reply equals the model there. A time selects a position between what was acknowledged before it and what was sent after it, and always the same |
 | `restore`, `undelete` | Once, and atomically; request ids keep their outcomes | Concurrent and late copies and a racing `resolve` agree on one position, and the model continues from the restored state |
 | `copy` | Once, of one state, and independent | The target is exported, written under an id of the source, copied to again, and read after the source's purge |
-| `feed` | The change feed reproduces the tenant | A replica equals the model at every position of every page. An interruption needs a documented cause |
+| `feed` | The change feed reproduces the tenant | A replica equals the model at every position of every page. A restore that spans pages is compared where the cursor is empty. No interruption is excused |
 | `purge` | A purge ends the history | A restore fails, and the marker falls under `erasure` |
 | `backup` | One position, with all earlier acknowledgements | Incremental backups to a second store run throughout. Each is verified, restored and read through a new node; data and sampled request ids must match one position |
 | `bulk` | Bulk patches and deletions commit, and are never lost | With `--bulk-tenant`: every read, copy and export of [200,000 rows](#bulk-patches-partitions-and-overload) equals the model |
 | `predecessor` | A reused name shows nothing of the earlier tenant | Past reads by position and time, the description, the feed and a restore all get `snapshot_expired` |
-| `lost-reply` | A repeated SDK call has one effect | A proxy drops the reply to a commit, restore, copy or `pin_snapshot`, and the tenant changes before the repetition |
+| `lost-reply` | A repeated SDK call has one effect | A proxy drops the reply to a commit, restore, copy, `pin_snapshot`, `create_pin` or `delete_pin`, and the tenant changes before the repetition |
 | `creation` | Queries do not block a creation, an undeletion or a copy | The first attempt succeeds while eight clients query the name |
 | `backup-owner` | Only its own database writes to a backup | After each backup, another database's backup to that prefix and a node on it must fail. Only then is it verified and restored |
-| `erasure` | A deleted tenant's bytes leave the bucket and live caches within 15 minutes | The files are searched for a marker string of each. A live tenant's marker must be found |
+| `erasure` | The bytes of a deleted tenant, and of a deleted row in a copy, leave the bucket and live caches within 15 minutes | The files are searched for a marker string of each. A live tenant's marker must be found |
 | `sigterm` | No commit fails in a drain, which ends within 30 s | Clients stop choosing the node when `/readyz` fails, as a load balancer would |
 | `moves` | No commit fails in a planned move | With `--large-tenants`: every commit from 10 to 60 s after a node was replaced, while tenants move for the caches |
 | `once-sdk`, `once-headers` | A call through the SDK, or with the conditional headers, takes effect at most once and in one incarnation | The calls on each tenant are [linearizable](#resent-requests) with one effect each |
@@ -80,8 +82,8 @@ A general linearizability search was not needed. After the last `resolve` every 
 aborted, so the checker replays the commits in position order on two dictionaries and compares each read
 with them. The cost is linear, and every byte of a reply is checked.
 
-`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 58 ways, at least one for
-each verdict but `bulk`, which `test_bulk_model.py` covers; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
+`tests/audit/test_audit.py` takes the record of a short run and falsifies it in 63 ways, at least one for
+each verdict but `bulk` and `indexing`, which `test_bulk_model.py` and `test_sequential_clients.py` cover; the checker must name the right promise each time. It is part of `scripts/test.sh`, and
 enforces none of the three verdicts that depend on the machine's speed.
 
 ### Resent requests
@@ -290,7 +292,9 @@ That confirms the convoy. Before it formed, the audit was slow too: drains that 
 20 to 25 s, which includes starting the burst's threads. So the 92 added clients moved to another process. The gain of each change was not measured.
 With large tenants the audit's process still uses a whole core, and faults last longer than their nominal time.
 
-**The whole of seed 213 still has no verdict.** It ran all its faults, but the machine ran out of memory during the final reads, and the record was lost.
+The first repetition of the whole seed lost its record when the machine ran out of memory. The second **violated nothing** in 35 faults, 447,871 exchanges
+and 35,409 calls. Its longest gap was 6.6 s, or 1.9 s in the rolling restart, and the longest time without a probe was 1.3 s. It took 28 minutes and
+over 11 GB, and skipped erasure. One more start was stopped after a minute: a node of `f51facf` had created its cluster, at write version 2 instead of 3.
 
 ### The time of the check
 
@@ -300,6 +304,39 @@ died in the second in which the shell that had started the audit exited. A stopp
 The check of that record took 76 s; the 12 minutes of earlier runs were not reproduced. Of the histories' CPU time, 93% went to the expected results of bulk
 searches, each of which scanned 200,000 ids for the first ten. They now merge the classes' sorted ids. The causes of feed interruptions are computed once
 instead of by an exponential recursion, and tenants are checked in parallel. Four processes take 22 s, of which 15 s load the saved record.
+
+### The promises added after `05741b2`
+
+| Promise | Workload | The check fails if |
+|---|---|---|
+| A change of a pin takes effect once | The opposite change precedes the SDK's repetition | The proxy removes `Idempotency-Key` |
+| The feed describes any restore, also across a field drop | Half of the consumers send a cursor. `--bulk-tenant` adds restores of 50 MB, whose pages are read slowly between commits | Any page loses one row, or the feed is interrupted |
+| A copy is cleaned after its reply, also if nodes crash and nobody uses it | `kill_all_after_copy` copies 50 MB with a deleted row, and reads the copy only after the erasure check | A marker stays, or the copy lacks a row |
+| `increment`, `add` and `remove` take effect once | On a row that nothing replaces, in `patch_where`, and on up to 80,000 rows of the bulk tenant | A sum or an array differs |
+| Pages with `offset` | See `search-pages` | A hit is skipped or repeated, or a snapshot expires within an epoch |
+| Indexing in place | One client throughout, and 12 tenants in `kill_all_in_indexing` | An index lacks a row, or a declaration is lost or stays pending |
+
+Each failure in the last column is a test. Seed 220 ran six faults on a debug build without a violation, and reached the cases: 65 pages ended
+within a restore, 10 searches expired, and 4 tenants were still indexing after a takeover. By script, a copy whose node was killed at the reply held
+the marker in two objects, which were gone after 146 s.
+
+Not checked: `vector_fields_generation`, the quotas of an erased damaged tenant, `history_bytes`, the limit of 256 keys, approximate or hybrid pages of
+large runs, and a restore, copy or change of language with a pending declaration. Nor are the new search options and filters, which faults do not affect
+separately.
+
+### A move to a full cache
+
+By script, once for each build. The target's cache of 20 MiB held 19 MB of queried tenants. A third node had 97 MB that cursors kept from moving,
+so the planner regarded the target as having space for the tenants of a busy node.
+
+| Build | Moves | Misses on the target in 60 s |
+|---|---|---|
+| `f51facf` | 4 completed | 4,236 |
+| A later release build | All 31 abandoned, with `Cold` | 0 |
+| `c40cf9c`, debug | All 29 abandoned, with `Incomplete` | 0 |
+
+A drain moves its tenants in any case. On that release build, its target then reported 0 for both `cold_bytes` and `cache_excess_bytes` for over
+30 s, while 16 MB of queried payload was missing. `c40cf9c` reports them at once.
 
 ## Runs
 

@@ -441,7 +441,7 @@ A model that had not written them compared the versions of each test, as of `057
 
 ## The audit's own stalls
 
-No second reader has checked these yet. No limit, seed, request or client count changed. [The measurements](independent-check.md#stalls-of-the-audit) show that the test was wrong.
+No limit, seed, request or client count changed. [The measurements](independent-check.md#stalls-of-the-audit) show that the test was wrong.
 
 | Change | Effect |
 |---|---|
@@ -449,6 +449,10 @@ No second reader has checked these yet. No limit, seed, request or client count 
 | The unrecorded query clients run in another process | The same closed loops, no longer slowed by the recorded ones. They learn of a node's failure about 50 ms later |
 | The verdict `audit-stall` | New: a run fails if a tenant gets no probe for 2 s. It excuses no gap of `P5-10s` |
 | Tenants are checked in parallel, and three computations of the model are faster | Every verdict has the same counts of checks and violations on a record of 131,611 exchanges |
+
+A second reader accepts all four, by reading. The intervals, the 10 s bound and the computation of a gap are the same, every former check is still
+called, and an exception in a worker fails the run. The three faster computations are equivalent. `audit-stall` is stricter, but measures only
+between two probes. The added query clients now choose their nodes without the seed.
 
 ## Indexing in place
 
@@ -465,3 +469,46 @@ No second reader has checked these yet. No limit, seed, request or client count 
 
 `memtable_of_small_rows_is_reserved_after_replay_and_until_its_checkpoint` required that only run headers stay reserved after a checkpoint. The
 schema is now in the ledger too, so it requires exactly those two.
+
+## A second reading of the changes after `05741b2`
+
+A model that had not written them compared both versions of every changed test and checker, up to `c40cf9c`.
+
+| Change | Verdict |
+|---|---|
+| Warming is expected at 170 MB/s instead of 128 | Right: its bytes in flight rose from 5 to 7 MiB a core, which predicts 179. The tolerance is still 18% on both sides. This test covers only reads, so not the doubled uploads of merges |
+| `more_queries_add_readers…` allows a mean fill of 0.87 instead of 0.82 | It follows the planner's new limit, but is **weaker**: after the failure of one node of 15, such a fill is 0.93 instead of 0.88, and warming stops at 0.94 |
+| `payload_is_evicted…` sums allocated blocks instead of file lengths | Right, since a truncated file now has a hole before its id. As strict: the limit is the same, and blocks are rounded up |
+| `queries_beyond_the_read_limit…` marks its tenant as cold, and also runs with 2,000 tenants | The same limits, and a new case. **Narrower**: it no longer overloads a tenant that is not marked |
+| `pages_of_an_approximate_search…` has seed 2 instead of 6, and selects a search that misses a neighbour | Stricter. The seed hides no failure: the new test also passed with 6 |
+| A target without space answers `Incomplete` instead of `Cold` | As strict for the variant. It does not assert the new `missing_bytes`, from which the source decides |
+| A declaration over an unconfirmed row is pending; `["x", 5]` replaces `["x"]` | Right: both follow the manual, and still assert exact results |
+| The engine tests use the latest write version | Right, but **narrower**: the model test no longer runs what a cluster writes during an upgrade |
+| The model test pins for a day; the feed's replica waits for its indexing | As strict: the same comparisons follow |
+| The simulation's mirrored tenant attributes a position without a commit to its late declaration | As strict without `--indexing`, where nothing is pending. With it, only two such positions are accepted |
+| The ledger holds run headers and the schema after a checkpoint | As strict: still an equality |
+| `lantern status` exits with 1 on a cluster that is down | Stricter |
+| The protocol model has no budget of restores, and a new property instead | Stricter: the request can be resent at any time, and four more mutations must be detected |
+
+The other changes add cases or assertions, move a test, or follow a signature.
+
+## Lost checks, restored
+
+| Former check | Now |
+|---|---|
+| `cold_bytes` reaches 0, and moves stop, after a takeover without standbys | `downloads_and_moves_end_after_a_takeover_without_standbys`, which also allows no later miss. It passes |
+| A damaged tenant in `erasure_outlasts_stale_and_failing_listings` | Passes. The original never had a stale listing, because `overwrite_object` brings listings up to date. The damage is now a PUT, and the test asserts that the early listings miss the run |
+| `node_sheds_the_tenants…` queries the moved tenants | Passes |
+| Standbys save misses for each tenant, not only in the sum | Passes. The searches now run one after another, so that each miss has one tenant |
+| The simulation's feed repeats a position only after a cursor | Passes |
+
+Three restored assertions **fail** on `4648420`. They are open, and not in the test suite.
+
+| Assertion | Result |
+|---|---|
+| With the standbys' indexes, no cache of the planner's full workload is 92% full | One is planned at 107%, while the mean is 71% |
+| Six times the queries of one tenant change nothing while the caches are cold | 552 moves in 60 rounds |
+| No staggered cold query times out | 154 of 400 wait for 5 s and get 504; none is refused |
+
+Not restored: that merges read 2.5 times what the log uploads, since their pace is now fixed; a gain in latency from standbys, which no test has shown;
+and the resending client's read after an excused 404.
