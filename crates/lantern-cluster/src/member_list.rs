@@ -21,6 +21,14 @@ pub struct NodeId(pub u64);
 impl NodeId {
     /// Among the evicted nodes, this stands for whatever a corrupt member list had recorded.
     pub const LOST_MEMBERS: Self = Self(0);
+
+    /// These bits are a hash of the address, so the evicted ids show how often a host has crashed.
+    const ADDRESS_MASK: u64 = (1 << 16) - 1;
+
+    pub fn new(address: &str, random_bits: u64) -> Self {
+        let hash = twox_hash::XxHash3_64::oneshot(address.as_bytes());
+        Self(random_bits & !Self::ADDRESS_MASK | hash & Self::ADDRESS_MASK)
+    }
 }
 
 impl fmt::Display for NodeId {
@@ -99,6 +107,13 @@ impl MemberList {
 
     pub fn find_member_mut(&mut self, id: NodeId) -> Option<&mut Member> {
         self.members.iter_mut().find(|member| member.peer.id == id)
+    }
+
+    /// Returns whether two earlier processes at the address of `id` have been evicted since the last
+    /// sweep, which follows an eviction by 100 s or more.
+    pub fn is_in_crash_loop(&self, id: NodeId) -> bool {
+        let has_same_address = |other: &&NodeId| (other.0 ^ id.0) & NodeId::ADDRESS_MASK == 0;
+        self.evicted_nodes.iter().filter(has_same_address).count() > 1
     }
 
     /// Removes the matching members, and keeps their streams and ids for collection.

@@ -35,6 +35,8 @@ pub struct MemberView {
     pub is_reachable: bool,
     /// Whether it has never answered this node, while other members are being restarted.
     pub may_be_restarting: bool,
+    /// Whether its host has crashed repeatedly, so that it may not live to finish a takeover.
+    pub is_in_crash_loop: bool,
     /// When it last answered a probe.
     pub last_reply_time: Option<Duration>,
     pub stream: Option<String>,
@@ -115,6 +117,7 @@ impl ClusterView {
                 health,
                 is_reachable: !observation.is_unreachable,
                 may_be_restarting: observation.may_be_restarting,
+                is_in_crash_loop: list.is_in_crash_loop(id),
                 last_reply_time: observation.last_reply_time,
                 stream: member.stream.clone(),
                 versions: member.versions,
@@ -174,7 +177,7 @@ impl ClusterView {
     /// Returns the node that is responsible for `key`: for a tenant name, the node that looks up
     /// its owner and that opens it if it has none.
     pub fn choose_home(&self, key: &str) -> Option<&Peer> {
-        choose_highest_rank(key, self.iterate_available().map(|member| &member.peer))
+        choose_highest_rank(key, prefer_stable_members(self.iterate_available()))
     }
 
     /// Returns a node that still reaches `unreachable` and can pass requests for `tenant` on to it.
@@ -202,7 +205,7 @@ impl ClusterView {
     }
 
     fn iterate_others(&self, id: NodeId) -> impl Iterator<Item = &Peer> {
-        self.iterate_available().map(|member| &member.peer).filter(move |peer| peer.id != id)
+        prefer_stable_members(self.iterate_available().filter(move |member| member.peer.id != id))
     }
 
     fn find_restarted(&self, failed: &Peer) -> Option<&Peer> {
@@ -236,7 +239,7 @@ impl ClusterView {
         let assignment = self.plan.find_assignment(tenant)?;
         let hosts = assignment.standby.iter().chain([&assignment.planned_owner]);
         (hosts.chain(&assignment.readers).filter_map(|host| self.find_available(*host)))
-            .find(|peer| peer.id != excluded)
+            .find(|peer| self.iterate_others(excluded).any(|other| other.id == peer.id))
     }
 
     /// Iterates over the available readers of `tenant`.
@@ -256,6 +259,15 @@ impl ClusterView {
             self.find_host(self.plan.find_assignment(tenant)?.choose_cache_home(key, is_live)?)?;
         (member.health == Health::Healthy).then_some(&member.peer)
     }
+}
+
+/// Leaves out the `members` in a crash loop, unless the others are too few for their tenants.
+fn prefer_stable_members<'a>(
+    members: impl Iterator<Item = &'a MemberView> + Clone,
+) -> impl Iterator<Item = &'a Peer> {
+    let unstable_count = members.clone().filter(|member| member.is_in_crash_loop).count();
+    let is_majority = 2 * unstable_count > members.clone().count();
+    members.filter(move |member| is_majority || !member.is_in_crash_loop).map(|member| &member.peer)
 }
 
 /// Returns the rendezvous hash of `key` and `peer`. It depends on the address and not the id, so a

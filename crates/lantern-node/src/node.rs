@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_api::{ApiError, TenantList, TenantName, TenantOperation};
 use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
-use lantern_cluster::{Cluster, ClusterError, Envelope, PeerTransport};
+use lantern_cluster::{Cluster, ClusterError, Envelope, NodeId, PeerTransport};
 use lantern_log::{Log, NodeIdentity};
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{MemoryAccount, MemoryLedger, Reservation};
@@ -65,7 +65,7 @@ impl Node {
         let tenant_options = memory.limit_tenant_options(options.tenant.clone());
         let identity = NodeIdentity {
             address: options.advertise_url.clone(),
-            instance_id: runtime.random_u64(),
+            instance_id: NodeId::new(&options.advertise_url, runtime.random_u64()).0,
         };
         let log = Log::new(bucket.clone(), runtime.clone(), identity.clone(), options.log.clone());
         let first_stream = log.create_stream();

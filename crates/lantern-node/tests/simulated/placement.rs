@@ -59,11 +59,6 @@ async fn measure_outage_in_restarts(node_count: usize, restart_indexes: [usize; 
     cluster.start_nodes([0]).await;
     let restarts = async {
         for index in restart_indexes {
-            // After an eviction a running node is a successor, whose failure restarts the 10 s.
-            let member_count = cluster.get_node(0).node.get_cluster_status().await.nodes.len();
-            if member_count < node_count && cluster.list_running_nodes().contains(&index) {
-                break;
-            }
             cluster.kill_node(index);
             cluster.start_nodes([index]).await;
         }
