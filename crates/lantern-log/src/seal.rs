@@ -1,6 +1,6 @@
 //! Ends a stream: finds its first empty slot, creates a seal there, and verifies the seal.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesOrdered};
 use lantern_threshold::Threshold;
@@ -42,17 +42,18 @@ pub(crate) struct StreamEnd {
 }
 
 /// What header probes have shown about a stream.
-#[derive(Clone, Copy)]
 struct Frontier {
     /// The writer has confirmed every earlier slot.
     first_unconfirmed_slot: Slot,
     /// The slot after the last segment that was seen.
     next_slot: Slot,
+    /// The slots with an intact segment header.
+    occupied_slots: BTreeSet<Slot>,
 }
 
 impl Frontier {
     fn new(start: Slot) -> Self {
-        Self { first_unconfirmed_slot: start, next_slot: start }
+        Self { first_unconfirmed_slot: start, next_slot: start, occupied_slots: BTreeSet::new() }
     }
 
     /// Reads the headers of `slots`. A damaged one counts as a segment with no hint, so that the
@@ -66,15 +67,17 @@ impl Frontier {
         let reads = slots.iter().map(|slot| async move {
             match store.read_header(id, *slot).await {
                 Ok(Some(SlotHeader::Segment { first_unconfirmed_slot, .. })) => {
-                    Ok(Some(first_unconfirmed_slot))
+                    Ok(Some(Some(first_unconfirmed_slot)))
                 }
-                Err(LogError::Corruption { .. }) => Ok(Some(Slot(0))),
+                Err(LogError::Corruption { .. }) => Ok(Some(None)),
                 result => result.map(|_| None),
             }
         });
         for (slot, hint) in slots.iter().zip(try_join_all(reads).await?) {
             if let Some(hint) = hint {
-                self.first_unconfirmed_slot = self.first_unconfirmed_slot.max(hint);
+                self.first_unconfirmed_slot =
+                    self.first_unconfirmed_slot.max(hint.unwrap_or_default());
+                self.occupied_slots.extend(hint.map(|_| *slot));
                 self.next_slot = self.next_slot.max(*slot + 1);
             }
         }
@@ -207,12 +210,14 @@ impl SealedStream {
         frontier: Frontier,
         passes_damage: bool,
     ) -> Result<Slot, LogError> {
-        let mut slots = frontier.first_unconfirmed_slot..frontier.next_slot + 1;
+        let Frontier { first_unconfirmed_slot, next_slot, occupied_slots } = frontier;
+        let mut slots = first_unconfirmed_slot..next_slot + 1;
         let mut window = FIRST_SEAL_WINDOW;
         loop {
             let mut headers: FuturesOrdered<_> = (slots.start.iterate_until(slots.end))
+                .filter(|slot| !occupied_slots.contains(slot))
                 .map(|slot| async move {
-                    let is_likely_occupied = slot < frontier.next_slot;
+                    let is_likely_occupied = slot < next_slot;
                     (slot, self.store.occupy_slot(self.id, slot, is_likely_occupied).await)
                 })
                 .collect();
