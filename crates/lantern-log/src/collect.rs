@@ -64,7 +64,7 @@ impl Tail {
                 byte_count: fragment.payload_length,
             }));
         }
-        let mut reader = TailReader::new(stream, packed.index.end_slot..end);
+        let mut reader = TailReader::new(stream, packed.index.end_slot..end, Priority::Segment);
         while let Some((slot, segment)) = reader.read_next().await? {
             match segment {
                 Ok(segment) => tail.entries.extend(segment.batches.iter().map(|batch| TailEntry {

@@ -69,7 +69,7 @@ mod upload;
 pub use barrier::READ_LEASE;
 pub use collect::Collection;
 pub use copies::SegmentCopies;
-pub use deferred::{DeferredRecords, KeyHash, KeyHasher};
+pub use deferred::{DeferredRecords, KeyHash, KeyHasher, RecordSummary};
 pub use erase::PlaceholderClaim;
 pub use error::LogError;
 pub use ids::{

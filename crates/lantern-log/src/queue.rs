@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    KeyHasher, Slot,
+    KeyHash, KeyHasher, Slot,
     format::{Batch, StoredRecord},
     mutation::Mutation,
     pack::PackQueue,
@@ -196,8 +196,19 @@ impl StreamQueue {
     }
 
     /// Replaces the pending blob at `position` with the reference to its stored object.
-    pub(crate) fn resolve_blob(&mut self, id: QueueId, position: Position, record: StoredRecord) {
+    pub(crate) fn resolve_blob(
+        &mut self,
+        id: QueueId,
+        position: Position,
+        record: StoredRecord,
+        key_hash: Option<KeyHash>,
+    ) {
+        let has_packs = self.hash_key.is_some();
         if let Some(queue) = self.get_tenant(id) {
+            queue
+                .packs
+                .blob_hashes
+                .extend(key_hash.filter(|_| has_packs).map(|hash| (position, hash)));
             let index = (position.0 - queue.first_queued_position) as usize - queue.ready.len();
             queue.blocked[index] = Some(record);
             self.unblock_records(id);

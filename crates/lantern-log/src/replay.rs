@@ -3,12 +3,13 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all};
 use lantern_api::{Epoch, Position};
+use lantern_bucket::Priority;
 
 use crate::{
     Binding, Extent, Log, LogError, Manifest, Slot,
-    deferred::{RecordSummary, hash_keys},
+    deferred::RecordSummary,
     format::{DecodeError, StoredRecord},
     get_blob_key,
     mutation::Mutation,
@@ -16,6 +17,9 @@ use crate::{
 };
 
 const MAX_BLOB_READ_COUNT: usize = 16;
+
+/// A tenant with more fragments that lack key hashes has small records, and waits for its ranges.
+const MAX_URGENT_FRAGMENT_COUNT: usize = 8;
 
 /// Accumulates the records after a manifest's checkpoint, and checks that none is missing.
 pub(crate) struct Replay<'a> {
@@ -67,13 +71,13 @@ impl<'a> Replay<'a> {
         let clip_slots = |slots: &Range<Slot>| slots.start.max(binding.first_slot)..slots.end;
         let unpacked_slots = clip_slots(&(tail.index.end_slot..end_slot));
         // Every tenant's open needs these segments, so no fragment competes with them for the link.
-        let mut reader = TailReader::new(stream, unpacked_slots.clone());
+        let mut reader = TailReader::new(stream, unpacked_slots.clone(), Priority::Segment);
         while tail.index.end_slot > Slot(0) && reader.read_next().await?.is_some() {}
         let mut reads = Vec::new();
         for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
             if fragment.last_position > self.manifest.checkpoint_position {
                 if fragment.location.is_none() {
-                    stream.prefetch_segments(clip_slots(&fragment.slots));
+                    stream.prefetch_segments(clip_slots(&fragment.slots), Priority::Blob);
                 }
                 reads.push((
                     clip_slots(&fragment.slots),
@@ -85,53 +89,84 @@ impl<'a> Replay<'a> {
             match read.await? {
                 Some(records) => self.add_records(&mut scan, slots, Ok(records))?,
                 None if Mutation::SkipUnreadableFragment.is_active() => {}
-                None => self.read_segments(&mut scan, stream, slots).await?,
+                None => self.read_segments(&mut scan, stream, slots, Priority::Blob).await?,
             }
         }
         if !(Mutation::EndAtPack.is_active() && tail.index.end_slot > Slot(0)) {
-            self.read_segments(&mut scan, stream, unpacked_slots).await?;
+            self.read_segments(&mut scan, stream, unpacked_slots, Priority::Segment).await?;
         }
         scan.damage.map_or(Ok(scan.extent), Err)
     }
 
-    /// Like [`Self::read_extent`] from the checkpoint on, but reads only the index and the segments
-    /// after it. Returns `None` unless there are fragments, and every record has a key hash.
+    /// Like [`Self::read_extent`] from the checkpoint on, but downloads no fragment or blob whose key
+    /// hashes are enough. Returns `None` if that would save nothing.
     pub(crate) async fn summarize_extent(
         mut self,
         stream: &Arc<SealedStream>,
         binding: Binding,
         end_slot: Slot,
-    ) -> Result<Option<RecordSummary>, LogError> {
+    ) -> Result<Option<(Vec<RecordSummary>, Extent)>, LogError> {
         let mut scan = ExtentScan { binding, extent: None, damage: None };
-        let (tail, mut key_hashes) = (stream.read_packed_tail(end_slot).await?, Vec::new());
-        for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
-            if fragment.last_position <= self.manifest.checkpoint_position {
-                continue;
-            }
-            let covered_count = self.start_position.next().0.checked_sub(fragment.first_position.0);
-            let Some((hashes, covered_count)) = fragment.key_hashes.as_ref().zip(covered_count)
-            else {
-                return Ok(None);
-            };
-            key_hashes.extend(hashes.iter().skip(covered_count as usize));
-            self.start_position = fragment.last_position;
+        let (tail, mut summaries) = (stream.read_packed_tail(end_slot).await?, Vec::new());
+        let mut fragments =
+            Vec::from_iter(tail.find_fragments(&self.manifest.tenant, binding.epoch));
+        fragments.retain(|fragment| fragment.last_position > self.manifest.checkpoint_position);
+        let urgent_count =
+            fragments.iter().filter(|fragment| fragment.key_hashes.is_none()).count();
+        if urgent_count > MAX_URGENT_FRAGMENT_COUNT {
+            return Ok(None);
+        }
+        for fragment in fragments {
             let slots = fragment.slots.start.max(binding.first_slot)..fragment.slots.end;
+            let Some(hashes) = &fragment.key_hashes else {
+                match stream.read_urgent_fragment(fragment).await? {
+                    Some(records) => self.add_records(&mut scan, slots, Ok(records))?,
+                    None => self.read_segments(&mut scan, stream, slots, Priority::Segment).await?,
+                }
+                summaries.extend(self.take_summaries().await?);
+                continue;
+            };
+            let covered_count = self.start_position.next().0.checked_sub(fragment.first_position.0);
+            let Some(covered_count) = covered_count else { return Ok(None) };
+            summaries.extend(
+                hashes.iter().skip(covered_count as usize).copied().map(RecordSummary::Deferred),
+            );
+            self.start_position = fragment.last_position;
             self.add_records(&mut scan, slots, Ok(Vec::new()))?;
         }
-        if key_hashes.is_empty() {
-            return Ok(None);
-        }
-        self.read_segments(&mut scan, stream, tail.index.end_slot..end_slot).await?;
+        let unpacked_slots = tail.index.end_slot.max(binding.first_slot)..end_slot;
+        self.read_segments(&mut scan, stream, unpacked_slots, Priority::Segment).await?;
         scan.damage.map_or(Ok(()), Err)?;
-        let records = self.records.iter().map(|(_, _, record)| record);
-        let Some((hashes, extent)) =
-            hash_keys(records, self.log.0.options.hash_key).zip(scan.extent)
-        else {
-            return Ok(None);
-        };
-        key_hashes.extend(hashes);
-        let records = self.resolve_blobs().await?.into_iter().map(|(_, record)| record);
-        Ok(Some(RecordSummary { key_hashes, unpacked_records: records.collect(), extent }))
+        summaries.extend(self.take_summaries().await?);
+        let is_deferred =
+            summaries.iter().any(|summary| matches!(summary, RecordSummary::Deferred(_)));
+        Ok(scan.extent.filter(|_| is_deferred).map(|extent| (summaries, extent)))
+    }
+
+    /// Removes the records that have been read, and returns their summaries.
+    async fn take_summaries(&mut self) -> Result<Vec<RecordSummary>, LogError> {
+        self.start_position = self.get_last_position();
+        let (log, tenant, mut reads) = (&self.log.0, &self.manifest.tenant, Vec::new());
+        for (epoch, position, record) in self.records.drain(..) {
+            reads.push(async move {
+                let (key, reference) = match record {
+                    StoredRecord::Inline(record) => return Ok(RecordSummary::Loaded(record)),
+                    StoredRecord::Blob(reference) => {
+                        (get_blob_key(tenant, epoch, position), reference)
+                    }
+                };
+                match (log.options.hash_key)(&log.store.read_blob_prefix(&key).boxed().await?) {
+                    Some(hash) => Ok(RecordSummary::Deferred(hash)),
+                    None => log
+                        .store
+                        .read_blob(&key, reference)
+                        .boxed()
+                        .await
+                        .map(RecordSummary::Loaded),
+                }
+            });
+        }
+        try_join_all(reads).await
     }
 
     async fn read_segments(
@@ -139,8 +174,9 @@ impl<'a> Replay<'a> {
         scan: &mut ExtentScan,
         stream: &Arc<SealedStream>,
         slots: Range<Slot>,
+        priority: Priority,
     ) -> Result<(), LogError> {
-        let mut reader = TailReader::new(stream, slots);
+        let mut reader = TailReader::new(stream, slots, priority);
         while let Some((slot, segment)) = reader.read_next().await? {
             let segment = match segment {
                 Ok(segment) => segment,

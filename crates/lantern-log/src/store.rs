@@ -17,6 +17,9 @@ use crate::{
 
 const FIRST_SEAL_POLL_DELAY: Duration = Duration::from_millis(150);
 
+/// Enough of a blob for the key of nearly every record.
+const BLOB_PREFIX_BYTES: u64 = 1024;
+
 /// Paces the repetitions of an operation that has already used up the bucket's own retries.
 pub(crate) struct Backoff {
     runtime: Runtime,
@@ -76,6 +79,11 @@ impl Store {
     /// Returns the last end slot of a pack that is not after `slot`.
     pub(crate) fn round_to_pack(&self, slot: Slot) -> Slot {
         Slot(slot.0 - slot.0 % self.pack_slot_count)
+    }
+
+    /// Returns the end slot of the interim index that may stand in for `pack`.
+    pub(crate) fn find_interim_slot(&self, pack: Slot) -> Option<Slot> {
+        pack.0.checked_sub(1).filter(|_| self.pack_slot_count > 1).map(Slot)
     }
 
     pub(crate) async fn read_manifest(
@@ -201,9 +209,10 @@ impl Store {
         &self,
         stream: StreamId,
         slot: Slot,
+        priority: Priority,
     ) -> Result<Option<SlotObject>, LogError> {
         let key = stream.get_slot_key(slot);
-        let object = self.bucket.get(&key, Priority::Segment).await?;
+        let object = self.bucket.get(&key, priority).await?;
         let decoded = object.map(|object| SlotObject::decode(stream, slot, &object.bytes));
         decoded.transpose().map_err(|error| LogError::from_decode_error(key, error))
     }
@@ -267,6 +276,12 @@ impl Store {
             .map_err(|error| LogError::from_decode_error(key, error))
     }
 
+    /// Returns the first bytes of the record in a blob. No checksum covers them.
+    pub(crate) async fn read_blob_prefix(&self, key: &str) -> Result<Bytes, LogError> {
+        let range = format::ENVELOPE_BYTES as u64..BLOB_PREFIX_BYTES;
+        Ok(self.read_range(key, range, Priority::Segment).await?.unwrap_or_default())
+    }
+
     pub(crate) async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, LogError> {
         let objects = self.bucket.list(prefix, Priority::Background).await?;
         Ok(objects.into_iter().map(|object| object.key).collect())
@@ -281,6 +296,7 @@ impl Store {
         let keys = slots.start.iterate_until(slots.end).map(|slot| stream.get_slot_key(slot));
         let packs = ((slots.start + 1).iterate_until(slots.end + 1))
             .filter(|slot| !stream.is_dedicated() && self.round_to_pack(*slot) == *slot)
+            .flat_map(|pack| self.find_interim_slot(pack).into_iter().chain([pack]))
             .map(|end_slot| stream.get_pack_key(end_slot));
         self.delete_keys(&keys.chain(packs).collect::<Vec<_>>()).await
     }

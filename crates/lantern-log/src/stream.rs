@@ -210,7 +210,7 @@ impl StreamWriter {
                 self.start_trimming(&mut state);
                 drop(state);
                 self.wakeup.notify_one();
-                self.confirmation.notify_one();
+                self.confirmation.notify_waiters();
             }
             UploadOutcome::Sealed => {
                 tracing::info!(stream = %self.id, %slot, "found a seal; the writer stops");

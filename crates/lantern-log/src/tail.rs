@@ -14,10 +14,11 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
+use lantern_bucket::Priority;
 use lantern_runtime::Runtime;
 use lantern_threshold::Threshold;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 
 use crate::{
     LogError, Slot, StreamId,
@@ -33,6 +34,10 @@ const READ_RETENTION: Duration = Duration::from_secs(10);
 
 /// How many slots a reader requests ahead. The unpacked tail is requested at once.
 const MAX_READ_AHEAD: Threshold = Threshold::new(2048, 8..=64);
+
+/// This many payloads are read at once at first, and one more for each that has arrived. On a slow
+/// link the queue then stays short, for the open and the first commits.
+const INITIAL_PAYLOAD_READ_COUNT: usize = 4;
 
 /// How many unused streams keep their end, which saves a later recovery the lease wait.
 const MAX_IDLE_STREAM_COUNT: usize = 1024;
@@ -64,6 +69,7 @@ impl TailCache {
             estimated_end: Mutex::default(),
             end: Mutex::default(),
             reads: Mutex::default(),
+            payload_permits: Semaphore::new(INITIAL_PAYLOAD_READ_COUNT),
         };
         streams.entry(id).or_insert_with(|| Arc::new(create_stream())).clone()
     }
@@ -79,6 +85,7 @@ pub(crate) struct SealedStream {
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
     /// `None` while nothing is retained.
     reads: Mutex<Option<SharedReads>>,
+    payload_permits: Semaphore,
 }
 
 /// The pending and the recent downloads from one stream.
@@ -109,22 +116,39 @@ impl SealedStream {
     }
 
     /// Starts reading `slots`. Each is known to have held a segment, so no result can be stale.
-    pub(crate) fn prefetch_segments(self: &Arc<Self>, slots: Range<Slot>) {
+    pub(crate) fn prefetch_segments(self: &Arc<Self>, slots: Range<Slot>, priority: Priority) {
         let start = slots.start.max(self.get_known_trim());
         let slot_count = MAX_READ_AHEAD.get_limit_for(slots.end.0.saturating_sub(start.0) as usize);
         for slot in start.iterate_until(slots.end.min(start + slot_count as u64)) {
-            drop(self.start_segment_read(slot));
+            drop(self.start_segment_read(slot, priority));
         }
     }
 
-    fn start_segment_read(self: &Arc<Self>, slot: Slot) -> SharedResult<Option<Arc<Segment>>> {
+    fn start_segment_read(
+        self: &Arc<Self>,
+        slot: Slot,
+        priority: Priority,
+    ) -> SharedResult<Option<Arc<Segment>>> {
         let stream = self.clone();
         self.share_read(|reads| &mut reads.segments, slot, async move {
-            match stream.store.read_slot(stream.id, slot).await? {
+            let read = stream.store.read_slot(stream.id, slot, priority);
+            let object = match priority {
+                Priority::Blob => stream.pace_payload_read(read).await,
+                _ => read.await,
+            };
+            match object? {
                 Some(SlotObject::Segment(segment)) => Ok(Some(Arc::new(segment))),
                 Some(SlotObject::Seal) | None => Ok(None),
             }
         })
+    }
+
+    /// Awaits `read`, which no open has to wait for, within the limit on such reads.
+    pub(crate) async fn pace_payload_read<T>(&self, read: impl Future<Output = T>) -> T {
+        let _permit = self.payload_permits.acquire().await;
+        let result = read.await;
+        self.payload_permits.add_permits(1);
+        result
     }
 
     /// Starts `download`, unless the map that `select_map` returns has a result for `key`.
@@ -178,11 +202,16 @@ impl SealedStream {
 pub(crate) struct TailReader<'a> {
     stream: &'a Arc<SealedStream>,
     slots: Range<Slot>,
+    priority: Priority,
 }
 
 impl<'a> TailReader<'a> {
-    pub(crate) fn new(stream: &'a Arc<SealedStream>, slots: Range<Slot>) -> Self {
-        Self { stream, slots }
+    pub(crate) fn new(
+        stream: &'a Arc<SealedStream>,
+        slots: Range<Slot>,
+        priority: Priority,
+    ) -> Self {
+        Self { stream, slots, priority }
     }
 
     /// Returns the next slot with its segment, or with the corruption found there.
@@ -198,9 +227,9 @@ impl<'a> TailReader<'a> {
             // The read is missing at the end of the last prefetch, after a failure, or on expiry.
             let has_read = |reads: &SharedReads| reads.segments.contains_key(&slot);
             if !self.stream.reads.lock().as_ref().is_some_and(has_read) {
-                self.stream.prefetch_segments(slot..self.slots.end);
+                self.stream.prefetch_segments(slot..self.slots.end, self.priority);
             }
-            let corruption = match self.stream.start_segment_read(slot).await {
+            let corruption = match self.stream.start_segment_read(slot, self.priority).await {
                 Ok(Some(segment)) => return Ok(Some((slot, Ok(segment)))),
                 Ok(None) => {
                     let key = self.stream.id.get_slot_key(slot);

@@ -155,37 +155,40 @@ impl Claim {
     pub async fn recover_or_defer(self) -> Result<Recovered, LogError> {
         let mut recovered = Recovered::new(self.duplicate_claim());
         let mut recovery = Box::pin(self.duplicate_claim().recover());
-        let summary = tokio::select! {
+        let (summaries, extent) = tokio::select! {
             biased;
             result = &mut recovery => return result,
             Ok(Some(summary)) = recovered.summarize_records() => summary,
         };
-        let (log, key_hashes) = (self.log.clone(), Arc::<[_]>::from(summary.key_hashes));
-        let expected_hashes = key_hashes.clone();
+        let (log, expected_summaries) = (self.log.clone(), summaries.clone());
         let download = log.0.runtime.spawn(async move {
             let (mut result, mut backoff) = (recovery.await, Backoff::new(&self.log.0.runtime));
             while matches!(&result, Err(LogError::Bucket(error)) if error.is_retryable()) {
                 backoff.wait_before_retry().await;
                 result = self.duplicate_claim().recover().await;
             }
-            let records = result?.records;
-            let hashes = records.iter().map(|(_, record)| (self.log.0.options.hash_key)(record));
-            if !hashes.eq(expected_hashes.iter().copied().map(Some)) {
+            let Recovered { records, blobs, .. } = result?;
+            let is_expected =
+                |((_, record), summary): (&(Position, Bytes), &RecordSummary)| match summary {
+                    RecordSummary::Loaded(_) => true,
+                    RecordSummary::Deferred(hash) => {
+                        (self.log.0.options.hash_key)(record) == Some(*hash)
+                    }
+                };
+            if records.len() != expected_summaries.len()
+                || !records.iter().zip(&expected_summaries).all(is_expected)
+            {
                 let key = get_manifest_key(&self.manifest.tenant);
                 return Err(LogError::new_corruption(
                     key,
                     "its records differ from their pack's index",
                 ));
             }
-            Ok(records)
+            Ok((records, blobs))
         });
-        (recovered.last_position, recovered.new_extent) =
-            (summary.extent.last_position, Some(summary.extent));
-        recovered.deferred_records = Some(DeferredRecords {
-            key_hashes,
-            unpacked_records: summary.unpacked_records,
-            download: download.abort_on_drop(),
-        });
+        (recovered.last_position, recovered.new_extent) = (extent.last_position, Some(extent));
+        recovered.deferred_records =
+            Some(DeferredRecords { summaries, download: download.abort_on_drop() });
         Ok(recovered)
     }
 
@@ -229,7 +232,9 @@ impl Recovered {
 
     /// Waits out the lease first. A tenant with a closed extent has no summary, so damage that
     /// ended a deferred download is reported by the next takeover.
-    async fn summarize_records(&mut self) -> Result<Option<RecordSummary>, LogError> {
+    async fn summarize_records(
+        &mut self,
+    ) -> Result<Option<(Vec<RecordSummary>, Extent)>, LogError> {
         let Claim { log, manifest, stream, .. } = &self.claim;
         let (Some(stream), Some(binding), []) =
             (stream, manifest.binding, &manifest.closed_extents[..])

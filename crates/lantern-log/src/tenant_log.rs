@@ -174,10 +174,17 @@ impl TenantLog {
         Ok(position)
     }
 
+    /// `recovered_blobs` precede every record that this epoch has appended.
+    pub(crate) fn add_recovered_blobs(&self, recovered_blobs: Vec<(Epoch, Position)>) {
+        let mut blobs = self.0.blobs.lock();
+        recovered_blobs.into_iter().rev().for_each(|blob| blobs.push_front(blob));
+    }
+
     /// Stores a large record, and only then lets it and the tenant's later records into a segment.
     async fn upload_blob(self, position: Position, record: Bytes) {
         let writer = self.get_writer();
         let key = get_blob_key(self.get_tenant(), self.get_epoch(), position);
+        let key_hash = (writer.log.0.options.hash_key)(&record);
         let (body, reference) = encode_blob(record);
         let mut backoff = Backoff::new(&writer.log.0.runtime);
         while let Err(error) = writer.log.0.store.create_blob(&key, &body).await {
@@ -186,7 +193,7 @@ impl TenantLog {
         }
         writer.log.0.counters.lock().blob_count += 1;
         let record = StoredRecord::Blob(reference);
-        writer.state.lock().queue.resolve_blob(self.0.queue_id, position, record);
+        writer.state.lock().queue.resolve_blob(self.0.queue_id, position, record, key_hash);
         writer.wakeup.notify_one();
     }
 

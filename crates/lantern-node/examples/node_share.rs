@@ -176,12 +176,17 @@ impl Workload {
         {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        let (last, duration) = (read_totals(), start_time.elapsed());
-        let [get_count, throttled_count, mebibytes] =
-            [0, 1, 2].map(|index| last[index] - first[index]);
-        println!(
-            "All open after {duration:?}: {get_count} GETs besides probes, {throttled_count} throttled, {mebibytes} MiB"
-        );
+        let print_totals = |event: &str| {
+            let (last, duration) = (read_totals(), start_time.elapsed());
+            let [get_count, throttled_count, mebibytes] =
+                [0, 1, 2].map(|index| last[index] - first[index]);
+            println!(
+                "{event} after {duration:?}: {get_count} GETs besides probes, {throttled_count} throttled, {mebibytes} MiB"
+            );
+        };
+        print_totals("All open");
+        sleep_until(start_time + Duration::from_secs(TAKEOVER_SECONDS)).await;
+        print_totals("End of the traffic");
     }
 }
 
@@ -208,6 +213,8 @@ async fn main() {
         read_argument("tail_segments", options.max_tail_segment_count as f64) as u64;
     options.tenant.default_retention =
         Duration::from_secs_f64(read_argument("retention_seconds", 0.0));
+    options.memory_limit =
+        (read_argument("memory_gib", (options.memory_limit >> 30) as f64) as u64) << 30;
     options.min_link_bytes_per_second = read_argument("assumed_link_mbit", 100.0) * 125e3;
     options.request_budget = Some(read_argument("budget", 0.0)).filter(|budget| *budget > 0.0);
     options.log.pack_slot_count =

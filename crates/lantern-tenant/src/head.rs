@@ -179,7 +179,29 @@ impl HeadState {
         request_key: Option<RequestKey>,
     ) -> Result<(), DecodeError> {
         let position = self.recent.get_head_position().next();
-        let (request_key, has_effects) = match decode_header(&record)? {
+        let request_key = self.apply_header(position, &record, request_key)?;
+        self.record_count += 1;
+        self.record_bytes += measure_expanded_record(&record);
+        self.memtable.add_record(&record);
+        if let Some(feeds) = &mut self.feeds {
+            feeds.records.push_record(record.clone());
+        }
+        if let Some(event) = self.append_event.take() {
+            event.notify_waiters();
+        }
+        self.unarchived.push_record(position, &record);
+        self.recent.push_record(record, request_key);
+        Ok(())
+    }
+
+    /// Notes the schema or the write in the `record` at `position`, and returns its request key.
+    fn apply_header(
+        &mut self,
+        position: Position,
+        record: &[u8],
+        request_key: Option<RequestKey>,
+    ) -> Result<Option<RequestKey>, DecodeError> {
+        let (request_key, has_effects) = match decode_header(record)? {
             RecordHeader::Request { id, has_effects } => {
                 (request_key.or_else(|| Some(RequestKey::new(id))), has_effects)
             }
@@ -193,18 +215,7 @@ impl HeadState {
         if has_effects {
             self.last_write_position = position;
         }
-        self.record_count += 1;
-        self.record_bytes += measure_expanded_record(&record);
-        self.memtable.add_record(&record);
-        if let Some(feeds) = &mut self.feeds {
-            feeds.records.push_record(record.clone());
-        }
-        if let Some(event) = self.append_event.take() {
-            event.notify_waiters();
-        }
-        self.unarchived.push_record(position, &record);
-        self.recent.push_record(record, request_key);
-        Ok(())
+        Ok(request_key)
     }
 
     /// Returns whether a record after `reads.position` could change the result of `request`.
@@ -284,6 +295,17 @@ impl Head {
                 .then(|| state.append_event.get_or_insert_default().clone().notified_owned())
         };
         futures::future::OptionFuture::from(append).await;
+    }
+
+    /// Awaits the download that `find_download` returns, if any. Fails if that has failed.
+    pub async fn wait_for_download<F: Future<Output = ()>>(
+        &self,
+        find_download: impl Fn(&HeadState) -> Option<F>,
+    ) -> Result<()> {
+        let find_download = || find_download(&self.lock_state()).map(Box::pin);
+        let Some(download) = find_download() else { return Ok(()) };
+        download.await;
+        find_download().map_or(Ok(()), |_| Err(crate::TenantError::NotOwner))
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, HeadState> {

@@ -16,6 +16,9 @@
 //!
 //! `engine.rs` lists the parts of a tenant, and `docs/engine.md` explains the design.
 
+// The nested futures of a search exceed the default depth.
+#![recursion_limit = "256"]
+
 mod build;
 mod checkpoint;
 mod checkpoint_state;

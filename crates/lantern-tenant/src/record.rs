@@ -283,6 +283,11 @@ pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
     [&[record_type][..], &time_ms.to_le_bytes(), rest].concat().into()
 }
 
+/// Returns `record`, which has a timestamp, with `time_ms` instead.
+pub(crate) fn set_timestamp(record: &[u8], time_ms: u64) -> Bytes {
+    [&record[..1], &time_ms.to_le_bytes(), &record[TIMESTAMP_END_OFFSET..]].concat().into()
+}
+
 /// Returns the timestamp of `record`, if it has one, and the record inside it.
 pub(crate) fn split_timestamp(record: &[u8]) -> (Option<u64>, &[u8]) {
     match (record.split_first_chunk::<TIMESTAMP_END_OFFSET>(), split_resolutions(record)) {

@@ -63,13 +63,13 @@ impl Recovery {
     }
 
     /// Adds the records, if any, that the log is still downloading. [`Self::start`] then had none.
-    pub fn defer_records(mut self, records: Option<DeferredRecords>) -> Self {
-        self.deferred = records.map(|records| {
+    pub fn defer_records(mut self, records: Option<DeferredRecords>) -> Result<Self, ApiError> {
+        if let Some(records) = records {
             let download_end = CancellationToken::new();
-            self.restored.head.defer_records(&records, download_end.clone());
-            (records, download_end.drop_guard())
-        });
-        self
+            self.restored.head.defer_records(&records.summaries, download_end.clone())?;
+            self.deferred = Some((records, download_end.drop_guard()));
+        }
+        Ok(self)
     }
 
     /// Starts to read the run headers and the dead marks. Errors are left to their first reader.
@@ -106,7 +106,7 @@ impl Recovery {
             let cpu = engine.scope.get_context().cpu.clone();
             let replay = engine.scope.spawn_task(Class::Log, async move {
                 let insert_records = async {
-                    let records = deferred.download.await?;
+                    let records = deferred.wait_for_download(&log).await?;
                     head.lock_state().insert_deferred_records(&records)?;
                     Result::<_>::Ok(records)
                 };

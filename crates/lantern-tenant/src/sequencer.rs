@@ -259,13 +259,7 @@ impl Sequencer {
         key: &RequestKey,
         request: Option<&CommitRequest>,
     ) -> Result<(Option<Decision>, Base)> {
-        let find_download = || self.head.lock_state().find_blocking_download(id, request);
-        if let Some(download) = find_download().map(Box::pin) {
-            download.await;
-            if find_download().is_some() {
-                return Err(crate::TenantError::NotOwner);
-            }
-        }
+        self.head.wait_for_download(|state| state.find_blocking_download(id, request)).await?;
         let (record, base) = {
             let state = self.head.lock_state();
             let (recent, schema) = (state.get_recent_records(), state.get_schema().clone());

@@ -17,7 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{Manifest, Slot, StreamId};
 
 /// Magic, format version and checksum, four bytes each. No version of any format changes them.
-const ENVELOPE_BYTES: usize = 12;
+pub(crate) const ENVELOPE_BYTES: usize = 12;
 
 /// A kind of object. This build writes `version`, and reads every version from 1 up to it.
 #[derive(Clone, Copy)]

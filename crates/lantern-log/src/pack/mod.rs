@@ -11,6 +11,9 @@
 //! pack 3   │ index │ A3 │ B1 B2 B3 │ C3 │     B reads this index, one range, and the later segments
 //! ```
 //!
+//! While a congested link delays the packs, the writer stores *interim indexes*: packs without
+//! payloads, which end one slot before a delayed pack. Tenants then open without reading every segment.
+//!
 //! A pack is a cache. Segments stay until they are covered, the seal alone ends a stream, and
 //! whatever cannot be read from a pack is read from them. `journal/packs.md` compares the variants.
 

@@ -1,13 +1,15 @@
 //! Decides what a pack holds. This is a state machine without I/O.
 
-use std::collections::VecDeque;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use lantern_api::Position;
 use lantern_threshold::Threshold;
 
 use crate::{
-    KeyHasher, Slot,
-    deferred::hash_keys,
+    KeyHash, KeyHasher, Slot,
     format::{Fragment, StoredRecord},
 };
 
@@ -16,7 +18,7 @@ use crate::{
 const MIN_SEPARATE_READ_BYTES: Threshold = Threshold::new(256 << 10, 64..=2048);
 
 /// Every index repeats the key hashes, so a fragment keeps them only if they are few, or if it has
-/// this many payload bytes for each.
+/// this many record bytes for each.
 const MAX_UNCONDITIONAL_HASH_COUNT: Threshold = Threshold::new(64, 1..=4);
 const MIN_BYTES_PER_HASH: u64 = 1024;
 
@@ -30,6 +32,8 @@ pub(crate) struct PackQueue {
     fragments: VecDeque<Fragment>,
     /// The batches that a pack may still copy. The memtable keeps the same buffers.
     batches: VecDeque<(Fragment, Vec<StoredRecord>)>,
+    /// The key hashes of the blobs that are in no batch yet.
+    pub(crate) blob_hashes: BTreeMap<Position, KeyHash>,
 }
 
 impl PackQueue {
@@ -40,13 +44,18 @@ impl PackQueue {
         records: &[StoredRecord],
         hash_key: KeyHasher,
     ) {
+        let hash_record = |(record, position): (&StoredRecord, u64)| match record {
+            StoredRecord::Inline(record) => hash_key(record),
+            StoredRecord::Blob(_) => self.blob_hashes.remove(&Position(position)),
+        };
+        let key_hashes = Vec::from_iter(records.iter().zip(first_position.0..).map(hash_record));
         let fragment = Fragment {
             slots: slot..slot + 1,
             first_position,
             last_position: Position(first_position.0 + records.len() as u64 - 1),
             payload_length: records.iter().map(StoredRecord::get_encoded_length).sum(),
             location: None,
-            key_hashes: hash_keys(records, hash_key),
+            key_hashes: key_hashes.into_iter().collect(),
         };
         self.batches.push_back((fragment, records.to_vec()));
     }
@@ -57,8 +66,33 @@ impl PackQueue {
         while self.batches.pop_front_if(|(first, _)| is_covered(first.last_position)).is_some() {}
     }
 
-    pub(crate) fn list_fragments(&self) -> Vec<Fragment> {
-        self.fragments.iter().cloned().collect()
+    /// Returns the fragments of the batches before `end_slot`. Those that no pack has yet are joined
+    /// as far as that loses no key hash.
+    pub(crate) fn list_fragments(&self, end_slot: Slot) -> Vec<Fragment> {
+        let mut fragments = Vec::from(self.fragments.clone());
+        let Range { mut start, end } = self.find_new_batches(end_slot);
+        let has_hashes = |index: usize| self.batches[index].0.key_hashes.is_some();
+        while start < end {
+            let next =
+                (start..end).find(|index| has_hashes(*index) != has_hashes(start)).unwrap_or(end);
+            fragments.extend(self.join_batches(start, next));
+            start = next;
+        }
+        fragments
+    }
+
+    /// Returns whether some of the batches before `end_slot` have key hashes, and others do not.
+    fn has_mixed_batches(&self, end_slot: Slot) -> bool {
+        let batches = self.batches.range(..self.find_new_batches(end_slot).end);
+        let hashed_count = batches.clone().filter(|(batch, _)| batch.key_hashes.is_some()).count();
+        (1..batches.len()).contains(&hashed_count)
+    }
+
+    /// Returns the indexes of the batches before `end_slot` that are in no fragment.
+    fn find_new_batches(&self, end_slot: Slot) -> Range<usize> {
+        let count_before =
+            |slot| self.batches.partition_point(|(batch, _)| batch.slots.end <= slot);
+        self.fragments.back().map_or(0, |last| count_before(last.slots.end))..count_before(end_slot)
     }
 
     /// Replaces the last fragment by `stored`, which has a location, unless it is covered by now.
@@ -77,10 +111,12 @@ impl PackQueue {
         is_merge_due: bool,
         pack_bytes: u64,
     ) -> Vec<StoredRecord> {
-        let count_before =
-            |slot| self.batches.partition_point(|(batch, _)| batch.slots.end <= slot);
-        let first_new_index = self.fragments.back().map_or(0, |last| count_before(last.slots.end));
-        let end_index = count_before(end_slot);
+        // A takeover waits for a fragment without key hashes, so that is kept apart from the others.
+        if self.has_mixed_batches(end_slot) {
+            self.batches.drain(..self.find_new_batches(end_slot).start);
+        }
+        let is_merge_due = is_merge_due || self.has_mixed_batches(end_slot);
+        let Range { start: first_new_index, end: end_index } = self.find_new_batches(end_slot);
         let Some(merged) = self.join_batches(0, end_index) else { return Vec::new() };
         let kept_count =
             self.fragments.partition_point(|old| old.last_position < merged.first_position);
@@ -126,7 +162,8 @@ impl PackQueue {
                 _ => joined.key_hashes = None,
             }
         }
-        let max_count = joined.payload_length / MIN_BYTES_PER_HASH;
+        let records = self.batches.range(start_index..end_index).flat_map(|(_, records)| records);
+        let max_count = records.map(StoredRecord::get_length).sum::<u64>() / MIN_BYTES_PER_HASH;
         joined.key_hashes.take_if(|hashes| {
             hashes.len() as u64 > max_count
                 && MAX_UNCONDITIONAL_HASH_COUNT.is_exceeded_by(hashes.len())

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Priority;
 use lantern_threshold::Threshold;
-use tokio::sync::Semaphore;
 
 use crate::{
     LogError, Slot,
@@ -27,14 +26,10 @@ const MAX_GAP_BYTES_PER_GROUP: Threshold = Threshold::new(64 << 10, 1..=256);
 const MAX_SCALED_GROUP_COUNT: u64 = 16;
 
 /// Gaps are read only as far as all successors together would otherwise need more ranges than this.
-const TARGET_RANGE_COUNT: usize = 400;
+const TARGET_RANGE_COUNT: usize = 300;
 
 /// A range is at most this multiple of the longest gap. On a slow link, small requests queue behind it.
 const MAX_RANGE_FACTOR: u64 = 8;
-
-/// This many ranges are read at once at first, and one more for each that has arrived. On a slow
-/// link the queue then stays short, for the open and the first commits.
-const INITIAL_RANGE_READ_COUNT: usize = 4;
 
 /// The records of the intact fragments in one range, by their offsets in the pack. The recovered
 /// tenants share these buffers, so a retained range takes little memory of its own.
@@ -45,7 +40,6 @@ pub(crate) struct PackedTail {
     pub(crate) index: PackIndex,
     /// The end offset of each range to read, by its pack and start offset.
     range_ends: BTreeMap<(Slot, u64), u64>,
-    read_permits: Semaphore,
 }
 
 /// Returns the longest gap that [`TARGET_RANGE_COUNT`] ranges must span to cover the sorted
@@ -84,8 +78,7 @@ impl PackedTail {
         });
         let range_ends =
             payloads.into_iter().map(|(pack, _, range)| ((pack, range.start), range.end));
-        let read_permits = Semaphore::new(INITIAL_RANGE_READ_COUNT);
-        Self { index, range_ends: range_ends.collect(), read_permits }
+        Self { index, range_ends: range_ends.collect() }
     }
 
     pub(crate) fn find_fragments(&self, tenant: &TenantName, epoch: Epoch) -> &[Fragment] {
@@ -116,7 +109,11 @@ impl SealedStream {
     async fn find_index(&self, newest_pack: Slot) -> Result<Option<PackIndex>, LogError> {
         let mut pack = newest_pack;
         for _ in 0..MAX_PACK_ATTEMPT_COUNT {
-            let index = self.download_index(pack).await?;
+            let index = match (self.download_index(pack).await?, self.store.find_interim_slot(pack))
+            {
+                (None, Some(end_slot)) => self.download_index(end_slot).await?,
+                (index, _) => index,
+            };
             pack = Slot(pack.0 - self.store.pack_slot_count);
             if index.is_some() || pack <= self.get_known_trim() {
                 return Ok(index);
@@ -195,6 +192,16 @@ impl SealedStream {
         fragments.filter_map(decode_fragment).collect()
     }
 
+    /// Reads only `fragment`, ahead of the ranges. Returns `None` unless a pack has it intact.
+    pub(crate) async fn read_urgent_fragment(
+        &self,
+        fragment: &Fragment,
+    ) -> Result<Option<Vec<(Position, StoredRecord)>>, LogError> {
+        let Some((pack, range)) = fragment.get_payload_range() else { return Ok(None) };
+        let payload = self.download_range(pack, range, Priority::Segment).await?;
+        Ok(fragment.decode_records(&payload).ok())
+    }
+
     /// Starts reading `fragment` of `tail`. The future yields `None` unless a pack has it intact.
     pub(crate) fn start_fragment_read(
         self: &Arc<Self>,
@@ -206,9 +213,8 @@ impl SealedStream {
                 tail.range_ends.range(..=(pack, payload.start)).next_back()?;
             let (stream, tail) = (self.clone(), tail.clone());
             let download = async move {
-                let _permit = tail.read_permits.acquire().await;
-                let result = stream.download_range(pack, start..end, Priority::Blob).await;
-                tail.read_permits.add_permits(1);
+                let read = stream.download_range(pack, start..end, Priority::Blob);
+                let result = stream.pace_payload_read(read).await;
                 Ok(Arc::new(stream.decode_range(&tail, pack, start..end, &result?)))
             };
             let read = self.share_read(|reads| &mut reads.ranges, (pack, start, end), download);

@@ -1,7 +1,8 @@
-//! The task that stores the packs of a stream, one at a time.
+//! The tasks that store the packs of a stream, one at a time, and its interim indexes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -25,9 +26,13 @@ use crate::{
 /// unmerged ranges on average, and one merged range for each such period of the tail.
 const MERGE_PACK_COUNT: Threshold = Threshold::new(20, 1..=4);
 
+/// Every successor downloads what the link has carried since the last index.
+const INTERIM_INDEX_INTERVAL: Duration = Duration::from_secs(1);
+
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The content of a pack. The vectors have an element for each tenant of the index.
+/// The content of a pack. The vectors have an element for each tenant of the index, or none
+/// for an interim index.
 #[derive(Default)]
 struct PackPlan {
     index: PackIndex,
@@ -37,7 +42,8 @@ struct PackPlan {
 
 impl Stream {
     /// Makes the stream store packs, whose buffers are recorded in `account`. `choose_successor`
-    /// returns equal values for the tenants that one node would take over.
+    /// returns equal values for the tenants that one node would take over. Indexes have key hashes
+    /// only while `may_store_hashes` holds.
     ///
     /// # Panics
     ///
@@ -46,14 +52,18 @@ impl Stream {
         &self,
         account: MemoryAccount,
         choose_successor: impl Fn(&TenantName) -> Option<u64> + Send + 'static,
+        may_store_hashes: impl Fn() -> bool + Clone + Send + 'static,
     ) {
         let writer = self.get_writer().clone();
         writer.state.lock().queue.enable_packs(writer.log.0.options.hash_key);
+        let indexes =
+            writer.clone().store_interim_indexes(account.clone(), may_store_hashes.clone());
+        self.get_writer().spawn_until_stopped(indexes);
         self.get_writer().spawn_until_stopped(async move {
             loop {
                 let end_slot = writer.wait_until_pack_is_due().await;
                 let plan = writer.plan_pack(end_slot, &choose_successor);
-                writer.store_pack(plan, &account).await;
+                writer.store_pack(plan, &account, may_store_hashes()).await;
                 writer.state.lock().queue.first_unpacked_slot = end_slot;
             }
         });
@@ -61,10 +71,60 @@ impl Stream {
 }
 
 impl StreamWriter {
+    /// Stores an index without payloads for a pack that waits for the link, or for an earlier pack.
+    async fn store_interim_indexes(
+        self: Arc<Self>,
+        account: MemoryAccount,
+        may_store_hashes: impl Fn() -> bool,
+    ) {
+        let (store, mut indexed_pack) = (&self.log.0.store, Slot(0));
+        loop {
+            let confirmation = self.confirmation.notified();
+            let (start_slot, pack) = {
+                let queue = &self.state.lock().queue;
+                let start_slot =
+                    indexed_pack.max(queue.first_unpacked_slot).max(queue.first_needed_slot);
+                (start_slot, store.round_to_pack(queue.first_unconfirmed_slot))
+            };
+            let upload_slot_count =
+                if store.bucket.is_upload_congested() { 0 } else { store.pack_slot_count };
+            match store.find_interim_slot(pack).filter(|_| pack > start_slot + upload_slot_count) {
+                Some(end_slot) => {
+                    self.store_pack(
+                        self.plan_interim_index(end_slot),
+                        &account,
+                        may_store_hashes(),
+                    )
+                    .await;
+                    indexed_pack = pack;
+                    sleep(INTERIM_INDEX_INTERVAL).await;
+                }
+                None => confirmation.await,
+            }
+        }
+    }
+
+    /// Returns an empty plan if a pack with records beyond `end_slot` has been planned already.
+    fn plan_interim_index(&self, end_slot: Slot) -> PackPlan {
+        let mut plan = PackPlan::default();
+        plan.index.end_slot = end_slot;
+        for (_, queue) in self.state.lock().queue.iterate_uncovered_tenants() {
+            let fragments = queue.packs.list_fragments(end_slot);
+            let Some(last_fragment) = fragments.last() else { continue };
+            if last_fragment.slots.end > end_slot {
+                return PackPlan::default();
+            }
+            let (tenant, epoch) = (queue.progress.tenant.clone(), queue.progress.epoch);
+            plan.index.tenants.push(PackedTenant { tenant, epoch, group: 0, fragments });
+        }
+        plan
+    }
+
     /// Returns the end slot of the next pack, once it is confirmed and the link has spare capacity.
     async fn wait_until_pack_is_due(&self) -> Slot {
         let store = &self.log.0.store;
         loop {
+            let confirmation = self.confirmation.notified();
             let (end_slot, first_unconfirmed_slot) = {
                 let queue = &self.state.lock().queue;
                 let start_slot = queue.first_unpacked_slot.max(queue.first_needed_slot);
@@ -74,7 +134,7 @@ impl StreamWriter {
                 )
             };
             if end_slot > first_unconfirmed_slot {
-                self.confirmation.notified().await;
+                confirmation.await;
             } else if store.bucket.is_upload_congested() {
                 sleep(CONGESTION_POLL_INTERVAL).await;
             } else {
@@ -112,7 +172,7 @@ impl StreamWriter {
             let records = queue.packs.plan_fragment(end_slot, is_merge_due, pack_bytes);
             let byte_count: u64 = records.iter().map(StoredRecord::get_encoded_length).sum();
             pack_bytes += byte_count;
-            let fragments = queue.packs.list_fragments();
+            let fragments = queue.packs.list_fragments(end_slot);
             // Payloads that are superseded or covered at about the same time are adjacent.
             let Some(first_slot) = fragments.first().map(|first| first.slots.start) else {
                 continue;
@@ -132,11 +192,16 @@ impl StreamWriter {
         plan
     }
 
-    async fn store_pack(&self, plan: PackPlan, account: &MemoryAccount) {
+    async fn store_pack(&self, plan: PackPlan, account: &MemoryAccount, has_hashes: bool) {
         let PackPlan { mut index, queue_ids, new_records } = plan;
-        if queue_ids.is_empty() {
+        if index.tenants.is_empty() {
             return;
         }
+        for tenant in index.tenants.iter_mut().filter(|_| !has_hashes) {
+            tenant.fragments.iter_mut().for_each(|fragment| fragment.key_hashes = None);
+        }
+        // An interim index must not queue behind the pack that it stands in for.
+        let priority = if queue_ids.is_empty() { Priority::Segment } else { Priority::Blob };
         let (context, stream) = (&self.log.0, self.id);
         let lengths = new_records.iter().flatten().map(StoredRecord::get_encoded_length);
         let _reservation = account.record_bytes(lengths.sum::<u64>() as usize);
@@ -156,7 +221,7 @@ impl StreamWriter {
             (stream.get_pack_key(index.end_slot), Backoff::new(&context.runtime));
         while self.state.lock().queue.first_needed_slot < index.end_slot {
             let bucket = &context.store.bucket;
-            let result = bucket.create_unique(&key, body.to_vec(), Priority::Blob).await;
+            let result = bucket.create_unique(&key, body.to_vec(), priority).await;
             // Any attempt may land after the trim has passed the pack.
             self.schedule_sweep();
             let Err(error) = result else { break };

@@ -87,8 +87,11 @@ pub fn choose_group(tenant: &TenantName, group_count: u64) -> u64 {
 }
 
 pub fn start_packing(stream: &Stream, group_count: u64) {
-    stream
-        .start_packing(MemoryAccount::default(), move |name| Some(choose_group(name, group_count)));
+    stream.start_packing(
+        MemoryAccount::default(),
+        move |name| Some(choose_group(name, group_count)),
+        || true,
+    );
 }
 
 pub fn append_text(log: &TenantLog, text: &str) -> Position {

@@ -245,12 +245,11 @@ async fn records_are_not_deferred_past_a_damaged_segment() {
             gate.open();
         });
         match new.claim("t").await.recover_or_defer().await {
-            Ok(recovered) if !is_damaged => {
-                let deferred = recovered.deferred_records.unwrap();
-                assert_eq!(
-                    (deferred.key_hashes.len(), deferred.download.await.unwrap().len()),
-                    (9, 9)
-                );
+            Ok(mut recovered) if !is_damaged => {
+                let deferred = recovered.deferred_records.take().unwrap();
+                assert_eq!(deferred.summaries.len(), 9);
+                let log = recovered.open(&new.stream).await.unwrap();
+                assert_eq!(deferred.wait_for_download(&log).await.unwrap().len(), 9);
             }
             Err(lantern_log::LogError::Corruption { .. }) if is_damaged => {}
             result => panic!("is_damaged is {is_damaged}, and the error {:?}", result.err()),

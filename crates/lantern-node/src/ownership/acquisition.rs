@@ -208,12 +208,12 @@ impl Ownership {
             let records = std::mem::take(&mut recovered.records);
             let deferred = recovered.deferred_records.take();
             let record_count =
-                deferred.as_ref().map_or(records.len(), |records| records.key_hashes.len()) as u64;
+                deferred.as_ref().map_or(records.len(), |records| records.summaries.len()) as u64;
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
             let recovery = state
                 .and_then(|state| Recovery::start(context, incarnation, position, state, records))
-                .map(|recovery| recovery.defer_records(deferred))
+                .and_then(|recovery| recovery.defer_records(deferred))
                 .inspect(Recovery::prefetch_headers);
             let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {
                 let (query, reservation) =

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_api::Position;
-use lantern_api::TenantOperation::{Commit, Describe, PinSnapshot, UnpinSnapshot};
+use lantern_api::TenantOperation::{
+    Commit, Describe, GetChanges, PinSnapshot, PutSchema, UnpinSnapshot,
+};
 use lantern_bucket::FaultProfile;
 use lantern_node::Layout;
 use serde_json::{Value, json};
@@ -160,4 +162,83 @@ async fn tail_is_short_enough_for_two_successors_on_the_slowest_supported_link()
     }
     println!("the slowest commit: {:?}", start_time.elapsed());
     assert!(start_time.elapsed() < Duration::from_secs(10));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum TailContent {
+    Timestamps,
+    SchemaChange,
+    Blobs,
+    /// The link is congested while it is written.
+    UnpackedSegments,
+}
+
+/// Crashes the owner of a tail with `content` that takes 20 s to download, and checks what follows.
+async fn check_blind_write_passes(content: TailContent) {
+    let mut options = create_options(Layout::Shared);
+    match content {
+        TailContent::Timestamps => options.tenant.default_retention = Duration::from_secs(3600),
+        TailContent::Blobs => options.log.min_blob_bytes = 1000,
+        _ => {}
+    }
+    let cluster = TestCluster::start(1, options).await;
+    cluster.create_tenant(0, "tenant").await;
+    cluster.start_nodes([1]).await;
+    let link_bytes_per_second = (ROW_COUNT * 4000 / 20) as f64;
+    let slow_link = FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD };
+    if content == TailContent::UnpackedSegments {
+        cluster.store.set_profile(FaultProfile { link_bytes_per_second: 100e3, ..slow_link });
+    }
+    let commit_row = async |index: u64| {
+        sleep(Duration::from_millis(50 * index)).await;
+        if content == TailContent::SchemaChange && index == ROW_COUNT * 9 / 10 {
+            let schema = json!({"vectors": {"vector": {"dimensions": 2, "metric": "dot"}}});
+            cluster.send_request(0, "tenant", PutSchema, &schema).await;
+        }
+        assert_eq!(send_commit(&cluster, 0, create_large_commit(index)).await.status, 200);
+    };
+    join_all((0..ROW_COUNT).map(commit_row)).await;
+    cluster.store.set_profile(slow_link);
+    cluster.kill_node(0);
+
+    let start_time = Instant::now();
+    let upsert = json!({"op": "upsert", "id": "blind", "fields": {"vector": "text"}});
+    let commit = json!({"request_id": "blind", "operations": [upsert]});
+    let mut reply = send_commit(&cluster, 1, commit.clone()).await;
+    // A node holds a request for only 8 s.
+    if reply.status == 503 {
+        reply = send_commit(&cluster, 1, commit).await;
+    }
+    let is_vector = content == TailContent::SchemaChange;
+    assert_eq!(reply.status, if is_vector { 400 } else { 200 }, "{reply:?}");
+    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
+    if content == TailContent::Timestamps {
+        let request = json!({"after": 1});
+        let page = cluster.send_request(1, "tenant", GetChanges, &request).await.unwrap().body;
+        assert_eq!(page["changes"].as_array().map(Vec::len), Some(ROW_COUNT as usize), "{page}");
+    }
+    sleep(Duration::from_secs(60)).await;
+    let description = cluster.call_operation(1, "tenant", Describe).await;
+    assert_eq!(description.body["row_count"], ROW_COUNT + u64::from(!is_vector));
+    assert_eq!(cluster.store.inspect_keys("blobs/"), Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn blind_write_passes_a_tail_with_timestamps() {
+    check_blind_write_passes(TailContent::Timestamps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn blind_write_passes_a_tail_with_a_schema_change() {
+    check_blind_write_passes(TailContent::SchemaChange).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn blind_write_passes_a_tail_with_blobs() {
+    check_blind_write_passes(TailContent::Blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn blind_write_passes_a_tail_that_a_congested_link_left_unpacked() {
+    check_blind_write_passes(TailContent::UnpackedSegments).await;
 }

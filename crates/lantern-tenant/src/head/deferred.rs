@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use lantern_api::{ApiError, CommitRequest, Position, SettingKey};
-use lantern_log::{DeferredRecords, KeyHash};
+use lantern_log::{KeyHash, RecordSummary};
 use lantern_run::RequestKey;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use twox_hash::XxHash3_64;
@@ -15,10 +15,7 @@ use twox_hash::XxHash3_64;
 use super::HeadState;
 use crate::{
     evaluation::{collect_read_ids, has_filter},
-    record::{
-        RecordHeader, decode_header, measure_expanded_record, report_undecodable_record,
-        split_timestamp,
-    },
+    record::{RecordHeader, decode_header, measure_expanded_record, report_undecodable_record},
 };
 
 pub(super) struct DeferredState {
@@ -32,11 +29,10 @@ fn hash_request_id(id: &str) -> KeyHash {
     (XxHash3_64::oneshot(id.as_bytes()) as u32).to_le_bytes()
 }
 
-/// The log's [`lantern_log::KeyHasher`]. A later record depends on a schema and on a timestamp, so
-/// a record with either has no hash.
+/// The log's [`lantern_log::KeyHasher`]. A later record depends on a schema, so that has no hash.
 pub fn hash_record_key(record: &[u8]) -> Option<KeyHash> {
-    match (split_timestamp(record).0, decode_header(record)) {
-        (None, Ok(RecordHeader::Request { id, .. })) => Some(hash_request_id(id)),
+    match decode_header(record) {
+        Ok(RecordHeader::Request { id, .. }) => Some(hash_request_id(id)),
         _ => None,
     }
 }
@@ -44,22 +40,31 @@ pub fn hash_record_key(record: &[u8]) -> Option<KeyHash> {
 impl HeadState {
     /// Moves the head from the checkpoint past `records`, with a placeholder for each missing one.
     /// The commits that were in flight at the failure are the last, so their retries need not wait.
-    pub fn defer_records(&mut self, records: &DeferredRecords, download_end: CancellationToken) {
-        let DeferredRecords { key_hashes, unpacked_records, .. } = records;
-        let missing_hashes = &key_hashes[..key_hashes.len() - unpacked_records.len()];
-        for _ in missing_hashes {
-            self.recent.push_record(Bytes::new(), None);
-        }
-        for record in unpacked_records {
-            let Ok(RecordHeader::Request { id, .. }) = decode_header(record) else {
-                unreachable!("the log has hashed the key of each unpacked record");
-            };
-            self.recent.push_record(record.clone(), Some(RequestKey::new(id)));
+    pub fn defer_records(
+        &mut self,
+        records: &[RecordSummary],
+        download_end: CancellationToken,
+    ) -> Result<(), ApiError> {
+        let mut request_hashes = HashSet::default();
+        for summary in records {
+            let position = self.get_position().next();
+            match summary {
+                RecordSummary::Deferred(hash) => {
+                    request_hashes.insert(*hash);
+                    self.recent.push_record(Bytes::new(), None);
+                }
+                RecordSummary::Loaded(record) => {
+                    let key = self
+                        .apply_header(position, record, None)
+                        .map_err(|cause| report_undecodable_record(position, record, cause))?;
+                    self.recent.push_record(record.clone(), key);
+                }
+            }
         }
         self.unarchived.push_record(self.get_position(), &Bytes::new());
-        self.record_count += key_hashes.len() as u64;
-        let request_hashes = missing_hashes.iter().copied().collect();
+        self.record_count += records.len() as u64;
         self.deferred = Some(DeferredState { request_hashes, download_end });
+        Ok(())
     }
 
     /// Replaces the placeholders. No record has been applied yet.
@@ -70,22 +75,28 @@ impl HeadState {
         for (position, record) in records {
             let header = decode_header(record)
                 .map_err(|cause| report_undecodable_record(*position, record, cause))?;
-            let RecordHeader::Request { id, has_effects } = header else {
-                unreachable!("the log has checked that each deferred record has a key");
-            };
+            self.record_bytes += measure_expanded_record(record);
+            let RecordHeader::Request { id, has_effects } = header else { continue };
             if has_effects {
                 self.last_write_position = self.last_write_position.max(*position);
             }
-            self.record_bytes += measure_expanded_record(record);
             self.recent.replace_record(*position, record.clone(), RequestKey::new(id));
         }
         self.memtable.retain_newest_records(0);
         let start_position = self.recent.get_applied_position();
-        for (_, record) in self.recent.get_records(start_position, self.get_position()) {
+        let min_time_ms = std::mem::take(&mut self.unarchived).advance_time(0);
+        for (position, record) in self.recent.get_records(start_position, self.get_position()) {
             self.memtable.add_record(&record);
+            self.unarchived.push_record(position, &record);
         }
+        self.unarchived.advance_time(min_time_ms);
         self.deferred = None;
         Ok(())
+    }
+
+    /// Returns the end of the download, if records are still missing.
+    pub fn find_download(&self) -> Option<WaitForCancellationFutureOwned> {
+        Some(self.deferred.as_ref()?.download_end.clone().cancelled_owned())
     }
 
     /// Returns the end of the download if deciding the request `id` needs the deferred records.
@@ -101,7 +112,8 @@ impl HeadState {
                 || !collect_read_ids(request).is_empty()
                 || self.schema.get_setting(SettingKey::LogicalBytes).is_some()
         };
-        (request.is_some_and(reads_data) || deferred.request_hashes.contains(&hash_request_id(id)))
-            .then(|| deferred.download_end.clone().cancelled_owned())
+        let is_blocked = request.is_some_and(reads_data)
+            || deferred.request_hashes.contains(&hash_request_id(id));
+        self.find_download().filter(|_| is_blocked)
     }
 }

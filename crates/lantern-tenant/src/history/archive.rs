@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ROOT_REPLAY_COST;
 use crate::record::{
-    RecordHeader, add_timestamp, decode_header, decode_record, split_timestamp, visit_effect_fields,
+    RecordHeader, add_timestamp, decode_header, decode_record, set_timestamp, split_timestamp,
+    visit_effect_fields,
 };
 
 /// A decoded row or edge, and its entries in a memory part.
@@ -153,7 +154,11 @@ impl UnarchivedRecords {
         self.last_position = position;
         match split_timestamp(record).0 {
             Some(time_ms) => {
-                self.advance_time(time_ms);
+                // A blind write in a takeover has not seen the timestamps of the deferred records.
+                let record = &match self.advance_time(time_ms) {
+                    min_time_ms if min_time_ms > time_ms => set_timestamp(record, min_time_ms),
+                    _ => record.clone(),
+                };
                 self.records.push(record.clone());
                 let cost = estimate_replay_cost(record);
                 self.replay_costs.push(cost);
@@ -182,5 +187,19 @@ impl UnarchivedRecords {
         }
         let base = self.last_position.0 - self.records.len() as u64;
         self.records.get(start.0.checked_sub(base)? as usize..(end.0 - base) as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timestamp_before_that_of_the_previous_record_is_raised() {
+        let mut unarchived = UnarchivedRecords::default();
+        unarchived.push_record(Position(1), &add_timestamp(b"first", 20));
+        unarchived.push_record(Position(2), &add_timestamp(b"second", 10));
+        let expected = [add_timestamp(b"second", 20)];
+        assert_eq!(unarchived.get_range(Position(1), Position(2)), Some(&expected[..]));
     }
 }

@@ -12,8 +12,13 @@ use super::{
     timeline::{Timeline, report_missing_history},
 };
 use crate::{
-    checkpointer::Checkpointer, cursors::Cursors, error::Result, head::Head, job::Job,
-    scope::TenantScope, view::View,
+    checkpointer::Checkpointer,
+    cursors::Cursors,
+    error::Result,
+    head::{Head, HeadState},
+    job::Job,
+    scope::TenantScope,
+    view::View,
 };
 
 /// How often a history is checked for expiry. It costs no request.
@@ -69,11 +74,13 @@ impl Retention {
         Ok(Timeline::new(&self.scope, history))
     }
 
-    /// Awaits `read`. An object that is missing because it has expired meanwhile is no corruption.
+    /// Awaits `read`, once the head has all records. An object that is missing because it has expired
+    /// meanwhile is no corruption.
     pub(super) async fn detect_expiry<T>(
         &self,
         read: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.head.wait_for_download(HeadState::find_download).await?;
         let get_start = || self.checkpointer.get_history().map(|history| history.get_start());
         let start = get_start();
         match Box::pin(read).await {
