@@ -4,8 +4,8 @@ use crate::{
     ApiError, Filter, ID_FIELD, NodeSet, Query, QueryRequest, SearchQuery, TraversalStep,
     VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit, is_valid_path,
     limits::{
-        MAX_HOP_COUNT, MAX_MATCH_BYTES, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TIMEOUT_MS,
-        MAX_VALUE_FILTER_OPERATOR_COUNT,
+        MAX_HOP_COUNT, MAX_MATCH_BYTES, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TEXT_QUERY_BYTES,
+        MAX_TIMEOUT_MS, MAX_VALUE_FILTER_OPERATOR_COUNT,
     },
 };
 
@@ -109,6 +109,8 @@ fn check_search(search: &SearchQuery) -> Result<(), ApiError> {
                 "text needs either `field`, or `fields` with at least one entry",
             ));
         }
+        let description = "the byte count of text.query times its field count";
+        check_limit(description, text.query.len() * fields.len(), MAX_TEXT_QUERY_BYTES)?;
         for (name, weight) in fields {
             check_weight(&format!("text.fields.{name}"), weight)?;
         }

@@ -208,6 +208,7 @@ fn search_options_and_field_updates_are_checked() {
     for (key, value, code) in [
         ("offset", json!(9991), LimitExceeded),
         ("offset", json!(u64::MAX), LimitExceeded),
+        ("text", json!({"fields": {"t": 1, "u": 1}, "query": "q".repeat(32_769)}), LimitExceeded),
         ("vector", json!({"field": "v"}), InvalidRequest),
         ("vector", json!({"field": "v", "id": "a", "value": [1]}), InvalidRequest),
         ("boost", json!({"field": "n", "origin": 0, "half_life": 0}), InvalidRequest),

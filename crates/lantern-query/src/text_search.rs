@@ -144,9 +144,6 @@ impl<'a> TextSearch<'a> {
             field_ids.push(field.id);
             analyzers.push((field.get_analyzer(), weight));
         }
-        let byte_count = query.query.len() * field_ids.len();
-        let description = "the byte count of text.query times its field count";
-        check_limit(description, byte_count, limits::MAX_TEXT_QUERY_BYTES)?;
         let query = ParsedQuery::new(&query.query, &analyzers, query.match_mode);
         check_limit(
             "the token count of the phrase",

@@ -25,14 +25,17 @@ impl Evaluation<'_, '_> {
 
         // By the JSON of the new values, which is far smaller than their parsed form.
         let mut groups: BTreeMap<String, Vec<&str>> = BTreeMap::new();
-        let (mut value_bytes, mut memory) = (0, MemoryAccount::get_current().record_bytes(0));
+        let (mut value_bytes, mut distinct_bytes) = (0, 0);
+        let mut memory = MemoryAccount::get_current().record_bytes(0);
         for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT.get_value()) {
             for (id, row) in chunk.iter().zip(snapshot.get_rows(chunk, &[]).await?) {
                 let json = Value::Object(updates.compute_values(row.as_deref())?).to_string();
-                value_bytes += if groups.contains_key(&json) { 0 } else { json.len() };
+                // Even in a bulk patch, the values of each row count as effects.
+                value_bytes += json.len();
+                distinct_bytes += if groups.contains_key(&json) { 0 } else { json.len() };
                 groups.entry(json).or_default().push(id);
                 check_limit("the size in bytes of the new values", value_bytes, MAX_EFFECT_BYTES)?;
-                memory.grow_to(value_bytes + groups.len() * GROUP_BYTES)?;
+                memory.grow_to(distinct_bytes + groups.len() * GROUP_BYTES)?;
                 yield_if_due().await;
             }
         }

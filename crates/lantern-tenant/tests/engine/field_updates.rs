@@ -67,3 +67,14 @@ async fn removing_a_group_from_many_rows_does_not_log_the_rows() {
     assert!((1..50_000).contains(&byte_count), "{byte_count} bytes for 1.8 MB of rows");
     assert_eq!(owner.take_over().await.count_rows(json!({"groups": [1]})).await, 300);
 }
+
+#[tokio::test(start_paused = true)]
+async fn oversized_update_is_aborted_before_it_reads_all_rows() {
+    let owner = Owner::create().await;
+    owner.commit((0..200).map(|index| upsert(&index.to_string(), json!({}))).collect()).await;
+    // Reaching this last row would give `invalid_request`.
+    owner.commit(json!([upsert("z", json!({"groups": "lab"}))])).await;
+    let patch = json!({"op": "patch_where", "filter": {"$id": {"$gte": "0"}}, "add": {"groups": ["x".repeat(1_000_000)]}});
+    let error = get_api_error(owner.send(json!({"request_id": "r", "operations": [patch]})).await);
+    assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Aborted));
+}

@@ -173,7 +173,7 @@ impl Owner {
     }
 
     pub async fn query(&self, request: Value) -> Result<QueryResponse, TenantError> {
-        self.tenant.query(parse(request)).await
+        self.tenant.query(parse_request(request.to_string().as_bytes())?).await
     }
 
     pub async fn query_one(&self, query: Value) -> QueryResult {
