@@ -512,3 +512,8 @@ Three restored assertions **fail** on `4648420`. They are open, and not in the t
 
 Not restored: that merges read 2.5 times what the log uploads, since their pace is now fixed; a gain in latency from standbys, which no test has shown;
 and the resending client's read after an excused 404.
+
+## The size of a text query
+
+Parsing now checks the size of `text.query`, before any highlighter analyzes it. So `Owner::query` of the engine tests returns a parse error instead of
+panicking. `text_queries_are_answered_up_to_their_limits` is unchanged.
