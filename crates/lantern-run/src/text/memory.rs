@@ -31,6 +31,10 @@ impl MemoryPart {
         if let Some(columns) = self.field_caches.text.find_value(field_id) {
             return Ok(columns);
         }
+        let _guard = self.field_caches.text.build_lock.lock().await;
+        if let Some(columns) = self.field_caches.text.find_value(field_id) {
+            return Ok(columns);
+        }
         let mut texts = Vec::with_capacity(self.get_rows().len());
         let batches = self.get_rows().chunks(ROW_PREFETCH_DISTANCE);
         for (first_ordinal, rows) in (0..).step_by(ROW_PREFETCH_DISTANCE).zip(batches) {
