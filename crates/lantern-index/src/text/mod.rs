@@ -48,5 +48,6 @@ pub use search::{ClausePostings, RunSearch, ScoredRow};
 pub use spans::SpanFinder;
 pub use term_block::{EncodedTermBlock, TermBlock};
 pub use word_segment::{
-    MAX_WORD_FREQUENCY, WordCounts, WordSegment, WordSegmentBuilder, find_word_lists,
+    MAX_WORD_FREQUENCY, Vocabulary, WordCounts, WordSegment, WordSegmentBuilder, WordSegmentWriter,
+    append_word_postings, find_word_lists,
 };

@@ -1,4 +1,4 @@
-//! The surface forms of a text field in a range of rows, each with its postings.
+//! The surface forms of a text field in some rows of a part, each with its postings.
 //!
 //! ```text
 //! vocabulary = an `fst::Map` from each word to block_index << 32 | offset
@@ -12,7 +12,7 @@
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use fst::{Automaton, MapBuilder, raw::Fst};
+use fst::{Automaton, MapBuilder, Streamer, raw::Fst};
 use lantern_threshold::Threshold;
 
 use super::{Analyzer, TokenKind, WordPattern};
@@ -24,6 +24,9 @@ const FREQUENCY_BITS: u32 = 2;
 const TARGET_BLOCK_BYTES: Threshold = Threshold::new(32 << 10, 8..=256);
 /// The memory of a word in a builder, besides its postings.
 const WORD_BYTES: usize = 128;
+
+const INVALID_VOCABULARY: DecodeError = DecodeError("vocabulary is not an FST");
+const INVALID_ORDINAL: DecodeError = DecodeError("posting ordinal exceeds the row count");
 
 /// One or two characters.
 type ShortPrefix = [Option<char>; 2];
@@ -97,24 +100,98 @@ impl WordSegmentBuilder {
         let prefixes = self.prefixes.into_iter().map(|(key, list)| (format_prefix_key(key), list));
         let mut lists = Vec::from_iter(self.words.into_iter().chain(prefixes));
         lists.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-        let (mut vocabulary, mut blocks, mut block) =
-            (MapBuilder::memory(), Vec::new(), Vec::new());
-        for (word, list) in lists {
-            if !block.is_empty()
-                && TARGET_BLOCK_BYTES.is_exceeded_by(block.len() + list.bytes.len())
-            {
-                blocks.push(Bytes::copy_from_slice(&block));
-                block.clear();
-            }
-            let location = (blocks.len() as u64) << 32 | block.len() as u64;
-            vocabulary.insert(word, location).expect("the words are distinct and sorted");
-            write_bytes(&mut block, &list.bytes);
+        let mut writer = WordSegmentWriter::default();
+        let mut blocks = Vec::from_iter(
+            lists
+                .into_iter()
+                .filter_map(|(word, list)| writer.add_list(word.as_bytes(), &list.bytes)),
+        );
+        let (vocabulary, last_block) = writer.finish();
+        blocks.push(last_block);
+        WordSegment { vocabulary, blocks }
+    }
+}
+
+/// Encodes a segment from words in ascending order.
+pub struct WordSegmentWriter {
+    vocabulary: MapBuilder<Vec<u8>>,
+    block: Vec<u8>,
+    block_index: u64,
+}
+
+impl Default for WordSegmentWriter {
+    fn default() -> Self {
+        Self { vocabulary: MapBuilder::memory(), block: Vec::new(), block_index: 0 }
+    }
+}
+
+impl WordSegmentWriter {
+    /// Adds the postings that [`append_word_postings`] has collected. Returns the block that this ends.
+    pub fn add_postings(&mut self, word: &[u8], postings: &mut [u64]) -> Option<Bytes> {
+        // The stable sort merges the ascending lists of the inputs.
+        postings.sort();
+        let (mut list, mut base) = (Vec::with_capacity(postings.len() + 4), 0);
+        for &posting in &*postings {
+            write_varint(&mut list, posting - base);
+            base = posting >> FREQUENCY_BITS << FREQUENCY_BITS;
         }
-        blocks.push(Bytes::copy_from_slice(&block));
-        WordSegment {
-            vocabulary: Bytes::copy_from_slice(&vocabulary.into_map().into_fst().into_inner()),
-            blocks,
+        self.add_list(word, &list)
+    }
+
+    fn add_list(&mut self, word: &[u8], list: &[u8]) -> Option<Bytes> {
+        let mut full_block = None;
+        if !self.block.is_empty()
+            && TARGET_BLOCK_BYTES.is_exceeded_by(self.block.len() + list.len())
+        {
+            full_block = Some(Bytes::copy_from_slice(&self.block));
+            self.block.clear();
+            self.block_index += 1;
         }
+        let location = self.block_index << 32 | self.block.len() as u64;
+        self.vocabulary.insert(word, location).expect("the words are distinct and sorted");
+        write_bytes(&mut self.block, list);
+        full_block
+    }
+
+    /// Returns the vocabulary and the last block.
+    pub fn finish(self) -> (Bytes, Bytes) {
+        let vocabulary = self.vocabulary.into_map().into_fst().into_inner();
+        (Bytes::copy_from_slice(&vocabulary), Bytes::copy_from_slice(&self.block))
+    }
+}
+
+/// Appends each posting of `list` as `new_ordinal << 2 | frequency - 1`, unless that ordinal is `u32::MAX`.
+pub fn append_word_postings(
+    list: &[u8],
+    new_ordinals: &[u32],
+    postings: &mut Vec<u64>,
+) -> Result<(), DecodeError> {
+    let (mut reader, mut ordinal) = (Reader::new(list), 0);
+    while !reader.is_empty() {
+        let posting = reader.read_varint()?;
+        ordinal += (posting >> FREQUENCY_BITS) as usize;
+        let &new_ordinal = new_ordinals.get(ordinal).ok_or(INVALID_ORDINAL)?;
+        if new_ordinal != u32::MAX {
+            postings.push(
+                u64::from(new_ordinal) << FREQUENCY_BITS
+                    | (posting % u64::from(MAX_WORD_FREQUENCY)),
+            );
+        }
+    }
+    Ok(())
+}
+
+pub struct Vocabulary(Fst<Bytes>);
+
+impl Vocabulary {
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        Fst::new(bytes).map(Self).map_err(|_| INVALID_VOCABULARY)
+    }
+
+    /// Returns the words in the order of their lists.
+    pub fn iterate_words(&self) -> impl Iterator<Item = Vec<u8>> + Send {
+        let mut words = self.0.stream();
+        std::iter::from_fn(move || Some(words.next()?.0.to_vec()))
     }
 }
 
@@ -123,7 +200,7 @@ pub fn find_word_lists(
     vocabulary: &[u8],
     pattern: &WordPattern,
 ) -> Result<Vec<(usize, usize)>, DecodeError> {
-    let vocabulary = Fst::new(vocabulary).map_err(|_| DecodeError("vocabulary is not an FST"))?;
+    let vocabulary = Fst::new(vocabulary).map_err(|_| INVALID_VOCABULARY)?;
     let split_location = |location: u64| ((location >> 32) as usize, location as u32 as usize);
     if let Some(mut characters) = pattern.find_exact_prefix().map(str::chars)
         && let (prefix, None) = ([characters.next(), characters.next()], characters.next())
@@ -167,8 +244,7 @@ impl WordCounts {
         while !reader.is_empty() {
             let posting = reader.read_varint()?;
             ordinal += (posting >> FREQUENCY_BITS) as usize;
-            let frequency = (self.frequencies.get_mut(ordinal))
-                .ok_or(DecodeError("posting ordinal exceeds the row count"))?;
+            let frequency = (self.frequencies.get_mut(ordinal)).ok_or(INVALID_ORDINAL)?;
             *frequency = frequency.saturating_add(posting as u8 % MAX_WORD_FREQUENCY + 1);
             self.rows.insert(ordinal);
         }

@@ -1,15 +1,19 @@
-//! Indexes the words of rows while the row section copies them.
+//! Merges the stored words of a build's inputs, and indexes the rows of the other inputs while the
+//! row section copies them.
 
 use lantern_index::codec::write_varint;
 use lantern_index::text::WordSegmentBuilder;
 use lantern_threshold::Threshold;
 
-use super::has_stored_words;
+use super::merge::{SegmentInput, merge_segments};
+use super::{StoredSegment, WordSection};
 use crate::rows::StoredRow;
-use crate::{BlockList, BuildContext, RunError, RunWriter, TextField};
+use crate::{BlockList, BuildContext, RunError, RunWriter, SectionId, TextField};
 
 /// The size at which the builders of all fields write a segment: about 200,000 rows with 1 kB of text.
 const MAX_BUFFERED_BYTES: Threshold = Threshold::new(64 << 20, 256..=8192);
+/// The vocabularies that are in memory while their segments become one.
+const MAX_MERGED_VOCABULARY_BYTES: Threshold = Threshold::new(16 << 20, 128..=1024);
 
 /// Returns the memory that indexing the words of rows with `row_bytes` takes.
 pub fn estimate_word_buffer_bytes(row_bytes: u64) -> u64 {
@@ -19,38 +23,57 @@ pub fn estimate_word_buffer_bytes(row_bytes: u64) -> u64 {
 struct FieldBuilder<'a> {
     path: &'a str,
     field: &'a TextField,
+    /// The inputs that store the field's words, and their segments.
+    stored_input_indexes: Vec<u32>,
+    stored_inputs: Vec<SegmentInput<'a>>,
     segment: WordSegmentBuilder,
-    /// The encoded addresses of each segment that has been written.
-    directories: Vec<Vec<u8>>,
+    written_segments: Vec<StoredSegment>,
 }
 
-pub(crate) struct SectionBuilder<'a>(Vec<FieldBuilder<'a>>);
+pub(crate) struct SectionBuilder<'a> {
+    context: &'a BuildContext<'a>,
+    fields: Vec<FieldBuilder<'a>>,
+}
 
 impl<'a> SectionBuilder<'a> {
     /// Indexes the text fields at `requested_paths`, and those whose words an input stores.
     pub async fn new(
-        context: &BuildContext<'a>,
+        context: &'a BuildContext<'a>,
         requested_paths: &[String],
     ) -> Result<Self, RunError> {
-        let fields = Vec::from_iter(context.schema.iterate_text_fields());
-        let mut paths = Vec::from_iter(requested_paths);
-        for input in context.inputs {
-            let Some(run) = input.data.get_run() else { continue };
-            for &(path, field) in &fields {
-                paths.extend(
-                    has_stored_words(run, field.id, context.read_options).await?.then_some(path),
-                );
+        let (mut paths, mut fields) = (Vec::from_iter(requested_paths), Vec::new());
+        for (path, field) in Vec::from_iter(context.schema.iterate_text_fields()) {
+            let (mut stored_input_indexes, mut stored_inputs) = (Vec::new(), Vec::new());
+            for (index, new_ordinals) in context.row_maps.iter().enumerate() {
+                let Some(run) = context.inputs[index].data.get_run() else { continue };
+                let section =
+                    run.get_section::<WordSection>(SectionId::Words, context.read_options).await?;
+                if let Some(segments) = section.fields.get(&field.id) {
+                    paths.push(path);
+                    stored_input_indexes.push(index as u32);
+                    stored_inputs.extend(segments.iter().cloned().map(|segment| SegmentInput {
+                        run,
+                        segment,
+                        new_ordinals,
+                    }));
+                }
             }
-        }
-        let builders =
-            fields.into_iter().filter(|(path, _)| paths.contains(path)).map(|(path, field)| {
-                FieldBuilder { path, field, segment: Default::default(), directories: Vec::new() }
+            let (segment, written_segments) = Default::default();
+            fields.push(FieldBuilder {
+                path,
+                field,
+                stored_input_indexes,
+                stored_inputs,
+                segment,
+                written_segments,
             });
-        Ok(Self(builders.collect()))
+        }
+        fields.retain(|field| paths.iter().any(|path| *path == field.path));
+        Ok(Self { context, fields })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.fields.is_empty()
     }
 
     pub async fn add_row(
@@ -59,15 +82,19 @@ impl<'a> SectionBuilder<'a> {
         row: &StoredRow,
         writer: &mut RunWriter,
     ) -> Result<(), RunError> {
-        let row = row.clone().decompress_row(&[], &[]).map_err(RunError::from_memory_corruption)?;
-        for FieldBuilder { path, field, segment, .. } in &mut self.0 {
-            (row.map_texts(path, field, |texts| {
-                segment.add_texts(ordinal, field.get_analyzer(), texts)
-            }))
-            .map_err(RunError::from_memory_corruption)?;
+        let input_index = self.context.row_sources[ordinal as usize].input_index;
+        for FieldBuilder { path, field, segment, stored_input_indexes, .. } in &mut self.fields {
+            if !stored_input_indexes.contains(&input_index) {
+                let add_texts =
+                    |texts: &[&str]| segment.add_texts(ordinal, field.get_analyzer(), texts);
+                (row.clone()
+                    .decompress_row(&[], &[])
+                    .and_then(|row| row.map_texts(path, field, add_texts)))
+                .map_err(RunError::from_memory_corruption)?;
+            }
         }
         if MAX_BUFFERED_BYTES
-            .is_reached_by(self.0.iter().map(|field| field.segment.get_memory_bytes()).sum())
+            .is_reached_by(self.fields.iter().map(|field| field.segment.get_memory_bytes()).sum())
         {
             self.write_segments(writer).await?;
         }
@@ -75,18 +102,17 @@ impl<'a> SectionBuilder<'a> {
     }
 
     async fn write_segments(&mut self, writer: &mut RunWriter) -> Result<(), RunError> {
-        for builder in &mut self.0 {
+        for builder in &mut self.fields {
             if builder.segment.get_memory_bytes() == 0 {
                 continue;
             }
             let segment = std::mem::take(&mut builder.segment).finish();
-            let (mut directory, mut blocks) = (Vec::new(), BlockList::default());
-            writer.write_block(&segment.vocabulary).await?.encode(&mut directory);
+            let (vocabulary, mut blocks) =
+                (writer.write_block(&segment.vocabulary).await?, BlockList::default());
             for block in &segment.blocks {
                 blocks.0.push(writer.write_block(block).await?);
             }
-            blocks.encode(&mut directory);
-            builder.directories.push(directory);
+            builder.written_segments.push(StoredSegment { vocabulary, blocks });
         }
         Ok(())
     }
@@ -95,10 +121,25 @@ impl<'a> SectionBuilder<'a> {
     pub async fn finish_section(mut self, writer: &mut RunWriter) -> Result<Vec<u8>, RunError> {
         self.write_segments(writer).await?;
         let mut header = Vec::new();
-        for FieldBuilder { field, directories, .. } in self.0 {
+        for FieldBuilder { field, stored_inputs, mut written_segments, .. } in self.fields {
+            let mut group_bytes = 0;
+            let groups = Vec::from_iter(stored_inputs.split_inclusive(|input| {
+                group_bytes += input.segment.vocabulary.length as usize;
+                MAX_MERGED_VOCABULARY_BYTES
+                    .is_reached_by(group_bytes)
+                    .then(|| group_bytes = 0)
+                    .is_some()
+            }));
+            for inputs in groups {
+                written_segments
+                    .push(merge_segments(inputs, self.context.read_options, writer).await?);
+            }
             write_varint(&mut header, field.id.0.into());
-            write_varint(&mut header, directories.len() as u64);
-            header.extend(directories.concat());
+            write_varint(&mut header, written_segments.len() as u64);
+            for segment in written_segments {
+                segment.vocabulary.encode(&mut header);
+                segment.blocks.encode(&mut header);
+            }
         }
         Ok(header)
     }

@@ -8,6 +8,7 @@
 //! segments from the rows, and they stay in memory like a decoded header.
 
 mod build;
+mod merge;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -36,6 +37,7 @@ use crate::{
 /// The rows of a derived segment. A query that times out loses the work on one, about 0.3 s.
 const DERIVED_SEGMENT_ROW_COUNT: Threshold = Threshold::new(16_384, 4..=32);
 
+#[derive(Clone)]
 struct StoredSegment {
     vocabulary: BlockAddress,
     blocks: BlockList,
