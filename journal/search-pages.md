@@ -19,6 +19,10 @@ A larger `limit` already only appended rows, so the first guess was that `offset
 
 The cost is that a search with `offset` runs on the owner. Its view keeps an idle tenant open, but does not prevent a move, or a popular tenant would never move.
 
+A later page at first fell back to the retention when its view was gone, where other parts give another ranking. It now gets `snapshot_expired`.
+A pin keeps its runs across takeovers, so an approximate search at a pinned position ranks on those. A request does not identify its first page, so one case
+is undetectable without a token: the view is lost, and an equal search or a later pin supplies another one for the same position.
+
 ## Boost
 
 Reranking a fixed number of hits misses the recent rows that a short half-life is for. So the ranking is extended until its last score is below the last

@@ -23,7 +23,7 @@ use crate::{
     pins::Pins,
     replica::Replica,
     replication::{FeedOrigin, ReadPosition},
-    search_pages::SearchPages,
+    search_pages::{SearchPages, find_approximate_offset, report_expired_ranking},
     view::View,
 };
 
@@ -129,7 +129,6 @@ impl Reads {
         let is_leased = barrier.is_none() && view.is_ok() && self.log.holds_read_lease();
         let late_barrier = (barrier.is_none() && !is_leased).then(|| self.log.take_barrier());
         let check_ownership = async {
-            let _timer = (!is_leased).then(|| StageTimer::start("barrier"));
             if let Some(barrier) = barrier {
                 barrier.await?;
             } else if let Some(barrier) = late_barrier {
@@ -139,9 +138,12 @@ impl Reads {
         };
         let execute = async {
             let _count_guard = count_guard;
-            Ok(self.execute_query(view, request).await)
+            let result = self.execute_query(view, request).await;
+            // Only the wait after the execution delays the reply.
+            Ok((result, (!is_leased).then(|| StageTimer::start("barrier"))))
         };
-        let ((), result) = futures::try_join!(check_ownership, execute)?;
+        let ((), (result, barrier_timer)) = futures::try_join!(check_ownership, execute)?;
+        drop(barrier_timer);
         verify_corruption(&self.log, result).await
     }
 
@@ -170,6 +172,7 @@ impl Reads {
             (Some(_), position) => position,
             (None, _) => request.at_position,
         };
+        let approximate_offset = find_approximate_offset(request);
         let view = match (at_position, cursor_position) {
             (Some(at_position), Some(position)) if position != at_position => {
                 let message =
@@ -178,6 +181,10 @@ impl Reads {
             }
             (Some(position), _) => match self.search_pages.find_view(request, position) {
                 Some(view) => view,
+                None if approximate_offset > Some(0) => self
+                    .pins
+                    .get_pinned_view(position)
+                    .map_err(|_| report_expired_ranking(position))?,
                 None => self.read_past_view(position).await?,
             },
             (None, Some(position)) => self.get_cursor_view(position).await?,
@@ -197,6 +204,9 @@ impl Reads {
                 Err(ApiError::new(ErrorCode::PositionNotReached, message).into())
             }
             _ => {
+                let pinned_view = approximate_offset
+                    .and_then(|_| self.pins.get_pinned_view(view.get_position()).ok());
+                let view = pinned_view.unwrap_or(view);
                 Ok(self.search_pages.select_view(request, view, self.log.get_checkpoint_position()))
             }
         }

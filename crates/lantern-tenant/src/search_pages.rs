@@ -2,10 +2,11 @@
 //!
 //! An approximate ranking depends on how the rows are divided into parts, which a freeze, a checkpoint
 //! or a merge changes without a new position. So all pages at one position use the view of the first.
+//! Only a pin has the same parts on the next owner, so a first page prefers the view of a pin.
 
 use std::sync::Arc;
 
-use lantern_api::{Position, Query, QueryRequest, SearchQuery};
+use lantern_api::{ApiError, ErrorCode, Position, Query, QueryRequest, SearchQuery};
 use twox_hash::XxHash3_64;
 
 use crate::{cursors::Cursors, scope::TenantScope, view::View};
@@ -42,6 +43,22 @@ impl SearchPages {
         }
         self.find_view(request, view.get_position()).unwrap_or(view)
     }
+}
+
+/// Returns the largest `offset` of the approximate searches of `request`.
+pub(crate) fn find_approximate_offset(request: &QueryRequest) -> Option<usize> {
+    let find_offset = |query: &Query| match query {
+        Query::Search(SearchQuery { vector: Some(vector), offset, .. }) if !vector.exact => *offset,
+        _ => None,
+    };
+    request.queries.iter().filter_map(find_offset).max()
+}
+
+pub(crate) fn report_expired_ranking(position: Position) -> ApiError {
+    let message = format!(
+        "the approximate search has no snapshot at position {position}; start again at offset 0"
+    );
+    ApiError::new(ErrorCode::SnapshotExpired, message)
 }
 
 /// Hashes what decides the ranking of the first search of `request`.

@@ -120,8 +120,9 @@ fn read_request(source: String) -> Result<Vec<u8>> {
 }
 
 async fn build_request(tenant: &TenantClient, flags: QueryFlags) -> Result<QueryRequest> {
-    let QueryFlags { text, vector, vector_field, id: ids, count, filter, limit, select, .. } =
-        flags;
+    let QueryFlags {
+        text, vector, vector_field, id: ids, count, mut filter, limit, select, ..
+    } = flags;
     let QueryFlags { vector_id, offset, boost, snippets, group_by, prefix, fuzzy, .. } = flags;
     let has_vector = vector.is_some() || vector_id.is_some();
     let query: Query = if text.is_some() || has_vector {
@@ -132,8 +133,20 @@ async fn build_request(tenant: &TenantClient, flags: QueryFlags) -> Result<Query
             .then(|| build_vector_query(&schema, vector_field, vector, vector_id))
             .transpose()?;
         let snippets = snippets.map(|fields| SnippetOptions { fields, length: None });
-        SearchQuery { text, vector, limit, offset, boost, snippets, select, ..Default::default() }
-            .into()
+        // A top-level filter could hide the row of --vector-id itself.
+        let filter = filter.take_if(|_| vector.as_ref().is_some_and(|vector| vector.id.is_some()));
+        SearchQuery {
+            text,
+            vector,
+            filter,
+            limit,
+            offset,
+            boost,
+            snippets,
+            select,
+            ..Default::default()
+        }
+        .into()
     } else if count {
         CountQuery { group_by, limit, ..Default::default() }.into()
     } else if ids.is_empty() {

@@ -24,6 +24,8 @@ async fn explain_tells_a_cold_query_from_a_warm_one_and_counts_no_hidden_rows() 
         cold.stages_ms["snapshot"] > 0.0 && cold.stages_ms["snapshot"] <= cold.total_ms,
         "{cold:?}"
     );
+    // The barrier overlaps the reads, and only the wait after them delays the reply.
+    assert!(cold.stages_ms["barrier"] + cold.stages_ms["snapshot"] <= cold.total_ms, "{cold:?}");
     let warm = owner.query(request.clone()).await.unwrap().explain.unwrap();
     let counts = warm.counts.unwrap();
     assert_eq!(

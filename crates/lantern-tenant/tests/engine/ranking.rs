@@ -297,6 +297,41 @@ async fn pages_of_a_hybrid_search_keep_their_ranking_through_merges_and_commits(
 }
 
 #[tokio::test(start_paused = true)]
+async fn approximate_page_after_a_takeover_keeps_its_ranking_or_expires() {
+    for is_pinned in [true, false] {
+        let random = &mut StdRng::seed_from_u64(7);
+        let owner = create_collection(random, 500).await;
+        let settings = crate::support::parse(json!({"retention_seconds": 3600}));
+        owner.tenant.update_settings(settings, u64::MAX).await.unwrap();
+        let create_row = |index: usize| {
+            upsert(&index.to_string(), json!({"v": generate_vector(random), "body": "w1"}))
+        };
+        let position = owner.commit((0..500).map(create_row).collect()).await.position;
+        if is_pinned {
+            owner.tenant.pin_snapshot(parse(json!({}))).await.unwrap();
+        }
+        owner.tenant.compact().await.unwrap();
+        let [_, mut search] = generate_searches(random);
+        search["offset"] = 0.into();
+        let first_owner_rows = find_scores(&owner, &search, 90).await;
+
+        let owner = owner.take_over().await;
+        (search["offset"], search["limit"]) = (30.into(), 60.into());
+        let mut request = json!({"at_position": position, "queries": [search]});
+        let result = owner.query(request.clone()).await;
+        if is_pinned {
+            let rows = result.unwrap().results.remove(0).rows.unwrap();
+            let rows = Vec::from_iter(rows.into_iter().map(|row| (row.id, row.score.unwrap())));
+            assert_eq!(rows, first_owner_rows[30..]);
+        } else {
+            assert_eq!(get_api_error(result).code, ErrorCode::SnapshotExpired);
+        }
+        request["queries"][0]["vector"]["exact"] = true.into();
+        assert_eq!(owner.query(request).await.unwrap().position, position);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn vector_id_of_a_hidden_row_fails_like_that_of_a_missing_row() {
     let owner = Owner::create().await;
     let search = json!({"type": "search", "vector": {"field": "embedding", "id": "secret"}});

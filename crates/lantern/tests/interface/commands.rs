@@ -57,6 +57,7 @@ async fn query_and_status_print_tables_and_json() {
     assert_eq!(ids, ["a", "c"]);
     for (flags, expected, unexpected) in [
         (r#"--count --group-by year --filter {"body":{"$match":"seals"}}"#, "1999", "2021"),
+        (r#"--vector-id a --filter {"year":1999}"#, "doors", "owls"),
         ("--vector-id a --offset 1 --snippets body --select year", "doors", "owls"),
         (
             r#"--text seal --limit 1 --boost {"field":"year","origin":1990,"half_life":1}"#,
