@@ -67,3 +67,10 @@ asked on the request's headers. The threads count as saturated for 1 s after the
 | Before | 14,000/s | 12,382/s | 778 / 2,308; void, the generator lagged by 16 ms |
 | After | 16,000/s | 10,946/s | 5 / 91 |
 | After | 24,000/s | 12,118/s | 6 / 91 |
+
+On an idle machine, refusals then had a p99 of 17 ms at twice the capacity; [the manual](../docs/benchmarks.md#one-node-beyond-its-capacity) has the runs. Two faults remain:
+
+- One connection with 28,000 commits a second had a goodput of 5,810. I suspect that turns wait for the connection's busy task. A task of its own for
+  each turn was built, but the machine was too busy to measure it, so it was not kept.
+- Commits get a few turns for each round of the I/O threads, with no floor. On 0.84 cores, 28,000 a second left a goodput of 145. The earlier design had 2,323
+  of 26,000 on 1.22 cores, with replies after 6 s.
