@@ -480,7 +480,7 @@ A model that had not written them compared both versions of every changed test a
 | `more_queries_add_readers…` allows a mean fill of 0.87 instead of 0.82 | It follows the planner's new limit, but is **weaker**: after the failure of one node of 15, such a fill is 0.93 instead of 0.88, and warming stops at 0.94 |
 | `payload_is_evicted…` sums allocated blocks instead of file lengths | Right, since a truncated file now has a hole before its id. As strict: the limit is the same, and blocks are rounded up |
 | `queries_beyond_the_read_limit…` marks its tenant as cold, and also runs with 2,000 tenants | The same limits, and a new case. **Narrower**: it no longer overloads a tenant that is not marked |
-| `pages_of_an_approximate_search…` has seed 2 instead of 6, and selects a search that misses a neighbour | Stricter. The seed hides no failure: the new test also passed with 6 |
+| `pages_of_an_approximate_search…` has seed 2 instead of 6, and selects a search that misses a neighbour | Stricter. The seed hides no failure: the new test also passed with 6. Another reader agrees: the page sizes and the assertion are the same, and the selection compares with an exact search, never with the pages |
 | A target without space answers `Incomplete` instead of `Cold` | As strict for the variant. It does not assert the new `missing_bytes`, from which the source decides |
 | A declaration over an unconfirmed row is pending; `["x", 5]` replaces `["x"]` | Right: both follow the manual, and still assert exact results |
 | The engine tests use the latest write version | Right, but **narrower**: the model test no longer runs what a cluster writes during an upgrade |
