@@ -27,11 +27,13 @@ pub(super) enum CacheUse {
     /// Missing payload that the plan has on another host, which is expected back. A query reads it
     /// with a tenth of the GETs that a missing index would cost after the next failure.
     TemporaryPayload,
+    /// The same, of a tenant that a draining node has announced.
+    AnnouncedTemporaryPayload,
 }
 
 impl CacheUse {
     pub fn is_queried(self) -> bool {
-        !matches!(self, Self::Announced | Self::StandbyIndex)
+        self < Self::Announced || self == Self::TemporaryPayload
     }
 }
 
@@ -108,8 +110,11 @@ impl Placement {
             let payload_range = index_range.end..handle.get_size();
             let is_temporary = !is_planned
                 && self.context.cache.count_missing_bytes(handle, payload_range.clone()) > 0;
-            let payload_use = payload_use
-                .map(|cache_use| if is_temporary { CacheUse::TemporaryPayload } else { cache_use });
+            let payload_use = payload_use.map(|cache_use| match (is_temporary, cache_use) {
+                (false, _) => cache_use,
+                (true, CacheUse::Announced) => CacheUse::AnnouncedTemporaryPayload,
+                (true, _) => CacheUse::TemporaryPayload,
+            });
             for (range, cache_use) in
                 [(index_range.clone(), index_use), (payload_range, payload_use)]
             {
