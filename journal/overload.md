@@ -62,3 +62,33 @@ The published figures are from these machines. `f51facf` did not run on them.
   kept its tenants, probably because no other node had space for them. A reader's fixed cost also counts as query time, which overstates the need.
 - **Late nodes still lose their tenants** in a restart of all. A shorter backoff for joining did not end that, and a longer wait would break the bound of 10 s.
 - **Steady loads changed no owner** for a minute at a time, but cache homes and readers changed as tenants grew.
+
+## Slow machines, restarts and full caches
+
+The next series ran on a new set of machines, of which the hypervisor took up to half of one's CPU time. Each figure is one run, and builds
+usually differ by several changes, so the table says which symptom went away and not what each change gains alone. Repeated runs on one bucket bring
+deleted rows back, so the last runs of this series had 45 million rows and 300 GB.
+
+| Observation | Cause | Change | Afterwards |
+|---|---|---|---|
+| After the bulk load the largest tenant kept 44 to 66 runs for five minutes, and its queries were refused throughout | All merges of a node shared two uploads, and progressed at the same pace | One upload for each core, in the order of the merges' expected ends | From 73 runs: no refusal after 140 s, and 32 runs after 200 s |
+| One node refused 150 to 560 queries a second for minutes, and the plan showed it as normal | Stolen time belongs to no tenant | Capacity is the process's CPU time plus the idle time of its cores | Not enough: a saturated node still showed 75%, and got more tenants |
+| The same | Refusals and kernel time belong to no tenant either | Capacity is the *modelled* CPU time plus the idle time, so no idle time means 100% | It planned the moves |
+| The same, with 162 moves cancelled in 10 s | Every target's cache was full. A virtual core also shows idle time while its host withholds it | An overloaded node moves tenants regardless, and stolen time is subtracted from idle time | See the benchmarks |
+| A restart of all nodes gave about 470 tenants to standbys | Requests waited at the standbys, which took over as soon as the old process was replaced. A majority's votes also overrode the wait for restarts. Thirty writes of the member list took 6 s | A standby redirects to the restarted process, and the join registers the stream | Every node keeps its tenants |
+| A restart left readers and standbys without the indexes of small runs | Only complete cache files were reused | Files are reused up to their first hole | |
+| A restarted node refused a third of its commits for 90 s | 6,500 retries a second saturated its two I/O threads, while queries still ran | Three quarters of the cores for I/O threads | |
+| In a rolling restart, each returning node refused queries for 20 to 40 s | It got all tenants at once, with cold memory, and downloaded standbys' indexes at full speed | Returns take 15 s, and optional downloads have an eighth of the bytes in flight | |
+| On empty disks, 10,000 GETs were queued on each node | Each of 200 tenants was within its own bound | Cold tenants are refused while eight wait, and get no burst | |
+| Empty disks failed 152,393 commits | Probably a query that held a run's lock for edge deletions, behind those GETs, while a checkpoint waited for it | Those reads have the priority of checkpoints, which keep four requests for each core | 60,000 with the first of these changes, and 242 with all of them |
+| Warming reached 110 MB/s a node | 5 MiB in flight for each core | 7 MiB | 135 MB/s |
+
+The payload of an absent node's tenants no longer displaces standbys' indexes, and a reader of a large tenant gets half a node's work instead of a quarter.
+
+Rejected, in the planner's model: cache homes of an eighth of a cache with a stronger preference for empty nodes, which oscillated when the data exceeded all caches.
+
+Wrong guesses: that applies needed larger reads on a cold cache (their batches already coalesce), and that the votes alone explained the displaced tenants.
+Half-way, the processes turned out to share two of their four cores with the machines' virtual network devices; later runs avoid those cores.
+
+An accident was the hardest test. A build that reindexed every tenant at once queued 4,800 merges, which took 17 cores. Queries were refused for two minutes,
+and the cluster recovered by itself. Indexing is now bounded for each node.
