@@ -43,13 +43,13 @@ const STOP_TOLERANCE: Tolerance = Tolerance {
 };
 
 /// A node with less planned CPU utilization is not overloaded, however idle another one is.
-pub const MIN_OVERLOAD_UTILIZATION: f64 = 0.75;
+pub const MIN_OVERLOAD_UTILIZATION: f64 = 0.8;
 
 /// A full cache moves no tenant to a node whose CPU utilization would exceed this. At
 /// [`MIN_OVERLOAD_UTILIZATION`], the tenant would come back.
 const MAX_TARGET_UTILIZATION: f64 = 0.68;
 
-/// Below that utilization, a node starts to shed tenants only if it is this many times as busy as
+/// Unless it is overloaded, a node starts to shed tenants only if it is this many times as busy as
 /// another. The speed of a virtual machine varies too much for a closer balance to last.
 const MAX_HARMLESS_RATIO: f64 = 1.7;
 
@@ -155,7 +155,7 @@ impl MovePlanner<'_> {
             Some((target, ChangeReason::CacheFull))
         } else {
             let is_harmless = tolerance.is_first_move
-                && source_utilization.cpu < MAX_TARGET_UTILIZATION
+                && source_utilization.cpu < MIN_OVERLOAD_UTILIZATION
                 && source_utilization.cpu < MAX_HARMLESS_RATIO * get_utilization(target, 0.0).cpu;
             (difference > tolerance.cpu && !is_harmless)
                 .then_some((target, ChangeReason::CpuImbalance))

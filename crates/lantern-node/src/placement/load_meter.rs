@@ -88,7 +88,11 @@ impl LoadMeter {
         if let Some((previous, current)) =
             std::mem::replace(spare_seconds, latest_spare_seconds).zip(latest_spare_seconds)
         {
-            let sample = (current - previous).max(0.0) / interval.as_secs_f64();
+            // A large merge yields about half of its time to queries, and should start no move.
+            let merge_time: Duration =
+                cpu_times.values().map(|times| times[Class::Merge as usize]).sum();
+            let sample = (current - previous + merge_time.as_secs_f64() / 2.0).max(0.0)
+                / interval.as_secs_f64();
             idle_cores.get_or_insert_default().add_sample(sample, IDLE_SAMPLE_COUNT);
         }
         averages.retain(|tenant, _| tenants.contains_key(tenant));
