@@ -23,3 +23,6 @@ and every matching row is scored. That misses the target, on a busy machine: the
 Scoring and selecting take 39% of the time, the vocabularies 20% and the words' postings 14%. Pruning by score bounds is the next step.
 
 Two changes were made from a profile and not timed alone: lists for prefixes of two characters, and a traversal of the FST that skips rejected nodes undecoded.
+
+Those figures are of the deterministic automata of `levenshtein_automata`. A review found that 127 words of 64 letters made them take 440 MB, and as much again for each highlighted
+field. A bit-parallel automaton without tables replaced them; its speed has not been measured.

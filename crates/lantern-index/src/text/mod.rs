@@ -27,6 +27,7 @@ mod stem_cache;
 mod term_block;
 #[cfg(test)]
 mod tests;
+mod word_pattern;
 mod word_segment;
 
 pub use analyzed::AnalyzedText;
@@ -40,13 +41,14 @@ pub use lengths::{CountedRows, FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
 pub use occurrences::{OccurrenceIndex, OccurrenceIndexBuilder};
 pub use passes::SearchPass;
-pub use pattern::{PatternQuery, PatternWord, WordPattern};
+pub use pattern::{PatternQuery, PatternWord};
 pub use phrase::PhraseMatcher;
 pub use postings::PostingList;
 pub use query::{Clause, ParsedQuery};
 pub use search::{ClausePostings, RunSearch, ScoredRow};
 pub use spans::SpanFinder;
 pub use term_block::{EncodedTermBlock, TermBlock};
+pub use word_pattern::WordPattern;
 pub use word_segment::{
     MAX_WORD_FREQUENCY, Vocabulary, WordCounts, WordSegment, WordSegmentBuilder, WordSegmentWriter,
     append_word_postings, find_word_lists,

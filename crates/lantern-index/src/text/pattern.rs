@@ -3,72 +3,13 @@
 //! A word matches a token of a row by its term, or by its pattern on the token's surface form. So
 //! whether a row matches depends on no other row.
 
-use std::sync::OnceLock;
-
-use fst::Automaton;
 use lantern_api::{MatchMode, TextQuery};
-use levenshtein_automata::{DFA, LevenshteinAutomatonBuilder};
 
 use super::phrase::{PhraseWord, has_phrase_at};
-use super::{Analyzer, QueryWord, Token};
+use super::{Analyzer, QueryWord, Token, WordPattern};
 
 /// The character counts from which `fuzzy` allows one edit, and two.
 const MIN_FUZZY_LENGTHS: [usize; 2] = [5, 9];
-
-/// The state after a prefix that matches.
-const COMPLETION_STATE: u32 = u32::MAX;
-
-/// The surface forms within `max_edit_count` of `text` or, under `is_prefix`, that start with one.
-pub struct WordPattern {
-    text: String,
-    max_edit_count: usize,
-    is_prefix: bool,
-    automaton: OnceLock<DFA>,
-}
-
-impl WordPattern {
-    fn get_automaton(&self) -> &DFA {
-        static BUILDERS: [OnceLock<LevenshteinAutomatonBuilder>; 3] =
-            [const { OnceLock::new() }; 3];
-        self.automaton.get_or_init(|| {
-            let create_builder =
-                || LevenshteinAutomatonBuilder::new(self.max_edit_count as u8, true);
-            BUILDERS[self.max_edit_count].get_or_init(create_builder).build_dfa(&self.text)
-        })
-    }
-
-    /// Returns the text, if the pattern is a prefix without edits.
-    pub(super) fn find_exact_prefix(&self) -> Option<&str> {
-        (self.max_edit_count == 0).then_some(&self.text)
-    }
-
-    fn matches_word(&self, word: &str) -> bool {
-        self.is_match(&word.bytes().fold(self.start(), |state, byte| self.accept(&state, byte)))
-    }
-}
-
-impl Automaton for WordPattern {
-    type State = u32;
-
-    fn start(&self) -> u32 {
-        self.get_automaton().start()
-    }
-
-    fn is_match(&self, state: &u32) -> bool {
-        *state == COMPLETION_STATE || self.get_automaton().is_match(state)
-    }
-
-    fn can_match(&self, state: &u32) -> bool {
-        self.get_automaton().can_match(state)
-    }
-
-    fn accept(&self, state: &u32, byte: u8) -> u32 {
-        match self.is_prefix && self.is_match(state) {
-            true => COMPLETION_STATE,
-            false => self.get_automaton().accept(state, byte),
-        }
-    }
-}
 
 pub struct PatternWord {
     /// It has no terms if it is a stop word that only serves as a prefix.
@@ -97,9 +38,9 @@ impl PatternQuery {
                 let length = if query.fuzzy { text.chars().count() } else { 0 };
                 WordPattern {
                     text: text.to_owned(),
+                    character_count: text.chars().count(),
                     max_edit_count: MIN_FUZZY_LENGTHS.partition_point(|&min| min <= length),
                     is_prefix: Some(word.byte_offset) == prefix_offset,
-                    automaton: OnceLock::new(),
                 }
             });
             let pattern = pattern.filter(|pattern| pattern.is_prefix || pattern.max_edit_count > 0);

@@ -12,9 +12,10 @@
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-use fst::{Automaton, MapBuilder, Streamer, raw::Fst};
+use fst::{MapBuilder, Streamer, raw::Fst};
 use lantern_threshold::Threshold;
 
+use super::word_pattern::PatternState;
 use super::{Analyzer, TokenKind, WordPattern};
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
 
@@ -202,23 +203,35 @@ pub fn find_word_lists(
 ) -> Result<Vec<(usize, usize)>, DecodeError> {
     let vocabulary = Fst::new(vocabulary).map_err(|_| INVALID_VOCABULARY)?;
     let split_location = |location: u64| ((location >> 32) as usize, location as u32 as usize);
-    if let Some(mut characters) = pattern.find_exact_prefix().map(str::chars)
+    let mut characters = pattern.text.chars();
+    if pattern.max_edit_count == 0
         && let (prefix, None) = ([characters.next(), characters.next()], characters.next())
     {
         let location = vocabulary.get(format_prefix_key(prefix));
         return Ok(Vec::from_iter(location.map(|location| split_location(location.value()))));
     }
     // `Fst::search` also decodes each node that the automaton rejects, and those are most.
-    let (mut lists, mut stack) = (Vec::new(), vec![(vocabulary.root().addr(), pattern.start(), 0)]);
-    while let Some((address, state, location)) = stack.pop() {
+    let ascii_masks: [u128; 128] =
+        std::array::from_fn(|byte| pattern.compute_mask((byte as u8).into()));
+    // The last element has the bytes of an incomplete character.
+    let mut stack = vec![(vocabulary.root().addr(), PatternState::START, 0, 0u32)];
+    let mut lists = Vec::new();
+    while let Some((address, state, location, sequence)) = stack.pop() {
         let node = vocabulary.node(address);
         if node.is_final() && pattern.is_match(&state) {
             lists.push(split_location(location + node.final_output().value()));
         }
         for transition in node.transitions() {
-            let state = pattern.accept(&state, transition.inp);
-            if pattern.can_match(&state) {
-                stack.push((transition.addr, state, location + transition.out.value()));
+            let sequence = sequence << 8 | u32::from(transition.inp);
+            let mask = ascii_masks.get(sequence as usize).copied().or_else(|| {
+                Some(pattern.compute_mask(
+                    str::from_utf8(&sequence.to_be_bytes()).ok()?.chars().next_back()?,
+                ))
+            });
+            let (state, sequence) = mask
+                .map_or((Some(state), sequence), |mask| (pattern.advance_state(&state, mask), 0));
+            if let Some(state) = state {
+                stack.push((transition.addr, state, location + transition.out.value(), sequence));
             }
         }
     }

@@ -12,7 +12,7 @@ use crate::support::upsert;
 pub const ACTIVATION_DELAY: Duration = Duration::from_secs(300);
 
 const TEXT_PATHS: [&str; 4] = ["body", "keywords", "authors.name", "authors.name"];
-const WORDS: [&str; 16] = [
+const WORDS: [&str; 17] = [
     "flow",
     "flows",
     "flowing",
@@ -25,6 +25,7 @@ const WORDS: [&str; 16] = [
     "supersonic",
     "Naïve",
     "naive",
+    "гиперзвуковой",
     "non-\nlinear",
     "CO<sub>2</sub>",
     "co2",
