@@ -4,7 +4,7 @@
 
 At full size, a query of the largest tenant took 13 to 19 CPU ms on a reader, applies included. In that reader's profile, freezes and
 applies had 22% of the samples and queries 15%. Each new checkpoint makes a reader apply and freeze the records after it again, and
-its share of sorting postings was over five times the owner's. The aim was to halve the total.
+its share of sorting postings was over five times the owner's. The aim was to halve the total. **The gain is 17 to 20% on large tenants.**
 
 A throwaway harness applied commits to a stored `Snapshot`, then parsed, ran and encoded one query of `customer`. A fifth of the rows
 were dead. The memory cache had 700 bytes a row, and the disk cache was in tmpfs, so **device reads and cache homes cost nothing here**.
@@ -38,6 +38,7 @@ query, with applies and freezes. Each pair is its own comparison.
 **No freeze.** A freeze costs 11 to 18 µs a row. I expected the Bloom filters of memory parts to be cheap enough without it, and was
 wrong: 1.5 million rows went from 3,471 to 4,007 µs, since each matching row is several cache misses. One counting sort of a part's
 terms, at about 1 µs a row, removed those. Reusing a reader's frozen runs across checkpoints was not built: it would still freeze each row once.
+At first, concurrent queries each built the index, which took a node to 1,389 MiB under a limit of 1 GiB. One query now builds it.
 
 **Edge deletions.** A graph step looked every pending deletion up in each run that it touched. A scan now merges the links of the
 chain under Bloom filters, and checks only the edges that it finds. At 4.7 million rows, a query with a step went from 14.0 to 8.3 ms,
@@ -55,6 +56,27 @@ requested twice. With only the index cached, a hybrid query went from 11.9 to 11
 **Term blocks** gain 5% at 15,000 rows. The disk cache's reads fell from 328 to 129 KB a query there, and from 258 to 164 at 300,000 rows.
 
 Computing each centroid's cost once, and boundaries on demand, halved that function's 2% of the samples.
+
+## All of it
+
+`05741b2` and `4e11f59`, which also has other work, with thin LTO, alternately on an otherwise idle 32-core machine. Three processes
+ran at a time. Both builds read the same runs of 4.7 million rows, whose term blocks have 16 KiB.
+
+| CPU ms | Before | After |
+|---|---|---|
+| 15,000 rows | 1.55, 1.61, 1.56 | 1.48, 1.38, 1.54 |
+| 300,000 | 2.38, 2.34, 2.41 | 2.07, 1.94, 2.39 |
+| 1.5 million | 3.38, 3.32, 3.17 | 2.60, 2.65, 2.95 |
+| 4.7 million | 7.84, 7.81, 7.88 | 6.64, 6.26, 6.50 |
+| Its queries with a graph step, without applies | 13.8, 13.6, 13.8 | 7.4, 6.9, 7.2 |
+| Its queries with no step or filter, without applies | 5.8, 5.8, 5.9 | 5.9, 5.6, 5.8 |
+| The `graph` example's search through a hub, median | 7.5, 7.7, 7.4 | 6.5, 6.9, 6.5 |
+
+The disk cache's reads fell from 601 to 244 KB a query at 1.5 million rows, and from 1,525 to 785 at 4.7 million. So the gain is in the
+work around a search: **a plain search of the largest tenant is no faster**.
+
+A text search of 1.5 million rows takes 0.76, 0.82 and 0.80 ms, and under a top-level filter of an eighth 0.99, 1.51 and 1.03. That is
+unchanged, and **misses the aim of 20%**. The sum of the visible rows' lengths accounts for about 0.3 ms.
 
 ## Not kept
 
