@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_api::{ApiError, Snippet, TextQuery};
+use lantern_api::{ApiError, Snippet, TextQuery, check_limit, limits::MAX_PATTERN_WORD_COUNT};
 use lantern_index::text::SpanFinder;
 use lantern_run::{Row, TenantSchema, TextField};
 
@@ -24,9 +24,11 @@ impl Highlighter {
         let mut finders = BTreeMap::new();
         for name in fields {
             let field = *get_text_field(schema, name)?;
-            finders
+            let (_, finder) = finders
                 .entry(name.clone())
                 .or_insert_with(|| (field, SpanFinder::from_query(field.get_analyzer(), query)));
+            let description = "with prefix or fuzzy, the word count of text.query";
+            check_limit(description, finder.count_pattern_words(), MAX_PATTERN_WORD_COUNT)?;
         }
         Ok(Self { finders })
     }

@@ -60,15 +60,8 @@ fn parse_fields<'a>(
     execution: &Execution<'a>,
     query: &'a TextQuery,
 ) -> Result<Vec<FieldSearch<'a>>, ApiError> {
-    let (weighted_fields, mut fields, mut word_count) =
-        (query.get_weighted_fields(), Vec::new(), 0);
-    let description = "the byte count of text.query times its field count";
-    check_limit(
-        description,
-        query.query.len() * weighted_fields.len(),
-        limits::MAX_TEXT_QUERY_BYTES,
-    )?;
-    for (path, weight) in weighted_fields {
+    let (mut fields, mut word_count) = (Vec::new(), 0);
+    for (path, weight) in query.get_weighted_fields() {
         let field = get_text_field(execution.snapshot.get_schema(), path)?;
         let (query, statistics) =
             (PatternQuery::new(field.get_analyzer(), query), Default::default());

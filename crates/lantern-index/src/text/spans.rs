@@ -32,6 +32,10 @@ impl SpanFinder {
         Self { patterns, ..Self::new(analyzer, &query.query, query.match_mode) }
     }
 
+    pub fn count_pattern_words(&self) -> usize {
+        self.patterns.as_ref().map_or(0, |patterns| patterns.words.len())
+    }
+
     /// Returns the start and end, in code points, of each match in `text`. They are in order, and
     /// matches that overlap are joined.
     pub fn find_spans(&self, text: &str) -> Vec<[usize; 2]> {

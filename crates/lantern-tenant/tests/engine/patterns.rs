@@ -89,3 +89,12 @@ async fn pattern_queries_are_refused_past_their_limits() {
         assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn word_limit_precedes_the_patterns_of_highlighted_fields() {
+    let owner = Owner::create().await;
+    let mut request = create_request(&"seal ".repeat(129), &["fuzzy"]);
+    // Reaching the second field would give `invalid_request`.
+    request["queries"][0]["highlight"] = json!(["body", "undeclared"]);
+    assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
+}
