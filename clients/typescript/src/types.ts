@@ -10,6 +10,8 @@ export type EdgeDeletion = "all" | "out" | "none";
 export interface Schema {
   vectors?: Record<string, { dimensions: number; metric?: "cosine" | "dot" | "euclidean" }>;
   text?: Record<string, { language?: string }>;
+  /** In `putSchema`: removes these pending declarations, and keeps their values. */
+  cancel_indexing?: readonly string[];
 }
 
 export interface FusionOptions {

@@ -19,6 +19,9 @@ pub struct Schema {
     pub vectors: BTreeMap<String, VectorField>,
     #[serde(default)]
     pub text: BTreeMap<String, TextField>,
+    /// In a `PUT`: the names whose pending declarations are removed first. Their values stay.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cancel_indexing: Vec<String>,
 }
 
 /// The declaration of a vector field.
@@ -163,6 +166,11 @@ impl Validate for Schema {
     fn validate(&self) -> Result<(), ApiError> {
         let field_count = self.vectors.len() + self.text.len();
         check_limit("the declared field count", field_count, MAX_DECLARED_FIELD_COUNT)?;
+        check_limit(
+            "the length of cancel_indexing",
+            self.cancel_indexing.len(),
+            MAX_DECLARED_FIELD_COUNT,
+        )?;
         for name in self.vectors.keys().chain(self.text.keys()) {
             check_id("field name", name)?;
             if name.is_empty() || name.starts_with('$') || name == "*" {

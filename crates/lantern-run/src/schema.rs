@@ -161,7 +161,7 @@ impl TenantSchema {
         let vectors =
             self.vectors.iter().map(|(name, field)| (name.clone(), field.get_declaration()));
         let text = self.text.iter().map(|(name, field)| (name.clone(), field.get_declaration()));
-        Schema { vectors: vectors.collect(), text: text.collect() }
+        Schema { vectors: vectors.collect(), text: text.collect(), ..Schema::default() }
     }
 
     pub fn get_drop_generation(&self) -> u64 {

@@ -43,6 +43,7 @@ class TextField(TypedDict, total=False):
 class Schema(TypedDict, total=False):
     vectors: Mapping[str, VectorField]
     text: Mapping[str, TextField]
+    cancel_indexing: Sequence[str]
 
 
 class VectorQuery(TypedDict, total=False):

@@ -79,6 +79,15 @@ impl TenantSchema {
             (name, DeclaredField::Text(TextField { id, language, analyzer_version }))
         });
         let mut schema = self.clone();
+        for name in &additions.cancel_indexing {
+            if schema.indexing.pending_fields.remove(name).is_some() {
+                schema.drop_generation += 1;
+                schema
+                    .indexing
+                    .replacement_generations
+                    .insert(name.clone(), schema.drop_generation);
+            }
+        }
         for (name, field) in vectors.chain(text) {
             schema.declare_field(name, field, used_names.contains(&name.as_str()))?;
             if !is_upgraded && (schema.has_extended_encoding() || name.contains('.')) {

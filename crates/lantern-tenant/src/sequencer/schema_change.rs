@@ -120,6 +120,10 @@ fn remove_changed_fields(
         return Schema::default();
     }
     let mut additions = additions.clone();
+    additions.cancel_indexing.retain(|name| {
+        let field = schema.get_pending_fields().get(name);
+        field.is_some_and(|field| schema.get_index_generation(field.get_id()) <= drop_generation)
+    });
     additions.vectors.retain(|name, _| !schema.is_field_changed_after(name, drop_generation));
     additions.text.retain(|path, _| !schema.is_field_changed_after(path, drop_generation));
     additions

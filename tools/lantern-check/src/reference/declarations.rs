@@ -22,6 +22,8 @@ pub(super) fn report_missing_index(name: &str, is_pending: bool) -> ApiError {
 
 impl State {
     pub fn declare_fields(&mut self, additions: &Schema) -> Result<(), ApiError> {
+        self.pending_schema.vectors.retain(|name, _| !additions.cancel_indexing.contains(name));
+        self.pending_schema.text.retain(|name, _| !additions.cancel_indexing.contains(name));
         for name in additions.vectors.keys().chain(additions.text.keys()) {
             let (vector, text) = (additions.vectors.get(name), additions.text.get(name));
             if (self.pending_schema.vectors.get(name), self.pending_schema.text.get(name))

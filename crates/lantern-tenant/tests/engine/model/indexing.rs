@@ -60,6 +60,9 @@ impl Generator {
     }
 
     fn generate_declaration(&mut self) -> Value {
+        if self.draw_chance(12) {
+            return json!({"cancel_indexing": [self.choose(&TEXT_PATHS), "extra"]});
+        }
         let (path, language) = (self.choose(&TEXT_PATHS), self.choose(&["none", "english"]));
         let mut schema = json!({"text": {path: {"language": language}}});
         if self.draw_chance(30) {
