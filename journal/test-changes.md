@@ -332,7 +332,7 @@ than the API allows. Counting the misses that standbys save is right, but **weak
 ## A node that keeps crashing
 
 The test of the wait for restarting nodes first failed, and its crash loop now stops at the dead node's eviction. A second reader found it strict for the limit of 6 s, but **narrower**.
-The dropped case is not fixed: a node that crashes every 1.6 s is chosen as a successor again and again, and kept 2 of 30 tenants from committing for 16.1 s.
+The dropped case was fixed only in `9b96d11`: a node that crashed every 1.6 s was chosen as a successor again and again, and kept 2 of 30 tenants from committing for 16.1 s.
 
 ## Five tests of overload and readers, restored
 
@@ -472,7 +472,7 @@ schema is now in the ledger too, so it requires exactly those two.
 
 ## A second reading of the changes after `05741b2`
 
-A model that had not written them compared both versions of every changed test and checker, up to `c40cf9c`.
+A model that had not written them compared both versions of every changed test and checker, up to `821cae2`.
 
 | Change | Verdict |
 |---|---|
@@ -489,6 +489,10 @@ A model that had not written them compared both versions of every changed test a
 | The ledger holds run headers and the schema after a checkpoint | As strict: still an equality |
 | `lantern status` exits with 1 on a cluster that is down | Stricter |
 | The protocol model has no budget of restores, and a new property instead | Stricter: the request can be resent at any time, and four more mutations must be detected |
+| The crash loop of `p5_staggered_restarts…` continues after the eviction | Stricter: it restores [the dropped case](#a-node-that-keeps-crashing), with the same 10 s |
+| `records_are_not_deferred_past_a_damaged_segment` opens the log before the download | As strict: both counts are still exactly 9, and damage must still fail the recovery |
+| The engine tests' `query` returns a parse error | As strict: a caller still unwraps it, or asserts an error |
+| The model test of indexing has another word, and cancels 12% of its declarations | A new case and the same comparisons. It changes what each seed does |
 
 The other changes add cases or assertions, move a test, or follow a signature.
 
