@@ -113,3 +113,43 @@ Three real nodes had 3,000 equal tenants and a limit of 1.5 GiB, and one was kil
 seconds: it kept the downloaded ranges for 10 s beside the records copied from them, and started 500 checkpoints at once. Ranges are now
 decoded on arrival, and 64 checkpoints run for memory at a time. The peak of a development build fell from 1.61 to 1.17 GB. That is one
 run each on a loaded machine, with other commits in between, and the two changes were not measured apart.
+
+## A saturated link
+
+`nodes=3 commits=3000` on 100 Mbit/s, with 340 to 420 MiB uncovered. One run each. Packs lagged, so both successors read thousands of segments before any open.
+
+| Variant | All open | Longest commit | Steady commit p99 |
+|---|---|---|---|
+| Packs only | 27 s | 12,176 failed | 606 ms |
+| An index without payloads whenever the packs are two behind | 3.3 s | 4.4 s | 636 ms |
+| **Also one behind on a congested link, at most once a second; segments are paced like ranges** | 1.5 s | 2.0 s | 717 ms |
+| With a retention and `commits=2400`: before | 38 s | 9,687 failed | 562 ms |
+| The same, after | 5.2 s | 5.7 s | 406 ms |
+
+Of three more runs of the chosen variant, one had 2 failed commits and a steady p99 of 810 ms. Its seed did not repeat them, and their cause is unknown.
+An interim index has its own key, one slot before the pack's. With the pack's key, a short congestion would leave those slots unpacked for good.
+Refusing commits once the tail exceeds 5 s of download would also bound the commits that read. It was not built.
+
+Timestamps no longer prevent deferral: a blind write may get an earlier one than a deferred record, and the history raises it. A writer hashes a blob
+before its upload, and a successor reads 1 KiB of each blob after the newest index. Nodes of version 2 would take the new hashes for corruption, so no
+index has hashes before write version 3.
+
+## Fewer reads
+
+GETs after a crash with 700 reads a second, retries included. One run each, with the same seed, but the crash does not come in the same slot.
+
+| Variant | Headers | Ranges | Log, manifests and members | Runs in 12 s | Longest commit |
+|---|---|---|---|---|---|
+| Before | 240 | 665 | 1,780 | 2,550 | 1.5 s |
+| **No header is read twice; 300 ranges instead of 400** | 156 | 381 | 1,260 | 3,100 | 1.4 s |
+| Also, a tenant without a standby reads no run until it is needed | 155 | 403 | 1,360 | 2,720 | 2.2 s |
+| Also, no more ranges in flight while reads are throttled | 154 | 430 | 1,380 | 2,640 | 1.8 s |
+| Also, no tenant reads a run early, and 150 ranges | 154 | 383 | 1,330 | 2,350 | 3.8 s |
+
+The last three were dropped. I expected late replay to save reads, but the checkpoint that follows within 4 s needs the same ones.
+So the runs keep a whole takeover above 1,500 reads. About 1,300 more manifests are read in 12 s, probably by the collector's passes.
+
+## A longer tail for many tenants
+
+One node with 3,000 tenants made 1,000 PUTs a second. Letting the bound on uncovered records grow with the tenants showed no gain on 1,500
+tenants (`nodes=2`, 25 + 15 s): 77 checkpoints a second with 504 MiB uncovered, against 80 with 266 MiB. That run may be too short. It was not kept.

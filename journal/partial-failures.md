@@ -71,3 +71,13 @@ It waited a fixed number of ticks after a challenge was cleared. Its own probe t
 stretch while the list is written, so the window was narrow: 2.5 s let a minority win, and 4 s reached the 10 s bound. It now waits until
 its first failed probe is one interval and two congested timeouts old. A three-way split of congested nodes took 9.4 s
 before, and now takes under 9 s. With a congested timeout of 6 s, the old rule let one node evict two.
+
+## A crash loop
+
+One of three nodes was dead and another crashed every 1.6 s, which kept tenants from committing for 16 s.
+
+| Variant | Result |
+|---|---|
+| Each node counts the evictions that it sees, and avoids such a successor | 16.3 s: the node was still the home of some tenants |
+| It is no home either | 2 of 10 seeds took 13 and 16 s, probably because a new process does not know its own past |
+| **16 bits of a node's id are a hash of its address, so all nodes count the evicted ids in the member list** | Under 10 s in 30 of 30 seeds. No format changes |
