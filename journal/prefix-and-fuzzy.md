@@ -25,4 +25,5 @@ Scoring and selecting take 39% of the time, the vocabularies 20% and the words' 
 Two changes were made from a profile and not timed alone: lists for prefixes of two characters, and a traversal of the FST that skips rejected nodes undecoded.
 
 Those figures are of the deterministic automata of `levenshtein_automata`. A review found that 127 words of 64 letters made them take 440 MB, and as much again for each highlighted
-field. A bit-parallel automaton without tables replaced them; its speed has not been measured.
+field. A bit-parallel automaton without tables replaced them. In one unoptimized run of each on 30,000 rows, such a query raised the peak memory by 0 MB instead of 309,
+and typical fuzzy queries took 0.8 ms of CPU time in both.
