@@ -185,7 +185,8 @@ impl Log {
     }
 
     /// Deletes the listed slots and packs below the trim, and with `end` also the slots after that
-    /// seal. The trim must have been seen at `end` after the seal was, so those never counted.
+    /// seal and every pack. The trim must have been seen at `end` after the seal was, so those
+    /// slots never counted.
     pub(crate) async fn sweep_stream(
         &self,
         id: StreamId,
@@ -196,7 +197,7 @@ impl Log {
         let mut keys = self.0.store.list_keys(&id.get_prefix()).await?;
         keys.retain(|key| {
             parse_slot_key(key).is_some_and(is_garbage)
-                || parse_pack_key(key).is_some_and(|end_slot| end_slot <= trim)
+                || parse_pack_key(key).is_some_and(|end_slot| end.is_some() || end_slot <= trim)
         });
         if Mutation::DeleteSeal.is_active() {
             keys.extend(end.map(|end| id.get_slot_key(end)));

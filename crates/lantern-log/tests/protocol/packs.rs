@@ -193,6 +193,22 @@ async fn writer_and_collector_delete_packs_with_their_slots() {
     assert_eq!(list_packs(&bucket, &old), [""; 0]);
 }
 
+/// With a damaged trim, a seal can take a collected slot below the packs that remain.
+#[tokio::test(start_paused = true)]
+async fn collector_deletes_a_pack_that_ends_after_the_seal() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
+    commit_in_turn(&[old.create_tenant("t").await], 4).await;
+    old.process.kill();
+    let id = old.stream.get_id();
+    let pack = bucket.inspect_object(&id.get_pack_key(Slot(4)));
+    bucket.overwrite_object(&id.get_pack_key(Slot(40)), pack);
+    assert_eq!(list_packs(&bucket, &old).len(), 2);
+    checkpoint_all(&new.take_over("t").await.0).await;
+    assert_eq!(new.log.collect_stream(id).await.unwrap(), Collection::Finished);
+    assert_eq!(list_packs(&bucket, &old), [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn pack_that_lands_after_its_tenant_was_deleted_is_swept() {
     let bucket = MemoryBucket::default();
