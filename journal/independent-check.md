@@ -334,9 +334,27 @@ so the planner regarded the target as having space for the tenants of a busy nod
 | `f51facf` | 4 completed | 4,236 |
 | A later release build | All 31 abandoned, with `Cold` | 0 |
 | `c40cf9c`, debug | All 29 abandoned, with `Incomplete` | 0 |
+| `8de74fb` | All 28 abandoned, with `Incomplete` | 0 |
 
 A drain moves its tenants in any case. On that release build, its target then reported 0 for both `cold_bytes` and `cache_excess_bytes` for over
-30 s, while 16 MB of queried payload was missing. `c40cf9c` reports them at once.
+30 s, while 16 MB of queried payload was missing. `c40cf9c` reported them at once, but also counted the tenants of abandoned moves as excess.
+`8de74fb` is right in both cases.
+
+### The release build of `8de74fb`
+
+Each ran once, side by side, at a load average of about 20 to 40 on 32 cores. No tenant went over 0.7 s without a probe.
+
+| Seed, options | Faults | Exchanges; calls | Longest gap | Violated |
+|---|---|---|---|---|
+| 231, bulk tenant | 27 | 141,845; 17,221 | 5.8 s | none; erasure skipped |
+| 232, bulk tenant, partitions, dedicated | 31 | 201,056; 24,916 | 6.1 s | none; erasure skipped |
+| 233, bulk tenant | 7 | 40,310; 5,577 | 4.6 s | none. All 88 markers were erased within 615 s of the load's end |
+
+Seed 233 used `--faults kill_all_after_copy deletion_in_drain kill_all_in_indexing kill hostile short_pauses`. So erasure was checked neither after all
+faults nor in the dedicated layout. Large tenants, and so `moves`, last ran [before the planner's final changes](#stalls-of-the-audit).
+`3781adb`, which changes the collection of packs, is later than this build.
+
+Before that, seed 221 ran with the options of 232 on a debug build of `c40cf9c`: no violation in 200,837 exchanges, and a longest gap of 7.3 s.
 
 ## Runs
 

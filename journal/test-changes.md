@@ -472,7 +472,7 @@ schema is now in the ledger too, so it requires exactly those two.
 
 ## A second reading of the changes after `05741b2`
 
-A model that had not written them compared both versions of every changed test and checker, up to `821cae2`.
+A model that had not written them compared both versions of every changed test and checker, up to `3781adb`.
 
 | Change | Verdict |
 |---|---|
@@ -497,6 +497,8 @@ A model that had not written them compared both versions of every changed test a
 The other changes add cases or assertions, move a test, or follow a signature.
 
 ## Lost checks, restored
+
+No second reader has checked these, or [the audit's additions](independent-check.md#the-promises-added-after-05741b2), which change what its seeds do.
 
 | Former check | Now |
 |---|---|
