@@ -52,7 +52,30 @@ table's last two changes, held 28 to 36 runs and 6 readers. But once cleaning ha
 
 ## With four cores for the process
 
-The published figures are from these machines. `f51facf` did not run on them.
+These machines have six cores, as in the benchmarks. `f51facf` did not run on them.
+Each row is one occurrence, all on one bucket, and the builds ran in the order of their commits. Meanwhile dead data grew from none to its steady level, so later builds had fuller caches:
+the runs took 190 GB at first and 280 GB at last, when 4 to 10 GB did not fit. No run had a violation.
+
+| Event | Build | Failed commits | Failed queries | The last, s after the event | Commit p99, query p50 / p99 afterwards, ms |
+|---|---|---|---|---|---|
+| The first peak, just after the bulk load and a restart | `1b48624` | 0 | 1,557 | 36 | 155, 10 / 170 |
+| A step to the peak after 30 s without load † | `1b48624` | 0 | 0 | | 136, 11 / 136 |
+| The largest tenant's owner crashes, and returns after 30 s † | `1b48624` | 0 | 0 | | 165, 13 / 188 |
+| | `1c56ff4` | 0 | 0 | | 170, 14 / 354 |
+| † | `75a884c` | 0 | 5 | 45 | 487, 19 / 2,081 |
+| Then a node with about 220 tenants pauses for 30 s, two minutes later † | `1b48624` | 0 | 0 | | 178, 14 / 234 |
+| The same, one minute later | `1c56ff4` | 4 | 676 | 35 | 283, 15 / 1,073 |
+| The same, 80 s later; the run ended 55 s after it † | `75a884c` | 0 | 775 | 37 | 305, 25 / 18,088 |
+| Three times the queries for 60 s; the added ones are not counted | `1b48624` | 0 | 4,283 | 0 after its end | 142, 9 / 119 |
+| | `1c56ff4` | 0 | 10,637 | about 5 after its end | 179, 11 / 213 |
+| All nodes are killed, and restart on their disks | `1b48624` | 0 | 8,889 | 24 | 129, 10 / 91 |
+| | `1c56ff4` | 186 | 14,149 | 64 | 152, 14 / 194 |
+| A rolling restart, one node every 20 s † | both | 0 | 12,491 | none after its end | 173, 17 / 342 |
+| All nodes are killed, and restart on empty disks † | `75a884c` | 152,393 | 373,879 | 295 | 176, 19 / 700 |
+
+† Void for latencies: a generator's p99 lag exceeded 10 ms.
+
+The cluster used 23 to 35 cores in a steady state, which is 710 to 1,090 commits a CPU-second. The largest tenant had 14 to 30 runs, and up to 41 during recoveries.
 
 - **Empty disks refused commits.** Applies read key tables at the priority of queries, where a large tenant had one share in 300 of a queue of 10,000 requests. Its checkpoints
   waited for them, and its commits for those. With applies ahead of queries, 152,000 commits failed instead of 257,000, in one run each. The rest is not traced; the resolution of
@@ -80,7 +103,7 @@ deleted rows back, so the last runs of this series had 45 million rows and 300 G
 | A restarted node refused a third of its commits for 90 s | 6,500 retries a second saturated its two I/O threads, while queries still ran | Three quarters of the cores for I/O threads | |
 | In a rolling restart, each returning node refused queries for 20 to 40 s | It got all tenants at once, with cold memory, and downloaded standbys' indexes at full speed | Returns take 15 s, and optional downloads have an eighth of the bytes in flight | |
 | On empty disks, 10,000 GETs were queued on each node | Each of 200 tenants was within its own bound | Cold tenants are refused while eight wait, and get no burst | |
-| Empty disks failed 152,393 commits | Probably a query that held a run's lock for edge deletions, behind those GETs, while a checkpoint waited for it | Those reads have the priority of checkpoints, which keep four requests for each core | 60,000 with the first of these changes, and 242 with all of them |
+| Empty disks failed 152,393 commits | Probably a query that held a run's lock for edge deletions, behind those GETs, while a checkpoint waited for it | Those reads have the priority of checkpoints, which keep four requests for each core | 60,000 with the first of these changes, and 242 with all of them. That did not repeat: `2ed1fc3` failed 38,446 and 82,918, refused while checkpoints lagged. The difference is not traced |
 | Warming reached 110 MB/s a node | 5 MiB in flight for each core | 7 MiB | 135 MB/s |
 
 The payload of an absent node's tenants no longer displaces standbys' indexes, and a reader of a large tenant gets half a node's work instead of a quarter.
