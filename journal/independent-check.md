@@ -352,7 +352,10 @@ Each ran once, side by side, at a load average of about 20 to 40 on 32 cores. No
 
 Seed 233 used `--faults kill_all_after_copy deletion_in_drain kill_all_in_indexing kill hostile short_pauses`. So erasure was checked neither after all
 faults nor in the dedicated layout. Large tenants, and so `moves`, last ran [before the planner's final changes](#stalls-of-the-audit).
-`3781adb`, which changes the collection of packs, is later than this build.
+
+`3781adb` then changed the collection of packs. Its author ran the audit on it with seed 234, large tenants and
+`--faults fail_owner_of_readers kill_all rolling_restart_in_overload pause kill`: no violation in 103,261 exchanges, and a longest gap of 4.7 s.
+That run skipped erasure, and counted neither a reader's query nor a move for the caches.
 
 Before that, seed 221 ran with the options of 232 on a debug build of `c40cf9c`: no violation in 200,837 exchanges, and a longest gap of 7.3 s.
 
