@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::{self, *};
-use lantern_backup::{Database, back_up_database};
+use lantern_backup::{BackupOptions, Database, back_up_database};
 use lantern_bucket::MemoryBucket;
-use lantern_node::{Layout, Node};
+use lantern_node::{Layout, Node, NodeRequest};
 use lantern_runtime::Runtime;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -138,6 +138,71 @@ impl Recorder {
             self.record_state(tenant, None).await;
         }
     }
+
+    /// `indexed` has a retention, fields that were indexed in place, a field that stays pending, a
+    /// dropped one, and schema records and resolutions in its history and in its tail.
+    async fn write_indexing(&mut self) {
+        let tenant = "indexed";
+        self.create_tenant(tenant, 0).await;
+        let send = async |operation, body| send_request(&self.node, tenant, operation, body).await;
+        send(PutSettings, json!({"retention_seconds": 86_400})).await;
+        for index in 0..6 {
+            let fields = json!({
+                "point": [index, 1], "authors": [{"name": format!("author{index}")}], "draft": true,
+                "title": if index == 2 { json!(2) } else { json!("Häuser") }, "body": "CO<sub>2</sub>",
+            });
+            let upsert = json!({"op": "upsert", "id": format!("chunk:{index}"), "fields": fields});
+            self.commit_operation(tenant, &format!("write-{index}"), upsert).await;
+        }
+        send(Checkpoint, json!({})).await;
+        let vectors = json!({"point": {"dimensions": 2, "metric": "euclidean"}});
+        let text = json!({"authors.name": {"language": "none"}, "title": {"language": "german"}});
+        send(PutSchema, json!({"vectors": vectors, "text": text})).await;
+        sleep(Duration::from_secs(20)).await;
+        let patch = json!({"op": "patch_where", "filter": {"draft": true}, "increment": {"n": 1}});
+        self.commit_operation(tenant, "patch-0", patch.clone()).await;
+        send(Checkpoint, json!({})).await;
+        self.commit_operation(tenant, "patch-1", patch).await;
+        send(DropField { name: "draft".into() }, json!({})).await;
+
+        for position in [None, Some(7)] {
+            self.record_state(tenant, position).await;
+        }
+        let queries = json!([
+            {"type": "search", "vector": {"field": "point", "value": [4, 1]}, "limit": 1},
+            {"type": "search", "text": {"field": "authors.name", "query": "author3"}},
+            {"type": "search", "text": {"field": "body", "query": "CO2"}},
+        ]);
+        self.record_reply(tenant, Query, json!({"queries": queries})).await;
+        self.record_reply(tenant, GetChanges, json!({"after": 7})).await;
+    }
+
+    /// Each tenant has the row `plain`, and a row `reserved` and an edge with the key that
+    /// `serde_json` reserves, followed by a field drop. Format 3 stored that key in `reserved-key`,
+    /// and 127 nested arrays instead of it in `reserved-depth`. It could read neither again.
+    async fn write_reserved_keys(&self) {
+        let key = "$serde_json::private::RawValue";
+        let arrays = "[".repeat(127) + &"]".repeat(127);
+        for (tenant, value) in [
+            ("reserved-key", format!(r#"{{"a":1,"{key}":"text"}}"#)),
+            ("reserved-depth", format!(r#"{{"{key}":"{arrays}"}}"#)),
+        ] {
+            self.create_tenant(tenant, 0).await;
+            let settings = json!({"retention_seconds": 86_400});
+            send_request(&self.node, tenant, PutSettings, settings).await;
+            // `json!` would sort the keys.
+            let body = format!(
+                r#"{{"request_id": "reserved", "operations": [
+                {{"op": "upsert", "id": "plain", "fields": {{"body": "word", "draft": true}}}},
+                {{"op": "upsert", "id": "reserved", "fields": {{"body": "word", "metadata": {value}}}}},
+                {{"op": "upsert_edge", "source": "plain", "label": "cites", "target": "reserved",
+                  "fields": {{"metadata": {value}}}}}]}}"#
+            );
+            let request = NodeRequest::new(tenant.parse().unwrap(), Commit, body.into());
+            assert_eq!(self.node.handle_request(request).await.status, 200);
+            send_request(&self.node, tenant, DropField { name: "draft".into() }, json!({})).await;
+        }
+    }
 }
 
 /// Writes the fixture `name` to `output`, and returns the recorded exchanges.
@@ -148,6 +213,8 @@ pub async fn write_fixture(name: &str, output: &MemoryBucket) -> Vec<Value> {
     match name {
         "overlays" => recorder.write_overlays().await,
         "packs" => recorder.write_packs().await,
+        "indexing" => recorder.write_indexing().await,
+        "reserved-keys" => recorder.write_reserved_keys().await,
         "history" | "backup" => recorder.write_history().await,
         _ => panic!("unknown fixture name {name:?}"),
     }
@@ -156,9 +223,13 @@ pub async fn write_fixture(name: &str, output: &MemoryBucket) -> Vec<Value> {
         let runtime = &Runtime::new_simulated(2);
         let [source, target] =
             &[store, output].map(|store| Database::new(store.open_bucket(runtime), runtime));
-        back_up_database(source, target, &Default::default(), &ProgressBar::hidden())
-            .await
-            .unwrap();
+        let options =
+            BackupOptions { retention: Some(Duration::from_hours(24)), ..Default::default() };
+        // The second run keeps the first as a generation.
+        for _ in 0..2 {
+            back_up_database(source, target, &options, &ProgressBar::hidden()).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
         // A backup has only the present state, and a restore gives it a new position.
         recorder.exchanges.retain_mut(|exchange| {
             exchange[3].as_object_mut().unwrap().remove("position");

@@ -100,7 +100,7 @@ async fn open_fixture(name: &str) -> Node {
 
 #[tokio::test(start_paused = true)]
 async fn released_buckets_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1", "format-2"] {
+    for fixture in ["0.1", "format-2", "format-3"] {
         let node = open_fixture(fixture).await;
         check_library(&node).await;
         let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
@@ -155,7 +155,7 @@ async fn check_archive(node: &Node) {
 
 #[tokio::test(start_paused = true)]
 async fn released_large_layouts_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1-archive", "format-2-archive"] {
+    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive"] {
         let node = open_fixture(fixture).await;
         check_archive(&node).await;
         let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
@@ -166,7 +166,7 @@ async fn released_large_layouts_are_readable_before_and_after_compaction() {
 
 #[tokio::test(start_paused = true)]
 async fn released_runs_accept_a_bulk_patch() {
-    for fixture in ["0.1-archive", "format-2-archive"] {
+    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive"] {
         let node = open_fixture(fixture).await;
         let send = async |operation, body| send_request(&node, "archive", operation, body).await;
         let patch = json!({"op": "patch_where", "filter": {"is_even": true}, "set": {"n": 1}});

@@ -12,6 +12,9 @@ use serde_json::{Value, json};
 
 use crate::{find_chunks, get_fixture_path, load_fixture, open_fixture, send_request, start_node};
 
+/// Where their replies are equal, they share the file of the first.
+const FORMATS: [&str; 2] = ["format-2", "format-3"];
+
 /// Removes the keys that later releases have added to a reply. The fields of a row stay whole.
 fn remove_new_keys(actual: &mut Value, expected: &Value) {
     match (actual, expected) {
@@ -46,67 +49,94 @@ async fn check_replies(node: &Node, file_name: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn inline_overlays_of_format_2_are_readable() {
-    check_replies(&open_fixture("format-2-overlays").await, "format-2-overlays.jsonl").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn lazily_loaded_overlays_of_format_2_are_readable() {
-    check_replies(&open_fixture("format-2-lazy-overlays").await, "format-2-overlays.jsonl").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn packs_of_format_2_are_readable() {
-    // A successor replaces an unreadable pack by its segments, so one segment of each is damaged.
-    let store = load_fixture("format-2-packs");
-    let segment_keys = store.inspect_keys("streams/");
-    for slot in [10, 30] {
-        let mut bytes = store.inspect_object(&segment_keys[slot]).unwrap().to_vec();
-        *bytes.last_mut().unwrap() ^= 1;
-        store.overwrite_object(&segment_keys[slot], Some(bytes.into()));
-    }
-    check_replies(&start_node(&store, Duration::ZERO).await, "format-2-packs.jsonl").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn history_of_format_2_is_readable_and_restorable() {
-    let node = &open_fixture("format-2-history").await;
-    check_replies(node, "format-2-history.jsonl").await;
-    let past_read = json!({"at_position": 4, "queries": [{"type": "scan"}]});
-    let reply = send_request(node, "recreated", Query, past_read).await;
-    assert_eq!(reply["error"]["code"], "snapshot_expired");
-    let copy = CopyFrom { source: "recreated".parse().unwrap() };
-    for (tenant, operation, request, expected) in [
-        ("restored", Restore, json!({"request_id": "restore-3", "position": 4}), &[0, 2, 21][..]),
-        ("restored", Restore, json!({"request_id": "new", "position": 5}), &[0, 1, 2, 3]),
-        ("deleted", Restore, json!({"request_id": "new"}), &[0, 1, 2]),
-        ("old", copy, json!({"request_id": "new", "target": "old", "position": 4}), &[0, 1, 2]),
-    ] {
-        let reply = send_request(node, tenant, operation, request).await;
-        assert!(reply["error"].is_null(), "{reply}");
-        assert_eq!(find_chunks(node, tenant, None, json!({"type": "scan"})).await, expected);
+async fn inline_overlays_of_releases_are_readable() {
+    for format in FORMATS {
+        check_replies(
+            &open_fixture(&format!("{format}-overlays")).await,
+            "format-2-overlays.jsonl",
+        )
+        .await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn reminders_of_format_2_erase_a_deleted_tenant() {
-    let store = load_fixture("format-2-history");
-    assert_eq!(store.inspect_keys("runs/deleted/").len(), 1);
-    let _node = start_node(&store, Duration::from_hours(24)).await;
-    tokio::time::sleep(Duration::from_mins(15)).await;
-    assert_eq!(store.inspect_keys("runs/deleted/"), Vec::<String>::new());
+async fn lazily_loaded_overlays_of_releases_are_readable() {
+    for format in FORMATS {
+        check_replies(
+            &open_fixture(&format!("{format}-lazy-overlays")).await,
+            "format-2-overlays.jsonl",
+        )
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn backup_of_format_2_is_restorable() {
-    let (store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(1));
-    let [backup, target] = &[&load_fixture("format-2-backup"), &store]
-        .map(|store| Database::new(store.open_bucket(runtime), runtime));
-    restore_database(backup, target, &Default::default(), &ProgressBar::hidden()).await.unwrap();
-    let node = start_node(&store, Duration::ZERO).await;
-    check_replies(&node, "format-2-backup.jsonl").await;
-    let reply = send_request(&node, "deleted", Describe, json!({})).await;
-    assert_eq!(reply["error"]["code"], "tenant_not_found");
+async fn packs_of_releases_are_readable() {
+    for format in FORMATS {
+        // A successor replaces an unreadable pack by its segments, so one segment of each is damaged.
+        let store = load_fixture(&format!("{format}-packs"));
+        let segment_keys = store.inspect_keys("streams/");
+        for slot in [10, 30] {
+            let mut bytes = store.inspect_object(&segment_keys[slot]).unwrap().to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            store.overwrite_object(&segment_keys[slot], Some(bytes.into()));
+        }
+        check_replies(&start_node(&store, Duration::ZERO).await, "format-2-packs.jsonl").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_of_releases_is_readable_and_restorable() {
+    for format in FORMATS {
+        let node = &open_fixture(&format!("{format}-history")).await;
+        check_replies(node, &format!("{format}-history.jsonl")).await;
+        let past_read = json!({"at_position": 4, "queries": [{"type": "scan"}]});
+        let reply = send_request(node, "recreated", Query, past_read).await;
+        assert_eq!(reply["error"]["code"], "snapshot_expired");
+        let copy = CopyFrom { source: "recreated".parse().unwrap() };
+        for (tenant, operation, request, expected) in [
+            (
+                "restored",
+                Restore,
+                json!({"request_id": "restore-3", "position": 4}),
+                &[0, 2, 21][..],
+            ),
+            ("restored", Restore, json!({"request_id": "new", "position": 5}), &[0, 1, 2, 3]),
+            ("deleted", Restore, json!({"request_id": "new"}), &[0, 1, 2]),
+            ("old", copy, json!({"request_id": "new", "target": "old", "position": 4}), &[0, 1, 2]),
+        ] {
+            let reply = send_request(node, tenant, operation, request).await;
+            assert!(reply["error"].is_null(), "{reply}");
+            assert_eq!(find_chunks(node, tenant, None, json!({"type": "scan"})).await, expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reminders_of_releases_erase_a_deleted_tenant() {
+    for format in FORMATS {
+        let store = load_fixture(&format!("{format}-history"));
+        assert_eq!(store.inspect_keys("runs/deleted/").len(), 1);
+        let _node = start_node(&store, Duration::from_hours(24)).await;
+        tokio::time::sleep(Duration::from_mins(15)).await;
+        assert_eq!(store.inspect_keys("runs/deleted/"), Vec::<String>::new());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_of_releases_is_restorable() {
+    for format in FORMATS {
+        let (store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(1));
+        let [backup, target] = &[&load_fixture(&format!("{format}-backup")), &store]
+            .map(|store| Database::new(store.open_bucket(runtime), runtime));
+        restore_database(backup, target, &Default::default(), &ProgressBar::hidden())
+            .await
+            .unwrap();
+        let node = start_node(&store, Duration::ZERO).await;
+        check_replies(&node, &format!("{format}-backup.jsonl")).await;
+        let reply = send_request(&node, "deleted", Describe, json!({})).await;
+        assert_eq!(reply["error"]["code"], "tenant_not_found");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -123,4 +153,16 @@ async fn backup_of_format_2_is_continued_only_by_its_own_database() {
             assert_eq!(result.is_ok(), is_accepted, "{fixture}: {result:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_and_activated_fields_of_format_3_are_readable() {
+    let node = &open_fixture("format-3-indexing").await;
+    check_replies(node, "format-3-indexing.jsonl").await;
+    let operations = json!([{"op": "delete", "id": "chunk:2"}]);
+    send_request(node, "indexed", Commit, json!({"request_id": "new", "operations": operations}))
+        .await;
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let search = json!({"type": "search", "text": {"field": "title", "query": "Haus"}});
+    assert_eq!(find_chunks(node, "indexed", None, search).await, [0, 1, 3, 4, 5]);
 }
