@@ -14,6 +14,7 @@ mod conditional;
 mod congestion;
 mod copy;
 mod error;
+mod listing;
 mod listing_probe;
 mod monitor;
 mod permit;

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::UNIX_EPOCH};
 use async_trait::async_trait;
 use bytes::Bytes;
 use lantern_runtime::Runtime;
+use parking_lot::Mutex;
 
 use super::{
     Connectivity, FaultProfile, Persistence, Request, SimulatedStore, StoreError, StoreStatistics,
@@ -21,11 +22,14 @@ impl Persistence for Volatile {
     type Body = Bytes;
 }
 
+type ListingFault = fn(&ListRequest, &mut ListPage);
+
 /// One client's handle to an in-memory store with seeded faults. Clones are the same client.
 #[derive(Clone)]
 pub struct MemoryBucket {
     store: Arc<SimulatedStore<Volatile>>,
     client: Arc<str>,
+    listing_fault: Arc<Mutex<ListingFault>>,
 }
 
 impl Default for MemoryBucket {
@@ -39,12 +43,12 @@ impl MemoryBucket {
     /// Creates an empty store.
     pub fn new(profile: FaultProfile, seed: u64) -> Self {
         let store = SimulatedStore::new(Volatile, BTreeMap::new(), profile, seed);
-        Self { store, client: "".into() }
+        Self { store, client: "".into(), listing_fault: Arc::new(Mutex::new(|_, _| {})) }
     }
 
     /// Returns a handle to the same store for the client `name`, which can have its own faults.
     pub fn create_client(&self, name: &str) -> Self {
-        Self { store: self.store.clone(), client: name.into() }
+        Self { client: name.into(), ..self.clone() }
     }
 
     /// Wraps this client in a [`Bucket`] with the default options.
@@ -60,6 +64,11 @@ impl MemoryBucket {
     /// Gives this client its own faults, or with `None` those of the store again.
     pub fn set_client_profile(&self, profile: Option<FaultProfile>) {
         self.store.set_client_profile(&self.client, profile);
+    }
+
+    /// Lets `fault` change every later page of a listing, for all clients.
+    pub fn set_listing_fault(&self, fault: ListingFault) {
+        *self.listing_fault.lock() = fault;
     }
 
     /// Partitions this client from the store, or heals its partition.
@@ -143,13 +152,15 @@ impl Backend for MemoryBucket {
 
     async fn list_page(&self, selection: &ListRequest) -> Result<ListPage, BackendError> {
         let page = self.store.list(self.admit(RequestKind::List, 0).await?, selection).await?;
-        Ok(ListPage {
+        let mut page = ListPage {
             objects: (page.objects.into_iter())
                 .map(|(key, object)| describe_object(key, object))
                 .collect(),
             directories: page.directories,
             next_page_token: page.next_page_token,
-        })
+        };
+        self.listing_fault.lock()(selection, &mut page);
+        Ok(page)
     }
 
     async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {

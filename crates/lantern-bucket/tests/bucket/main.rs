@@ -1,5 +1,6 @@
 //! Retries, hedges, priorities and conditional writes against the simulated store.
 
+mod listing;
 mod scheduling;
 
 use std::{ops::Range, sync::Arc, time::Duration};
