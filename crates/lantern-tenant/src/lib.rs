@@ -71,7 +71,7 @@ pub use feed::Feed;
 pub use head::hash_record_key;
 pub use history::{
     CopySource, ErasureScope, PreparedRestore, REMINDER_PREFIX, RestorePlan, format_copied_key,
-    has_history, is_retaining_tombstone, parse_reminder_key,
+    has_history, is_retaining_tombstone, parse_reminder_key, report_required_purge,
 };
 pub use options::TenantOptions;
 pub use policy::CompactionPolicy;

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     SimulatedCluster, Simulation,
-    clients::{LONG_TIMEOUT, RETRY_DELAY},
+    clients::{LONG_TIMEOUT, RETRY_DELAY, draw_client_timeout},
     invariants::parse_slot_key,
     trap::is_data_key,
     verdict::MAX_SWEPT_HOLD,
@@ -23,6 +23,30 @@ use crate::{
 const DELETION_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl SimulatedCluster {
+    /// Deletes `tenant`, with `purge` only once an error has asked for that.
+    async fn delete_damaged_tenant(&self, tenant: &TenantName) {
+        let (operation, mut body) = (TenantOperation::Delete, &b""[..]);
+        loop {
+            match self
+                .send_request(
+                    self.choose_node(),
+                    tenant,
+                    &operation,
+                    body,
+                    draw_client_timeout(self),
+                )
+                .await
+            {
+                Ok(reply) if reply.status < 429 => return,
+                Ok(reply) if String::from_utf8_lossy(&reply.body).contains("purge=true") => {
+                    body = br#"{"purge": true}"#;
+                }
+                _ => {}
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
     /// Deletes `tenant` with its history, and with the histories of its predecessors.
     pub(crate) async fn purge_name(&self, tenant: &TenantName) {
         let body = r#"{"purge": true}"#.into();
@@ -47,7 +71,7 @@ impl Simulation {
         let tenants: Vec<_> = keys.iter().filter_map(|key| parse_manifest_key(key)).collect();
         let erase_tenant = async |tenant: &TenantName| {
             let old_position = cluster.reported_positions.lock().get(tenant).copied();
-            cluster.repeat_request(tenant, &TenantOperation::Delete, b"").await;
+            cluster.delete_damaged_tenant(tenant).await;
             let reply = cluster.repeat_request(tenant, &TenantOperation::PutSchema, b"{}").await;
             let response = serde_json::from_slice::<PositionResponse>(&reply.body).ok();
             if response.map(|response| response.position) <= old_position {

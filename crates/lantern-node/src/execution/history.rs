@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_api::{ApiError, ChangesRequest, ErrorCode, Gate, Position, PurgeOptions};
+use lantern_api::{
+    ApiError, ChangesRequest, ErrorCode, Gate, Position, PurgeOptions, TenantOperation,
+};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
-use lantern_tenant::{RestorePlan, Tenant, TenantError};
+use lantern_tenant::{ErasureScope, RestorePlan, Tenant, TenantError};
 
 use super::{Executor, mark_outcome_unknown};
 use crate::{NodeRequest, ownership::OpenTenant};
@@ -13,6 +15,15 @@ use crate::{NodeRequest, ownership::OpenTenant};
 /// Returns whether a deletion also erases the history.
 pub(crate) fn is_purge(request: &NodeRequest) -> bool {
     serde_json::from_slice(&request.body).is_ok_and(|options: PurgeOptions| options.purge)
+}
+
+/// Returns the histories that `request`, a deletion or a purge, erases.
+pub(crate) fn get_erasure_scope(request: &NodeRequest) -> ErasureScope {
+    match request.operation == TenantOperation::Purge || is_purge(request) {
+        true if request.conditions.is_operator => ErasureScope::Name,
+        true => ErasureScope::Tenant,
+        false => ErasureScope::Expired,
+    }
 }
 
 impl Executor {
@@ -90,8 +101,12 @@ impl Executor {
                 }
             }
             drop(transition);
-            // The tombstone may have been written before another node replaced it.
-            result.map_err(|error| mark_outcome_unknown(error).into())
+            result.map_err(|error| match error {
+                // Only the steps before the tombstone's write report this.
+                TenantError::Api(error) if error.code == ErrorCode::Corruption => error.into(),
+                // The tombstone may have been written before another node replaced it.
+                error => mark_outcome_unknown(error).into(),
+            })
         });
         deletion.await
     }

@@ -18,7 +18,7 @@ use lantern_scheduler::{Class, MemoryAccount, Reservation, TaskSize, TenantKey, 
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
 use serde::Deserialize;
 
-pub(crate) use self::history::is_purge;
+pub(crate) use self::history::{get_erasure_scope, is_purge};
 use crate::{
     NodeReply, NodeRequest,
     admission::{Admission, MAX_INLINE_BODY_BYTES, classify_body},

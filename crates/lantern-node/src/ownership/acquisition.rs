@@ -8,7 +8,7 @@ use lantern_cluster::{Health, NodeId, Peer};
 use lantern_log::{LogError, Manifest, ManifestState, StoredManifest, Stream};
 use lantern_runtime::Task;
 use lantern_scheduler::{Class, TenantKey, WorkContext};
-use lantern_tenant::{Recovery, Tenant};
+use lantern_tenant::{ErasureScope, Recovery, Tenant};
 use parking_lot::Mutex;
 
 use super::{
@@ -35,6 +35,8 @@ pub(crate) struct Intent {
     pub failed_owner: Option<NodeId>,
     /// The last owner has released the tenant for this node.
     pub is_move: bool,
+    /// A deletion must not act on the cached error of an earlier attempt.
+    pub is_deletion: bool,
     /// A query that waits for the tenant. If the tenant is released, its reads overlap the open.
     pub query: Option<NodeRequest>,
 }
@@ -43,7 +45,7 @@ pub(crate) struct Intent {
 pub(crate) enum NameChange {
     Creation(Creation),
     /// Deletes this incarnation of the tenant, which cannot be opened.
-    Erasure(Epoch),
+    Erasure(Epoch, ErasureScope),
 }
 
 impl Ownership {
@@ -102,7 +104,9 @@ impl Ownership {
                 NameChange::Creation(Creation { state, tombstone }) => {
                     node.create_tenant(&tenant, state, tombstone.as_deref()).await
                 }
-                NameChange::Erasure(incarnation) => node.erase_tenant(&tenant, incarnation).await,
+                NameChange::Erasure(incarnation, scope) => {
+                    node.erase_tenant(&tenant, incarnation, scope).await
+                }
             };
             // An error is about this change, so the waiting requests look again instead of sharing it.
             transition.finish(result.clone().unwrap_or(Acquisition::Changed));
@@ -156,7 +160,9 @@ impl Ownership {
         {
             return Ok(Acquisition::Declined);
         }
-        self.unavailable.check_corruption(tenant, self.context.runtime.now())?;
+        if !intent.is_deletion {
+            self.unavailable.check_corruption(tenant, self.context.runtime.now())?;
+        }
         let result = self.open_tenant(manifest, owner, intent.query, start_time).await;
         result.inspect_err(|error| {
             tracing::warn!(%tenant, %error, "cannot open a tenant");

@@ -7,7 +7,9 @@ use lantern_api::{ApiError, Epoch, Position, TenantName};
 use lantern_bucket::{ListRequest, Priority};
 use lantern_cluster::MEMBERSHIP_LEASE_WAIT;
 use lantern_log::{Log, LogError, ManifestState, StreamId, get_blob_prefix};
-use lantern_tenant::{TenantError, format_object_prefix};
+use lantern_tenant::{
+    ErasureScope, TenantError, format_object_prefix, is_retaining_tombstone, report_required_purge,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -32,12 +34,16 @@ impl Ownership {
         &self,
         tenant: &TenantName,
         incarnation: Epoch,
+        scope: ErasureScope,
     ) -> Result<Acquisition, ApiError> {
         let tenant_context = &self.context.tenant_context;
         let result = match self.context.log.read_manifest(tenant).await {
             Ok(Some(manifest)) if manifest.state != ManifestState::Deleted => {
                 if manifest.incarnation != incarnation {
                     return Err(create_incarnation_error(tenant, incarnation));
+                }
+                if scope == ErasureScope::Expired && is_retaining_tombstone(&manifest) {
+                    return Err(report_required_purge("it cannot be opened"));
                 }
                 if let Some(binding) = manifest.binding
                     && self
@@ -49,17 +55,22 @@ impl Ownership {
                 {
                     self.stop_unknown_owner(tenant).await?;
                 }
-                let state =
-                    tenant_context.encode_damaged_tenant_state(tenant, Some(&manifest)).await?;
+                let state = tenant_context
+                    .encode_damaged_tenant_state(tenant, Some(&manifest), scope)
+                    .await?;
                 self.context.log.erase_tenant(manifest, state).await
             }
             Ok(_) => return Ok(Acquisition::Changed),
+            // Only the manifest could show that the tenant has no history.
+            Err(error @ LogError::Corruption { .. }) if scope == ErasureScope::Expired => {
+                return Err(report_required_purge(&error.to_string()));
+            }
             Err(LogError::Corruption { .. }) if incarnation == Epoch(0) => {
                 match self.context.log.claim_damaged_manifest(tenant).await {
                     Ok(claim) => {
                         let streams = self.stop_unknown_owner(tenant).await?;
                         let state =
-                            tenant_context.encode_damaged_tenant_state(tenant, None).await?;
+                            tenant_context.encode_damaged_tenant_state(tenant, None, scope).await?;
                         claim.erase_tenant(incarnation, streams, state).await
                     }
                     Err(error) => Err(error),

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use lantern_api::{ErrorCode, PositionResponse, TenantOperation};
 use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
-use lantern_tenant::{ErasureScope, TenantError};
+use lantern_tenant::TenantError;
 use tokio::time::timeout;
 
 use super::{
@@ -18,6 +18,7 @@ use super::{
 use crate::{
     NodeReply, NodeRequest,
     admission::MAX_INLINE_BODY_BYTES,
+    execution::get_erasure_scope,
     message::{AttemptResult, ForwardedRequest, RoutingContext},
     operation::{TimeLimit, classify_operation},
     ownership::{Acquisition, Intent, NameChange},
@@ -124,7 +125,8 @@ impl Router {
         let is_small_query = request.operation == TenantOperation::Query
             && request.body.len() <= MAX_INLINE_BODY_BYTES;
         let query = is_small_query.then(|| request.clone());
-        let intent = Intent { failed_owner, query, ..Intent::default() };
+        let is_deletion = request.operation == TenantOperation::Delete;
+        let intent = Intent { failed_owner, query, is_deletion, ..Intent::default() };
         let (waiter, is_initiator) = self.ownership.start_acquisition(tenant, intent);
         let Ok(result) = timeout(TRANSITION_TIMEOUT, waiter).await else {
             let reason =
@@ -285,8 +287,7 @@ impl Router {
         request: &NodeRequest,
         tombstone: &StoredManifest,
     ) -> Result<(), AttemptResult> {
-        let scope =
-            if request.conditions.is_operator { ErasureScope::Name } else { ErasureScope::Tenant };
+        let scope = get_erasure_scope(request);
         let state = (self.context.tenant_context.encode_erased_state(tombstone, scope))
             .map_err(|error| AttemptResult::Reply(error.into()))?;
         if state == tombstone.checkpoint_state {
@@ -299,7 +300,8 @@ impl Router {
     /// Serves the deletion of a tenant that has just failed to open with `corruption`.
     async fn delete_damaged_tenant(&self, request: &NodeRequest) -> AttemptResult {
         let incarnation = request.conditions.incarnation.unwrap_or_default();
-        let waiter = self.ownership.start_change(&request.tenant, NameChange::Erasure(incarnation));
+        let erasure = NameChange::Erasure(incarnation, get_erasure_scope(request));
+        let waiter = self.ownership.start_change(&request.tenant, erasure);
         let Some(result) = timeout(self.context.options.commit_timeout, waiter).await.transpose()
         else {
             return AttemptResult::Retry { reason: "it is being opened".to_owned() };

@@ -7,6 +7,7 @@ use lantern_api::{TenantGeneration, TenantOperation::*};
 use lantern_bucket::{Backend, Condition, Connectivity, FaultProfile};
 use lantern_log::format::{HEADER_BYTES, decode_manifest, encode_manifest};
 use lantern_node::Layout;
+use lantern_tenant::is_retaining_tombstone;
 use serde_json::json;
 
 use crate::{harness::*, traffic::Traffic};
@@ -72,8 +73,16 @@ async fn restart_node(cluster: &TestCluster) {
     cluster.start_nodes([0]).await;
 }
 
+/// Deletes "lab", with `purge` only if its manifest cannot show that it has no history.
+async fn delete_tenant(cluster: &TestCluster, node_index: usize) -> Reply {
+    let object = cluster.store.inspect_object(MANIFEST_KEY).unwrap_or_default();
+    let manifest = decode_manifest(&"lab".parse().unwrap(), &object).ok();
+    let options = json!({"purge": manifest.as_ref().is_none_or(is_retaining_tombstone)});
+    cluster.send_request(node_index, "lab", Delete, &options).await.unwrap()
+}
+
 async fn assert_erasure(cluster: &TestCluster, node_index: usize) {
-    let deletion = cluster.call_operation(node_index, "lab", Delete).await;
+    let deletion = delete_tenant(cluster, node_index).await;
     assert_eq!(deletion.status, 200, "{deletion:?}");
     assert_eq!(commit_secret(cluster, "late", 1).await.status, 404);
     cluster.create_tenant(0, "lab").await;
@@ -145,7 +154,7 @@ async fn erasure_outlasts_stale_and_failing_listings() {
             let reply = commit_secret(&cluster, "refused", 1).await;
             assert_eq!(reply.body["error"]["code"], "corruption");
         }
-        assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
+        assert_eq!(delete_tenant(&cluster, 0).await.status, 200);
         // The listings whose times derive from `orphan_collection_delay` have missed the run.
         sleep_seconds(20).await;
         assert_eq!(cluster.store.inspect_keys("runs/").len(), 1);
@@ -189,7 +198,8 @@ async fn owner_accepts_a_deletion_that_was_looked_up_in_the_damaged_manifest() {
     cluster.store.overwrite_object(MANIFEST_KEY, Some(Bytes::new()));
     let lookup = cluster.call_operation(1, "lab", GetGeneration).await;
     let conditions = serde_json::from_value::<TenantGeneration>(lookup.body).unwrap().into();
-    let deletion = cluster.send_conditional_request(0, "lab", Delete, &json!({}), conditions).await;
+    let options = json!({"purge": true});
+    let deletion = cluster.send_conditional_request(0, "lab", Delete, &options, conditions).await;
     assert_eq!(deletion.unwrap().status, 200);
     assert_eq!(commit_secret(&cluster, "late", 1).await.status, 404);
 }
@@ -309,7 +319,7 @@ async fn owner_that_was_paused_during_an_erasure_serves_nothing() {
         cluster.network.isolate_address(&get_address(0));
         damaged_keys.iter().for_each(|key_suffix| drop(damage_objects(&cluster, key_suffix)));
         sleep_seconds(5).await;
-        assert_eq!(cluster.call_operation(1, "lab", Delete).await.status, 200);
+        assert_eq!(delete_tenant(&cluster, 1).await.status, 200);
 
         // The poll that is due on resumption is slow, so the requests precede the eviction notice.
         owner.store.set_connectivity(Connectivity::RequestsLost);

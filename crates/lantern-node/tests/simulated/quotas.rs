@@ -216,7 +216,8 @@ async fn quotas_survive_the_deletion_of_a_damaged_tenant() {
         cluster.start_nodes([0]).await;
         let reply = send_request(&cluster, Describe, json!({})).await;
         assert_eq!(reply.body["error"]["code"], "corruption");
-        read_route(&cluster, Delete).await;
+        let options = json!({"purge": damaged_prefix == "tenants/"});
+        assert_eq!(send_request(&cluster, Delete, options).await.status, 200);
         assert_eq!(send_request(&cluster, PutSchema, json!({})).await.status, 201);
         let expected = create_settings([None, None, Some(7)]);
         assert_eq!(read_route(&cluster, GetSettings).await, expected, "{damaged_prefix}");

@@ -47,7 +47,7 @@ pub use self::{
     copy::{CopySource, format_copied_key},
     reminders::{REMINDER_PREFIX, parse_reminder_key},
     restore::{PreparedRestore, RestorePlan},
-    tombstone::{ErasureScope, has_history, is_retaining_tombstone},
+    tombstone::{ErasureScope, has_history, is_retaining_tombstone, report_required_purge},
 };
 use crate::{collection::get_object_name, scope::TenantScope};
 

@@ -4,7 +4,7 @@
 //! an empty snapshot with the quotas, and the predecessors; without either, it has no state.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, DeletedTenant, Position, SettingKey, format_time_ms};
+use lantern_api::{ApiError, DeletedTenant, ErrorCode, Position, SettingKey, format_time_ms};
 use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{Snapshot, encode_empty_state};
@@ -35,6 +35,15 @@ pub fn is_retaining_tombstone(tombstone: &Manifest) -> bool {
 pub fn has_history(tombstone: &Manifest) -> bool {
     !CheckpointState::decode(&tombstone.checkpoint_state)
         .is_ok_and(|state| state.history.is_none() && state.get_predecessors().is_empty())
+}
+
+/// Returns the error of a deletion without `purge` that cannot keep the history because of `cause`.
+pub fn report_required_purge(cause: &str) -> ApiError {
+    let message = format!(
+        "the tenant was not deleted, because its history cannot be kept: {cause}. Repair the \
+         objects that `lantern verify` names and retry, or erase it with purge=true"
+    );
+    ApiError::new(ErrorCode::Corruption, message)
 }
 
 fn copy_quotas(source: &TenantSchema, mut target: TenantSchema) -> TenantSchema {

@@ -77,9 +77,9 @@ impl TenantContext {
         &self,
         tenant: &TenantName,
         manifest: Option<&Manifest>,
+        scope: ErasureScope,
     ) -> Result<Bytes, ApiError> {
-        let state =
-            manifest.map(|manifest| self.encode_erased_state(manifest, ErasureScope::Tenant));
+        let state = manifest.map(|manifest| self.encode_erased_state(manifest, scope));
         let state = state.transpose()?.unwrap_or_default();
         let min_position = manifest.map(|manifest| manifest.checkpoint_position);
         let (copy, _) = QuotaCopy::read_object(self.store.cache.get_bucket(), tenant).await?;

@@ -15,7 +15,7 @@ use crate::{
     PreparedRestore, RestorePlan, TenantError,
     engine::Engine,
     error::{Result, verify_corruption},
-    history::encode_final_state,
+    history::{encode_final_state, report_required_purge},
 };
 
 impl Tenant {
@@ -41,10 +41,8 @@ impl Tenant {
         if self.engine.head.lock_state().get_schema().get_retention_ms() == 0 {
             return Ok(());
         }
-        match self.run_task(|engine| async move { engine.clean_copy().await }).await {
-            Err(error) if error.get_unreadable_data_error().is_some() => Ok(()),
-            result => result,
-        }
+        let result = self.run_task(|engine| async move { engine.clean_copy().await }).await;
+        result.map_err(explain_failed_deletion)
     }
 
     /// Writes the tombstone and returns the last position. Unless the tenant has a retention, its
@@ -151,17 +149,26 @@ impl Tenant {
     }
 }
 
+fn explain_failed_deletion(error: TenantError) -> TenantError {
+    match error {
+        TenantError::Api(error) if error.code == ErrorCode::Corruption => {
+            report_required_purge(&error.message).into()
+        }
+        error => error,
+    }
+}
+
 async fn write_tombstone(engine: &Engine, options: PurgeOptions) -> Result<Position> {
     let (position, context) = (engine.log.close_admission(), engine.scope.get_context());
     let (tenant, epoch) = (engine.log.get_tenant(), engine.log.get_epoch());
     let schema = engine.head.lock_state().get_schema().clone();
     let checkpoint = match options.purge || schema.get_retention_ms() == 0 {
         true => None,
-        false => match engine.checkpointer.close_log().await {
-            // Like a tenant that cannot be opened, one without a last checkpoint loses its history.
-            Err(TenantError::Api(error)) if error.code == ErrorCode::Corruption => None,
-            result => Some(result?),
-        },
+        false => {
+            let result =
+                verify_corruption(&engine.log, engine.checkpointer.close_log().await).await;
+            Some(result.map_err(explain_failed_deletion)?)
+        }
     };
     let (_checkpoint, state) = checkpoint.unzip();
     let state = match state {

@@ -2,6 +2,7 @@
 
 mod backups;
 mod copy_cleaning;
+mod deletions;
 mod erasure;
 mod feed;
 mod indexing;
@@ -13,6 +14,7 @@ mod reused_names;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use lantern_api::{
     TenantOperation::{self, *},
     format_time_ms,
@@ -122,6 +124,26 @@ impl TestTenant {
         format_time_ms(
             self.cluster.get_node(0).process.get_runtime().get_unix_time().as_millis() as u64
         )
+    }
+
+    /// Gives every object under `prefix` the `content`, or deletes it. Returns the originals.
+    fn replace_objects(
+        &self,
+        prefix: &str,
+        content: Option<Bytes>,
+    ) -> Vec<(String, Option<Bytes>)> {
+        let (store, mut originals) = (&self.cluster.store, Vec::new());
+        for key in store.inspect_keys(prefix) {
+            originals.push((key.clone(), store.inspect_object(&key)));
+            store.overwrite_object(&key, content.clone());
+        }
+        originals
+    }
+
+    fn write_objects(&self, objects: impl IntoIterator<Item = (String, Option<Bytes>)>) {
+        for (key, content) in objects {
+            self.cluster.store.overwrite_object(&key, content);
+        }
     }
 
     /// Returns whether any object in the bucket contains `text`.

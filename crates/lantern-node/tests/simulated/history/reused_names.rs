@@ -233,7 +233,8 @@ async fn erasure_of_a_damaged_manifest_in_a_restored_database_raises_the_positio
         let position = tenant.upsert_row(OLD_ID, "old").await;
         tenant.call_operation(Checkpoint, json!({})).await;
         store.overwrite_object("tenants/restored/manifest", Some("damaged".into()));
-        tenant.recreate().await;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        tenant.call_operation(PutSchema, json!({})).await;
         assert!(tenant.upsert_row(NEW_ID, "new").await > position);
         sleep_seconds(ERASURE_SECONDS).await;
         assert!(!tenant.is_stored(OLD_ID));
@@ -248,7 +249,8 @@ async fn tenant_with_a_retention_and_a_missing_run_can_be_deleted() {
         tenant.cluster.store.overwrite_object(&key, None);
     }
     tenant.crash_node().await;
-    tenant.recreate().await;
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.call_operation(PutSchema, json!({})).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!([]));
 }
 
