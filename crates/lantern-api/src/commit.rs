@@ -90,6 +90,7 @@ pub struct Upsert {
     pub id: String,
     #[serde(default)]
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub fields: Fields,
 }
 
@@ -100,6 +101,7 @@ pub struct Patch {
     pub id: String,
     #[serde(default, skip_serializing_if = "Fields::is_empty")]
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub set: Fields,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unset: Vec<String>,
@@ -109,9 +111,11 @@ pub struct Patch {
     pub increment: BTreeMap<String, Number>,
     /// Appends to each array the values that it lacks, after `remove`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub add: BTreeMap<String, Vec<Value>>,
     /// Removes from each array every element that equals one of the values.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub remove: BTreeMap<String, Vec<Value>>,
     /// Whether a missing row is created instead of failing the transaction.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -137,6 +141,7 @@ pub struct PatchWhere {
     pub max_rows: usize,
     #[serde(default, skip_serializing_if = "Fields::is_empty")]
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub set: Fields,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unset: Vec<String>,
@@ -146,9 +151,11 @@ pub struct PatchWhere {
     pub increment: BTreeMap<String, Number>,
     /// Appends to each array the values that it lacks, after `remove`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub add: BTreeMap<String, Vec<Value>>,
     /// Removes from each array every element that equals one of the values.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub remove: BTreeMap<String, Vec<Value>>,
 }
 
@@ -177,6 +184,7 @@ pub struct UpsertEdge {
     pub target: String,
     #[serde(default, skip_serializing_if = "Fields::is_empty")]
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub fields: Fields,
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema};
 
-use crate::{Fields, NodeSet, TraversalStep};
+use crate::{Fields, NodeSet, TraversalStep, Verbatim};
 
 /// The field name that stands for the row id.
 pub const ID_FIELD: &str = "$id";
@@ -40,7 +40,7 @@ pub(crate) fn is_valid_path(path: &str) -> bool {
 
 /// A predicate on rows. `$ne`, `$nin` and `$exists: false` are parsed as [`Filter::Not`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "Value", into = "Value")]
+#[serde(try_from = "Verbatim<Value>", into = "Value")]
 pub enum Filter {
     /// Holds if every member holds. The empty list is the filter `{}`.
     And(Vec<Filter>),
@@ -137,6 +137,14 @@ impl TryFrom<Value> for Filter {
 
     fn try_from(value: Value) -> Result<Self, String> {
         parse_filter(value, Subject::Row)
+    }
+}
+
+impl TryFrom<Verbatim<Value>> for Filter {
+    type Error = String;
+
+    fn try_from(Verbatim(value): Verbatim<Value>) -> Result<Self, String> {
+        value.try_into()
     }
 }
 

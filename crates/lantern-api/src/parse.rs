@@ -3,7 +3,7 @@
 use serde::de::{Deserialize, DeserializeOwned, Deserializer, Error};
 
 use crate::{
-    ApiError, abbreviate_text,
+    ApiError, abbreviate_text, find_excessive_nesting,
     limits::{MAX_ID_BYTES, MAX_JSON_DEPTH, MAX_REQUEST_BYTES, MAX_REQUEST_ID_BYTES},
 };
 
@@ -59,28 +59,8 @@ pub fn count_bytes(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> usize {
 }
 
 fn check_json_depth(body: &[u8]) -> Result<(), ApiError> {
-    if count_bytes(body, |byte| (byte == b'{') | (byte == b'[')) <= MAX_JSON_DEPTH {
-        return Ok(());
-    }
-    let (mut depth, mut is_in_string) = (0usize, false);
-    let mut bytes = body.iter();
-    loop {
-        let skipped_count = match is_in_string {
-            true => memchr::memchr2(b'"', b'\\', bytes.as_slice()).unwrap_or(body.len()),
-            false => 0,
-        };
-        let Some(byte) = bytes.nth(skipped_count) else { return Ok(()) };
-        match (is_in_string, byte) {
-            (_, b'"') => is_in_string = !is_in_string,
-            (true, b'\\') => drop(bytes.next()),
-            (false, b'}' | b']') => depth = depth.saturating_sub(1),
-            (false, b'{' | b'[') => {
-                depth += 1;
-                check_limit("the JSON nesting depth", depth, MAX_JSON_DEPTH)?;
-            }
-            _ => {}
-        }
-    }
+    let is_exceeded = find_excessive_nesting(body, MAX_JSON_DEPTH).next().is_some();
+    check_limit("the JSON nesting depth", MAX_JSON_DEPTH + usize::from(is_exceeded), MAX_JSON_DEPTH)
 }
 
 /// Returns `limit_exceeded` if `value`, described by `subject`, is above `limit`.

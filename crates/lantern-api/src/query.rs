@@ -162,6 +162,7 @@ pub struct VectorQuery {
     /// An array of numbers, or a base64 string of little-endian f32 values.
     #[serde(default, skip_serializing_if = "Value::is_null")]
     #[schema(schema_with = describe_vector)]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub value: Value,
     /// Searches by the vector of this row, and leaves the row out.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -355,17 +356,17 @@ pub enum Direction {
 
 /// Graph nodes: an id, a list of ids, `{"ids": [...]}` or `{"query": index}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Value", rename_all = "snake_case")]
+#[serde(try_from = "crate::Verbatim<Value>", rename_all = "snake_case")]
 pub enum NodeSet {
     Ids(Vec<String>),
     /// The rows of an earlier query of the same request.
     Query(usize),
 }
 
-impl TryFrom<Value> for NodeSet {
+impl TryFrom<crate::Verbatim<Value>> for NodeSet {
     type Error = String;
 
-    fn try_from(value: Value) -> Result<Self, String> {
+    fn try_from(crate::Verbatim(value): crate::Verbatim<Value>) -> Result<Self, String> {
         let parse_ids = |ids| Vec::deserialize(ids).map(Self::Ids);
         let result = match &value {
             Value::String(id) => Some(Ok(Self::Ids(vec![id.clone()]))),

@@ -43,6 +43,7 @@ pub struct ResultRow {
     /// The position of the row's last write.
     pub version: Position,
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub fields: Fields,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub score: Option<f64>,
@@ -66,12 +67,14 @@ pub struct ResultEdge {
     pub label: String,
     pub target: String,
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub fields: Fields,
 }
 
 /// The row count for one value of `group_by`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ResultGroup {
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub value: Value,
     pub count: u64,
 }

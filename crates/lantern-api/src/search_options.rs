@@ -18,6 +18,7 @@ pub struct Boost {
     /// The path of a number or a timestamp.
     pub field: String,
     /// A number or a timestamp.
+    #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub origin: Value,
     /// In the unit of the field, which for timestamps is seconds.
     pub half_life: f64,

@@ -8,7 +8,7 @@ use serde::de::{Error, MapAccess};
 use serde_json::Value;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 
-use crate::Fields;
+use crate::{Fields, Verbatim};
 
 /// Reads the tag. Also returns the other entries if they had to be buffered to find it.
 pub(crate) fn read_tag<'de, M: MapAccess<'de>>(
@@ -23,7 +23,7 @@ pub(crate) fn read_tag<'de, M: MapAccess<'de>>(
         if entries.contains_key(key.as_str()) {
             return Err(Error::custom(format_args!("duplicate field `{key}`")));
         }
-        entries.insert(key.into(), map.next_value()?);
+        entries.insert(key.into(), map.next_value::<Verbatim<Value>>()?.0);
     }
     match entries.remove(tag_key) {
         Some(Value::String(tag)) => Ok((tag.into(), Some(Value::Object(entries)))),

@@ -79,7 +79,7 @@ impl Error {
 
 fn describe_operation(message: &str, body: &[u8]) -> Option<String> {
     let index: usize = message.strip_prefix("operations[")?.split_once(']')?.0.parse().ok()?;
-    let request: Value = serde_json::from_slice(body).ok()?;
+    let request: Value = lantern_api::parse_json(body).ok()?;
     match ["id", "source", "target"].map(|key| request["operations"][index].get(key)) {
         [Some(id), ..] => Some(format!("row {id}")),
         [_, Some(source), Some(target)] => Some(format!("edge from {source} to {target}")),

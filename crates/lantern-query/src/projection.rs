@@ -1,13 +1,14 @@
 //! Turns stored rows into result rows with the fields of `select`.
 
-use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use lantern_api::{ApiError, ErrorCode, Fields, ResultRow, VectorEncoding, encode_vector_bytes};
-use lantern_run::{CompactString, Row, TenantSchema, VectorField};
+use lantern_api::{
+    ApiError, ErrorCode, Fields, ResultRow, VectorEncoding, Verbatim, encode_vector_bytes,
+    parse_json,
+};
+use lantern_run::{DecodeError, Row, TenantSchema, VectorField, split_fields};
 use serde_json::Value;
-use serde_json::value::RawValue;
 
 use crate::page::ItemSize;
 
@@ -55,7 +56,7 @@ impl<'a> Projection<'a> {
                 size.add_json(&row.fields);
                 parse_stored_json(&row.fields)?
             }
-            Some(paths) => select_stored_fields(&row.fields, paths, &mut size)?,
+            Some(paths) => select_stored_fields(row, paths, &mut size)?,
         };
         for (name, field) in self.vector_names.iter().zip(&self.vector_fields) {
             let Some(vector) = row.get_vector(field.id) else { continue };
@@ -72,34 +73,32 @@ impl<'a> Projection<'a> {
     }
 }
 
-pub(crate) fn parse_stored_json<'a, T: serde::Deserialize<'a>>(
-    json: &'a [u8],
-) -> Result<T, ApiError> {
-    serde_json::from_slice(json).map_err(|error| {
+pub(crate) fn parse_stored_json<'a, T>(json: &'a [u8]) -> Result<T, ApiError>
+where
+    Verbatim<T>: serde::Deserialize<'a>,
+{
+    parse_json(json).map_err(|error| {
         ApiError::new(ErrorCode::Corruption, format!("stored fields are not valid JSON: {error}"))
     })
 }
 
+fn report_corrupt_row(row: &Row, cause: DecodeError) -> ApiError {
+    ApiError::new(ErrorCode::Corruption, format!("row {:?}: {cause}", row.id))
+}
+
 /// Returns the fields of `row` that filters, orders and groups can name.
 pub(crate) fn parse_attributes(row: &Row) -> Result<Fields, ApiError> {
-    row.parse_attributes()
-        .map_err(|cause| ApiError::new(ErrorCode::Corruption, format!("row {:?}: {cause}", row.id)))
+    row.parse_attributes().map_err(|cause| report_corrupt_row(row, cause))
 }
 
 /// Parses only the fields of `row` that hold the values at `path`.
 pub(crate) fn parse_path_fields(row: &Row, path: &str) -> Result<Fields, ApiError> {
-    let mut fields = Fields::new();
-    for (name, value) in parse_stored_json::<BTreeMap<CompactString, &RawValue>>(&row.fields)? {
-        if path.strip_prefix(&*name).is_some_and(|rest| rest.is_empty() || rest.starts_with('.')) {
-            fields.insert(name.into(), parse_stored_json(value.get().as_bytes())?);
-        }
-    }
-    Ok(fields)
+    row.parse_path_fields(path).map_err(|cause| report_corrupt_row(row, cause))
 }
 
-/// Parses only the members of the object `json` that `paths` select.
+/// Parses only the fields of `row` that `paths` select.
 fn select_stored_fields(
-    json: &[u8],
+    row: &Row,
     paths: &BTreeSet<&str>,
     size: &mut ItemSize,
 ) -> Result<Fields, ApiError> {
@@ -107,13 +106,15 @@ fn select_stored_fields(
     if paths.is_empty() {
         return Ok(fields);
     }
-    for (name, raw_value) in parse_stored_json::<BTreeMap<Cow<str>, &RawValue>>(json)? {
-        if paths.contains(name.as_ref()) || has_path_below(paths, &name) {
-            let value_json = raw_value.get().as_bytes();
+    for (name, raw_value) in
+        split_fields(&row.fields).map_err(|cause| report_corrupt_row(row, cause))?
+    {
+        if paths.contains(name.as_str()) || has_path_below(paths, &name) {
+            let value_json = raw_value.as_bytes();
             size.add_text(&name);
             size.add_json(value_json);
             let value = select_value(parse_stored_json(value_json)?, &name, paths);
-            fields.extend(value.map(|value| (name.into_owned(), value)));
+            fields.extend(value.map(|value| (name.into(), value)));
         }
     }
     Ok(fields)

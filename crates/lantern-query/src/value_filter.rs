@@ -37,7 +37,9 @@ impl<'a> ValueFilter<'a> {
     }
 
     pub fn matches_json(&self, json: &[u8]) -> Result<bool, DecodeError> {
-        let value = serde_json::from_slice(json).map_err(|_| DecodeError("fields are not JSON"))?;
+        let quoted = lantern_api::quote_excessive_nesting(json, lantern_api::MAX_FIELDS_DEPTH);
+        let value = lantern_api::parse_json(quoted.as_deref().unwrap_or(json))
+            .map_err(|_| DecodeError("fields are not JSON"))?;
         Ok(self.matches_value(&value))
     }
 

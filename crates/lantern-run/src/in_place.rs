@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use lantern_api::{Fields, InvalidRow, is_path_in_field};
+use lantern_api::{Fields, InvalidRow, is_path_in_field, parse_json};
 use lantern_cache::ReadOptions;
 use lantern_index::attribute::Condition;
 use lantern_index::codec::DecodeError;
@@ -15,9 +15,11 @@ use crate::{
 
 impl Row {
     /// Parses the top-level fields that `path` can lead through.
-    pub(crate) fn parse_path_fields(&self, path: &str) -> Result<Fields, DecodeError> {
+    pub fn parse_path_fields(&self, path: &str) -> Result<Fields, DecodeError> {
         (split_fields(&self.fields)?.into_iter().filter(|(name, _)| is_path_in_field(path, name)))
-            .map(|(name, value)| Ok((name.into(), value.get().parse().map_err(|_| INVALID_JSON)?)))
+            .map(|(name, value)| {
+                Ok((name.into(), parse_json(value.as_bytes()).map_err(|_| INVALID_JSON)?))
+            })
             .collect()
     }
 

@@ -54,7 +54,7 @@ pub use overlay::{OverlayEntry, OverlaySize, PatchOverlay};
 pub use part_data::{LogicalSize, PartData, PartSummary};
 pub use patch::{BulkPatch, RowPatch};
 pub use requests::{RequestKey, RequestRecord};
-pub use row::{Row, RowVectors};
+pub use row::{Row, RowVectors, limit_fields_depth, split_fields};
 pub use schema::{
     DeclaredField, FieldId, INDEXING_WRITE_VERSION, TenantSchema, TenantSchemaV1, TextField,
     VectorField,

@@ -8,16 +8,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use compact_str::CompactString;
-use lantern_api::Position;
+use lantern_api::{MAX_FIELDS_DEPTH, Position, quote_excessive_nesting};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
-use serde_json::value::RawValue;
+use serde::de::IgnoredAny;
 
 use crate::Row;
-use crate::row::split_fields;
+use crate::row::{join_fields, split_fields};
 
-/// The new value of each field, or `None` to remove it.
-#[derive(Clone, Debug)]
-pub struct RowPatch(pub BTreeMap<CompactString, Option<Box<RawValue>>>);
+/// The new value of each field as JSON, or `None` to remove it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RowPatch(pub BTreeMap<CompactString, Option<Box<str>>>);
 
 /// The same change to each of several existing rows.
 #[derive(Debug)]
@@ -39,7 +39,7 @@ impl RowPatch {
             name.len()
                 + 5 * escape_count
                 + r#""":,"#.len()
-                + value.as_ref().map_or(0, |value| value.get().len())
+                + value.as_ref().map_or(0, |value| value.len())
         });
         sizes.sum()
     }
@@ -48,7 +48,7 @@ impl RowPatch {
         write_varint(output, self.0.len() as u64);
         for (name, value) in &self.0 {
             write_bytes(output, name.as_bytes());
-            write_bytes(output, value.as_ref().map_or("", |value| value.get()).as_bytes());
+            write_bytes(output, value.as_deref().unwrap_or_default().as_bytes());
         }
     }
 
@@ -56,20 +56,18 @@ impl RowPatch {
         let mut values = BTreeMap::new();
         for _ in 0..reader.read_count()? {
             let (name, json) = (reader.read_str()?, reader.read_bytes()?);
-            let value = (!json.is_empty()).then(|| serde_json::from_slice(json)).transpose();
-            values.insert(name.into(), value.map_err(|_| DecodeError("patch value is not JSON"))?);
+            let value = (!json.is_empty())
+                .then(|| decode_value(json).ok_or(DecodeError("patch value is not JSON")));
+            values.insert(name.into(), value.transpose()?);
         }
         Ok(Self(values))
     }
 }
 
-impl PartialEq for RowPatch {
-    fn eq(&self, other: &Self) -> bool {
-        let [left, right] = [self, other].map(|patch| {
-            patch.0.iter().map(|(name, value)| (name, value.as_deref().map(RawValue::get)))
-        });
-        left.eq(right)
-    }
+fn decode_value(json: &[u8]) -> Option<Box<str>> {
+    serde_json::from_slice::<IgnoredAny>(json).ok()?;
+    let quoted = quote_excessive_nesting(json, MAX_FIELDS_DEPTH - 1);
+    str::from_utf8(quoted.as_deref().unwrap_or(json)).ok().map(Box::from)
 }
 
 impl Row {
@@ -86,12 +84,6 @@ impl Row {
                 None => fields.remove(name),
             };
         }
-        let json = serde_json::to_vec(&fields).expect("all keys are strings");
-        Ok(Self::new(
-            self.id.clone(),
-            version,
-            json.into_boxed_slice().into(),
-            self.vectors.clone(),
-        ))
+        Ok(Self::new(self.id.clone(), version, join_fields(fields), self.vectors.clone()))
     }
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use lantern_api::Position;
+use lantern_api::{
+    MAX_FIELDS_DEPTH, Position, quote_excessive_nesting, split_json_object, write_json_object,
+};
 use lantern_index::codec::DecodeError;
-use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::{FieldId, attribute, text, vector};
@@ -41,7 +42,7 @@ impl Row {
         Self {
             id: id.into(),
             version,
-            fields,
+            fields: limit_fields_depth(fields),
             vectors,
             attribute_cache: Default::default(),
             text_cache: Default::default(),
@@ -76,10 +77,20 @@ impl PartialEq for Row {
 pub(crate) const INVALID_JSON: DecodeError = DecodeError("row fields are not a JSON object");
 
 /// Splits the JSON object `fields` into its top-level names and unparsed values.
-pub(crate) fn split_fields(
-    fields: &[u8],
-) -> Result<BTreeMap<CompactString, &RawValue>, DecodeError> {
-    serde_json::from_slice(fields).map_err(|_| INVALID_JSON)
+pub fn split_fields(fields: &[u8]) -> Result<BTreeMap<CompactString, &str>, DecodeError> {
+    split_json_object(fields).ok_or(INVALID_JSON)
+}
+
+/// The inverse of [`split_fields`].
+pub(crate) fn join_fields(members: BTreeMap<CompactString, &str>) -> Bytes {
+    let mut json = Vec::new();
+    write_json_object(&mut json, members);
+    json.into_boxed_slice().into()
+}
+
+/// Returns the stored `fields` of a row or an edge at a depth that every parser accepts.
+pub fn limit_fields_depth(fields: Bytes) -> Bytes {
+    quote_excessive_nesting(&fields, MAX_FIELDS_DEPTH).map_or(fields, Bytes::from)
 }
 
 /// Returns the JSON object `fields` without the top-level keys in `names`, or `None` if it has
@@ -94,5 +105,5 @@ pub(crate) fn remove_fields(fields: &[u8], names: &[&str]) -> Result<Option<Byte
     if object.len() == key_count {
         return Ok(None);
     }
-    Ok(Some(serde_json::to_vec(&object).map_err(|_| INVALID_JSON)?.into()))
+    Ok(Some(join_fields(object)))
 }

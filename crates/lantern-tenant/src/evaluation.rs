@@ -4,7 +4,7 @@ mod bulk_patch;
 mod field_updates;
 mod matching_updates;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -13,15 +13,16 @@ use lantern_api::{
     ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Patch,
     Position, Precondition, check_limit,
     limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES},
+    write_json_object,
 };
 use lantern_query::find_matching_rows;
-use lantern_run::{DecodeError, Row, RunError, TenantSchema, VectorField};
+use lantern_run::{Row, RunError, TenantSchema, VectorField, split_fields};
 use lantern_scheduler::yield_if_due;
 use lantern_scheduler::{MemoryAccount, Reservation};
 use lantern_snapshot::{Change, Effect, Snapshot};
 use lantern_threshold::Threshold;
 use serde::Serialize;
-use serde_json::{Value, value::RawValue};
+use serde_json::Value;
 
 pub(crate) use self::bulk_patch::{PatchPlanner, report_checkpoint_needed};
 use self::bulk_patch::{PlannedPatch, check_row_size};
@@ -183,13 +184,6 @@ fn describe_version(version: Option<Position>) -> String {
     version.map_or("absent".to_owned(), |version| format!("at version {version}"))
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
-enum FieldValue<'a> {
-    Stored(&'a RawValue),
-    New(&'a Value),
-}
-
 /// The fields of a request that are not vectors.
 struct ScalarFields<'a>(&'a Fields, &'a TenantSchema);
 
@@ -342,7 +336,9 @@ impl Evaluation<'_, '_> {
         let new_fields = ScalarFields(set, schema);
         size += match old_row {
             None => writer.finish_row(&new_fields),
-            Some(old_row) => writer.finish_row(&merge_fields(old_row, &new_fields, unset)?),
+            Some(old_row) => {
+                writer.finish_row_with_json(&merge_fields(old_row, &new_fields, unset)?)
+            }
         };
         check_row_size(id, size)?;
 
@@ -439,19 +435,15 @@ impl Evaluation<'_, '_> {
 }
 
 /// The values that a patch does not name keep their exact bytes.
-fn merge_fields<'a>(
-    old_row: &'a Row,
-    set: &ScalarFields<'a>,
-    unset: &[String],
-) -> Result<BTreeMap<String, FieldValue<'a>>, RunError> {
-    let stored: BTreeMap<String, &RawValue> = serde_json::from_slice(&old_row.fields)
-        .map_err(|_| RunError::from_memory_corruption(DecodeError("row is not a JSON object")))?;
-    let mut fields: BTreeMap<_, _> =
-        stored.into_iter().map(|(name, value)| (name, FieldValue::Stored(value))).collect();
-    fields
-        .extend(set.iterate_entries().map(|(name, value)| (name.clone(), FieldValue::New(value))));
+fn merge_fields(old_row: &Row, set: &ScalarFields, unset: &[String]) -> Result<Vec<u8>, RunError> {
+    let new_values =
+        Vec::from_iter(set.iterate_entries().map(|(name, value)| (name, value.to_string())));
+    let mut fields = split_fields(&old_row.fields).map_err(RunError::from_memory_corruption)?;
+    fields.extend(new_values.iter().map(|(name, json)| ((*name).into(), json.as_str())));
     for name in unset {
-        fields.remove(name);
+        fields.remove(name.as_str());
     }
-    Ok(fields)
+    let mut json = Vec::with_capacity(old_row.fields.len());
+    write_json_object(&mut json, fields);
+    Ok(json)
 }

@@ -204,6 +204,12 @@ impl RecordWriter {
         self.write_blob(|output| write_json(output, fields))
     }
 
+    /// The same for `fields` that are already JSON.
+    pub fn finish_row_with_json(&mut self, fields: &[u8]) -> usize {
+        self.output.push(END_OF_LIST);
+        self.write_blob(|output| output.extend_from_slice(fields))
+    }
+
     /// `expanded_bytes` bounds the memory and the stored data that applying the patch adds.
     pub fn write_bulk_patch(&mut self, ids: &[&str], patch: &RowPatch, expanded_bytes: usize) {
         self.start_effect(PATCH_ROWS, ids.len());
@@ -456,7 +462,7 @@ fn decode_effects(
                 source: reader.read_str()?.into(),
                 label: reader.read_str()?.into(),
                 target: reader.read_str()?.into(),
-                fields: read_blob(reader)?,
+                fields: lantern_run::limit_fields_depth(read_blob(reader)?),
             }),
             DELETE_EDGES => {
                 let presence_bits = reader.read_u8()?;

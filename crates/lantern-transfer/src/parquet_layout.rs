@@ -144,8 +144,8 @@ impl ExportLayout {
         let keys = (take_key(&self.id_column), self.edge_columns.each_ref().map(take_key));
         let overflow = match fields.remove(&self.overflow_column) {
             None => Ok(Fields::new()),
-            Some(Value::String(text)) => serde_json::from_str(&text),
-            Some(object) => serde_json::from_value(object),
+            Some(Value::String(text)) => lantern_api::parse_json(text.as_bytes()),
+            Some(object) => lantern_api::deserialize_verbatim(object),
         };
         for (name, value) in
             overflow.with_context(|| format!("column {:?}", self.overflow_column))?

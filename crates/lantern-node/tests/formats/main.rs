@@ -33,7 +33,7 @@ async fn send_request(node: &Node, tenant: &str, operation: TenantOperation, bod
     let mut request = NodeRequest::new(tenant, operation, body);
     request.conditions.is_operator = true;
     let reply = node.handle_request(request).await;
-    serde_json::from_slice(&reply.body).unwrap()
+    lantern_api::parse_json(&reply.body).unwrap()
 }
 
 /// Returns the numbers of the chunks that `query` finds.
@@ -288,5 +288,38 @@ async fn text_fields_of_version_0_1_keep_their_analyzer() {
                 assert_eq!(find_chunks(&node, tenant, None, search).await, expected, "{field}");
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_format_3_could_not_parse_are_readable_and_writable() {
+    let node = open_fixture("format-3-reserved-keys").await;
+    let text = Value::from("[".repeat(67) + &"]".repeat(67));
+    for (tenant, expected) in [
+        ("reserved-key", json!({"$serde_json::private::RawValue": "text", "a": 1})),
+        ("reserved-depth", (0..60).fold(text, |value, _| json!([value]))),
+    ] {
+        let send = async |operation, body| {
+            let reply = send_request(&node, tenant, operation, body).await;
+            assert!(reply["error"].is_null(), "{tenant}: {reply}");
+            reply
+        };
+        let steps = json!([{"edge_filter": {"metadata": {"$exists": true}}}]);
+        let queries = json!({"queries": [
+            {"type": "search", "text": {"field": "body", "query": "word"}},
+            {"type": "traverse", "start": "plain", "steps": steps},
+            {"type": "edges"},
+        ]});
+        for operation in [TenantOperation::Describe, TenantOperation::Compact] {
+            send(operation, json!({})).await;
+            let results = send(TenantOperation::Query, queries.clone()).await["results"].take();
+            for item in [&results[0]["rows"][1], &results[1]["rows"][0], &results[2]["edges"][0]] {
+                assert_eq!(item["fields"]["metadata"], expected);
+            }
+        }
+        let page = send(TenantOperation::GetChanges, json!({"after": 1})).await;
+        let operations = &page["changes"][0]["operations"];
+        assert_eq!(operations[1]["fields"]["metadata"], expected);
+        send(TenantOperation::Commit, json!({"request_id": "new", "operations": operations})).await;
     }
 }

@@ -174,7 +174,7 @@ impl TestCluster {
         Some(Reply {
             status: reply.status,
             clock: reply.clock,
-            body: serde_json::from_slice(&reply.body).unwrap(),
+            body: lantern_api::parse_json(&reply.body).unwrap(),
             owner: reply.owner.map(|address| address["node".len()..].parse().unwrap()),
         })
     }

@@ -58,7 +58,7 @@ impl Row {
 
     /// Returns what the index keys are made from: the stored fields and [`VERSION_FIELD`].
     pub fn parse_attributes(&self) -> Result<Fields, DecodeError> {
-        let mut fields: Fields = serde_json::from_slice(&self.fields)
+        let mut fields: Fields = lantern_api::parse_json(&self.fields)
             .map_err(|_| DecodeError("row fields are not a JSON object"))?;
         fields.insert(VERSION_FIELD.to_owned(), self.version.0.into());
         Ok(fields)

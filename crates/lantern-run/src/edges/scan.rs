@@ -114,6 +114,6 @@ impl EdgeScanner<'_> {
             false => Bytes::from_static(EMPTY_FIELDS),
         };
         let [source, label, target] = scan.direction.to_triple(sort_key).map(Into::into);
-        Ok(Some(Edge { source, label, target, fields }))
+        Ok(Some(Edge { source, label, target, fields: crate::limit_fields_depth(fields) }))
     }
 }

@@ -8,7 +8,6 @@ use lantern_api::visit_text_values;
 use lantern_index::codec::DecodeError;
 use lantern_index::prefetch::prefetch_prefix;
 use lantern_index::text::AnalyzedText;
-use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::row::split_fields;
@@ -112,13 +111,13 @@ impl Row {
     /// `members` are the row's fields. A top-level string without escapes is not copied.
     fn map_member_texts<T>(
         &self,
-        members: &BTreeMap<CompactString, &RawValue>,
+        members: &BTreeMap<CompactString, &str>,
         path: &str,
         field: &TextField,
         convert: impl FnOnce(&[&str]) -> T,
     ) -> Result<Option<T>, DecodeError> {
         if !path.contains('.') {
-            let Some(json) = members.get(path).map(|value| value.get()) else { return Ok(None) };
+            let Some(&json) = members.get(path) else { return Ok(None) };
             match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
                 Some(text) if !text.contains('\\') => return Ok(Some(convert(&[text]))),
                 None if field.allows_arrays() => {}

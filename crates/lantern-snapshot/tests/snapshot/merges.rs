@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lantern_run::{BulkPatch, CompactString, Direction, RowPatch};
 use lantern_scheduler::{MemoryLedger, MemoryUse, TenantKey};
 use lantern_snapshot::Effect;
-use serde_json::{json, value::to_raw_value};
+use serde_json::json;
 
 use crate::fixture::{
     Fixture, commit, create_scan, delete_edges, list_part_ids, put_edge, put_row,
@@ -18,7 +18,7 @@ async fn merge_decompresses_few_large_patched_rows_at_a_time() {
     let fields = json!({"text": "x".repeat(900_000)}).to_string();
     let rows = ids.iter().map(|id| put_row(id, &fields)).collect();
     let snapshot = fixture.compact(&commit(&fixture.create_snapshot(), rows).await, 0).await;
-    let patch = Arc::new(RowPatch([("is_public".into(), to_raw_value(&true).ok())].into()));
+    let patch = Arc::new(RowPatch([("is_public".into(), Some("true".into()))].into()));
     let patch = BulkPatch { ids, version: snapshot.get_position().next(), patch };
     let snapshot = commit(&snapshot, vec![Effect::PatchRows(patch.into())]).await;
     // A read reserves its decompressed rows in the current account, and fails if they do not fit.

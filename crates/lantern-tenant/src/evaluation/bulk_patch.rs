@@ -13,7 +13,6 @@ use lantern_run::{Row, RowPatch, RunError};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, PartKind, Snapshot};
 use lantern_threshold::Threshold;
-use serde_json::value::to_raw_value;
 
 use super::{PATCH_CHUNK_ROW_COUNT, collect_vector_fields};
 use crate::TenantOptions;
@@ -152,9 +151,7 @@ impl PatchPlanner {
 }
 
 fn convert_patch(set: &Fields, unset: &[String]) -> RowPatch {
-    let values = set.iter().map(|(name, value)| {
-        (name.into(), Some(to_raw_value(value).expect("all keys are strings")))
-    });
+    let values = set.iter().map(|(name, value)| (name.into(), Some(value.to_string().into())));
     RowPatch(values.chain(unset.iter().map(|name| (name.into(), None))).collect())
 }
 

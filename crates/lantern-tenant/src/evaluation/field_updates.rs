@@ -1,12 +1,10 @@
 //! Computes the values that `increment`, `add` and `remove` give a row.
 
-use std::collections::BTreeMap;
-
 use foldhash::HashSet;
-use lantern_api::{ApiError, FieldUpdates, Fields, abbreviate_text};
+use lantern_api::{ApiError, FieldUpdates, Fields, abbreviate_text, parse_json};
 use lantern_index::attribute::encode_composite;
-use lantern_run::{DecodeError, Row, RunError, TenantSchema};
-use serde_json::{Number, Value, value::RawValue};
+use lantern_run::{DecodeError, Row, RunError, TenantSchema, split_fields};
+use serde_json::{Number, Value};
 
 /// The key of an error that has the field's index in [`FieldUpdates::iterate_names`]. Its message
 /// ends with [`FIELD_SEPARATOR`] and the name, which the stored outcome omits.
@@ -54,15 +52,12 @@ impl<'a> UpdateList<'a> {
     pub fn compute_values(&self, row: Option<&Row>) -> Result<Fields, ApiError> {
         let report_corruption =
             |_| RunError::from_memory_corruption(DecodeError("row is not a JSON object"));
-        let stored: BTreeMap<String, &RawValue> =
-            serde_json::from_slice(row.map_or(b"{}", |row| &row.fields[..]))
-                .map_err(report_corruption)?;
+        let stored = split_fields(row.map_or(b"{}", |row| &row.fields[..]))
+            .map_err(RunError::from_memory_corruption)?;
         let mut values = Fields::new();
         for (index, (name, update)) in self.0.iter().enumerate() {
-            let value = match (values.remove(*name), stored.get(*name)) {
-                (None, Some(json)) => {
-                    serde_json::from_str(json.get()).map_err(report_corruption)?
-                }
+            let value = match (values.remove(*name), stored.get(name.as_str())) {
+                (None, Some(json)) => parse_json(json.as_bytes()).map_err(report_corruption)?,
                 (value, _) => value.unwrap_or_default(),
             };
             let value = update

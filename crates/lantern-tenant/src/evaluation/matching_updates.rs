@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use lantern_api::{ApiError, Fields, PatchWhere, check_limit, limits::MAX_EFFECT_BYTES};
+use lantern_api::{
+    ApiError, Fields, PatchWhere, check_limit, limits::MAX_EFFECT_BYTES, parse_json,
+};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
 use serde_json::Value;
 
@@ -45,7 +47,7 @@ impl Evaluation<'_, '_> {
         let mut rewritten_ids = Vec::new();
         for (json, ids) in groups {
             if self.planner.has_enough_rows(ids.len()) {
-                let set = add_set(serde_json::from_str(&json).expect("this function wrote it"));
+                let set = add_set(parse_json(json.as_bytes()).expect("this function wrote it"));
                 if let Some(plan) =
                     self.planner.plan_patch(&set, &patch.unset, &snapshot, &ids).await?
                 {

@@ -75,7 +75,9 @@ impl ColumnConverter<'_> {
     fn convert_scalar(&self, field: &Field, array: &dyn Array, index: usize) -> Result<Value> {
         let format_text = || self.format_scalar(field, array, index);
         match (field.extension_type_name(), array.data_type()) {
-            (Some("arrow.json"), _) => return Ok(serde_json::from_str(&format_text()?)?),
+            (Some("arrow.json"), _) => {
+                return Ok(lantern_api::parse_json(format_text()?.as_bytes())?);
+            }
             (Some("arrow.bool8"), DataType::Int8) => {
                 return Ok((array.as_primitive::<Int8Type>().value(index) != 0).into());
             }

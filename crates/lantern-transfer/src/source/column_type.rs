@@ -105,7 +105,7 @@ impl ColumnType {
             Self::DecimalComma => parse_number(text, ',', '.').map(Value::from),
             Self::DateDmy => parse_date_time(text, ["%d/%m/%Y", "%d.%m.%Y", "%d-%m-%Y"]),
             Self::DateMdy => parse_date_time(text, ["%m/%d/%Y", "%m-%d-%Y"]),
-            Self::Json => serde_json::from_str(text).ok(),
+            Self::Json => lantern_api::parse_json(text.as_bytes()).ok(),
             Self::Python => parse_python_literal(text),
             Self::NumberArray => parse_sql_array(text, |element, is_quoted| {
                 let number = element.parse().ok()?;

@@ -3,9 +3,11 @@
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lantern_api::{Fields, Schema, abbreviate_text, limits::MAX_REQUEST_BYTES};
-use serde::de::DeserializeOwned;
-use serde_json::{Number, Value, value::RawValue};
+use lantern_api::{
+    Fields, Schema, Verbatim, abbreviate_text, limits::MAX_REQUEST_BYTES, split_json_array,
+};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::{Number, Value};
 
 use super::{
     ChunkBuilder, ChunkSink, InputFile, Record, decode_utf8,
@@ -69,13 +71,15 @@ fn read_line(reader: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<u
 
 /// Returns each element of a JSON array with the number of line breaks before it.
 fn split_array(text: &str) -> Result<Vec<(u64, &str)>> {
-    let elements: Vec<&RawValue> = serde_json::from_str(text).context("invalid JSON array")?;
+    // Only the parser's error has a line and a column.
+    serde_json::from_str::<IgnoredAny>(text).context("invalid JSON array")?;
+    let elements = split_json_array(text).context("invalid JSON array")?;
     let (mut line_offset, mut byte_offset) = (0, 0);
-    let locate_element = |element: &'_ RawValue| {
-        let start = element.get().as_ptr() as usize - text.as_ptr() as usize;
+    let locate_element = |element: &str| {
+        let start = element.as_ptr() as usize - text.as_ptr() as usize;
         line_offset += text[byte_offset..start].matches('\n').count() as u64;
         byte_offset = start;
-        (line_offset, &text[start..start + element.get().len()])
+        (line_offset, &text[start..start + element.len()])
     };
     Ok(elements.into_iter().map(locate_element).collect())
 }
@@ -84,7 +88,7 @@ fn split_array(text: &str) -> Result<Vec<(u64, &str)>> {
 /// has failed or has returned a number that it may have rounded.
 fn parse_fields(line: &[u8], schema: &Schema) -> Result<Fields> {
     let is_attribute = |(name, _): &(&String, &Value)| !schema.vectors.contains_key(*name);
-    if let Ok(fields) = parse_line::<Fields>(line)
+    if let Ok(Verbatim(fields)) = parse_line::<Verbatim<Fields>>(line)
         && !has_large_number(fields.iter().filter(is_attribute).map(|(_, value)| value))
     {
         return Ok(fields);
@@ -102,7 +106,7 @@ fn parse_fields(line: &[u8], schema: &Schema) -> Result<Fields> {
             abbreviate_text(token)
         );
     }
-    parse_line(replace_nan(text).as_bytes())
+    parse_line(replace_nan(text).as_bytes()).map(|Verbatim(fields)| fields)
 }
 
 /// The parser returns an integer beyond 64 bits as a float.

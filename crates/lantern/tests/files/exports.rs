@@ -3,7 +3,7 @@
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use serde_json::{Value, json};
 
-use crate::{assert_error_contains, read_tenant, start_cluster};
+use crate::{assert_error_contains, import_rows, read_tenant, start_cluster};
 
 #[tokio::test]
 async fn every_export_format_reproduces_the_tenant() {
@@ -62,5 +62,27 @@ async fn an_extension_without_an_export_format_is_refused() {
         let result = cluster.run_lantern(&format!("export --tenant t {name}")).await;
         assert_error_contains(result, &[name, ".jsonl", ".parquet"]);
         assert!(!cluster.directory.path().join(name).exists());
+    }
+}
+
+#[tokio::test]
+async fn key_that_serde_json_reserves_is_imported_and_exported_as_data() {
+    let cluster = start_cluster().await;
+    let value = json!({"$serde_json::private::RawValue": "[1,2]"});
+    let record = json!({"id": "1", "metadata": value});
+    cluster.write_file("a.jsonl", record.to_string());
+    cluster.write_file("a.json", json!([record]).to_string());
+    let cell = value.to_string().replace('"', "\"\"");
+    cluster.write_file("a.csv", format!("id,metadata\n1,\"{cell}\"\n"));
+    cluster.run_lantern("import --tenant t a.jsonl").await.unwrap();
+    for name in ["export.jsonl", "export.parquet"] {
+        cluster.run_lantern(&format!("export --tenant t {name}")).await.unwrap();
+    }
+    for name in ["a.jsonl", "a.json", "a.csv", "export.jsonl", "export.parquet"] {
+        assert_eq!(
+            import_rows(&cluster, name).await,
+            Ok(json!({"1": {"metadata": value}})),
+            "{name}"
+        );
     }
 }

@@ -27,7 +27,7 @@ async fn start_cluster() -> TestCluster {
 async fn read_tenant(cluster: &TestCluster, tenant: &str) -> (Value, Vec<Value>) {
     let output = cluster.run_lantern(&format!("export --tenant {tenant}")).await.unwrap();
     let lines: Vec<Value> =
-        output.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        output.lines().map(|line| lantern_api::parse_json(line.as_bytes()).unwrap()).collect();
     (lines[0]["schema"].clone(), lines[1..lines.len() - 1].to_vec())
 }
 

@@ -11,6 +11,7 @@ mod long_requests;
 mod replay;
 mod restores;
 mod reused_names;
+mod values;
 
 use std::time::Duration;
 

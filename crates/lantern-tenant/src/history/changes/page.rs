@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use lantern_api::{
     ApiError, ErrorCode, Position, SchemaOperation, VectorEncoding, encode_vector_bytes,
-    format_time_ms,
+    format_time_ms, write_json_object,
 };
 use lantern_run::{Row, RowPatch, TenantSchema};
 use lantern_scheduler::{MemoryAccount, ReservedBuffer, yield_if_due};
@@ -93,11 +93,12 @@ impl PageEncoder {
                 self.write_row_fields(row, schema)?;
             }
             Effect::PatchRows(bulk) => {
-                let suffix = encode_patch_members(&bulk.patch) + "}";
+                let members = encode_patch_members(&bulk.patch);
                 for id in &bulk.ids {
                     self.start_operation(r#"{"op":"patch","id":"#)?;
                     self.write_value(id.as_str())?;
-                    self.write_text(&suffix)?;
+                    self.output.append_bytes(&members)?;
+                    self.write_text("}")?;
                     yield_if_due().await;
                 }
                 return Ok(());
@@ -175,15 +176,17 @@ impl PageEncoder {
 }
 
 /// Returns `set` and `unset`, each after a comma and only if it is not empty.
-fn encode_patch_members(patch: &RowPatch) -> String {
-    let entries = patch.0.iter().map(|(name, value)| (name.as_str(), value));
-    let (set, unset): (std::collections::BTreeMap<_, _>, _) =
-        entries.partition(|(_, value)| value.is_some());
-    let members = [
-        ("set", set.is_empty(), serde_json::to_string(&set)),
-        ("unset", unset.is_empty(), serde_json::to_string(&Vec::from_iter(unset.keys()))),
-    ];
-    (members.into_iter().filter(|(_, is_empty, _)| !is_empty))
-        .map(|(key, _, json)| format!(r#","{key}":{}"#, json.expect("all keys are strings")))
-        .collect()
+fn encode_patch_members(patch: &RowPatch) -> Vec<u8> {
+    let set = patch.0.iter().filter_map(|(name, value)| Some((name, value.as_deref()?)));
+    let unset = patch.0.iter().filter(|(_, value)| value.is_none()).map(|(name, _)| name.as_str());
+    let (set, unset, mut output) = (Vec::from_iter(set), Vec::from_iter(unset), Vec::new());
+    if !set.is_empty() {
+        output.extend_from_slice(br#","set":"#);
+        write_json_object(&mut output, set);
+    }
+    if !unset.is_empty() {
+        output.extend_from_slice(br#","unset":"#);
+        serde_json::to_writer(&mut output, &unset).expect("a Vec accepts every write");
+    }
+    output
 }

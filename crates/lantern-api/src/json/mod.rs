@@ -1,0 +1,12 @@
+//! Parsing of users' JSON, in which every object key is data.
+//!
+//! `serde_json` reserves the key `$serde_json::private::RawValue`: `Value` replaces an object that
+//! starts with it by the JSON in its string, and `RawValue` rejects such an object. So rows, edges
+//! and operands are never deserialized as either type. They use [`Verbatim`] instead of the first,
+//! and [`split_json_object`] instead of the second, at admission, in replay and in reads.
+
+mod text;
+mod verbatim;
+
+pub use text::*;
+pub use verbatim::*;
