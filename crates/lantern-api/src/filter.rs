@@ -194,7 +194,7 @@ fn parse_entry(key: String, value: Value, subject: Subject) -> Result<Filter, St
             "unknown filter operator `{operator}`, expected a field name, $id, $version, $and, \
              $or, $not or $reachable"
         )),
-        path if resembles_logical_operator(path, &value) => Err(format!(
+        path if resembles_operator(path, &value, subject) => Err(format!(
             "`{path}` is not an operator; write `${}`, or use $eq to compare a field {path:?}",
             path.to_ascii_lowercase()
         )),
@@ -202,8 +202,21 @@ fn parse_entry(key: String, value: Value, subject: Subject) -> Result<Filter, St
     }
 }
 
-/// Whether the entry `key: value` is a logical operator with its operand, but without its `$`.
-fn resembles_logical_operator(key: &str, value: &Value) -> bool {
+fn is_operator_name(key: &str) -> bool {
+    OPERATOR_NAMES.iter().any(|name| key.eq_ignore_ascii_case(name))
+}
+
+/// Whether the entry `key: value` is an operator with its operand, but without its `$`.
+fn resembles_operator(key: &str, value: &Value, subject: Subject) -> bool {
+    // Every operator can apply to an element, and two of them take an object of operators.
+    if subject == Subject::Element && is_operator_name(key) {
+        let takes_operators =
+            ["not", "elemMatch"].iter().any(|name| key.eq_ignore_ascii_case(name));
+        return !value.as_object().is_some_and(|entries| match takes_operators {
+            true => entries.keys().eq(["$eq"]),
+            false => has_operator_key(entries),
+        });
+    }
     let has_filter_shape = || match value {
         Value::Array(members) => members.iter().any(Value::is_object),
         Value::Object(entries) => !has_operator_key(entries),
@@ -223,12 +236,21 @@ fn find_misplaced_operator(value: &Value) -> Option<&str> {
     match value {
         Value::Array(elements) => elements.iter().find_map(find_misplaced_operator),
         Value::Object(entries) => entries.iter().find_map(|(key, member)| {
-            let is_operator = key.starts_with('$')
-                || OPERATOR_NAMES.iter().any(|name| key.eq_ignore_ascii_case(name));
+            let is_operator = key.starts_with('$') || is_operator_name(key);
             if is_operator { Some(key.as_str()) } else { find_misplaced_operator(member) }
         }),
         _ => None,
     }
+}
+
+/// Rejects a compared `value` that contains an operator. Only the operand of `$eq` is exempt.
+pub(crate) fn check_operand(path: &str, value: &Value) -> Result<(), String> {
+    find_misplaced_operator(value).map_or(Ok(()), |key| {
+        Err(format!(
+            "the value for field {path:?} has the key `{key}`; an operator starts with `$` and \
+             directly follows a field path, and $eq compares such a value as data"
+        ))
+    })
 }
 
 fn parse_field(path: &str, value: Value) -> Result<Filter, String> {
@@ -236,13 +258,10 @@ fn parse_field(path: &str, value: Value) -> Result<Filter, String> {
         Value::Object(entries) if has_operator_key(&entries) => {
             parse_conjunction(entries, |operator, operand| parse_operator(path, &operator, operand))
         }
-        value => match find_misplaced_operator(&value) {
-            Some(key) => Err(format!(
-                "the value for field {path:?} has the key `{key}`; an operator starts with `$` and \
-                 directly follows a field path, and $eq compares such a value as data"
-            )),
-            None => Ok(Filter::Field { path: path.to_owned(), condition: Condition::Equal(value) }),
-        },
+        value => {
+            check_operand(path, &value)?;
+            Ok(Filter::Field { path: path.to_owned(), condition: Condition::Equal(value) })
+        }
     }
 }
 
@@ -262,7 +281,10 @@ fn parse_operator(path: &str, operator: &str, operand: Value) -> Result<Filter, 
     }
     match (operator, operand) {
         ("$eq", operand) => Ok(create(Condition::Equal(operand))),
-        ("$ne", operand) => Ok(create(Condition::Equal(operand)).negate()),
+        ("$ne", operand) => {
+            check_operand(path, &operand).map(|()| create(Condition::Equal(operand)).negate())
+        }
+        // Validation checks these lists, so that the change feed's past filters can still be parsed.
         ("$in", Value::Array(values)) => Ok(create(Condition::In(values))),
         ("$nin", Value::Array(values)) => Ok(create(Condition::In(values)).negate()),
         ("$in" | "$nin", other) => reject("a list", other),

@@ -1,8 +1,9 @@
 //! The rules of a query request that do not depend on the tenant's state.
 
 use crate::{
-    ApiError, Filter, ID_FIELD, NodeSet, Query, QueryRequest, SearchQuery, TraversalStep,
-    VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit, is_valid_path,
+    ApiError, Condition, Filter, ID_FIELD, NodeSet, Query, QueryRequest, SearchQuery,
+    TraversalStep, VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit,
+    check_operand, is_valid_path,
     limits::{
         MAX_HOP_COUNT, MAX_MATCH_BYTES, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TEXT_QUERY_BYTES,
         MAX_TIMEOUT_MS, MAX_VALUE_FILTER_OPERATOR_COUNT,
@@ -190,7 +191,7 @@ pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result
             members.iter().try_for_each(|member| check_filter(member, earlier_queries))
         }
         Filter::Not(negated) => check_filter(negated, earlier_queries),
-        Filter::Field { .. } => Ok(()),
+        Filter::Field { path, condition } => check_condition(path, condition),
         Filter::TextMatch { query, .. } => {
             check_limit("the size in bytes of $match", query.len(), MAX_MATCH_BYTES)
         }
@@ -200,6 +201,12 @@ pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result
                 .map_err(|error| error.with_location("$reachable"))
         }
     }
+}
+
+fn check_condition(path: &str, condition: &Condition) -> Result<(), ApiError> {
+    let Condition::In(values) = condition else { return Ok(()) };
+    (values.iter().try_for_each(|value| check_operand(path, value)))
+        .map_err(|message| ApiError::invalid_request(abbreviate_text(&message)))
 }
 
 /// Checks the filter in `key`, which applies to an array element or an edge instead of a row.
@@ -218,7 +225,7 @@ fn check_value_filter(key: &str, filter: &Filter) -> Result<(), ApiError> {
             Filter::Reachable(_) => return reject("$reachable"),
             Filter::And(members) | Filter::Or(members) => pending.extend(members),
             Filter::Not(filter) | Filter::ElementMatch { filter, .. } => pending.push(filter),
-            Filter::Field { .. } => {}
+            Filter::Field { path, condition } => check_condition(path, condition)?,
         }
     }
     check_limit("the operator count", operator_count, MAX_VALUE_FILTER_OPERATOR_COUNT)

@@ -59,6 +59,14 @@ fn operator_without_its_dollar_sign_is_rejected_in_every_filter() {
         json!({"body": {"match": "words"}}),
         json!({"authors": {"$elemMatch": {"rank": {"gt": 1}}}}),
         json!({"reachable": {"start": "a", "steps": [{}]}}),
+        json!({"tags": {"$ne": {"$in": ["secret"]}}}),
+        json!({"tags": {"$ne": {"in": ["secret"]}}}),
+        json!({"tags": {"$nin": [{"$prefix": "sec"}]}}),
+        json!({"$not": {"tags": {"$in": ["a", [{"prefix": "sec"}]]}}}),
+        json!({"tags": {"$elemMatch": {"$nin": [{"$prefix": "sec"}]}}}),
+        json!({"$not": {"tags": {"$elemMatch": {"in": ["secret"]}}}}),
+        json!({"$not": {"tags": {"$elemMatch": {"$or": [{"NE": "public"}]}}}}),
+        json!({"$not": {"tags": {"$elemMatch": {"not": {"$in": ["public"]}}}}}),
     ] {
         let (code, steps) = (ErrorCode::InvalidRequest, json!([{"filter": filter}]));
         let request = json!({"filter": filter, "queries": []}).to_string();
@@ -68,6 +76,26 @@ fn operator_without_its_dollar_sign_is_rejected_in_every_filter() {
         let reachable = json!({"$reachable": {"start": "a", "steps": steps}});
         assert_error(parse_query(json!({"type": "scan", "filter": reachable})), code, "$eq");
     }
+}
+
+#[test]
+fn explicit_operator_compares_a_key_that_resembles_one_as_data() {
+    for filter in [
+        json!({"tags": {"$not": {"$eq": {"$in": ["secret"]}}}}),
+        json!({"tags": {"$nin": [{"name": "in"}, ["$in"]], "$ne": {"name": "$in"}}}),
+        json!({"names": {"$elemMatch": {"prefix": {"$in": ["Dr"]}, "not": {"$eq": true}}}}),
+        json!({"prefix": "Dr"}),
+    ] {
+        let request = parse_query(json!({"type": "count", "filter": filter})).unwrap();
+        assert_eq!(parse_request(&serde_json::to_vec(&request).unwrap()), Ok(request));
+    }
+}
+
+/// The change feed has the filters that earlier releases accepted, in their normal form.
+#[test]
+fn normal_form_of_a_misplaced_operator_is_deserialized() {
+    let filter = json!({"$not": {"tags": {"$in": [{"$prefix": "sec"}]}}});
+    assert_eq!(Value::from(Filter::try_from(filter.clone()).unwrap()), filter);
 }
 
 #[test]
