@@ -58,9 +58,10 @@ def run_command(arguments: argparse.Namespace) -> None:
             for paper in read_papers(path):
                 if papers.setdefault(paper.id, paper) != paper:
                     raise ValueError(f"{path}: two different papers have the id {paper.id!r}")
-        library.create_schema()
+        start_position = library.create_schema()
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             chunk_count = sum(executor.map(lambda paper: library.replace_paper(paper, groups), papers.values()))
+        library.check_papers_stored(list(papers), start_position)
         print(f"ingested {len(papers)} papers as {chunk_count} chunks")
     elif arguments.command == "share":
         library.share_paper(arguments.paper_id, *(([], groups) if arguments.revoke else (groups, [])))

@@ -34,11 +34,11 @@ class Library:
         self._tenant = tenant
         self._embedder = embedder
 
-    def create_schema(self) -> None:
-        """Declares the fields. Those that an existing library lacks are indexed in place."""
+    def create_schema(self) -> int:
+        """Declares the fields, and returns the position. Those that an existing library lacks are indexed in place."""
         vectors = {"embedding": {"dimensions": DIMENSIONS, "metric": "cosine"}}
         text = {"body": {"language": "english"}, "title": {"language": "english"}, "authors.name": {"language": "none"}}
-        self._tenant.put_schema({"vectors": vectors, "text": text})
+        return self._tenant.put_schema({"vectors": vectors, "text": text})["position"]
 
     def replace_paper(self, paper: Paper, groups: Sequence[str]) -> int:
         """Adds or replaces `paper` in one transaction, and returns its chunk count.
@@ -65,6 +65,14 @@ class Library:
             transaction.upsert_edge(chunk_id, "part_of", paper_row_id)
         self._tenant.commit(transaction)
         return len(chunks)
+
+    def check_papers_stored(self, paper_ids: Sequence[str], start_position: int) -> None:
+        """Fails unless each paper was written after `start_position`. A restore or a deletion may have undone that."""
+        for start in range(0, len(paper_ids), MAX_ROW_COUNT):
+            row_ids = [f"paper:{paper_id}" for paper_id in paper_ids[start : start + MAX_ROW_COUNT]]
+            rows = self._tenant.query({"type": "get", "ids": row_ids, "select": []})["results"][0]["rows"]
+            if missing_ids := set(row_ids) - {row["id"] for row in rows if row["version"] > start_position}:
+                raise ValueError(f"row {min(missing_ids)!r} was deleted or restored during the ingestion; repeat it")
 
     def share_paper(self, paper_id: str, added_groups: Sequence[str], removed_groups: Sequence[str]) -> None:
         """Changes who may read a paper. Concurrent changes of other groups are kept."""

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import REPOSITORY
+from research_assistant.__main__ import parse_arguments, run_command
 from research_assistant.embedding import Embedder
 from research_assistant.library import Library
 from research_assistant.papers import Paper, read_papers
@@ -79,6 +80,23 @@ def test_replacement_is_atomic_and_keeps_incoming_citations(library, tenant):
             replacement.result()
     assert tenant.query({"type": "count", "filter": {"paper": "wings"}})["results"][0]["count"] == 1
     assert library.search_papers("radar", ["public"])[0].cited_titles == ["second"]
+
+
+def test_ingestion_fails_if_a_restore_undoes_a_paper(cluster, library, tenant, tmp_path, monkeypatch):
+    library.replace_paper(BREAD, ["public"])
+    position, replace_paper = tenant.create_pin()["position"], Library.replace_paper
+
+    def replace_and_restore(*arguments):
+        chunk_count = replace_paper(*arguments)
+        tenant.restore(position=position)
+        return chunk_count
+
+    (tmp_path / "bread.md").write_text("# Rye")
+    monkeypatch.setattr(Library, "replace_paper", replace_and_restore)
+    monkeypatch.setenv("LANTERN_URL", cluster.urls[0])
+    monkeypatch.setattr(sys, "argv", ["", "--tenant", tenant.name, "ingest", str(tmp_path / "bread.md")])
+    with pytest.raises(ValueError, match="paper:bread"):
+        run_command(parse_arguments())
 
 
 def test_markdown_with_byte_order_mark_and_crlf(tmp_path):

@@ -5,8 +5,10 @@ from langchain_core.documents import Document
 from langchain_core.embeddings import Embeddings
 from langchain_tests.integration_tests import VectorStoreIntegrationTests
 
-from lantern_client import Transaction
+from commit_proxy import start_commit_proxy
+from lantern_client import Client, RefusedError, Transaction, UnknownOutcomeError
 from lantern_client.langchain import LanternVectorStore
+from local_cluster import TIMEOUT_SECONDS
 
 VECTORS = {"log": [1, 0, 0], "sealed log": [1, 0.1, 0], "lease": [0.7, 0.7, 0], "grey seal": [0.1, 0, 1]}
 CUSTOM_FIELDS = {"text_field": "body", "vector_field": "meaning", "metadata_field": None}
@@ -167,3 +169,27 @@ def test_invalid_document_is_named_before_any_is_stored(tenant):
     with pytest.raises(TypeError, match=r"index 1 .*text: .*unpaired surrogate.*row 'b'"):
         store.add_texts(["log", "\ud83d"], ids=["a", "b"], batch_size=1)
     assert tenant.describe()["row_count"] == 0
+
+
+def test_late_commit_does_not_overwrite_documents_that_were_added_after_it(cluster, tenant):
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        store = LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings())
+        proxy.is_delayed = lambda body: b'"log"' in body
+        with pytest.raises(UnknownOutcomeError):
+            store.add_texts(["log"], ids=["a"])
+        store.add_texts(["lease"], ids=["a"])
+        proxy.deliver_commits()
+        assert store.get_by_ids(["a"])[0].page_content == "lease"
+
+
+def test_add_texts_fails_if_a_restore_removes_an_earlier_batch(tenant):
+    class RestoringEmbeddings(TableEmbeddings):
+        def embed_documents(self, texts):
+            if texts == ["lease"]:
+                tenant.restore(position=position)
+            return super().embed_documents(texts)
+
+    store = LanternVectorStore(tenant, RestoringEmbeddings())
+    position = tenant.create_pin()["position"]
+    with pytest.raises(RefusedError, match="may have been removed"):
+        store.add_texts(["log", "lease"], batch_size=1)

@@ -1,11 +1,15 @@
 """The bulk loader."""
 
+import asyncio
+import subprocess
+import sys
 import time
 
 import pandas as pd
 import pyarrow as pa
 import pytest
 
+from commit_proxy import start_commit_proxy
 from lantern_client import AsyncClient, LoadError, LoadProgress
 from local_cluster import TIMEOUT_SECONDS
 
@@ -86,3 +90,88 @@ async def test_load_survives_the_death_of_the_owner(private_cluster):
         await tenant.load(rows, concurrency=2, on_progress=record_progress)
         assert len(row_counts) > 2 and row_counts == sorted(row_counts)
         assert row_counts[-1] == (await tenant.describe())["row_count"] == 1000
+
+
+def test_load_does_not_continue_in_a_recreated_tenant(create_client, cluster, tenant):
+    tenant.put_schema()
+    with start_commit_proxy(cluster.urls[0]) as proxy, pytest.raises(LoadError, match="tenant_not_found") as failure:
+        proxy.recreate_tenant_after_commit(tenant)
+        create_client(proxy.url).get_tenant(tenant.name).load(({"id": index} for index in range(10_001)), concurrency=1)
+    assert failure.value.progress.row_count == tenant.describe()["row_count"] == 0
+
+
+@pytest.mark.parametrize("removal", ["restore", "drop_field"])
+def test_load_fails_after_a_removal_of_its_data(create_client, cluster, tenant, removal):
+    tenant.put_schema()
+    position = tenant.create_pin()["position"]
+
+    def remove_data(progress):
+        if progress.row_count == 10_000:
+            tenant.restore(position=position) if removal == "restore" else tenant.drop_field("year")
+
+    rows = ({"id": index, "year": 2024} for index in range(10_001))
+    with pytest.raises(LoadError, match="schema_conflict") as failure:
+        create_client(cluster.urls).get_tenant(tenant.name).load(rows, concurrency=1, on_progress=remove_data)
+    assert failure.value.progress == LoadProgress()
+
+
+@pytest.fixture
+def delaying_proxy(cluster, tenant):
+    tenant.put_schema()
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        proxy.is_delayed = lambda body: True
+        yield proxy
+
+
+def fail_load(tenant):
+    with pytest.raises(LoadError) as failure:
+        tenant.load([{"id": "a", "revision": 1}])
+    return failure.value
+
+
+def test_late_commit_does_not_overwrite_the_next_load(create_client, cluster, private_cluster, tenant, delaying_proxy):
+    error = fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))
+    # The first of these has the same tenant name in another database.
+    for urls in (private_cluster.urls, cluster.urls):
+        other_handle = create_client(urls).get_tenant(tenant.name)
+        other_handle.put_schema()
+        other_handle.load([{"id": "a", "revision": 2}])
+    delaying_proxy.deliver_commits()
+    assert read_rows(tenant) == {"a": {"revision": 2}}
+    assert error.unresolved_request_ids == [error.__cause__.request_id]
+
+
+def test_failed_load_does_not_block_a_load_into_a_recreated_tenant(create_client, tenant, delaying_proxy):
+    proxied_tenant = create_client(delaying_proxy.url).get_tenant(tenant.name)
+    fail_load(proxied_tenant)
+    delaying_proxy.is_delayed = lambda body: False
+    tenant.delete()
+    tenant.put_schema()
+    assert proxied_tenant.load([{"id": "a"}]) == LoadProgress(1)
+
+
+async def test_commit_of_a_cancelled_load_does_not_overwrite_the_next_load(tenant, delaying_proxy):
+    async with AsyncClient(delaying_proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        task = asyncio.create_task(client.get_tenant(tenant.name).load([{"id": "a", "revision": 1}]))
+        delaying_proxy.after_commit = lambda: task.get_loop().call_soon_threadsafe(task.cancel)
+        with pytest.raises(asyncio.CancelledError):
+            await task
+    tenant.load([{"id": "a", "revision": 2}])
+    delaying_proxy.deliver_commits()
+    assert read_rows(tenant) == {"a": {"revision": 2}}
+
+
+class OverwrittenRowError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OverwrittenRowError, reason="another process lacks the unresolved request ids")
+def test_late_commit_does_not_overwrite_the_load_of_another_process(create_client, cluster, tenant, delaying_proxy):
+    fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))
+    client = f"lantern_client.Client({cluster.urls}, timeout={TIMEOUT_SECONDS})"
+    program = f"import lantern_client; {client}.get_tenant({tenant.name!r}).load([{{'id': 'a', 'revision': 2}}])"
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert read_rows(tenant) == {"a": {"revision": 2}}
+    delaying_proxy.deliver_commits()
+    if read_rows(tenant) != {"a": {"revision": 2}}:
+        raise OverwrittenRowError

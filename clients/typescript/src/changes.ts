@@ -4,14 +4,11 @@ import { randomUUID } from "node:crypto";
 
 import { type ErrorDetails, LanternError } from "./errors.js";
 import type { Call, Router } from "./routing.js";
-import { addPendingRequest, type PendingRequests, type TenantSession } from "./sessions.js";
+import { addPendingRequest, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
 import type { Transaction } from "./transaction.js";
 
-interface Generation {
-  incarnation: number;
+interface Generation extends TenantGeneration {
   drop_generation?: number;
-  vector_fields?: string[];
-  vector_fields_generation?: number;
 }
 
 /** Awaits `reply`, and leaves `requestId` in `requests` only if its outcome is unknown. */
@@ -84,14 +81,18 @@ export class ChangeSender {
     const arrayFields = transaction?.listArrayFields() ?? [];
     const hasOtherArrays = arrayFields.some((name) => !this.session.vectorFields?.names.includes(name));
     let knownIncarnation = pendingRequests.get(requestId) ?? (hasOtherArrays ? undefined : this.session.incarnation);
+    const fixedGeneration = transaction?.generation;
+    if (fixedGeneration) knownIncarnation = fixedGeneration.incarnation;
     if (knownIncarnation === undefined) {
       const lookup = await this.#lookUp("/incarnation", call, deadline);
       knownIncarnation = this.session.incarnation = lookup.incarnation;
       const names = lookup.vector_fields ?? arrayFields;
       this.session.vectorFields = { names, generation: lookup.vector_fields_generation };
     }
-    const body = transaction?.encode(this.session.vectorFields?.names ?? []) ?? call.body;
+    const vectorNames = fixedGeneration ? fixedGeneration.vector_fields : this.session.vectorFields?.names;
+    const body = transaction?.encode(vectorNames ?? []) ?? call.body;
     let generation = transaction?.listArrayFields().length ? this.session.vectorFields?.generation : undefined;
+    if (fixedGeneration) generation = fixedGeneration.vector_fields_generation;
     let revisedBody: Buffer | undefined;
     call = { ...call, body, getRevisedBody: () => revisedBody };
     const hasUnknownAttempt = pendingRequests.has(requestId);
@@ -106,13 +107,13 @@ export class ChangeSender {
       // The vector fields may have changed, so the next attempt sends lists, which suit every field.
       this.session.vectorFields = generation = undefined;
       revisedBody = transaction?.encode([]);
-      if (details.code === "schema_conflict") return { ...details, retryable: true };
+      if (details.code === "schema_conflict") return { ...details, retryable: !fixedGeneration };
       const replacement = (this.session.incarnation = details.incarnation as number | undefined);
       // If the tenant was deleted during the attempt, a proxy's copy may have reached it before.
       if (followsUnknownAttempt || durationMs > Number(details.age_ms ?? 0)) {
         return { ...details, outcome: "unknown" };
       }
-      if (replacement === undefined) return details;
+      if (replacement === undefined || fixedGeneration) return details;
       incarnation = replacement;
       return { ...details, retryable: true };
     };

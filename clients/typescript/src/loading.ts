@@ -3,7 +3,7 @@
 import { setImmediate } from "node:timers/promises";
 
 import { LanternError } from "./errors.js";
-import type { Tenant } from "./tenant.js";
+import type { LoadCommits } from "./load-commits.js";
 import { Transaction } from "./transaction.js";
 import type { Fields } from "./types.js";
 
@@ -29,15 +29,22 @@ export interface LoadOptions {
   onProgress?: (progress: LoadProgress) => void;
 }
 
-/** A load has stopped at the error in `cause`. Some records after those in `progress` may be saved too. */
+/**
+ * A load has stopped at the error in `cause`. Some records after those in `progress` may be saved too.
+ *
+ * The commits of `unresolvedRequestIds` may still take effect. The next load of this process resolves them.
+ */
 export class LoadError extends Error {
   override readonly name = "LoadError";
 
   constructor(
     cause: unknown,
     readonly progress: LoadProgress,
+    readonly unresolvedRequestIds: readonly string[] = [],
   ) {
-    super(`${String(cause)}; the first ${progress.rowCount} rows and ${progress.edgeCount} edges are saved`, { cause });
+    const counts = `${progress.rowCount} rows and ${progress.edgeCount} edges`;
+    const suffix = unresolvedRequestIds.length ? `; unresolved request ids: ${unresolvedRequestIds.join(", ")}` : "";
+    super(`${String(cause)}; the first ${counts} are saved${suffix}`, { cause });
   }
 }
 
@@ -77,16 +84,6 @@ class Batch {
   }
 }
 
-/** A token without the `read` scope cannot learn the vector fields, so its arrays are sent as they are. */
-async function listVectorFields(tenant: Tenant): Promise<string[]> {
-  try {
-    return Object.keys((await tenant.describe()).schema.vectors ?? {});
-  } catch (error) {
-    if (error instanceof LanternError && error.code === "forbidden") return [];
-    throw error;
-  }
-}
-
 async function* iterateBatches(
   rows: Records,
   vectorFields: readonly string[],
@@ -113,10 +110,10 @@ async function* iterateBatches(
 }
 
 /** @internal Batches that share a key never overlap in time, so the last record of a key wins. */
-export async function runLoad(tenant: Tenant, rows: Records, options: LoadOptions): Promise<LoadProgress> {
+export async function runLoad(commits: LoadCommits, rows: Records, options: LoadOptions): Promise<LoadProgress> {
   const { concurrency = DEFAULT_CONCURRENCY, onProgress } = options;
   if (!(concurrency >= 1)) throw new RangeError(`concurrency is ${concurrency}; it must be at least 1`);
-  const vectorFields = await listVectorFields(tenant);
+  const vectorFields = commits.generation.vector_fields ?? [];
   const window: { batch: Batch; commit: Promise<unknown> }[] = [];
   let progress: LoadProgress = { rowCount: 0, edgeCount: 0 };
   const finishOldest = async (): Promise<void> => {
@@ -127,9 +124,10 @@ export async function runLoad(tenant: Tenant, rows: Records, options: LoadOption
     }
   };
   try {
+    await commits.resolveFailedLoads();
     for await (const batch of iterateBatches(rows, vectorFields, options)) {
       while (window.length >= concurrency || window.some((sent) => batch.sharesKey(sent.batch))) await finishOldest();
-      const commit = tenant.commit(batch.transaction);
+      const commit = commits.commitTransaction(batch.transaction);
       // `finishOldest` reports the failure; until then it must not count as unhandled.
       commit.catch(() => undefined);
       window.push({ batch, commit });
@@ -140,6 +138,10 @@ export async function runLoad(tenant: Tenant, rows: Records, options: LoadOption
     return progress;
   } catch (error) {
     await Promise.allSettled(window.map(({ commit }) => commit));
-    throw new LoadError(error, progress);
+    // A deletion, a restore or a field drop may have removed the data of the earlier commits.
+    if (error instanceof LanternError && ["tenant_not_found", "schema_conflict"].includes(error.code)) {
+      progress = { rowCount: 0, edgeCount: 0 };
+    }
+    throw new LoadError(error, progress, commits.listUnresolvedIds());
   }
 }

@@ -102,6 +102,10 @@ export class Router {
     this.#urlIndex = Math.floor(Math.random() * urls.length);
   }
 
+  listUrls(): readonly string[] {
+    return this.#urls;
+  }
+
   /** Sends `call` until a final reply arrives or `deadline` has passed. */
   async sendCall<T>(call: Call, deadline = performance.now() + call.timeoutMs): Promise<T> {
     const { session, requestId } = call;

@@ -1,11 +1,18 @@
 /** What a client has learned about tenants and about the nodes' clocks. */
 
-const MAX_PENDING_REQUEST_COUNT = 100_000;
+export const MAX_PENDING_REQUEST_COUNT = 100_000;
 const MAX_CLOCK_SAMPLE_COUNT = 32;
 const MAX_PINNED_POSITION_COUNT = 1024;
 
 /** The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to. */
 export type PendingRequests = Map<string, number>;
+
+/** The state of a tenant that all commits of a load require. */
+export interface TenantGeneration {
+  incarnation: number;
+  vector_fields?: string[];
+  vector_fields_generation?: number;
+}
 
 /** What a client has learned about one tenant. */
 export interface TenantSession {
@@ -20,7 +27,7 @@ export interface TenantSession {
 }
 
 /** Sets `key`, and removes the oldest entry if `map` then has more than `maxSize`. */
-function insertBounded<Key, Value>(map: Map<Key, Value>, key: Key, value: Value, maxSize: number): void {
+export function insertBounded<Key, Value>(map: Map<Key, Value>, key: Key, value: Value, maxSize: number): void {
   map.delete(key);
   if (map.set(key, value).size > maxSize) map.delete(map.keys().next().value as Key);
 }

@@ -3,9 +3,10 @@
 import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
 import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
+import { LoadCommits } from "./load-commits.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import type { Call, Router } from "./routing.js";
-import { addSnapshotPin, type PendingRequests, type TenantSession } from "./sessions.js";
+import { addSnapshotPin, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
 import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
 
@@ -137,7 +138,9 @@ export class Tenant {
 
   /** Upserts any number of rows in parallel commits. Throws `LoadError`. */
   async load(rows: Records, options: LoadOptions = {}): Promise<LoadProgress> {
-    return runLoad(this, rows, options);
+    const generation = await this.#sendCall<TenantGeneration>("GET", "/incarnation");
+    this.#session.incarnation = generation.incarnation;
+    return runLoad(new LoadCommits(this, this.#router.listUrls(), generation), rows, options);
   }
 
   /** Decides `requestId`: unless it has committed, it is aborted and can never commit. */

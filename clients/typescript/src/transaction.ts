@@ -11,6 +11,7 @@ import {
   isFloatArray,
   rejectMissingRestrictions,
 } from "./encoding.js";
+import type { TenantGeneration } from "./sessions.js";
 import type { EdgeDeletion, Fields, Filter } from "./types.js";
 
 /** The changes of a patch besides `set`. `add` and `remove` treat an array as a set. */
@@ -49,6 +50,8 @@ export class Transaction {
   /** By field name, each array that is encoded as base64, after its operation's index and key. */
   readonly #arrays = new Map<string, [number, string, FloatArray][]>();
   #byteCount = 0;
+  /** @internal With this, a commit fails after a deletion, a restore or a field drop, instead of moving on. */
+  generation?: TenantGeneration;
 
   constructor(readonly requestId: string = generateRequestId()) {}
 

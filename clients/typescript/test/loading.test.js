@@ -1,5 +1,8 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import http from "node:http";
+import { buffer } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -38,6 +41,56 @@ test("an error names its cause and the saved prefix", async () => {
     await tenant.load(rows.slice(error.progress.rowCount));
     assert.equal((await tenant.describe()).row_count, 25_000);
   }
+});
+
+const REMOVALS = {
+  "a recreation": async (tenant) => {
+    await tenant.delete();
+    await tenant.putSchema();
+    // An ordinary commit moves on to the new tenant only if it began after the deletion.
+    await sleep(2000);
+  },
+  "a restore": (tenant, position) => tenant.restore({ position }),
+  "a field drop": (tenant) => tenant.dropField("year"),
+};
+
+for (const [name, removeData] of Object.entries(REMOVALS)) {
+  test(`a load fails after ${name}`, async () => {
+    const tenant = await createTenant();
+    const other = new Client(cluster.urls, { timeoutMs }).getTenant(tenant.name);
+    const { position } = await tenant.createPin();
+    const commit = tenant.commit.bind(tenant);
+    tenant.commit = async (transaction) => {
+      tenant.commit = commit;
+      await commit(transaction);
+      await removeData(other, position);
+    };
+    const load = tenant.load(createRows(10_001, (id) => ({ id, year: 2024 })), { concurrency: 1 });
+    await assert.rejects(load, { message: /tenant_not_found|schema_conflict/, progress: { rowCount: 0, edgeCount: 0 } });
+  });
+}
+
+test("a late commit of a failed load does not overwrite the next load", async (context) => {
+  const tenant = await createTenant();
+  let deliverCommit;
+  const proxy = http.createServer(async (request, response) => {
+    const [{ method, headers, url }, body] = [request, await buffer(request)];
+    const forwardRequest = async () =>
+      buffer((await once(http.request(cluster.urls[0] + url, { method, headers }).end(body), "response"))[0]);
+    if (!url.endsWith("/commit")) return response.end(await forwardRequest());
+    deliverCommit = forwardRequest;
+    const error = { code: "internal", message: "delayed", outcome: "unknown", retryable: false };
+    response.writeHead(500).end(JSON.stringify({ error }));
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close().closeAllConnections());
+  const proxiedTenant = new Client(`http://127.0.0.1:${proxy.address().port}`, { timeoutMs }).getTenant(tenant.name);
+  const error = await proxiedTenant.load([{ id: "a", revision: 1 }]).catch((error) => error);
+  await tenant.load([{ id: "a", revision: 2 }]);
+  await deliverCommit();
+  const [{ rows }] = (await tenant.query([{ type: "get", ids: ["a"] }], { linearizable: true })).results;
+  assert.deepEqual(rows[0].fields, { revision: 2 });
+  assert.deepEqual(error.unresolvedRequestIds, [error.cause.requestId]);
 });
 
 test("a load survives the death of the owner", async () => {

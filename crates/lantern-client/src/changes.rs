@@ -57,6 +57,7 @@ impl Client {
     ) -> Result<(), Error> {
         match call.kind {
             CallKind::Read | CallKind::Query | CallKind::Maintenance => {}
+            CallKind::Request(_) if call.has_fixed_generation() => {}
             CallKind::Request(_) => {
                 call.conditions.incarnation = session.lock().incarnation;
                 if call.conditions.incarnation.is_none() {
@@ -113,6 +114,11 @@ impl<'a> Call<'a> {
         }
     }
 
+    /// Returns whether a commit or a resolve belongs to the generation of its handle.
+    fn has_fixed_generation(&self) -> bool {
+        self.conditions.drop_generation.is_some()
+    }
+
     /// Precedes each attempt, because the caller may drop the future during it.
     pub(crate) fn record_pending_request(&self) {
         if let (Some(request_id), Some(session), Some(incarnation)) =
@@ -135,7 +141,7 @@ impl<'a> Call<'a> {
                 session.lock().incarnation = replacement;
                 if self.has_unknown_attempt || !error.is_deleted_before(send_time.elapsed()) {
                     error.outcome = Outcome::Unknown;
-                } else if replacement.is_some() {
+                } else if replacement.is_some() && !self.has_fixed_generation() {
                     (self.conditions.incarnation, error.retryable) = (replacement, true);
                 }
             }

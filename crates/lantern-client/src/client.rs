@@ -180,6 +180,10 @@ impl Client {
         self.send(self.create_call(Method::GET, vec!["v1", "cluster"])).await
     }
 
+    pub(crate) fn list_urls(&self) -> Vec<String> {
+        self.0.urls.iter().map(|url| url.origin().ascii_serialization() + url.path()).collect()
+    }
+
     pub(crate) fn get_options(&self) -> &ClientOptions {
         &self.0.options
     }

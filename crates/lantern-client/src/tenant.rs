@@ -9,7 +9,7 @@ use lantern_api::{
     CommitRequest, CommitResponse, CompactRequest, CompactResponse, DeletedPin, PinRequest,
     PinnedSnapshot, Position, PositionResponse, QueryRequest, QueryResponse, RequestStatus,
     ResolveRequest, SNAPSHOT_PIN_PREFIX, Schema, SettingsUpdate, SnapshotList, TenantDescription,
-    TenantIncarnation, TenantName, TenantSettings, TenantUsage,
+    TenantGeneration, TenantIncarnation, TenantName, TenantSettings, TenantUsage,
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -29,7 +29,7 @@ pub struct TenantClient {
     client: Client,
     name: TenantName,
     session: Arc<Mutex<TenantSession>>,
-    commit_generation: Option<u64>,
+    commit_generation: Option<TenantGeneration>,
 }
 
 impl TenantClient {
@@ -41,12 +41,32 @@ impl TenantClient {
         Self { client, name, session, commit_generation: None }
     }
 
-    /// Returns the tenant's vector fields. From now on, commits through this handle fail with
-    /// `schema_conflict` once a field has been dropped, so none stores a base64 vector as text.
+    /// Returns the tenant's vector fields, and passes its present generation to
+    /// [`Self::set_commit_generation`], so that no commit stores a base64 vector as text.
     pub async fn require_vector_fields(&mut self) -> Result<Vec<String>, Error> {
-        let incarnation: TenantIncarnation = self.send(Method::GET, &["incarnation"]).await?;
-        self.commit_generation = Some(incarnation.vector_fields_generation);
-        Ok(incarnation.vector_fields)
+        let TenantIncarnation {
+            incarnation,
+            vector_fields,
+            vector_fields_generation: drop_generation,
+        } = self.send(Method::GET, &["incarnation"]).await?;
+        self.set_commit_generation(TenantGeneration { incarnation, drop_generation });
+        Ok(vector_fields)
+    }
+
+    /// Makes commits through this handle fail if data was removed after `generation`: with
+    /// `schema_conflict` after a field drop or a restore, and with `tenant_not_found` after a deletion.
+    pub fn set_commit_generation(&mut self, generation: TenantGeneration) {
+        self.commit_generation = Some(generation);
+    }
+
+    /// Returns the argument of [`Self::set_commit_generation`].
+    pub fn get_commit_generation(&self) -> Option<TenantGeneration> {
+        self.commit_generation
+    }
+
+    /// Returns the base URLs of this handle's client.
+    pub fn list_urls(&self) -> Vec<String> {
+        self.client.list_urls()
     }
 
     /// Returns the tenant's name.
@@ -143,7 +163,9 @@ impl TenantClient {
     pub async fn get_request_status(&self, request_id: &str) -> Result<RequestStatus, Error> {
         check_path_segment("request_id", request_id)?;
         let mut call = self.create_call(Method::GET, &["requests", request_id]);
-        call.conditions.incarnation = self.session.lock().pending_requests.get(request_id).copied();
+        call.conditions.incarnation =
+            (self.session.lock().pending_requests.get(request_id).copied())
+                .or(self.commit_generation.map(|generation| generation.incarnation));
         Ok(self.observe_status(self.client.send(call).await?))
     }
 
@@ -286,7 +308,7 @@ impl TenantClient {
     ) -> Result<T, Error> {
         let kind = CallKind::Request(request_id);
         let mut call = Call { body, kind, ..self.create_call(Method::POST, &[route]) };
-        call.conditions.drop_generation = self.commit_generation;
+        call.conditions = self.commit_generation.map(Into::into).unwrap_or_default();
         self.client.send(call).await
     }
 

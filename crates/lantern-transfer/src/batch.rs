@@ -30,7 +30,7 @@ pub(crate) struct EncodedRecord {
     location: Location,
     key_hash: u64,
     is_edge: bool,
-    json: Vec<u8>,
+    pub(crate) json: Vec<u8>,
 }
 
 pub(crate) struct EncodedChunk {
@@ -86,10 +86,10 @@ impl Batch {
         self.edge_count += usize::from(record.is_edge);
     }
 
-    /// Moves the operations into the body of a commit.
-    pub(crate) fn take_body(&mut self, request_id: &str) -> Bytes {
+    /// Returns the body of a commit.
+    pub(crate) fn encode_body(&self, request_id: &str) -> Bytes {
         let header = format!(r#"{{"request_id":{},"operations":["#, Value::from(request_id));
-        [header.as_bytes(), &std::mem::take(&mut self.operations), b"]}"].concat().into()
+        [header.as_bytes(), &self.operations, b"]}"].concat().into()
     }
 }
 

@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc, time::Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
-use lantern_api::{ErrorCode, RequestStatus, Schema, TenantDescription};
+use lantern_api::{ErrorCode, Outcome, Schema, TenantDescription};
 use lantern_client::TenantClient;
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -13,7 +13,7 @@ use crate::{
     ImportArguments,
     batch::{Batch, EncodedChunk, encode_chunk},
     declarations::check_declared_fields,
-    resumption::ImportIdentity,
+    resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
 };
 
@@ -23,32 +23,35 @@ const PROGRESS_STEP_COUNT: f64 = 10_000.0;
 /// later wins. Each commit is atomic; the import as a whole is not.
 pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -> Result<()> {
     let (dataset, description) = prepare_import(&tenant, arguments).await?;
-    let identity = ImportIdentity::load_or_create(&dataset, &description);
+    let vector_fields = tenant.require_vector_fields().await?;
+    for name in dataset.schema.vectors.keys() {
+        ensure!(
+            vector_fields.contains(name),
+            "vector field {name:?} has been dropped, or its stored values are still being indexed"
+        );
+    }
+    let identity = ImportIdentity::load_or_create(&dataset, &tenant).await?;
     if identity.is_resumed {
         eprintln!("resuming an interrupted import; --restart would start from the first record");
     }
 
-    let vector_fields = tenant.require_vector_fields().await?;
-    for name in dataset.schema.vectors.keys() {
-        ensure!(vector_fields.contains(name), "vector field {name:?} has been dropped");
-    }
     let start_time = Instant::now();
     let mut committer = Committer::new(tenant, &dataset.arguments, &identity);
     let input_result = committer.add_chunks(read_chunks(dataset)).await;
     // The records before an invalid one are stored too.
     let commit_result = committer.submit_batch().await.and(committer.wait_for_all().await);
     committer.progress_bar.finish_and_clear();
-    let Committer { row_count, edge_count, invalid_count, .. } = committer;
+    let Committer { row_count, edge_count, invalid_count, failure_advice, .. } = committer;
     let seconds = start_time.elapsed().as_secs_f64();
     println!("imported {row_count} rows and {edge_count} edges into {}", description.name);
     eprintln!("{seconds:.1} s, {:.0} records/s", (row_count + edge_count) as f64 / seconds);
 
     let result = commit_result.and(input_result);
     // Only a failure of the cluster leaves something to resume; a corrected file is a new import.
-    if result.as_ref().is_err_and(|error| error.downcast_ref::<lantern_client::Error>().is_some()) {
-        return result.context("the import stopped; run the same command again to resume it");
+    if let Some(advice) = failure_advice {
+        return result.context(format!("the import stopped; {advice}"));
     }
-    identity.finish_import()?;
+    identity.finish_import(result.is_ok())?;
     result?;
     ensure!(invalid_count == 0, "skipped {invalid_count} invalid records");
     Ok(())
@@ -111,6 +114,7 @@ fn read_chunks(dataset: Dataset) -> impl Stream<Item = Result<Option<EncodedChun
 struct Committer {
     tenant: TenantClient,
     import_id: String,
+    is_resumable: bool,
     /// The records that are not submitted yet.
     batch: Batch,
     batch_index: usize,
@@ -124,6 +128,8 @@ struct Committer {
     row_count: usize,
     edge_count: usize,
     invalid_count: usize,
+    /// Set once any commit has failed for a cause other than one of its records.
+    failure_advice: Option<&'static str>,
 }
 
 impl Committer {
@@ -132,6 +138,7 @@ impl Committer {
         Self {
             tenant,
             import_id: identity.import_id.clone(),
+            is_resumable: identity.is_resumable(),
             batch: Batch::default(),
             batch_index: 0,
             max_commit_count: arguments.concurrency.get(),
@@ -148,6 +155,7 @@ impl Committer {
             row_count: 0,
             edge_count: 0,
             invalid_count: 0,
+            failure_advice: None,
         }
     }
 
@@ -189,11 +197,11 @@ impl Committer {
             self.wait_for_commit().await?;
         }
         self.key_hashes_in_flight.extend(&batch.key_hashes);
-        let request_id = format!("import-{}-{}", self.import_id, self.batch_index);
+        let request = BatchRequest::new(&self.import_id, self.batch_index);
         self.batch_index += 1;
         self.commits.spawn(commit_batch(
             self.tenant.clone(),
-            request_id,
+            request,
             batch,
             self.remaining_lookup_count > 0,
         ));
@@ -201,8 +209,17 @@ impl Committer {
     }
 
     async fn wait_for_commit(&mut self) -> Result<()> {
-        let (batch, was_sent) =
-            self.commits.join_next().await.context("no commit is in flight")???;
+        let result = self.commits.join_next().await.context("no commit is in flight")??;
+        if let Err(error) = &result
+            && let Some(error) = error.downcast_ref::<lantern_client::Error>()
+        {
+            self.failure_advice = Some(match error.get_code() {
+                Some(ErrorCode::SchemaConflict | ErrorCode::TenantNotFound) => RESTART_ADVICE,
+                _ if self.is_resumable => "run the same command again to resume it",
+                _ => "run the same command again to import every record again",
+            });
+        }
+        let (batch, was_sent) = result?;
         for key_hash in &batch.key_hashes {
             self.key_hashes_in_flight.remove(key_hash);
         }
@@ -229,22 +246,27 @@ impl Committer {
 /// that is sent again is replayed.
 async fn commit_batch(
     tenant: TenantClient,
-    request_id: String,
-    mut batch: Batch,
+    mut request: BatchRequest,
+    batch: Batch,
     looks_up_first: bool,
 ) -> Result<(Batch, bool)> {
-    if looks_up_first
-        && let Ok(RequestStatus::Committed { .. }) = tenant.get_request_status(&request_id).await
-    {
+    if looks_up_first && let Ok(true) = request.find_commit(&tenant).await {
         return Ok((batch, false));
     }
-    match tenant.commit_json(batch.take_body(&request_id)).await {
-        Ok(_) => Ok((batch, true)),
-        Err(lantern_client::Error::Api(error)) => match locate_operation(&batch, &error.message) {
-            Some(message) => Err(anyhow!(message)),
-            None => Err(lantern_client::Error::Api(error).into()),
-        },
-        Err(error) => Err(error.into()),
+    loop {
+        match tenant.commit_json(batch.encode_body(&request.format_id())).await {
+            Ok(_) => return Ok((batch, true)),
+            Err(error) if error.get_code() == Some(ErrorCode::RequestAborted) => {
+                request.skip_aborted_id();
+            }
+            Err(lantern_client::Error::Api(error)) if error.outcome != Outcome::Unknown => {
+                return Err(match locate_operation(&batch, &error.message) {
+                    Some(message) => anyhow!(message),
+                    None => lantern_client::Error::Api(error).into(),
+                });
+            }
+            Err(error) => return Err(error.into()),
+        }
     }
 }
 

@@ -13,6 +13,7 @@ mod import;
 mod parquet_layout;
 mod resumption;
 mod source;
+mod state_file;
 
 pub use arguments::ImportArguments;
 pub use export_file::{ExportArguments, export_tenant};

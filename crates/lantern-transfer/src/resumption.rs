@@ -1,88 +1,267 @@
-//! Resumption of an interrupted import.
+//! What an import does about the earlier imports into its tenant that have not finished.
 //!
-//! The request id of a batch is the import's id plus the batch's index. A small file keeps the
+//! The request id of a batch is the import's id plus the batch's index. A state file keeps the
 //! import's id until it has finished, so a second run of the same command makes the same request
-//! ids. The tenant alone knows which have committed: no batch is skipped or applied twice, even if
-//! a commit of the first run arrives late or the tenant was recreated in between.
+//! ids, and the tenant knows which have committed. Any other import first aborts the ids that may
+//! still be in flight, so that none overwrites its rows later. An aborted batch has a further
+//! request id, with which it can be resumed.
 
-use std::path::{Path, PathBuf};
-
-use anyhow::{Context, Result};
-use lantern_api::TenantDescription;
-use lantern_client::generate_request_id;
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use lantern_api::{ErrorCode, RequestStatus, Schema};
+use lantern_client::{Error, TenantClient, generate_request_id};
 use twox_hash::XxHash3_128;
 
 use crate::{
     ImportArguments,
-    source::{Dataset, InputFile},
+    batch::{Batch, encode_chunk},
+    source::{Dataset, InputFile, list_files},
+    state_file::{ImportState, StateDirectory, StateFile},
 };
+
+pub(crate) const RESTART_ADVICE: &str = "pass --restart to import every record again";
 
 pub(crate) struct ImportIdentity {
     pub(crate) import_id: String,
     pub(crate) is_resumed: bool,
-    state_path: Option<PathBuf>,
+    state_file: Option<StateFile>,
 }
 
 impl ImportIdentity {
-    /// Continues the import of the same files, flags, tenant and schema, or starts a new one.
-    pub(crate) fn load_or_create(dataset: &Dataset, tenant: &TenantDescription) -> Self {
-        let mut identity =
-            Self { import_id: generate_request_id(), is_resumed: false, state_path: None };
-        if dataset.files.iter().all(|file| file.spool.is_none())
-            && let Err(error) = identity.attach_state_file(dataset, tenant)
-        {
-            eprintln!("warning: an interrupted import will start from the beginning: {error:#}");
-        }
-        identity
-    }
-
-    fn attach_state_file(&mut self, dataset: &Dataset, tenant: &TenantDescription) -> Result<()> {
-        let identify_file = |file: &InputFile| {
-            let metadata = file.path.metadata()?;
-            Ok((
-                file.path.canonicalize()?,
-                file.shard_name.clone(),
-                metadata.len(),
-                metadata.modified()?,
-            ))
+    /// Continues the import of the same files and flags into `tenant`, or starts a new one.
+    /// Afterwards no commit of another interrupted import can take effect.
+    pub(crate) async fn load_or_create(dataset: &Dataset, tenant: &TenantClient) -> Result<Self> {
+        let new_state = ImportState {
+            import_id: generate_request_id(),
+            input_hash: hash_inputs(dataset)?,
+            version: env!("CARGO_PKG_VERSION").into(),
+            schema: dataset.schema.clone(),
+            generation: tenant.get_commit_generation().context("the generation is not set")?,
+            urls: tenant.list_urls(),
+            concurrency: dataset.arguments.concurrency.get(),
+            resolved_urls: Vec::new(),
         };
-        let files: Vec<_> =
-            dataset.files.iter().map(|file| identify_file(file)).collect::<Result<_>>()?;
-        let arguments = &dataset.arguments;
-        let ImportArguments { format, id_key, label, column_type, encoding, skip_invalid, .. } =
-            arguments;
-        let inputs = (
-            (env!("CARGO_PKG_VERSION"), &tenant.name, &tenant.schema),
-            (files, arguments.quoting, arguments.generate_ids),
-            (format, id_key, label, column_type, encoding, skip_invalid),
-        );
-        let directory = get_state_directory()?;
-        let path = directory
-            .join(format!("{:032x}", XxHash3_128::oneshot(format!("{inputs:?}").as_bytes())));
-        match std::fs::read_to_string(&path) {
-            Ok(import_id) if !arguments.restart && import_id.len() == self.import_id.len() => {
-                (self.import_id, self.is_resumed) = (import_id, true);
+        let mut directory = match StateDirectory::open_directory(tenant.get_name()) {
+            Ok(directory) => directory,
+            Err(error) => {
+                eprintln!(
+                    "warning: an interrupted import will start from the beginning: {error:#}"
+                );
+                return Ok(Self {
+                    import_id: new_state.import_id,
+                    is_resumed: false,
+                    state_file: None,
+                });
             }
-            _ => (std::fs::create_dir_all(&directory))
-                .and_then(|()| std::fs::write(&path, &self.import_id))
-                .with_context(|| format!("cannot write {}", path.display()))?,
+        };
+        let shares_url = |urls: &[String]| urls.iter().any(|url| new_state.urls.contains(url));
+        let has_same_input = |state: &ImportState| {
+            state.input_hash.is_some() && state.input_hash == new_state.input_hash
+        };
+        ensure!(
+            !directory
+                .running_imports
+                .iter()
+                .any(|state| has_same_input(state) && shares_url(&state.urls)),
+            "another process is importing the same files into {}; wait for it, or terminate it",
+            tenant.get_name()
+        );
+
+        let mut resumed_file = None;
+        for mut file in std::mem::take(&mut directory.interrupted_imports) {
+            let state = &mut file.state;
+            if !has_same_input(state) && shares_url(&state.resolved_urls) {
+                continue;
+            }
+            let may_resume =
+                has_same_input(state) && !dataset.arguments.restart && resumed_file.is_none();
+            let mut has_commit =
+                has_same_input(state) && has_committed_batch(tenant, state).await?;
+            if !(shares_url(&state.resolved_urls) || (may_resume && has_commit)) {
+                has_commit = resolve_batches(tenant, state).await?;
+                state.resolved_urls.extend_from_slice(&new_state.urls);
+                file.save_state()?;
+            }
+            let state = &file.state;
+            let is_same_database = has_commit || shares_url(&state.urls);
+            let is_resumable_later =
+                has_commit && state.input_hash.is_some() && !has_same_input(state);
+            if may_resume && has_commit {
+                resumed_file = Some(file);
+            } else if is_same_database && !is_resumable_later {
+                file.remove_file()?;
+            }
         }
-        self.state_path = Some(path);
-        Ok(())
+
+        let is_resumed = resumed_file.is_some();
+        let file = match resumed_file {
+            None => directory.create_file(new_state)?,
+            Some(mut file) => {
+                let state = &mut file.state;
+                check_resumption(state, &new_state, dataset, tenant).await?;
+                state.concurrency = state.concurrency.max(new_state.concurrency);
+                state.urls.retain(|url| !new_state.urls.contains(url));
+                state.urls.extend(new_state.urls);
+                state.resolved_urls.clear();
+                file.save_state()?;
+                file
+            }
+        };
+        Ok(Self { import_id: file.state.import_id.clone(), is_resumed, state_file: Some(file) })
     }
 
-    /// Makes the next run of the same command a new import.
-    pub(crate) fn finish_import(self) -> Result<()> {
-        let remove_file = |path: PathBuf| {
-            std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))
-        };
-        self.state_path.filter(|path| path.exists()).map_or(Ok(()), remove_file)
+    pub(crate) fn is_resumable(&self) -> bool {
+        self.state_file.as_ref().is_some_and(|file| file.state.input_hash.is_some())
+    }
+
+    /// Makes the next run of the same command a new import. Each commit of this run must have an
+    /// outcome. Unless it `is_complete`, an earlier run may have sent further ones.
+    pub(crate) fn finish_import(self, is_complete: bool) -> Result<()> {
+        let Some(mut file) = self.state_file else { return Ok(()) };
+        if is_complete || !self.is_resumed {
+            return file.remove_file();
+        }
+        file.state.input_hash = None;
+        file.save_state()
     }
 }
 
-fn get_state_directory() -> Result<PathBuf> {
-    let state_home = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
-        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
-        .context("neither XDG_STATE_HOME nor HOME is set")?;
-    Ok(state_home.join(Path::new("lantern/imports")))
+/// The request ids of one batch. Each is used only after the one before it has been aborted.
+pub(crate) struct BatchRequest {
+    prefix: String,
+    aborted_count: usize,
+}
+
+impl BatchRequest {
+    pub(crate) fn new(import_id: &str, batch_index: usize) -> Self {
+        Self { prefix: format!("import-{import_id}-{batch_index}"), aborted_count: 0 }
+    }
+
+    pub(crate) fn format_id(&self) -> String {
+        match self.aborted_count {
+            0 => self.prefix.clone(),
+            count => format!("{}-{count}", self.prefix),
+        }
+    }
+
+    pub(crate) fn skip_aborted_id(&mut self) {
+        self.aborted_count += 1;
+    }
+
+    /// Skips the aborted ids, and returns whether the next one has committed.
+    pub(crate) async fn find_commit(&mut self, tenant: &TenantClient) -> Result<bool, Error> {
+        loop {
+            match tenant.get_request_status(&self.format_id()).await? {
+                RequestStatus::Aborted => self.skip_aborted_id(),
+                RequestStatus::Committed { .. } => return Ok(true),
+                RequestStatus::NotSeen => return Ok(false),
+            }
+        }
+    }
+}
+
+/// A later batch is sent only after one of the first `concurrency` has committed.
+async fn has_committed_batch(tenant: &TenantClient, state: &ImportState) -> Result<bool> {
+    let find_commit =
+        async |index| BatchRequest::new(&state.import_id, index).find_commit(tenant).await;
+    Ok(try_join_all((0..state.concurrency).map(find_commit)).await?.contains(&true))
+}
+
+/// Aborts the batches that may be in flight, and returns whether any batch has committed. Batches
+/// are sent in order, so only the first `concurrency` of the uncommitted ones can have been sent.
+async fn resolve_batches(tenant: &TenantClient, state: &ImportState) -> Result<bool> {
+    let resolve_batch = async |index| -> Result<bool, Error> {
+        let mut request = BatchRequest::new(&state.import_id, index);
+        Ok(request.find_commit(tenant).await?
+            || tenant.resolve(&request.format_id()).await? != RequestStatus::Aborted)
+    };
+    let (mut batch_count, mut aborted_count) = (0, 0);
+    while aborted_count < state.concurrency {
+        let indexes = batch_count..batch_count + state.concurrency - aborted_count;
+        let outcomes = (try_join_all(indexes.map(&resolve_batch)).await)
+            .context("cannot resolve the commits of an interrupted import")?;
+        batch_count += outcomes.len();
+        aborted_count += outcomes.iter().filter(|is_committed| !**is_committed).count();
+    }
+    Ok(batch_count > aborted_count)
+}
+
+/// Fails unless the committed batches of `state` are still stored, and `dataset` has the same ones.
+/// A restore and a field drop remove data, but keep the outcomes of request ids.
+async fn check_resumption(
+    state: &ImportState,
+    new_state: &ImportState,
+    dataset: &Dataset,
+    tenant: &TenantClient,
+) -> Result<()> {
+    let cause = if state.version != new_state.version {
+        format!("version {} started it", state.version)
+    } else if state.generation.incarnation != new_state.generation.incarnation {
+        "the tenant was deleted and restored".into()
+    } else if state.generation != new_state.generation
+        && let Some(message) = find_removal(state, tenant.clone()).await?
+    {
+        message
+    } else if state.schema != new_state.schema
+        && hash_records(&scan_with_schema(dataset, &state.schema)?) != hash_records(dataset)
+    {
+        "the tenant's schema has changed for a field of its records".into()
+    } else {
+        return Ok(());
+    };
+    bail!("the interrupted import of these files cannot be resumed: {cause}; {RESTART_ADVICE}")
+}
+
+/// Describes a restore or a field drop after the generation of `state`. Other changes start a
+/// generation too, but only these make the tenant refuse a commit, here an empty one.
+async fn find_removal(state: &ImportState, mut tenant: TenantClient) -> Result<Option<String>> {
+    tenant.set_commit_generation(state.generation);
+    match tenant.commit_json(Batch::default().encode_body(&generate_request_id())).await {
+        Err(Error::Api(error)) if error.code == ErrorCode::SchemaConflict => {
+            Ok(Some(error.message))
+        }
+        result => Ok(result.map(|_| None)?),
+    }
+}
+
+fn scan_with_schema(dataset: &Dataset, schema: &Schema) -> Result<Dataset> {
+    let arguments = dataset.arguments.clone();
+    Dataset::scan_files(list_files(&arguments)?, arguments, schema.clone())
+}
+
+/// Hashes the valid records up to the end of the input, or up to an error of its reader.
+fn hash_records(dataset: &Dataset) -> (u128, bool) {
+    let mut hasher = XxHash3_128::new();
+    let result = dataset.read_chunks(|file, chunk| {
+        for record in encode_chunk(chunk, file, dataset).records.iter().flatten() {
+            hasher.write(&record.json);
+        }
+        Ok(())
+    });
+    (hasher.finish_128(), result.is_ok())
+}
+
+fn hash_inputs(dataset: &Dataset) -> Result<Option<String>> {
+    if dataset.files.iter().any(|file| file.spool.is_some()) {
+        return Ok(None);
+    }
+    let identify_file = |file: &InputFile| {
+        let metadata = file.path.metadata()?;
+        Ok((
+            file.path.canonicalize()?,
+            file.shard_name.clone(),
+            metadata.len(),
+            metadata.modified()?,
+        ))
+    };
+    let files: Vec<_> =
+        dataset.files.iter().map(|file| identify_file(file)).collect::<Result<_>>()?;
+    let arguments = &dataset.arguments;
+    let ImportArguments { format, id_key, label, column_type, encoding, skip_invalid, .. } =
+        arguments;
+    let inputs = (
+        (files, arguments.quoting, arguments.generate_ids),
+        (format, id_key, label, column_type, encoding, skip_invalid),
+    );
+    Ok(Some(format!("{:032x}", XxHash3_128::oneshot(format!("{inputs:?}").as_bytes()))))
 }

@@ -268,6 +268,7 @@ class BaseTenant:
         call.kind, call.request_id = "request", transaction.request_id
         call.array_fields, call.encode_for_schema = frozenset(transaction._arrays), transaction._encode_for_schema
         call.pending_requests = transaction._pending_requests.setdefault(self.name, self._session.pending_requests)
+        call.generation = transaction._generation
         return call
 
     @define_method
@@ -359,6 +360,10 @@ class BaseTenant:
         # The reply repeats `position`, which the tenant may never have reached.
         call.observes_position = False
         return call
+
+    @define_method
+    def _look_up_incarnation(self) -> Call[dict[str, Any]]:
+        return self._create_call("GET", "/incarnation")
 
     def _add_min_position(self, options: QueryOptions) -> QueryOptions:
         if options.get("at_position") is not None or options.get("at_time") or options.get("linearizable"):

@@ -5,16 +5,16 @@ import asyncio
 import dataclasses
 import uuid
 from collections import deque
-from collections.abc import Callable, Collection, Generator, Hashable, Iterator, Mapping
+from collections.abc import Callable, Collection, Generator, Hashable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 
 import numpy as np
 
+from ._load_commits import LoadCommits, is_generation_error, resolve_failed_loads, resolve_failed_loads_async
 from ._tables import Records, iterate_records
 from ._transaction import Transaction
-from .errors import LanternError
 
 if TYPE_CHECKING:
     from ._asynchronous import AsyncTenant
@@ -37,15 +37,20 @@ class LoadProgress:
 
 
 class LoadError(Exception):
-    """A load has stopped at the error in `__cause__`. Some records after those in `progress` may be saved too."""
+    """A load has stopped at the error in `__cause__`. Some records after those in `progress` may be saved too.
 
-    def __init__(self, message: str, progress: LoadProgress) -> None:
+    The commits of `unresolved_request_ids` may still take effect. The next load of this process resolves them.
+    """
+
+    def __init__(self, message: str, progress: LoadProgress, unresolved_request_ids: Sequence[str] = ()) -> None:
         super().__init__(message, progress)
         self.progress = progress
+        self.unresolved_request_ids = list(unresolved_request_ids)
 
     def __str__(self) -> str:
         message, progress = self.args
-        return f"{message}; the first {progress.row_count} rows and {progress.edge_count} edges are saved"
+        suffix = f"; unresolved request ids: {self.unresolved_request_ids}" if self.unresolved_request_ids else ""
+        return f"{message}; the first {progress.row_count} rows and {progress.edge_count} edges are saved{suffix}"
 
 
 class LoadOptions(TypedDict, total=False):
@@ -139,47 +144,47 @@ class Load:
         batch.edge_count += 1
 
 
-def _ignore_forbidden(error: LanternError) -> dict[str, Any]:
-    """A token without the `read` scope cannot learn the vector fields, so its vectors are sent as lists."""
-    if error.code != "forbidden":
-        raise error
-    return {}
+def _create_load_error(error: Exception, load: Load, commits: LoadCommits) -> LoadError:
+    commits.record_unknown_outcomes()
+    progress = LoadProgress() if is_generation_error(error) else load.progress
+    return LoadError(str(error), progress, commits.list_unresolved_ids())
 
 
 def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> LoadProgress:
+    commits = LoadCommits(tenant, tenant._look_up_incarnation())
+    load = Load(rows, commits.generation.vector_fields.names, options)
     try:
-        vector_fields = tenant.describe()["schema"].get("vectors", {})
-    except LanternError as error:
-        vector_fields = _ignore_forbidden(error)
-    load = Load(rows, vector_fields, options)
-    with ThreadPoolExecutor(load.concurrency) as executor:
-        try:
-            for commit in load.schedule_commits(lambda transaction: executor.submit(tenant.commit, transaction)):
+        resolve_failed_loads(tenant, commits)
+        with ThreadPoolExecutor(load.concurrency) as executor:
+            for commit in load.schedule_commits(
+                lambda transaction: executor.submit(tenant.commit, commits.bind_transaction(transaction))
+            ):
                 commit.result()
-        except Exception as error:
-            raise LoadError(str(error), load.progress) from error
+    except Exception as error:
+        raise _create_load_error(error, load, commits) from error
+    finally:
+        commits.record_unknown_outcomes()
     return load.progress
 
 
 async def run_async_load(tenant: "AsyncTenant", rows: Records, options: LoadOptions) -> LoadProgress:
-    try:
-        vector_fields = (await tenant.describe())["schema"].get("vectors", {})
-    except LanternError as error:
-        vector_fields = _ignore_forbidden(error)
-    load = Load(rows, vector_fields, options)
+    commits = LoadCommits(tenant, await tenant._look_up_incarnation())
+    load = Load(rows, commits.generation.vector_fields.names, options)
     tasks: deque[asyncio.Task[Any]] = deque(maxlen=load.concurrency)
 
     def start_commit(transaction: Transaction) -> asyncio.Task[Any]:
-        tasks.append(asyncio.create_task(tenant.commit(transaction)))
+        tasks.append(asyncio.create_task(tenant.commit(commits.bind_transaction(transaction))))
         return tasks[-1]
 
     try:
+        await resolve_failed_loads_async(tenant, commits)
         for commit in load.schedule_commits(start_commit):
             await commit
     except Exception as error:
         await asyncio.gather(*tasks, return_exceptions=True)
-        raise LoadError(str(error), load.progress) from error
+        raise _create_load_error(error, load, commits) from error
     finally:
         for task in tasks:
             task.cancel()
+        commits.record_unknown_outcomes()
     return load.progress

@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 import orjson
 
 from ._encoding import describe_failed_operation
-from ._sessions import ClockSamples, PendingRequests, TenantSession, VectorFields
+from ._sessions import ClockSamples, PendingRequests, TenantGeneration, TenantSession, VectorFields
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
 T = TypeVar("T")
@@ -54,6 +54,8 @@ class Call(Generic[T]):
     # The fields whose arrays `body` has as base64. Unless all are vector fields, `encode_for_schema` replaces `body`.
     array_fields: frozenset[str] = frozenset()
     encode_for_schema: Callable[[Collection[str]], bytes] | None = None
+    # A commit with this fails after a deletion, a restore or a field drop, instead of moving on to the new state.
+    generation: TenantGeneration | None = None
 
 
 @dataclass(slots=True)
@@ -134,11 +136,14 @@ class RetryState(Generic[T]):
         self._previous_error: LanternError | None = None
         self._vector_fields = call.session.vector_fields if call.session else VectorFields()
         self._idempotency_key = uuid.uuid4().hex if call.kind == "change" else None
+        if call.generation:
+            self._incarnation, self._vector_fields = call.generation
+            self._drop_generation = self._vector_fields.generation
 
     def create_lookup(self) -> Call[dict[str, Any]] | None:
         """Returns the call whose reply `set_generation` needs before the first attempt, if there is one."""
         call = self._call
-        if not call.session or call.kind not in ("request", "change"):
+        if not call.session or call.generation or call.kind not in ("request", "change"):
             return None
         has_other_arrays = not call.array_fields <= self._vector_fields.names
         if self._has_unknown_attempt or (self._incarnation is not None and not has_other_arrays):
@@ -241,7 +246,7 @@ class RetryState(Generic[T]):
         # The vector fields may have changed, so the next attempt sends lists, which suit every field.
         if details["code"] in ("schema_conflict", "tenant_not_found") and call.kind == "request" and call.session:
             call.session.vector_fields = self._vector_fields = VectorFields()
-            if details["code"] == "schema_conflict":
+            if details["code"] == "schema_conflict" and not call.generation:
                 return {**details, "retryable": True}
         if details["code"] != "tenant_not_found" or call.kind not in ("change", "request") or not call.session:
             return details
@@ -250,7 +255,7 @@ class RetryState(Generic[T]):
         call.session.incarnation = details.get("incarnation")
         if self._has_unknown_attempt or time.monotonic() - self._send_time > details.get("age_ms", 0) / 1000:
             return {**details, "outcome": "unknown"}
-        if "incarnation" in details:
+        if "incarnation" in details and not call.generation:
             self._incarnation = details["incarnation"]
             return {**details, "retryable": True}
         return details

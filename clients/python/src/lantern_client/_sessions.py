@@ -27,6 +27,13 @@ class VectorFields(NamedTuple):
     generation: int | None = None
 
 
+class TenantGeneration(NamedTuple):
+    """The state of a tenant that all commits of a load require."""
+
+    incarnation: int
+    vector_fields: VectorFields
+
+
 class TenantSession:
     """What a client has learned about one tenant."""
 

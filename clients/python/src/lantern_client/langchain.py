@@ -12,6 +12,7 @@ from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from ._blocking import Tenant
 from ._encoding import decode_vector, describe_operation, encode_json, encode_vector, reject_missing_restrictions
+from ._load_commits import LoadCommits, is_generation_error, resolve_failed_loads
 from ._transaction import Transaction, generate_request_id
 from .errors import LanternError
 from .types import Filter, Metric, Row, ScanQuery, Schema, SearchQuery
@@ -132,6 +133,8 @@ class LanternVectorStore(VectorStore):
             except (TypeError, ValueError) as error:
                 suffix = describe_operation({"id": row_id})
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
+        commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
+        resolve_failed_loads(self._tenant, commits)
         for start in range(0, len(texts), batch_size):
             batch = slice(start, start + batch_size)
             vectors = self._embedding.embed_documents(texts[batch])
@@ -139,10 +142,13 @@ class LanternVectorStore(VectorStore):
             for row_id, fields, vector in zip(row_ids[batch], rows[batch], vectors, strict=True):
                 transaction.upsert(row_id, {**fields, self._vector_field: np.asarray(vector, dtype=float)})
             try:
-                self._tenant.commit(transaction)
+                self._tenant.commit(commits.bind_transaction(transaction))
             except LanternError as error:
-                error.add_note(f"operations[0] is the document at index {start}; those before it are saved")
+                status = "may have been removed" if is_generation_error(error) else "are saved"
+                error.add_note(f"operations[0] is the document at index {start}; those before it {status}")
                 raise
+            finally:
+                commits.record_unknown_outcomes()
         return row_ids
 
     def delete(self, ids: Iterable[str] | None = None, **kwargs: Any) -> bool:

@@ -1,0 +1,66 @@
+/** Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late. */
+
+import { LanternError } from "./errors.js";
+import { insertBounded, MAX_PENDING_REQUEST_COUNT, type TenantGeneration } from "./sessions.js";
+import type { Tenant } from "./tenant.js";
+import type { Transaction } from "./transaction.js";
+
+/** The errors of `resolve` after which the request id can no longer commit. */
+const FINAL_ERROR_CODES = ["tenant_not_found", "request_expired"];
+
+/** A commit of a failed load. Other URLs may belong to its database or to another, so each resolves it once. */
+interface UnresolvedCommit {
+  tenantName: string;
+  urls: readonly string[];
+  resolvedUrls: string[];
+}
+
+/** By request id. All clients share this, since a load is often repeated through a new one. */
+const unresolvedCommits = new Map<string, UnresolvedCommit>();
+
+/** @internal The commits of one load. */
+export class LoadCommits {
+  constructor(
+    readonly tenant: Tenant,
+    readonly urls: readonly string[],
+    readonly generation: TenantGeneration,
+  ) {}
+
+  /** Fails if a deletion, a restore or a field drop has followed `generation`. */
+  async commitTransaction(transaction: Transaction): Promise<void> {
+    transaction.generation = this.generation;
+    try {
+      await this.tenant.commit(transaction);
+    } catch (error) {
+      if (!(error instanceof LanternError) || error.outcome === "unknown") {
+        const commit = { tenantName: this.tenant.name, urls: this.urls, resolvedUrls: [] };
+        insertBounded(unresolvedCommits, transaction.requestId, commit, MAX_PENDING_REQUEST_COUNT);
+      }
+      throw error;
+    }
+  }
+
+  listUnresolvedIds(): string[] {
+    return this.#listUnresolvedCommits().map(([requestId]) => requestId);
+  }
+
+  async resolveFailedLoads(): Promise<void> {
+    for (const [requestId, commit] of this.#listUnresolvedCommits()) {
+      await this.tenant.resolve(requestId).catch((error: unknown) => {
+        if (!(error instanceof LanternError && FINAL_ERROR_CODES.includes(error.code))) throw error;
+      });
+      commit.resolvedUrls.push(...this.urls);
+      if (this.#sharesUrl(commit.urls)) unresolvedCommits.delete(requestId);
+    }
+  }
+
+  #listUnresolvedCommits(): [string, UnresolvedCommit][] {
+    return [...unresolvedCommits].filter(
+      ([, commit]) => commit.tenantName === this.tenant.name && !this.#sharesUrl(commit.resolvedUrls),
+    );
+  }
+
+  #sharesUrl(urls: readonly string[]): boolean {
+    return urls.some((url) => this.urls.includes(url));
+  }
+}

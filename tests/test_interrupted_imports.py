@@ -1,0 +1,159 @@
+"""Imports that follow an interrupted one, or whose tenant changes while they run."""
+
+import json
+import subprocess
+
+import pytest
+
+from commit_proxy import start_commit_proxy
+from lantern_client import Transaction
+from local_cluster import EXECUTABLE
+
+BATCH_SIZE = 4000
+ROW_COUNT = 4 * BATCH_SIZE
+
+
+class Importer:
+    def __init__(self, proxy, tenant, directory):
+        self.proxy, self.tenant, self.directory = proxy, tenant, directory
+
+    def write_rows(self, name, revision):
+        rows = ({"id": index, "revision": revision, "v": [1, index]} for index in range(ROW_COUNT))
+        (self.directory / name).write_text("\n".join(map(json.dumps, rows)))
+
+    def run_import(self, *arguments, url=None):
+        """Raises `RuntimeError` with the standard error if the exit status is not 0."""
+        command = [EXECUTABLE, "import", "--url", url or self.proxy.url, "--tenant", self.tenant.name, *arguments]
+        options = {"cwd": self.directory, "env": {"XDG_STATE_HOME": self.directory}}
+        with (self.directory / "rows.jsonl").open() as file:
+            result = subprocess.run(command, stdin=file, capture_output=True, text=True, **options)
+        if result.returncode:
+            raise RuntimeError(result.stderr)
+
+    def interrupt_import(self, *arguments):
+        """Runs an import whose second batch stays in the proxy."""
+        self.proxy.is_delayed = lambda body: b'"id":"%d"' % BATCH_SIZE in body
+        with pytest.raises(RuntimeError, match="run the same command again"):
+            self.run_import(*arguments)
+        self.proxy.is_delayed = lambda body: False
+
+    def count_rows(self, **conditions):
+        return self.tenant.query({"type": "count", "filter": conditions}, linearizable=True)["results"][0]["count"]
+
+
+@pytest.fixture
+def importer(cluster, tenant, tmp_path):
+    tenant.put_schema()
+    tenant.put_settings({"retention_seconds": 3600})
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        importer = Importer(proxy, tenant, tmp_path)
+        importer.write_rows("rows.jsonl", revision=1)
+        yield importer
+
+
+REMOVALS = {
+    "restore": lambda tenant, position: tenant.restore(position=position),
+    "drop_field": lambda tenant, position: tenant.drop_field("revision"),
+    "undelete": lambda tenant, position: (tenant.delete(), tenant.restore(position=position)),
+}
+
+
+@pytest.mark.parametrize("removal", REMOVALS)
+def test_import_is_not_resumed_after_a_removal_of_data(importer, tenant, removal):
+    position = tenant.describe()["position"]
+    importer.interrupt_import("rows.jsonl")
+    # Every batch has committed now, so a resumed import would send none.
+    importer.proxy.deliver_commits()
+    REMOVALS[removal](tenant, position)
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match=r"cannot be resumed.*--restart"):
+            importer.run_import("rows.jsonl")
+    importer.run_import("--restart", "rows.jsonl")
+    assert importer.count_rows(revision=1) == ROW_COUNT
+
+
+@pytest.mark.parametrize("purge", [False, True])
+def test_import_starts_from_the_first_record_in_a_recreated_tenant(importer, tenant, purge):
+    importer.interrupt_import("rows.jsonl")
+    tenant.delete(purge=purge)
+    importer.run_import("rows.jsonl")
+    assert importer.count_rows(revision=1) == ROW_COUNT
+
+
+def test_running_import_does_not_continue_in_a_recreated_tenant(importer, tenant):
+    importer.proxy.recreate_tenant_after_commit(tenant)
+    with pytest.raises(RuntimeError, match="tenant_not_found"):
+        importer.run_import("--concurrency=1", "rows.jsonl")
+    assert importer.count_rows(revision=1) == 0
+
+
+def test_unrelated_schema_and_settings_changes_repeat_no_commit(importer, tenant):
+    importer.interrupt_import("--concurrency=1", "rows.jsonl")
+    tenant.commit(Transaction().delete("0"))
+    tenant.put_schema({"text": {"summary": {}}})
+    tenant.put_settings({"retention_seconds": 7200})
+    importer.run_import("rows.jsonl")
+    assert importer.count_rows(revision=1) == ROW_COUNT - 1
+
+
+def test_import_is_not_resumed_if_a_schema_change_alters_its_batches(importer, tenant):
+    with (importer.directory / "rows.jsonl").open("a") as file:
+        file.write('\n{"id": "last", "w": [1, 2]}')
+    importer.interrupt_import("--concurrency=1", "rows.jsonl")
+    tenant.put_schema({"vectors": {"w": {"dimensions": 2}}})
+    with pytest.raises(RuntimeError, match=r"schema has changed.*--restart"):
+        importer.run_import("rows.jsonl")
+
+
+@pytest.mark.parametrize("concurrency", [1, 2, 64])
+@pytest.mark.parametrize(("first_path", "second_path"), [("rows.jsonl",) * 2, ("rows.jsonl", "-"), ("-", "-")])
+def test_late_commit_does_not_overwrite_the_next_import(cluster, importer, first_path, second_path, concurrency):
+    importer.interrupt_import(f"--concurrency={concurrency}", first_path)
+    importer.write_rows("rows.jsonl", revision=20)
+    importer.run_import(second_path, url=cluster.urls[1])
+    importer.proxy.deliver_commits()
+    assert importer.count_rows(revision=20) == ROW_COUNT
+
+
+def test_late_commit_has_no_effect_after_a_restart(importer, tenant):
+    importer.interrupt_import("rows.jsonl")
+    importer.run_import("--restart", "rows.jsonl")
+    tenant.commit(Transaction().delete(str(BATCH_SIZE)))
+    importer.proxy.deliver_commits()
+    assert importer.count_rows(revision=1) == ROW_COUNT - 1
+
+
+def test_import_is_resumed_after_other_imports_have_aborted_its_commits(importer, tenant):
+    for revision in (2, 3):
+        importer.interrupt_import("--concurrency=1", "rows.jsonl")
+        importer.write_rows("other.jsonl", revision)
+        importer.run_import("other.jsonl")
+        importer.proxy.deliver_commits()
+        assert importer.count_rows(revision=revision) == ROW_COUNT
+    importer.run_import("--concurrency=1", "rows.jsonl")
+    assert importer.count_rows(revision=1) == ROW_COUNT - BATCH_SIZE
+
+
+def test_import_into_another_database_leaves_the_interrupted_one_resumable(importer, tenant, private_cluster):
+    importer.interrupt_import("rows.jsonl")
+    tenant.commit(Transaction().delete("0"))
+    importer.run_import("rows.jsonl", url=private_cluster.urls[0])
+    importer.run_import("rows.jsonl")
+    assert importer.count_rows(revision=1) == ROW_COUNT - 1
+
+
+def test_second_process_with_the_same_files_is_refused(importer):
+    errors = []
+
+    def run_second_import(body):
+        importer.proxy.is_delayed = lambda body: False
+        try:
+            importer.run_import("--restart", "rows.jsonl")
+        except RuntimeError as error:
+            errors.append(str(error))
+        return False
+
+    importer.proxy.is_delayed = run_second_import
+    importer.run_import("--concurrency=1", "rows.jsonl")
+    assert ["another process" in error for error in errors] == [True]
+    assert importer.count_rows(revision=1) == ROW_COUNT
