@@ -3,24 +3,29 @@
 //! `object_store` would resend a conditional PUT after a 5xx and report our own write as a
 //! conflict, and it maps both 409 and 412 to one error. So errors are classified by HTTP status.
 
+mod connector;
 mod credentials;
+mod errors;
+mod validation;
 
-use std::{error::Error, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use lantern_runtime::Runtime;
 use object_store::{
-    ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, RetryError,
-    UpdateVersion,
+    GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
-    client::HttpError,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use tokio::{sync::oneshot, time::sleep};
 
-use self::credentials::RefreshingProvider;
+use self::{
+    connector::StoreConnector,
+    credentials::RefreshingProvider,
+    errors::{RedactedError, classify_error, is_missing_key, is_not_implemented},
+};
 use crate::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
     ObjectMetadata, Payload, RequestKind,
@@ -29,12 +34,6 @@ use crate::{
 /// An abandoned request may finish for this long. Cancelling it would close its HTTP/1
 /// connection, and every hedge would then cost a new TLS handshake.
 const ABANDONED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// S3 closes a connection that has been idle for about 20 s.
-const IDLE_CONNECTION_TIMEOUT: &str = "15s";
-
-/// Out of the way of the timeouts of `Bucket`, which depend on the size of each request.
-const CLIENT_TIMEOUT: &str = "1h";
 
 /// Where the credentials come from.
 #[derive(Clone)]
@@ -119,11 +118,6 @@ impl S3Backend {
         // Single settings keep the others that the environment has set, such as a proxy.
         let mut builder = builder
             .with_allow_http(true)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), CLIENT_TIMEOUT)
-            .with_config(
-                AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout),
-                IDLE_CONNECTION_TIMEOUT,
-            )
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_unsigned_payload(true)
             .with_checksum_algorithm(Checksum::CRC64NVME);
@@ -133,7 +127,8 @@ impl S3Backend {
             let provider = RefreshingProvider::new(source, runtime.clone());
             builder = builder.with_credentials(Arc::new(provider));
         }
-        Ok(Self { store: Arc::new(builder.build()?), prefix, runtime })
+        let store = builder.with_http_connector(StoreConnector(runtime.clone())).build()?;
+        Ok(Self { store: Arc::new(store), prefix, runtime })
     }
 
     fn resolve_key(&self, key: &str) -> Result<Path, BackendError> {
@@ -195,7 +190,7 @@ impl Backend for S3Backend {
         match request.await? {
             Ok(result) => require_etag(result.e_tag),
             Err(error) if is_update && is_missing_key(&error, RequestKind::Put) => {
-                Err(BackendError::new(ErrorKind::PreconditionFailed, error))
+                Err(BackendError::new(ErrorKind::PreconditionFailed, RedactedError(error)))
             }
             Err(error) => Err(classify_error(error)),
         }
@@ -229,7 +224,7 @@ impl Backend for S3Backend {
             store.copy_opts(&source, &path, Default::default()).await
         });
         match request.await? {
-            Err(error) if matches!(find_response(&error), Some((501, _))) => Ok(None),
+            Err(error) if is_not_implemented(&error) => Ok(None),
             result => Ok(Some(allow_missing_key(result, RequestKind::Put)?.is_some())),
         }
     }
@@ -252,17 +247,21 @@ impl Backend for S3Backend {
             page_token: request.page_token.clone(),
             ..PaginatedListOptions::default()
         };
-        let request = self
-            .run_request(|store| async move { store.list_paginated(Some(&prefix), options).await });
+        let request = self.run_request(|store| {
+            let prefix = prefix.clone();
+            async move { store.list_paginated(Some(&prefix), options).await }
+        });
         let page = request.await?.map_err(classify_error)?;
         Ok(ListPage {
             objects: (page.result.objects.into_iter())
+                // A directory marker is an object named `prefix`, and `Path` removes its final `/`.
+                .filter(|metadata| metadata.location.as_ref().starts_with(&prefix))
                 .map(|metadata| self.describe_object(metadata))
                 .collect::<Result<_, _>>()?,
             directories: (page.result.common_prefixes.iter())
                 .map(|path| self.strip_prefix(path) + "/")
                 .collect(),
-            next_page_token: page.page_token,
+            next_page_token: page.page_token.filter(|token| !token.is_empty()),
         })
     }
 
@@ -349,7 +348,7 @@ fn has_explicit_credentials(builder: &AmazonS3Builder) -> bool {
 }
 
 fn require_etag(etag: Option<String>) -> Result<Etag, BackendError> {
-    let report_absence = || BackendError::new(ErrorKind::Rejected, "the response has no ETag");
+    let report_absence = || BackendError::new(ErrorKind::Unavailable, "the response has no ETag");
     etag.map(Etag::new).ok_or_else(report_absence)
 }
 
@@ -363,53 +362,7 @@ fn allow_missing_key<T>(
     }
 }
 
-/// A missing key is evidence in the fencing protocol, so a 404 from a proxy or for the bucket must
-/// not pass for one. Only a HEAD response has no body that tells them apart.
-fn is_missing_key(error: &object_store::Error, kind: RequestKind) -> bool {
-    // `object_store` reports the 404 of a PUT with `If-Match` as a failed precondition.
-    matches!(error, object_store::Error::NotFound { .. } | object_store::Error::Precondition { .. })
-        && find_response(error).is_some_and(|(status, body)| {
-            status == 404 && (kind == RequestKind::Head || body.contains("NoSuchKey"))
-        })
-}
-
-/// Returns the status and the body of the error response, if one was received.
-fn find_response(error: &object_store::Error) -> Option<(u16, &str)> {
-    let mut causes = std::iter::successors(Some(error as &dyn Error), |&cause| cause.source());
-    let response = causes.find_map(|cause| cause.downcast_ref::<RetryError>())?;
-    match response.status() {
-        Some(status) => Some((status.as_u16(), response.body().unwrap_or_default())),
-        None if causes.any(|cause| cause.is::<HttpError>()) => None,
-        // `object_store` drops the status of a redirect without `Location`: S3's answer to a
-        // request that was sent to the wrong region.
-        None => Some((301, "")),
-    }
-}
-
-fn classify_error(error: object_store::Error) -> BackendError {
-    // A damaged or stalled upload, and credentials that are about to be refreshed, come as 400.
-    const TRANSIENT_CODES: [&str; 5] =
-        ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "TokenRefreshRequired"];
-    let kind = match find_response(&error) {
-        Some((304 | 412, _)) => ErrorKind::PreconditionFailed,
-        Some((409, _)) => ErrorKind::Conflict,
-        Some((416, _)) => ErrorKind::InvalidRange,
-        Some((429 | 503, _)) => ErrorKind::Throttled,
-        // The request quota of KMS, on a bucket with SSE-KMS.
-        Some((400, body)) if body.contains("ThrottlingException") => ErrorKind::Throttled,
-        Some((400, body))
-            if body.is_empty() || TRANSIENT_CODES.iter().any(|code| body.contains(code)) =>
-        {
-            ErrorKind::Unavailable
-        }
-        // The 200 of a bulk delete can carry an error document.
-        Some((200, body)) if body.contains("SlowDown") => ErrorKind::Throttled,
-        // 501 is the answer of a store that lacks conditional writes or the upload checksum.
-        None | Some((200 | 408 | 500 | 502.., _)) => ErrorKind::Unavailable,
-        Some(_) => ErrorKind::Rejected,
-    };
-    BackendError::new(kind, error)
-}
-
+#[cfg(test)]
+mod foreign_response_tests;
 #[cfg(test)]
 mod tests;

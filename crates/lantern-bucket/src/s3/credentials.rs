@@ -15,6 +15,8 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::errors::RedactedError;
+
 /// How often the source is asked, and the timeout of each call. It answers from its cache until a
 /// refresh is due.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -28,7 +30,7 @@ const MAX_CREDENTIAL_AGE: Duration = Duration::from_secs(290);
 #[derive(Debug, thiserror::Error)]
 enum RefreshError {
     #[error("cannot get credentials: {0}")]
-    Source(object_store::Error),
+    Source(RedactedError),
     #[error("the credential endpoint did not answer within {REFRESH_INTERVAL:?}")]
     Timeout,
 }
@@ -72,7 +74,9 @@ impl RefreshingProvider {
     async fn refresh_credential(&self) -> Result<Arc<AwsCredential>, RefreshError> {
         let start_time = self.runtime.now();
         let result = timeout(REFRESH_INTERVAL, self.source.get_credential()).await;
-        let credential = result.or(Err(RefreshError::Timeout))?.map_err(RefreshError::Source)?;
+        let credential = result
+            .or(Err(RefreshError::Timeout))?
+            .map_err(|error| RefreshError::Source(RedactedError(error)))?;
         *self.cache.lock() = Some(CachedCredential {
             credential: credential.clone(),
             expiry_time: start_time + MAX_CREDENTIAL_AGE,

@@ -25,11 +25,19 @@ fn incomplete_settings_are_not_explicit_credentials() {
 }
 
 /// Starts a loopback server that gives every request the same response, and returns its URL.
-async fn serve_response(status: u16, body: &'static str) -> String {
+pub(super) async fn serve_response(status: u16, body: &'static str) -> String {
     serve_responses(std::iter::repeat((status, body))).await
 }
 
 async fn serve_responses(
+    responses: impl Iterator<Item = (u16, &'static str)> + Send + 'static,
+) -> String {
+    serve_with_headers(String::new(), responses).await
+}
+
+/// Each line of `headers` ends with CRLF.
+pub(super) async fn serve_with_headers(
+    headers: String,
     responses: impl Iterator<Item = (u16, &'static str)> + Send + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -41,7 +49,7 @@ async fn serve_responses(
             while !request.ends_with(b"\r\n\r\n") {
                 request.push(stream.read_u8().await.unwrap());
             }
-            let headers = format!("connection: close\r\ncontent-length: {}", body.len());
+            let headers = format!("{headers}connection: close\r\ncontent-length: {}", body.len());
             let response = format!("HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{body}");
             stream.write_all(response.as_bytes()).await.unwrap();
             // Closing with an unread request body would reset the connection.
@@ -56,13 +64,16 @@ fn create_backend(builder: AmazonS3Builder) -> S3Backend {
     S3Backend::from_builder(builder, String::new(), Runtime::from_current()).unwrap()
 }
 
-fn create_static_backend(store_url: &str) -> S3Backend {
+pub(super) fn create_static_backend(store_url: &str) -> S3Backend {
     let builder = AmazonS3Builder::new().with_endpoint(store_url);
     create_backend(builder.with_access_key_id("dummy").with_secret_access_key("dummy"))
 }
 
 /// Returns a backend that gets its credentials from `credential_url`, and its token file.
-fn create_container_backend(store_url: &str, credential_url: &str) -> (S3Backend, NamedTempFile) {
+pub(super) fn create_container_backend(
+    store_url: &str,
+    credential_url: &str,
+) -> (S3Backend, NamedTempFile) {
     let token_file = NamedTempFile::new().unwrap();
     std::fs::write(&token_file, "dummy").unwrap();
     let token_path = token_file.path().to_str().unwrap();
@@ -93,7 +104,11 @@ async fn responses_are_classified_by_status_and_code() {
         (501, "<Error><Code>NotImplemented</Code></Error>", (Err(Rejected), Rejected)),
         (403, "<Error><Code>AccessDenied</Code></Error>", (Err(Rejected), Rejected)),
         (409, "", (Err(Conflict), Conflict)),
-        (412, "", (Err(PreconditionFailed), PreconditionFailed)),
+        (
+            412,
+            "<Error><Code>PreconditionFailed</Code></Error>",
+            (Err(PreconditionFailed), PreconditionFailed),
+        ),
         (500, "", (Err(Unavailable), Unavailable)),
         (503, "", (Err(Throttled), Throttled)),
     ] {
@@ -121,7 +136,7 @@ async fn refused_connection_is_retryable() {
 #[tokio::test]
 async fn response_of_a_credential_endpoint_says_nothing_about_a_key() {
     for status in [403, 404, 409, 412] {
-        let url = serve_response(status, "NoSuchKey").await;
+        let url = serve_response(status, "<Error><Code>NoSuchKey</Code></Error>").await;
         let (backend, _token_file) = create_container_backend(&url, &url);
         let expected = (Err(ErrorKind::Unavailable), ErrorKind::Unavailable);
         assert_eq!(send_requests(&backend).await, expected, "{status}");
@@ -134,7 +149,7 @@ async fn failed_refresh_of_a_credential_fails_no_request() {
     let credential = r#"{"AccessKeyId": "dummy", "SecretAccessKey": "dummy", "Token": "dummy",
         "Expiration": "2020-01-01T00:00:00Z"}"#;
     let responses = std::iter::once((200, credential)).chain(std::iter::repeat((500, "")));
-    let store_url = serve_response(404, "NoSuchKey").await;
+    let store_url = serve_response(404, "<Error><Code>NoSuchKey</Code></Error>").await;
     let (backend, _token_file) =
         create_container_backend(&store_url, &serve_responses(responses).await);
     assert_eq!(send_requests(&backend).await, (Ok(false), ErrorKind::PreconditionFailed));
@@ -158,4 +173,15 @@ fn overriding_credentials_do_not_inherit_a_session_token() {
             expected.map(|value| value.map(String::from))
         );
     }
+}
+
+#[tokio::test]
+async fn requests_pass_the_configured_proxy() {
+    let store_url = serve_response(403, "").await;
+    let proxy_url = serve_response(404, "<Error><Code>NoSuchKey</Code></Error>").await;
+    let variables =
+        [("PROXY_URL", &*proxy_url), ("ACCESS_KEY_ID", "a"), ("SECRET_ACCESS_KEY", "b")]
+            .map(|(name, value)| (format!("AWS_{name}"), value.to_owned()));
+    let builder = apply_overrides(variables.into(), Vec::new()).with_endpoint(store_url);
+    assert_eq!(create_backend(builder).get("key", None).await.unwrap(), None);
 }

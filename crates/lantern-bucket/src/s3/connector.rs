@@ -1,0 +1,78 @@
+//! The HTTP client under `object_store`, whose own client follows redirects: after a 303, it would
+//! report the 200 of a GET as the result of a PUT.
+
+use std::{sync::Arc, time::Duration};
+
+use lantern_runtime::Runtime;
+use object_store::{
+    ClientConfigKey, ClientOptions,
+    client::{HttpClient, HttpConnector},
+};
+use reqwest::{
+    Certificate, Client, NoProxy, Proxy,
+    dns::{Addrs, Name, Resolve, Resolving},
+    redirect::Policy,
+};
+
+use super::validation::ValidatingClient;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// S3 closes a connection that has been idle for about 20 s.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Creates clients that follow no redirect and validate each response. They have no request
+/// timeout, since those of `Bucket` depend on the size of each request.
+#[derive(Debug)]
+pub(super) struct StoreConnector(pub(super) Runtime);
+
+impl StoreConnector {
+    /// Applies the proxy and TLS settings of `options`, which come from the `AWS_*` variables.
+    fn build_client(&self, options: &ClientOptions) -> reqwest::Result<Client> {
+        use ClientConfigKey::*;
+        let get_setting = |key| options.get_config_value(&key);
+        let is_enabled = |key| {
+            let value = get_setting(key).unwrap_or_default().to_ascii_lowercase();
+            ["1", "true", "on", "yes", "y"].contains(&value.as_str())
+        };
+        let mut builder = Client::builder()
+            .redirect(Policy::none())
+            .http1_only()
+            .user_agent(get_setting(UserAgent).unwrap_or("lantern".into()))
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .danger_accept_invalid_certs(is_enabled(AllowInvalidCertificates))
+            .dns_resolver(Arc::new(ShufflingResolver(self.0.clone())));
+        if let Some(url) = get_setting(ProxyUrl) {
+            let exclusions = get_setting(ProxyExcludes).as_deref().and_then(NoProxy::from_string);
+            builder = builder.proxy(Proxy::all(url)?.no_proxy(exclusions));
+            if let Some(pem) = get_setting(ProxyCaCertificate) {
+                builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
+            }
+        }
+        // Decompression would remove `Content-Length`, which gives the size of an object.
+        builder.no_gzip().no_brotli().no_zstd().no_deflate().build()
+    }
+}
+
+impl HttpConnector for StoreConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = (self.build_client(options))
+            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+        Ok(HttpClient::new(ValidatingClient(client)))
+    }
+}
+
+/// Spreads the connections over all addresses of the store.
+struct ShufflingResolver(Runtime);
+
+impl Resolve for ShufflingResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        let runtime = self.0.clone();
+        Box::pin(async move {
+            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
+            addresses.sort_by_cached_key(|_| runtime.random_u64());
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
+}

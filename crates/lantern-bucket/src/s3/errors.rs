@@ -1,0 +1,113 @@
+//! Classifies the errors of `object_store`, and describes them without a URL or a response body.
+//!
+//! Errors reach logs and tenants' clients, and the body of an S3 error can repeat the session token.
+
+use std::{error::Error, fmt};
+
+use object_store::{RetryError, client::HttpError};
+
+use super::validation::{describe_response, is_error_code, parse_error_code};
+use crate::{BackendError, ErrorKind, RequestKind};
+
+enum ErrorResponse {
+    Status(u16, Option<String>),
+    /// A redirect without `Location`: S3's answer to a request that was sent to the wrong region.
+    WrongRegion,
+}
+
+fn iterate_causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    std::iter::successors(Some(error as &dyn Error), |&cause| cause.source())
+}
+
+/// Returns the status and the error code of the response, if one was received.
+fn find_response(error: &object_store::Error) -> Option<ErrorResponse> {
+    let mut causes = iterate_causes(error);
+    let response = causes.find_map(|cause| cause.downcast_ref::<RetryError>())?;
+    let code = parse_error_code(response.body().unwrap_or_default().as_bytes());
+    match response.status() {
+        Some(status) => Some(ErrorResponse::Status(status.as_u16(), code)),
+        None if causes.any(|cause| cause.is::<HttpError>()) => None,
+        None => Some(ErrorResponse::WrongRegion),
+    }
+}
+
+/// A missing key is evidence in the fencing protocol, so a 404 from a proxy or for the bucket must
+/// not pass for one. Only a HEAD response has no body that tells them apart.
+pub(super) fn is_missing_key(error: &object_store::Error, kind: RequestKind) -> bool {
+    matches!(find_response(error), Some(ErrorResponse::Status(404, code))
+        if kind == RequestKind::Head || code.as_deref() == Some("NoSuchKey"))
+}
+
+pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
+    matches!(find_response(error), Some(ErrorResponse::Status(501, _)))
+}
+
+pub(super) fn classify_error(error: object_store::Error) -> BackendError {
+    let kind = match find_response(&error) {
+        Some(ErrorResponse::Status(status, code)) => {
+            classify_status(status, code.as_deref().unwrap_or_default())
+        }
+        Some(ErrorResponse::WrongRegion) => ErrorKind::Rejected,
+        None => ErrorKind::Unavailable,
+    };
+    BackendError::new(kind, RedactedError(error))
+}
+
+fn classify_status(status: u16, code: &str) -> ErrorKind {
+    // A damaged or stalled upload, and credentials that are about to be refreshed, come as 400.
+    const TRANSIENT_CODES: [&str; 5] =
+        ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "TokenRefreshRequired"];
+    match status {
+        412 => ErrorKind::PreconditionFailed,
+        409 => ErrorKind::Conflict,
+        416 => ErrorKind::InvalidRange,
+        429 | 503 => ErrorKind::Throttled,
+        // The request quota of KMS, on a bucket with SSE-KMS.
+        400 if code.ends_with("ThrottlingException") => ErrorKind::Throttled,
+        400 if code.is_empty() || TRANSIENT_CODES.contains(&code) => ErrorKind::Unavailable,
+        // The 200 of a bulk delete can carry an error document.
+        200 if code == "SlowDown" => ErrorKind::Throttled,
+        // 501 is the answer of a store that lacks conditional writes or the upload checksum.
+        200..400 | 408 | 500 | 502.. => ErrorKind::Unavailable,
+        _ => ErrorKind::Rejected,
+    }
+}
+
+/// Hides the URL and the response body of an error. Its source is the transport error, if any.
+pub(super) struct RedactedError(pub(super) object_store::Error);
+
+impl fmt::Display for RedactedError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&describe_error(&self.0))
+    }
+}
+
+impl fmt::Debug for RedactedError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl Error for RedactedError {
+    fn source(&self) -> Option<&(dyn Error + 'static)> {
+        iterate_causes(&self.0).find(|cause| cause.is::<HttpError>())
+    }
+}
+
+fn describe_error(error: &object_store::Error) -> String {
+    match find_response(error) {
+        Some(ErrorResponse::Status(status, code)) => describe_response(status, code.as_deref()),
+        Some(ErrorResponse::WrongRegion) => {
+            "a redirect without Location; the bucket may be in another region".to_owned()
+        }
+        None => {
+            // The outer errors add the URL.
+            let text = iterate_causes(error).last().unwrap_or(error).to_string();
+            // The error of one key of a bulk delete has a private type: "… MESSAGE (code: CODE)".
+            match text.strip_suffix(')').and_then(|text| text.rsplit_once("(code: ")) {
+                Some((_, code)) => describe_response(200, is_error_code(code).then_some(code)),
+                None => text,
+            }
+        }
+    }
+}
