@@ -56,6 +56,24 @@ pub(crate) struct StateTrailer {
     pub pin_calls: Vec<(PinCall, Position)>,
     /// [`History::object_bytes`], as of the last encoding.
     pub history_bytes: u64,
+    /// See [`CheckpointState::get_inherited_deadline_ms`].
+    #[serde(skip)]
+    pub inherited_deadline_ms: Option<u64>,
+}
+
+impl StateTrailer {
+    fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
+        // A zero byte stands for a missing trailer, or for each of its missing last fields.
+        let bytes = [bytes, &[0; 3]].concat();
+        match postcard::take_from_bytes(&bytes)? {
+            (Some(trailer), _) => Ok(Some(trailer)),
+            (None, rest) => {
+                let (inherited_deadline_ms, trailer): (_, Option<Self>) =
+                    postcard::from_bytes(rest)?;
+                Ok(trailer.map(|trailer| Self { inherited_deadline_ms, ..trailer }))
+            }
+        }
+    }
 }
 
 /// The requests since the tenant's creation.
@@ -100,7 +118,12 @@ impl CheckpointState {
     pub fn encode(&self) -> Bytes {
         let history_bytes = self.history.as_ref().map_or(0, |history| history.object_bytes);
         let trailer = self.trailer.clone().map(|trailer| StateTrailer { history_bytes, ..trailer });
-        let bytes = postcard::to_extend(&(self, trailer), vec![FORMAT_VERSION]);
+        let prefix = vec![FORMAT_VERSION];
+        let bytes = match trailer.as_ref().and_then(|trailer| trailer.inherited_deadline_ms) {
+            None => postcard::to_extend(&(self, trailer), prefix),
+            // Earlier readers hide an inherited history only if they find no trailer.
+            deadline_ms => postcard::to_extend(&(self, None::<()>, deadline_ms, trailer), prefix),
+        };
         bytes.expect("postcard can encode a checkpoint state").into()
     }
 
@@ -112,9 +135,7 @@ impl CheckpointState {
         let state = match version {
             1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
             FORMAT_VERSION => postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
-                // A zero byte stands for a missing trailer, or for each of its missing last fields.
-                let trailer = postcard::from_bytes(&[rest, &[0; 3]].concat()).ok()?;
-                let mut state = Self { trailer, ..state };
+                let mut state = Self { trailer: StateTrailer::decode(rest).ok()?, ..state };
                 if let (Some(history), Some(trailer)) = (&mut state.history, &state.trailer) {
                     history.object_bytes = trailer.history_bytes;
                 }

@@ -60,6 +60,7 @@ struct Progress {
     run_count: usize,
     history: Option<Arc<History>>,
     predecessors: Vec<Predecessor>,
+    inherited_deadline_ms: Option<u64>,
     ended_pin_hashes: Vec<u64>,
     pin_calls: Vec<(PinCall, Position)>,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
@@ -112,6 +113,7 @@ impl Checkpointer {
             has_had_history: history.is_some(),
             history: history.map(Arc::new),
             predecessors: trailer.predecessors,
+            inherited_deadline_ms: trailer.inherited_deadline_ms,
             ended_pin_hashes: trailer.ended_pin_hashes,
             pin_calls: trailer.pin_calls,
             failure: None,
@@ -375,6 +377,7 @@ impl Checkpointer {
             history,
             trailer: Some(StateTrailer {
                 predecessors: self.list_unexpired_predecessors(),
+                inherited_deadline_ms: self.get_inherited_deadline_ms(),
                 age_ms: self.get_age().as_millis() as u64,
                 ended_pin_hashes,
                 pin_calls: self.get_pin_calls(),

@@ -19,7 +19,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::{
     TenantContext,
     checkpoint::{Checkpoint, Pin},
-    checkpoint_state::CheckpointState,
+    checkpoint_state::{CheckpointState, StateTrailer},
     engine::{Engine, RestoredState},
     error::Result,
     head::HeadState,
@@ -178,6 +178,8 @@ impl RestoredState {
             // This is the initial state of a recreated tenant, whose deletion was a write.
             stored.last_write_position = checkpoint_position;
         }
+        let inherited_deadline_ms =
+            stored.get_inherited_deadline_ms().filter(|_| incarnation.0 > 1);
         let objects = ObjectRegistry::new(context.deletion_queue.clone());
         let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
         view.last_write_position = stored.last_write_position;
@@ -201,7 +203,7 @@ impl RestoredState {
             pins,
             head,
             history: stored.history,
-            trailer: stored.trailer.unwrap_or_default(),
+            trailer: StateTrailer { inherited_deadline_ms, ..stored.trailer.unwrap_or_default() },
         })
     }
 }

@@ -261,6 +261,13 @@ impl Tenant {
         update: SettingsUpdate,
         drop_generation: u64,
     ) -> Result<TenantSettings> {
+        if let Some(seconds) = update.retention_seconds {
+            let seconds =
+                seconds.unwrap_or(self.engine.scope.get_options().default_retention.as_secs());
+            if seconds < self.engine.head.lock_state().get_schema().get_retention_ms() / 1000 {
+                self.separate_inherited_history().await?;
+            }
+        }
         let settings = self.engine.sequencer.update_settings(update, drop_generation).await?;
         self.engine.retention.start_expiry();
         if update.retention_seconds.is_some()

@@ -92,7 +92,7 @@ impl Collector {
             }
             Some(tombstone) => {
                 let context = &self.context.tenant_context;
-                let state = context.encode_erased_state(&tombstone, ErasureScope::Expired)?;
+                let state = context.encode_erased_state(&tombstone, ErasureScope::Expired).await?;
                 // A copy to this name that is still running has a later reminder.
                 let may_have_abandoned_copy =
                     !has_later_reminder && !is_retaining_tombstone(&tombstone);

@@ -84,6 +84,8 @@ impl Executor {
     ) -> Result<Position, TenantError> {
         if !is_purge(request) {
             open.tenant.prepare_deletion().await?;
+        } else if !request.conditions.is_operator {
+            open.tenant.separate_inherited_history().await?;
         }
         let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
         let (ownership, open, is_purge) = (self.ownership.clone(), open.clone(), is_purge(request));

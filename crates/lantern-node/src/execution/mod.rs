@@ -283,6 +283,8 @@ impl Executor {
             TenantOperation::Purge => {
                 if request.conditions.is_operator {
                     tenant.expire_predecessors();
+                } else {
+                    tenant.separate_inherited_history().await?;
                 }
                 encode_response(&tenant.purge(drop_generation).await?)
             }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, TakeoverStatus, TenantName};
 use lantern_cluster::{Health, NodeId, Peer};
-use lantern_log::{LogError, Manifest, ManifestState, StoredManifest, Stream};
+use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
 use lantern_runtime::Task;
 use lantern_scheduler::{Class, TenantKey, WorkContext};
 use lantern_tenant::{ErasureScope, Recovery, Tenant};
@@ -204,21 +204,18 @@ impl Ownership {
         // In a takeover the queries of many tenants would delay the first commits.
         let query = query.filter(|_| manifest.state == ManifestState::Released);
         let recover = async {
-            let claim = self.context.log.claim(manifest.clone()).await?;
+            let claim = self.context.log.claim(manifest).await?;
             let claim_time = runtime.now();
             let mut recovered = claim.recover_or_defer().await?;
             let (context, position) = (&self.context.tenant_context, recovered.checkpoint_position);
-            let mut manifest = Manifest::clone(&manifest);
-            manifest.checkpoint_state = recovered.checkpoint_state.clone();
-            let state = Box::pin(context.encode_opened_state(&manifest)).await;
+            let state = recovered.checkpoint_state.clone();
             let records = std::mem::take(&mut recovered.records);
             let deferred = recovered.deferred_records.take();
             let record_count =
                 deferred.as_ref().map_or(records.len(), |records| records.summaries.len()) as u64;
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
-            let recovery = state
-                .and_then(|state| Recovery::start(context, incarnation, position, state, records))
+            let recovery = Recovery::start(context, incarnation, position, state, records)
                 .and_then(|recovery| recovery.defer_records(deferred))
                 .inspect(Recovery::prefetch_headers);
             let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {

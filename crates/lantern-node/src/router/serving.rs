@@ -288,7 +288,7 @@ impl Router {
         tombstone: &StoredManifest,
     ) -> Result<(), AttemptResult> {
         let scope = get_erasure_scope(request);
-        let state = (self.context.tenant_context.encode_erased_state(tombstone, scope))
+        let state = (self.context.tenant_context.encode_erased_state(tombstone, scope).await)
             .map_err(|error| AttemptResult::Reply(error.into()))?;
         if state == tombstone.checkpoint_state {
             return Ok(());

@@ -23,6 +23,24 @@ impl Checkpointer {
         self.progress.lock().history.clone()
     }
 
+    /// Returns [`CheckpointState::get_inherited_deadline_ms`] of the last manifest.
+    pub fn get_inherited_deadline_ms(&self) -> Option<u64> {
+        self.progress.lock().inherited_deadline_ms
+    }
+
+    /// Publishes the history's inherited part as a predecessor. Call before a change that shortens
+    /// the history, and that must not reach the name's earlier tenants.
+    pub async fn separate_inherited_history(self: &Arc<Self>) -> Result<()> {
+        if self.get_inherited_deadline_ms().is_none() {
+            return Ok(());
+        }
+        let mut checkpoint = self.lock_checkpoint().await;
+        let pins = self.get_unexpired_pins();
+        let mut state = self.create_manifest_state(&mut checkpoint, &pins).await?;
+        state.separate_inherited_history(&self.scope).await?;
+        self.publish_state(&mut checkpoint, pins, state).await
+    }
+
     pub fn list_unexpired_predecessors(&self) -> Vec<Predecessor> {
         let mut predecessors = self.progress.lock().predecessors.clone();
         predecessors.retain(|other| other.erasure_time_ms > self.scope.get_unix_time_ms());
@@ -106,6 +124,7 @@ impl Checkpointer {
         }
         let mut progress = self.progress.lock();
         progress.has_had_history |= state.history.is_some();
+        progress.inherited_deadline_ms = state.get_inherited_deadline_ms();
         progress.predecessors = state.get_predecessors().to_vec();
         progress.history = state.history.map(Arc::new);
     }

@@ -128,7 +128,8 @@ impl TenantContext {
     ) -> Result<Bytes> {
         let source_snapshot = self.load_source(source, request).await?;
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
-        let (settings, trailer) = self.inherit_name(&scope, Some(tombstone)).await?;
+        // The target of a copy has no history to inherit.
+        let (settings, trailer, _) = self.inherit_name(&scope, Some(tombstone)).await?;
         let schema = Arc::new(settings.restore_fields(source_snapshot.get_schema(), true));
         let (snapshot, needs_cleaning) =
             copy_live_data(&scope, &source_snapshot, schema.clone(), tombstone).await?;
@@ -171,14 +172,15 @@ impl TenantContext {
                 && self.is_in_future(predecessor.erasure_time_ms)
                 && predecessor.contains_point(position, time_ms)
         });
-        let mut history = match predecessor {
+        let recreation = match source.includes_predecessors {
+            true => None,
+            false => state.find_recreation(&scope).await?,
+        };
+        let history = match predecessor {
             Some(predecessor) => predecessor.read_history(&reader).await?,
             None => state.history.ok_or_else(report_missing_history)?,
         };
-        if state.trailer.is_none() && !source.includes_predecessors {
-            history.split_inherited(&reader).await?;
-        }
-        let timeline = Timeline::new(&scope, history);
+        let timeline = Timeline::new(&scope, history).hide_inherited(recreation);
         Ok(PreparedRestore::load(&timeline, RestoreRequest { position, ..request.clone() })
             .await?
             .source

@@ -12,6 +12,7 @@ mod changes;
 mod copy;
 mod copy_cleaning;
 mod index;
+mod inherited;
 mod predecessors;
 mod purge;
 mod reminders;

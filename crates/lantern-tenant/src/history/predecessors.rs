@@ -6,25 +6,15 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use lantern_api::{ApiError, Position};
-use lantern_bucket::Priority;
-use lantern_log::Manifest;
+use lantern_api::Position;
 use lantern_run::RunError;
 use serde::{Deserialize, Serialize};
 
 use super::{
     History, ValueReader,
-    archive::{Archive, Restoration},
-    index::Entry,
     store::{ValueLocation, write_value},
-    store_reminder,
 };
-use crate::{
-    TenantContext,
-    checkpoint_state::{CheckpointState, StateTrailer},
-    scope::TenantScope,
-};
+use crate::scope::TenantScope;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Predecessor {
@@ -68,83 +58,5 @@ impl Predecessor {
             names.insert(name.clone());
         }
         Ok(Vec::from_iter(names))
-    }
-}
-
-impl History {
-    /// Returns the last root at which the name was created again. Such a root has no objects.
-    async fn find_recreation(&self, reader: &ValueReader) -> Result<Option<Entry>, RunError> {
-        let (mut roots, _) = self.roots.list_range(reader, None, Position(u64::MAX)).await?;
-        roots.retain(|root| root.object_names.is_empty() && root.position > self.get_start().0);
-        while let Some(root) = roots.pop() {
-            let leaf = self.archives.find_last_leaf(reader, |leaf| leaf.position <= root.position);
-            let Some(leaf) = leaf.await? else { continue };
-            let archive: Archive = reader.read_value(&leaf.value).await?;
-            let record = archive.iterate_records().find(|(position, _)| *position == root.position);
-            let restoration = record.and_then(|(_, record)| Restoration::decode_record(record));
-            if restoration.is_some_and(|restoration| restoration.source_position.is_none()) {
-                return Ok(Some(root));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Removes and returns what precedes the last recreation, in a state without a trailer.
-    pub(super) async fn split_inherited(
-        &mut self,
-        reader: &ValueReader,
-    ) -> Result<Option<Self>, RunError> {
-        let Some(root) = self.find_recreation(reader).await? else { return Ok(None) };
-        let is_old_root = |other: &Entry| other.position < root.position;
-        let is_old_archive = |archive: &Entry| archive.position <= root.position;
-        let mut inherited = self.clone();
-        inherited.roots.retain_prefix(reader, is_old_root).await?;
-        inherited.archives.retain_prefix(reader, is_old_archive).await?;
-        inherited.tail = Archive::new(root.position, Default::default());
-        inherited.reminder_time_ms = root.time_ms + self.retention_ms;
-        self.roots.remove_prefix(reader, is_old_root).await?;
-        self.archives.remove_prefix(reader, is_old_archive).await?;
-        Ok(Some(inherited))
-    }
-}
-
-impl CheckpointState {
-    /// A writer that stores no trailer continues the history of a deleted tenant in the next one of
-    /// its name. This turns such a part into a predecessor.
-    pub(super) async fn separate_inherited_history(
-        &mut self,
-        scope: &TenantScope,
-    ) -> Result<(), RunError> {
-        let (Some(history), None) = (&mut self.history, &self.trailer) else { return Ok(()) };
-        let mut trailer = StateTrailer::default();
-        let reader = ValueReader::from_scope(scope, Priority::Log);
-        if let Some(inherited) = history.split_inherited(&reader).await? {
-            store_reminder(scope, inherited.get_erasure_time_ms()).await?;
-            let (position, time_ms) = history.get_start();
-            let predecessor = Predecessor::store(scope, &inherited, position, time_ms).await?;
-            trailer.predecessors.push(predecessor);
-        }
-        self.trailer = Some(trailer);
-        Ok(())
-    }
-}
-
-impl TenantContext {
-    /// Returns the checkpoint state with which the epoch after `manifest` starts.
-    pub async fn encode_opened_state(&self, manifest: &Manifest) -> Result<Bytes, ApiError> {
-        if manifest.incarnation.0 <= 1 {
-            return Ok(manifest.checkpoint_state.clone());
-        }
-        let mut state = CheckpointState::decode(&manifest.checkpoint_state)?;
-        let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
-        match state.separate_inherited_history(&scope).await {
-            // The present data stays available, but no part of the history is known to be its own.
-            Err(error @ (RunError::Corrupt { .. } | RunError::NotFound { .. })) => {
-                scope.report_failure("HistorySeparation", &error.into());
-                state.history = None;
-            }
-            result => result?,
-        }
-        Ok(state.encode())
     }
 }

@@ -228,7 +228,8 @@ impl Engine {
             let restore = PreparedRestore::from_snapshot(request, pin.view, pin.encoded_snapshot);
             return Ok(RestorePlan::Pending(restore));
         }
-        let load = async { PreparedRestore::load(&self.retention.get_timeline()?, request).await };
+        let load =
+            async { PreparedRestore::load(&self.retention.get_timeline().await?, request).await };
         self.retention.detect_expiry(load).await.map(RestorePlan::Pending)
     }
 
@@ -286,14 +287,16 @@ impl TenantContext {
         if let Some(position) = find_earlier_restore(&snapshot, &request, None).await? {
             return Ok(RestorePlan::Replayed(position));
         }
-        state.separate_inherited_history(&scope).await?;
-        state.trailer.get_or_insert_default().age_ms = 0;
-        let timeline =
-            Timeline::new(&scope, state.history.clone().ok_or_else(report_missing_history)?);
+        let inherited_deadline_ms = state.get_inherited_deadline_ms();
+        let trailer = state.trailer.get_or_insert_default();
+        (trailer.age_ms, trailer.inherited_deadline_ms) = (0, inherited_deadline_ms);
+        let history = state.history.clone().ok_or_else(report_missing_history)?;
         let restore = if request.position.is_none() && request.time.is_none() {
             let source = View::from_snapshot(scope.get_objects(), snapshot);
             PreparedRestore::from_snapshot(request, source, state.snapshot.clone())
         } else {
+            let timeline =
+                Timeline::new(&scope, history).hide_inherited(state.find_recreation(&scope).await?);
             PreparedRestore::load(&timeline, request).await?
         };
         Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
@@ -312,7 +315,7 @@ impl TenantContext {
         let position =
             tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
         let (scope, _guard) = self.create_scope(tenant, tombstone);
-        let (schema, trailer) = self.inherit_name(&scope, tombstone).await?;
+        let (schema, trailer, inherited_history) = self.inherit_name(&scope, tombstone).await?;
         let schema = schema.add_fields(declarations, &[], self.get_write_version())?;
         let mut state =
             CheckpointState::new(encode_empty_state(schema.clone()), declarations, trailer);
@@ -320,9 +323,15 @@ impl TenantContext {
             let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
             let root =
                 RootCandidate { position, schema: Arc::new(schema), encoded_snapshot, time_ms };
-            // An object under a name without a manifest would look like a lost manifest.
-            let value = ValueLocation::new_inline(&root.encoded_snapshot);
-            state.history = Some(History::from_root(&root, value)?);
+            state.history = inherited_history;
+            match &mut state.history {
+                Some(history) => history.add_restoration(&scope, None, root).await?,
+                None => {
+                    // An object under a name without a manifest would look like a lost manifest.
+                    let value = ValueLocation::new_inline(&root.encoded_snapshot);
+                    state.history = Some(History::from_root(&root, value)?);
+                }
+            }
         }
         Ok(state.encode())
     }

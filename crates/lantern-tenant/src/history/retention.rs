@@ -5,13 +5,16 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use lantern_api::{ApiError, ChangesRequest, ErrorCode, HistoryRange, Position, format_time_ms};
 use lantern_log::TenantLog;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, OnceCell};
 
 use super::{
+    History,
     archive::Archive,
+    inherited::Recreation,
     timeline::{Timeline, report_missing_history},
 };
 use crate::{
+    TenantError,
     checkpointer::Checkpointer,
     cursors::Cursors,
     error::Result,
@@ -33,6 +36,8 @@ pub(crate) struct Retention {
     cursors: Arc<Cursors>,
     expiry_job: Job,
     purge_lock: Mutex<()>,
+    /// The end of the history's inherited part, which the first read looks up.
+    recreation: OnceCell<Option<Recreation>>,
 }
 
 impl Retention {
@@ -44,17 +49,42 @@ impl Retention {
         cursors: Arc<Cursors>,
     ) -> Arc<Self> {
         let expiry_job = Job::new("HistoryExpiry", &scope);
-        let purge_lock = Mutex::default();
-        Arc::new(Self { scope, log, head, checkpointer, cursors, expiry_job, purge_lock })
+        let (purge_lock, recreation) = Default::default();
+        Arc::new(Self {
+            scope,
+            log,
+            head,
+            checkpointer,
+            cursors,
+            expiry_job,
+            purge_lock,
+            recreation,
+        })
     }
 
     /// Returns the history up to at least the confirmed position.
-    pub(super) fn get_timeline(&self) -> Result<Timeline<'_>, ApiError> {
-        self.get_timeline_after(Position(0))
+    pub(super) async fn get_timeline(&self) -> Result<Timeline<'_>> {
+        self.get_timeline_after(Position(0)).await
     }
 
     /// Like [`Self::get_timeline`], but the result may lack the records up to `position`.
-    fn get_timeline_after(&self, position: Position) -> Result<Timeline<'_>, ApiError> {
+    async fn get_timeline_after(&self, position: Position) -> Result<Timeline<'_>> {
+        // A separation is final, so a history that is taken after this check is at least as new.
+        let may_be_inherited = self.checkpointer.get_inherited_deadline_ms().is_some();
+        let history = self.get_history_after(position)?;
+        let recreation = match may_be_inherited {
+            true => {
+                *self
+                    .recreation
+                    .get_or_try_init(|| Box::pin(history.find_recreation(&self.scope)))
+                    .await?
+            }
+            false => None,
+        };
+        Ok(Timeline::new(&self.scope, history).hide_inherited(recreation))
+    }
+
+    fn get_history_after(&self, position: Position) -> Result<History, ApiError> {
         // A checkpoint publishes its history before it removes records under this lock.
         let mut head = self.head.lock_state();
         let (schema, end) = (head.get_schema().clone(), self.log.get_confirmed_position());
@@ -71,7 +101,7 @@ impl Retention {
             history.tail = Archive::new(position, schema);
         }
         history.tail.records.extend(records);
-        Ok(Timeline::new(&self.scope, history))
+        Ok(history)
     }
 
     /// Awaits `read`, once the head has all records. An object that is missing because it has expired
@@ -95,13 +125,13 @@ impl Retention {
     pub async fn find_position(&self, time_ms: u64) -> Result<Position> {
         // An unconfirmed record may have an earlier timestamp, and would change the answer later.
         self.log.wait_confirmed(self.log.get_last_position()).await?;
-        self.detect_expiry(async { self.get_timeline()?.find_position(time_ms).await }).await
+        self.detect_expiry(async { self.get_timeline().await?.find_position(time_ms).await }).await
     }
 
     /// Returns the view at `position`, and keeps it like that of a cursor for the next read.
     pub async fn read_view(&self, position: Position) -> Result<View> {
         self.detect_expiry(async {
-            let timeline = self.get_timeline()?;
+            let timeline = self.get_timeline().await?;
             timeline.check_position(position).await?;
             if let Some(view) = self.cursors.renew_view(position) {
                 return Ok(view);
@@ -115,13 +145,16 @@ impl Retention {
 
     pub async fn read_range(&self) -> Result<HistoryRange> {
         self.detect_expiry(async {
-            let Ok(timeline) = self.get_timeline() else {
-                let position = self.log.get_confirmed_position();
-                return Ok(HistoryRange {
-                    earliest_position: position,
-                    earliest_time: None,
-                    position,
-                });
+            let timeline = match self.get_timeline().await {
+                Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => {
+                    let position = self.log.get_confirmed_position();
+                    return Ok(HistoryRange {
+                        earliest_position: position,
+                        earliest_time: None,
+                        position,
+                    });
+                }
+                result => result?,
             };
             let time_ms = timeline.get_earliest_time_ms();
             Ok(HistoryRange {
@@ -134,8 +167,9 @@ impl Retention {
     }
 
     pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
-        let read =
-            async { self.get_timeline_after(request.after)?.read_changes(self, request).await };
+        let read = async {
+            self.get_timeline_after(request.after).await?.read_changes(self, request).await
+        };
         self.detect_expiry(read).await
     }
 
@@ -143,7 +177,10 @@ impl Retention {
     pub fn has_retention(&self, seconds: u64) -> bool {
         match self.checkpointer.get_history() {
             None => seconds == 0,
-            Some(history) => history.retention_ms / 1000 == seconds && self.get_timeline().is_ok(),
+            Some(history) => {
+                history.retention_ms / 1000 == seconds
+                    && self.get_history_after(Position(0)).is_ok()
+            }
         }
     }
 
@@ -167,6 +204,12 @@ impl Retention {
         let (mut collected_root_count, mut collection_time_ms) = (0, 0);
         while self.is_enabled() {
             let now_ms = self.scope.get_unix_time_ms();
+            if let Some(deadline_ms) = self.checkpointer.get_inherited_deadline_ms()
+                && (self.scope.get_context().supports_predecessors() || deadline_ms <= now_ms)
+                && let Err(error) = self.checkpointer.separate_inherited_history().await
+            {
+                self.scope.report_failure("HistorySeparation", &error);
+            }
             oldest_record = (oldest_record.or(Some((self.log.get_confirmed_position(), now_ms))))
                 .filter(|(position, _)| *position > self.log.get_checkpoint_position());
             let max_record_age_ms =

@@ -10,6 +10,7 @@ use super::{
     History,
     archive::{Archive, DECODED_EFFECT_BYTES, decode_reserved_record, get_record_time_ms},
     index::Entry,
+    inherited::Recreation,
     store::ValueReader,
 };
 use crate::{error::Result, scope::TenantScope, view::View};
@@ -30,12 +31,30 @@ pub(crate) struct Timeline<'a> {
     reader: ValueReader,
     /// A state that was replaced before this time has expired, even if it is still stored.
     cutoff_ms: u64,
+    /// The states before it belong to earlier tenants of the name.
+    recreation: Recreation,
 }
 
 impl<'a> Timeline<'a> {
     pub fn new(scope: &'a TenantScope, history: History) -> Self {
         let cutoff_ms = scope.get_unix_time_ms().saturating_sub(history.retention_ms);
-        Self { scope, history, reader: ValueReader::with_cache(scope), cutoff_ms }
+        Self {
+            scope,
+            history,
+            reader: ValueReader::with_cache(scope),
+            cutoff_ms,
+            recreation: Recreation::default(),
+        }
+    }
+
+    /// Makes the positions and times before `recreation` count as expired.
+    pub fn hide_inherited(self, recreation: Option<Recreation>) -> Self {
+        Self { recreation: recreation.unwrap_or_default(), ..self }
+    }
+
+    /// Returns the position and the time of the first root that is not hidden.
+    pub fn get_start(&self) -> (Position, u64) {
+        self.history.get_start().max(self.recreation)
     }
 
     pub fn get_last_position(&self) -> Position {
@@ -43,7 +62,7 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn get_earliest_time_ms(&self) -> u64 {
-        self.cutoff_ms.max(self.history.get_start().1)
+        self.cutoff_ms.max(self.get_start().1)
     }
 
     /// Fails if `time_ms` is in the future.
@@ -77,7 +96,7 @@ impl<'a> Timeline<'a> {
                 let _reservation = reserve_archives(std::slice::from_ref(&leaf))?;
                 Ok(self.reader.read_archive(&leaf.value).await?.find_position(time_ms))
             }
-            None => Ok(self.history.get_start().0),
+            None => Ok(self.get_start().0),
         }
     }
 
@@ -96,7 +115,7 @@ impl<'a> Timeline<'a> {
         end: Position,
     ) -> Result<(Vec<Archive>, Reservation)> {
         let History { tail, archives, .. } = &self.history;
-        if start < self.history.get_feed_start() {
+        if start < self.history.get_feed_start().max(self.recreation.0) {
             return Err(self.report_expiry(start).into());
         }
         let mut leaves = Vec::new();
@@ -132,7 +151,7 @@ impl<'a> Timeline<'a> {
 
     /// Fails if `position` is outside the retention. Only one near its start needs an archive.
     pub async fn check_position(&self, position: Position) -> Result<()> {
-        if position < self.history.get_start().0 {
+        if position < self.get_start().0 {
             return Err(self.report_expiry(position).into());
         }
         if position > self.get_last_position()

@@ -101,43 +101,66 @@ impl TenantContext {
     }
 
     /// Returns the state of `tombstone` without the histories in `scope`.
-    pub fn encode_erased_state(
+    pub async fn encode_erased_state(
         &self,
         tombstone: &Manifest,
         scope: ErasureScope,
     ) -> Result<Bytes, ApiError> {
-        let result = self.decode_unexpired_state(tombstone).and_then(|state| {
-            let predecessors = match scope {
-                ErasureScope::Expired if state.history.is_some() => return Ok(state.encode()),
-                ErasureScope::Name => Vec::new(),
-                _ => state.get_predecessors().to_vec(),
-            };
-            Ok(encode_final_state(&self.decode_schema(&state)?, predecessors))
-        });
-        match result {
-            Err(RunError::Corrupt { .. }) if scope != ErasureScope::Expired => Ok(Bytes::new()),
-            result => Ok(result?),
+        let mut state = match self.decode_unexpired_state(tombstone) {
+            Err(RunError::Corrupt { .. }) if scope != ErasureScope::Expired => {
+                return Ok(Bytes::new());
+            }
+            result => result?,
+        };
+        let needs_separation =
+            state.get_inherited_deadline_ms().is_some_and(|deadline_ms| match scope {
+                ErasureScope::Expired => !self.is_in_future(deadline_ms),
+                ErasureScope::Tenant => true,
+                ErasureScope::Name => false,
+            });
+        if needs_separation && tombstone.incarnation.0 > 1 {
+            let (tenant_scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+            Box::pin(state.separate_inherited_history(&tenant_scope)).await?;
         }
+        if let Some(trailer) = &mut state.trailer {
+            trailer.predecessors.retain(|other| {
+                scope != ErasureScope::Name && self.is_in_future(other.erasure_time_ms)
+            });
+        }
+        if scope == ErasureScope::Expired && state.history.is_some() {
+            return Ok(state.encode());
+        }
+        let schema = match self.decode_schema(&state) {
+            Err(RunError::Corrupt { .. }) => TenantSchema::default(),
+            result => result?,
+        };
+        Ok(encode_final_state(&schema, state.get_predecessors().to_vec()))
     }
 
-    /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`.
+    /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`,
+    /// and the history that it must continue because some node would drop a predecessor.
     pub(super) async fn inherit_name(
         &self,
         scope: &TenantScope,
         tombstone: Option<&Manifest>,
-    ) -> Result<(TenantSchema, StateTrailer), RunError> {
+    ) -> Result<(TenantSchema, StateTrailer, Option<History>), RunError> {
         let (mut schema, mut trailer) = (TenantSchema::default(), StateTrailer::default());
         if let seconds @ 1.. = self.options.default_retention.as_secs() {
             schema.initialize_setting(SettingKey::RetentionSeconds, seconds);
         }
-        let Some(tombstone) = tombstone else { return Ok((schema, trailer)) };
-        let state = self.decode_unexpired_state(tombstone)?;
+        let Some(tombstone) = tombstone else { return Ok((schema, trailer, None)) };
+        let mut state = self.decode_unexpired_state(tombstone)?;
         trailer.predecessors = state.get_predecessors().to_vec();
-        if let Some(history) = &state.history {
+        if let Some(history) = &state.history.take_if(|_| self.supports_predecessors()) {
             let (position, time_ms) =
                 (tombstone.checkpoint_position.next(), scope.get_unix_time_ms());
             trailer.predecessors.push(Predecessor::store(scope, history, position, time_ms).await?);
         }
-        Ok((copy_quotas(&self.decode_schema(&state)?, schema), trailer))
+        if let Some(history) = &state.history {
+            let retention_ms = history.retention_ms.max(schema.get_retention_ms());
+            schema.initialize_setting(SettingKey::RetentionSeconds, retention_ms / 1000);
+            trailer.inherited_deadline_ms = Some(history.get_erasure_time_ms());
+        }
+        Ok((copy_quotas(&self.decode_schema(&state)?, schema), trailer, state.history))
     }
 }

@@ -79,8 +79,10 @@ impl TenantContext {
         manifest: Option<&Manifest>,
         scope: ErasureScope,
     ) -> Result<Bytes, ApiError> {
-        let state = manifest.map(|manifest| self.encode_erased_state(manifest, scope));
-        let state = state.transpose()?.unwrap_or_default();
+        let state = match manifest {
+            Some(manifest) => self.encode_erased_state(manifest, scope).await?,
+            None => Bytes::new(),
+        };
         let min_position = manifest.map(|manifest| manifest.checkpoint_position);
         let (copy, _) = QuotaCopy::read_object(self.store.cache.get_bucket(), tenant).await?;
         let Some(QuotaCopy { quotas, .. }) =

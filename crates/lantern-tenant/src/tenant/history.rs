@@ -57,6 +57,14 @@ impl Tenant {
         self.end_epoch(async move { write_tombstone(&engine, options).await }).await
     }
 
+    /// Call before a purge that must not reach the name's earlier tenants.
+    pub async fn separate_inherited_history(&self) -> Result<()> {
+        self.run_task(
+            |engine| async move { engine.checkpointer.separate_inherited_history().await },
+        )
+        .await
+    }
+
     /// Makes the next purge or deletion erase the histories of the name's earlier tenants too.
     pub fn expire_predecessors(&self) {
         self.engine.checkpointer.expire_predecessors();

@@ -6,6 +6,7 @@ mod deletions;
 mod erasure;
 mod feed;
 mod indexing;
+mod inherited;
 mod leaks;
 mod long_requests;
 mod replay;

@@ -13,9 +13,9 @@ use super::{DAY_SECONDS, TestTenant};
 use crate::harness::sleep_seconds;
 
 /// Ids, because no stored format compresses a single one.
-const OLD_ID: &str = "q7Zk2Vx9Lm4Rt8Wb";
-const NEW_ID: &str = "p3Hn6Cy1Js5Fd0Ge";
-const ERASURE_SECONDS: u64 = 900;
+pub(super) const OLD_ID: &str = "q7Zk2Vx9Lm4Rt8Wb";
+pub(super) const NEW_ID: &str = "p3Hn6Cy1Js5Fd0Ge";
+pub(super) const ERASURE_SECONDS: u64 = 900;
 
 impl TestTenant {
     /// Creates a tenant with the row `OLD_ID` in a run, on nodes whose default retention is 0.
@@ -27,13 +27,18 @@ impl TestTenant {
         (tenant, position)
     }
 
-    async fn recreate(&self) {
+    pub(super) async fn recreate(&self) {
         self.call_operation(Delete, json!({})).await;
         self.call_operation(PutSchema, json!({})).await;
     }
 
     /// Sends the request through the last node, with `admin` on all tenants if `is_operator`.
-    async fn send_as(&self, is_operator: bool, operation: TenantOperation, body: Value) -> Value {
+    pub(super) async fn send_as(
+        &self,
+        is_operator: bool,
+        operation: TenantOperation,
+        body: Value,
+    ) -> Value {
         let conditions = RequestConditions { is_operator, ..Default::default() };
         let index = self.cluster.list_running_nodes().pop().unwrap();
         let reply =
@@ -54,7 +59,7 @@ impl TestTenant {
         ids
     }
 
-    async fn assert_position_is_hidden(&self, position: u64) {
+    pub(super) async fn assert_position_is_hidden(&self, position: u64) {
         let query = json!({"at_position": position, "queries": [{"type": "scan"}]});
         for (operation, body) in [
             (Query, query),

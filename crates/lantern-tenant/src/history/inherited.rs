@@ -1,0 +1,119 @@
+//! Histories that start with those of the name's earlier tenants.
+//!
+//! A node of protocol version 2 continues a deleted tenant's history in the next tenant of its name,
+//! and drops the predecessors of every manifest that it writes. So while such a node may join, the
+//! inherited part stays in the history and is hidden from reads. From write version 3 on, a manifest
+//! write *separates* it as a [`Predecessor`].
+
+use lantern_api::Position;
+use lantern_bucket::Priority;
+use lantern_run::RunError;
+
+use super::{
+    History, Predecessor, ValueReader,
+    archive::{Archive, Restoration},
+    index::Entry,
+    store_reminder,
+};
+use crate::{TenantContext, checkpoint_state::CheckpointState, scope::TenantScope};
+
+const PREDECESSOR_WRITE_VERSION: u8 = 3;
+
+/// The position and the Unix time in milliseconds at which a name was last created again.
+pub(super) type Recreation = (Position, u64);
+
+impl TenantContext {
+    /// Returns whether every node that can own a tenant keeps the predecessors of its manifest.
+    pub fn supports_predecessors(&self) -> bool {
+        self.get_write_version() >= PREDECESSOR_WRITE_VERSION
+    }
+}
+
+impl History {
+    /// Returns the last root at which the name was created again. Such a root has no objects.
+    async fn find_recreation_root(&self, reader: &ValueReader) -> Result<Option<Entry>, RunError> {
+        let (mut roots, _) = self.roots.list_range(reader, None, Position(u64::MAX)).await?;
+        roots.retain(|root| root.object_names.is_empty() && root.position > self.get_start().0);
+        while let Some(root) = roots.pop() {
+            let leaf = self.archives.find_last_leaf(reader, |leaf| leaf.position <= root.position);
+            let Some(leaf) = leaf.await? else { continue };
+            let archive: Archive = reader.read_value(&leaf.value).await?;
+            let record = archive.iterate_records().find(|(position, _)| *position == root.position);
+            let restoration = record.and_then(|(_, record)| Restoration::decode_record(record));
+            if restoration.is_some_and(|restoration| restoration.source_position.is_none()) {
+                return Ok(Some(root));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn find_recreation(
+        &self,
+        scope: &TenantScope,
+    ) -> Result<Option<Recreation>, RunError> {
+        let root =
+            self.find_recreation_root(&ValueReader::from_scope(scope, Priority::Query)).await?;
+        Ok(root.map(|root| (root.position, root.time_ms)))
+    }
+
+    /// Removes and returns what precedes the last recreation.
+    async fn split_inherited(&mut self, reader: &ValueReader) -> Result<Option<Self>, RunError> {
+        let Some(root) = self.find_recreation_root(reader).await? else { return Ok(None) };
+        let is_old_root = |other: &Entry| other.position < root.position;
+        let is_old_archive = |archive: &Entry| archive.position <= root.position;
+        let mut inherited = self.clone();
+        inherited.roots.retain_prefix(reader, is_old_root).await?;
+        inherited.archives.retain_prefix(reader, is_old_archive).await?;
+        inherited.tail = Archive::new(root.position, Default::default());
+        inherited.reminder_time_ms = root.time_ms + self.retention_ms;
+        self.roots.remove_prefix(reader, is_old_root).await?;
+        self.archives.remove_prefix(reader, is_old_archive).await?;
+        Ok(Some(inherited))
+    }
+}
+
+impl CheckpointState {
+    /// Returns an upper bound of the deadline of the history's inherited part, or `None` if the
+    /// history is known to have no such part.
+    pub fn get_inherited_deadline_ms(&self) -> Option<u64> {
+        let history = self.history.as_ref()?;
+        match &self.trailer {
+            Some(trailer) => trailer.inherited_deadline_ms,
+            None => Some(history.last_time_ms + history.retention_ms),
+        }
+    }
+
+    /// Returns the end of the history's inherited part, if it has one.
+    pub(super) async fn find_recreation(
+        &self,
+        scope: &TenantScope,
+    ) -> Result<Option<Recreation>, RunError> {
+        match self.history.as_ref().filter(|_| self.get_inherited_deadline_ms().is_some()) {
+            Some(history) => history.find_recreation(scope).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Turns the history's inherited part into a predecessor.
+    pub async fn separate_inherited_history(
+        &mut self,
+        scope: &TenantScope,
+    ) -> Result<(), RunError> {
+        let (Some(deadline_ms), Some(history)) =
+            (self.get_inherited_deadline_ms(), &mut self.history)
+        else {
+            return Ok(());
+        };
+        let trailer = self.trailer.get_or_insert_default();
+        let reader = ValueReader::from_scope(scope, Priority::Checkpoint);
+        if let Some(mut inherited) = history.split_inherited(&reader).await? {
+            inherited.reminder_time_ms = inherited.reminder_time_ms.min(deadline_ms);
+            store_reminder(scope, inherited.get_erasure_time_ms()).await?;
+            let (position, time_ms) = history.get_start();
+            let predecessor = Predecessor::store(scope, &inherited, position, time_ms).await?;
+            trailer.predecessors.push(predecessor);
+        }
+        trailer.inherited_deadline_ms = None;
+        Ok(())
+    }
+}
