@@ -1,6 +1,9 @@
 //! The flags of `lantern import`.
 
-use std::{num::NonZeroUsize, path::PathBuf};
+use std::{
+    num::{NonZeroU64, NonZeroUsize},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
@@ -45,6 +48,9 @@ pub struct ImportArguments {
     /// boolean, date-dmy, date-mdy, json, python, string-array, number-array, boolean-array, hex or skip
     #[arg(long, value_name = "NAME=TYPE", value_parser = parse_column_type)]
     pub(crate) column_type: Vec<(String, ColumnType)>,
+    /// The line of a CSV file's header, counted from 1 [default: detected]
+    #[arg(long, value_name = "LINE")]
+    pub(crate) header_line: Option<NonZeroU64>,
     /// How CSV cells are quoted [default: double; detected in a tab-separated file]
     #[arg(long)]
     pub(crate) quoting: Option<Quoting>,

@@ -10,7 +10,6 @@ use lantern_api::{
     limits::{MAX_ID_BYTES, MAX_REQUEST_ID_BYTES, MAX_ROW_BYTES},
 };
 use serde_json::Value;
-use twox_hash::XxHash3_128;
 
 use crate::{
     ImportArguments,
@@ -101,14 +100,14 @@ pub(crate) fn convert_record(
     dataset: &Dataset,
 ) -> Result<(Operation, u64)> {
     let Dataset { arguments, schema, .. } = dataset;
-    // A repeated import overwrites its own rows, and equal records on two lines stay two rows.
-    let generate_id = |fields: &Fields| {
-        let identity = serde_json::to_vec(&(&file.shard_name, location.to_string(), fields));
-        format!("{:032x}", XxHash3_128::oneshot(&identity.expect("fields have only string keys")))
-    };
+    let generate_id =
+        |id_fields: &Fields| dataset.id_generator.generate_id(file, location, id_fields);
     let mut operation = match record {
         Record::Operation(operation) => operation,
         Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
+        Record::Converted { fields, id_fields } => {
+            convert_flat_record(fields, arguments, schema, |_| generate_id(&id_fields))?
+        }
     };
     let (key, row_bytes) = match &mut operation {
         Operation::Upsert(Upsert { id, fields }) => (vec![&*id], prepare_fields(fields, schema)?),

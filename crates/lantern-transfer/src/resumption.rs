@@ -260,7 +260,7 @@ fn hash_inputs(dataset: &Dataset) -> Result<Option<String>> {
     let ImportArguments { format, id_key, label, column_type, encoding, skip_invalid, .. } =
         arguments;
     let inputs = (
-        (files, arguments.quoting, arguments.generate_ids),
+        (files, arguments.header_line, arguments.quoting, arguments.generate_ids),
         (format, id_key, label, column_type, encoding, skip_invalid),
     );
     Ok(Some(format!("{:032x}", XxHash3_128::oneshot(format!("{inputs:?}").as_bytes()))))

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
-use lantern_api::Fields;
+use lantern_api::{Fields, Schema};
+use serde_json::Value;
 
 use super::{
     ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, Record, decode_utf8,
@@ -17,6 +18,8 @@ use crate::{ImportArguments, batch::EDGE_KEYS};
 pub(super) struct CsvTable {
     dialect: Dialect,
     column_names: Vec<String>,
+    /// With `--generate-ids`, the columns as this file alone gives them.
+    id_columns: Vec<(String, ColumnType)>,
 }
 
 impl CsvTable {
@@ -34,11 +37,16 @@ impl CsvTable {
             false => &[],
         };
         let (mut column_names, mut column_indexes) = (Vec::new(), Vec::new());
+        let mut id_inference =
+            arguments.generate_ids.then(|| TableInference::new(&Schema::default(), &[]));
         for (number, cell) in (1..).zip(dialect.header.iterate_cells()) {
             let name = match decode_utf8(cell.bytes).context("the header row")? {
                 "" => &format!("column_{number}"),
                 name => name,
             };
+            if let Some(id_inference) = &mut id_inference {
+                id_inference.add_column(name, key_names, dialect.delimiter);
+            }
             let (name, index) = inference.add_column(name, key_names, dialect.delimiter);
             column_names.push(name);
             column_indexes.push(index);
@@ -52,6 +60,12 @@ impl CsvTable {
             if row.fits_columns(column_indexes.len()) && !row.has_text_after_quote {
                 for (index, cell) in column_indexes.iter().zip(row.iterate_cells()) {
                     inference.observe_cell(*index, cell, &file.name, row.line);
+                }
+                if let Some(id_inference) = &mut id_inference {
+                    for (index, cell) in row.iterate_cells().take(column_indexes.len()).enumerate()
+                    {
+                        id_inference.observe_cell(index, cell, &file.name, row.line);
+                    }
                 }
             }
         };
@@ -77,7 +91,8 @@ impl CsvTable {
                 observe_row(&row);
             }
         }
-        Ok(Some(Self { dialect, column_names }))
+        let id_columns = id_inference.map(TableInference::resolve_id_types).unwrap_or_default();
+        Ok(Some(Self { dialect, column_names, id_columns }))
     }
 
     pub(super) fn read_chunks(
@@ -88,8 +103,10 @@ impl CsvTable {
     ) -> Result<()> {
         let columns: Arc<[(String, ColumnType)]> =
             self.column_names.iter().map(|name| (name.clone(), column_types[name])).collect();
+        let id_columns: Arc<[(String, ColumnType)]> = self.id_columns.as_slice().into();
         let (input, handle) = file.open_text()?;
-        let mut chunks = ChunkBuilder::new(handle, sink, move |row| parse_row(&columns, &row));
+        let mut chunks =
+            ChunkBuilder::new(handle, sink, move |row| parse_row(&columns, &id_columns, &row));
         self.dialect.visit_rows(input, |row| {
             chunks.push_record(row.line, row.clone(), row.bytes.len() + row.count_cells())
         })?;
@@ -133,7 +150,11 @@ fn holds_column_sums(last_row: &Row, dialect: &Dialect, file: &InputFile) -> Res
     Ok(false)
 }
 
-fn parse_row(columns: &[(String, ColumnType)], row: &Row) -> Result<Record> {
+fn parse_row(
+    columns: &[(String, ColumnType)],
+    id_columns: &[(String, ColumnType)],
+    row: &Row,
+) -> Result<Record> {
     ensure!(
         !row.has_text_after_quote,
         "text follows the closing quote of a cell; double each quote inside a quoted cell, or pass \
@@ -152,5 +173,23 @@ fn parse_row(columns: &[(String, ColumnType)], row: &Row) -> Result<Record> {
             fields.insert(name.clone(), value);
         }
     }
-    Ok(Record::Flat(fields))
+    Ok(match id_columns {
+        [] => Record::Flat(fields),
+        _ => Record::Converted { fields, id_fields: parse_id_fields(id_columns, row)? },
+    })
+}
+
+fn parse_id_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
+    let mut id_fields = Fields::new();
+    for ((name, column_type), cell) in columns.iter().zip(row.iterate_cells()) {
+        let text = decode_utf8(cell.bytes)?;
+        let value = match column_type.parse_cell(name, text) {
+            Ok(Some(Value::Array(elements))) if elements.iter().any(Value::is_f64) => {
+                Some(text.trim().into())
+            }
+            result => result.unwrap_or_else(|_| Some(text.into())),
+        };
+        id_fields.extend(value.map(|value| (name.clone(), value)));
+    }
+    Ok(id_fields)
 }

@@ -1,13 +1,17 @@
 //! All files of an import, read as one sequence of chunks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail};
 use lantern_api::{Fields, Schema, check_format_version};
+use serde_json::Value;
 
 use super::{
-    Chunk, ChunkSink, ColumnTypes, InputFile, Record, csv::CsvTable, inference::TableInference,
-    jsonl, parquet,
+    Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Record, csv::CsvTable,
+    generated_ids::IdGenerator, inference::TableInference, jsonl, parquet,
 };
 use crate::{
     ImportArguments, export::EXPORT_FORMAT_VERSION, file_type::Format, parquet_layout::ExportLayout,
@@ -18,6 +22,7 @@ pub(crate) struct Dataset {
     /// The tenant's schema, with the fields that the import adds.
     pub(crate) schema: Schema,
     pub(crate) files: Vec<Arc<InputFile>>,
+    pub(crate) id_generator: IdGenerator,
     /// For each file, its table if it is delimited text and not empty.
     tables: Vec<Option<CsvTable>>,
     /// The types of the CSV columns and of the partition keys.
@@ -77,15 +82,46 @@ impl Dataset {
             eprintln!("columns: {}", descriptions.join(", "));
         }
         let files = files.into_iter().map(Arc::new).collect();
-        Ok(Self { arguments, schema, files, tables, column_types })
+        let id_generator = IdGenerator::default();
+        let mut dataset = Self { arguments, schema, files, id_generator, tables, column_types };
+        if dataset.arguments.generate_ids {
+            dataset.id_generator = dataset.create_id_generator()?;
+        }
+        Ok(dataset)
+    }
+
+    /// Takes a pass over the files that share their shard name with another.
+    fn create_id_generator(&self) -> Result<IdGenerator> {
+        let mut file_indexes = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (index, file) in self.files.iter().enumerate() {
+            file_indexes.entry(&file.shard_name).or_default().insert(&file.path, index);
+        }
+        let mut generator = IdGenerator::default();
+        for indexes in file_indexes.into_values().filter(|indexes| indexes.len() > 1) {
+            let mut hash_counts = HashMap::new();
+            self.read_files(indexes.into_values(), |file, chunk| {
+                generator.count_collisions(file, chunk, &mut hash_counts);
+                Ok(())
+            })?;
+        }
+        Ok(generator)
     }
 
     /// Passes each chunk and its file to `sink`, in order; an error stops the reader.
     pub(crate) fn read_chunks(
         &self,
+        sink: impl FnMut(&Arc<InputFile>, Chunk) -> Result<()>,
+    ) -> Result<()> {
+        self.read_files(0..self.files.len(), sink)
+    }
+
+    fn read_files(
+        &self,
+        indexes: impl Iterator<Item = usize>,
         mut sink: impl FnMut(&Arc<InputFile>, Chunk) -> Result<()>,
     ) -> Result<()> {
-        for (index, file) in self.files.iter().enumerate() {
+        for index in indexes {
+            let file = &self.files[index];
             let partition_fields = self.parse_partitions(file).context(file.name.clone())?;
             let result = self.read_file(index, &mut |mut chunk| {
                 chunk.progress = (index as f64 + chunk.progress) / self.files.len() as f64;
@@ -106,26 +142,61 @@ impl Dataset {
         }
     }
 
-    fn parse_partitions(&self, file: &InputFile) -> Result<Fields> {
-        let mut fields = Fields::new();
-        for (key, text) in &file.partitions {
-            let column_type = self.column_types.get(key).unwrap_or(&super::ColumnType::String);
-            fields.extend(column_type.parse_cell(key, text)?.map(|value| (key.clone(), value)));
-        }
-        Ok(fields)
+    fn parse_partitions(&self, file: &InputFile) -> Result<Vec<PartitionField>> {
+        let parse_partition = |(name, text): &(String, String)| {
+            let column_type = self.column_types.get(name).unwrap_or(&ColumnType::String);
+            let id_value = self.arguments.generate_ids.then(|| {
+                let mut inference = TableInference::new(&Schema::default(), &[]);
+                inference.observe_partition(name, text, &file.name);
+                let value = inference.resolve_id_types()[0].1.parse_cell(name, text);
+                value.ok().flatten().unwrap_or_else(|| text.as_str().into())
+            });
+            Ok(PartitionField {
+                name: name.clone(),
+                value: column_type.parse_cell(name, text)?,
+                id_value,
+            })
+        };
+        file.partitions.iter().map(parse_partition).collect()
     }
 }
 
-/// Adds `default_fields` to the records of `chunk` that lack them.
-fn add_fields(chunk: Chunk, default_fields: Fields) -> Chunk {
+#[derive(Clone)]
+struct PartitionField {
+    name: String,
+    value: Option<Value>,
+    /// With `--generate-ids`, the value that this partition alone gives.
+    id_value: Option<Value>,
+}
+
+impl PartitionField {
+    fn add_to_record(&self, record: &mut Record) {
+        let add_default = |fields: &mut Fields, value: &Option<Value>| {
+            if let Some(value) = value {
+                fields.entry(&self.name).or_insert_with(|| value.clone());
+            }
+        };
+        if let (Record::Flat(fields), Some(_)) = (&mut *record, &self.id_value) {
+            *record =
+                Record::Converted { id_fields: fields.clone(), fields: std::mem::take(fields) };
+        }
+        match record {
+            Record::Flat(fields) => add_default(fields, &self.value),
+            Record::Converted { fields, id_fields } => {
+                add_default(fields, &self.value);
+                add_default(id_fields, &self.id_value);
+            }
+            Record::Operation(_) => {}
+        }
+    }
+}
+
+/// Adds `partition_fields` to the records of `chunk` that lack them.
+fn add_fields(chunk: Chunk, partition_fields: Vec<PartitionField>) -> Chunk {
     let parse_records = Box::new(move || {
         let mut records = (chunk.parse_records)();
-        for (name, value) in &default_fields {
-            for (_, record) in &mut records {
-                if let Ok(Record::Flat(fields)) = record {
-                    fields.entry(name).or_insert_with(|| value.clone());
-                }
-            }
+        for record in records.iter_mut().filter_map(|(_, record)| record.as_mut().ok()) {
+            partition_fields.iter().for_each(|field| field.add_to_record(record));
         }
         records
     });

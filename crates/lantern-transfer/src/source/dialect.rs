@@ -1,18 +1,18 @@
 //! Detection of the header, the delimiter and the quoting of delimited text.
 
-use std::{cmp::Reverse, io::Read};
+use std::io::Read;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use memchr::{memchr, memchr2};
 
 use super::{
     InputFile,
     column_type::is_missing_value,
+    header::find_header,
     tokenizer::{Quoting, Row, RowReader, decode_escape},
 };
 use crate::ImportArguments;
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The bytes that are searched for the header, which may follow a title and notes.
 const HEADER_SEARCH_BYTES: u64 = 256 << 10;
 
@@ -21,6 +21,7 @@ pub(super) struct Dialect {
     pub(super) header: Row,
     pub(super) delimiter: u8,
     quoting: Quoting,
+    has_header_flag: bool,
     /// The line of the last row, if that holds the sums of the others.
     pub(super) total_line: Option<u64>,
 }
@@ -36,13 +37,10 @@ impl Dialect {
         if prefix.is_empty() {
             return Ok(None);
         }
-        let mut dialect = find_header(&prefix, arguments).with_context(|| {
-            format!(
-                "no header row names the column {:?}, or \"source\" and \"target\"; pass the name \
-                 of the id column with --id-key, or --generate-ids if there is none",
-                arguments.id_key
-            )
-        })?;
+        let quoting = arguments.quoting.unwrap_or(Quoting::Double);
+        let (header, delimiter) = find_header(&prefix, quoting, arguments)?;
+        let has_header_flag = arguments.header_line.is_some();
+        let mut dialect = Self { header, delimiter, quoting, has_header_flag, total_line: None };
         let has_quoted_header = dialect.header.iterate_cells().any(|cell| cell.is_quoted);
         if arguments.quoting.is_none() && dialect.delimiter == b'\t' && !has_quoted_header {
             dialect.quoting = dialect.detect_tsv_quoting(file)?;
@@ -63,11 +61,18 @@ impl Dialect {
         let mut reader = RowReader::new(input, self.delimiter, self.quoting);
         let mut row = Row::default();
         while reader.read_row(&mut row)? {
-            if row.line > self.header.line
-                && row.bytes != self.header.bytes
-                && Some(row.line) != self.total_line
-            {
-                visit_row(&row)?;
+            if row.line <= self.header.line || Some(row.line) == self.total_line {
+                continue;
+            }
+            match (row.has_equal_cells(&self.header), self.header.count_used_cells()) {
+                (true, 2..) => {}
+                (true, _) if !self.has_header_flag => bail!(
+                    "line {} is either a record or a repeated header; pass --header-line {} if it \
+                     is a record, or else remove it",
+                    row.line,
+                    self.header.line
+                ),
+                _ => visit_row(&row)?,
             }
         }
         Ok(())
@@ -145,54 +150,4 @@ fn is_plain_text(bytes: &[u8]) -> bool {
     bytes.iter().any(u8::is_ascii_alphabetic)
         && !bytes.iter().any(|byte| b"\",;\t\r\n".contains(byte))
         && !str::from_utf8(bytes).is_ok_and(is_missing_value)
-}
-
-/// Takes the earliest header under any delimiter, and of several on one line, the widest.
-fn find_header(prefix: &[u8], arguments: &ImportArguments) -> Option<Dialect> {
-    let quoting = arguments.quoting.unwrap_or(Quoting::Double);
-    let tables = DELIMITERS.map(|delimiter| {
-        let (mut reader, mut row) = (RowReader::new(prefix, delimiter, quoting), Row::default());
-        let rows = std::iter::from_fn(|| reader.read_row(&mut row).ok()?.then(|| row.clone()));
-        (delimiter, rows.collect::<Vec<Row>>())
-    });
-    let select_dialect = |find_row: &dyn Fn(&[Row]) -> Option<&Row>| {
-        let dialects = tables.iter().filter_map(|(delimiter, rows)| {
-            Some(Dialect {
-                header: find_row(rows)?.clone(),
-                delimiter: *delimiter,
-                quoting,
-                total_line: None,
-            })
-        });
-        dialects.min_by_key(|dialect| (dialect.header.line, Reverse(dialect.header.count_cells())))
-    };
-    match select_dialect(&|rows| find_key_row(rows, &arguments.id_key)) {
-        None if arguments.generate_ids => {
-            select_dialect(&find_full_width_row).or_else(|| select_dialect(&<[Row]>::first))
-        }
-        dialect => dialect,
-    }
-}
-
-/// Finds the first row that names the id column or both ends of an edge.
-fn find_key_row<'a>(rows: &'a [Row], id_key: &str) -> Option<&'a Row> {
-    let index = (rows.iter()).position(|row| {
-        row.has_cell(id_key) || (row.has_cell("source") && row.has_cell("target"))
-    })?;
-    let row = &rows[index];
-    // In a table without an id column, "id" may be a value, such as the code of Indonesian.
-    let continues_table = rows[..index].last().is_some_and(|previous| {
-        row.count_cells() > 1
-            && previous.count_used_cells() == row.count_cells()
-            && (previous.line + 1 == row.line || previous.bytes.contains(&b'\n'))
-    });
-    (!continues_table).then_some(row)
-}
-
-/// Finds the first row that has several cells and is as wide as the median row.
-fn find_full_width_row(rows: &[Row]) -> Option<&Row> {
-    let mut cell_counts: Vec<usize> = rows.iter().map(Row::count_used_cells).collect();
-    cell_counts.sort_unstable();
-    let median_count = *cell_counts.get(rows.len() / 2).filter(|count| **count > 1)?;
-    rows.iter().find(|row| row.count_used_cells() >= median_count)
 }

@@ -7,17 +7,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::{Encoding, UTF_8};
 use percent_encoding::percent_decode_str;
 use tempfile::TempPath;
 use walkdir::{DirEntry, WalkDir};
 
+use super::decoder::TextDecoder;
 use crate::{
     ImportArguments,
     file_type::{Compression, Format, split_extensions},
 };
 
+const BUFFER_BYTES: usize = 256 << 10;
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 pub(crate) struct InputFile {
@@ -85,9 +86,9 @@ impl InputFile {
         Ok(Self {
             name: path.display().to_string(),
             shard_name: shard_path.display().to_string(),
-            path: spool.as_deref().unwrap_or(path).to_owned(),
+            path: std::path::absolute(spool.as_deref().unwrap_or(path))?,
             format,
-            partitions: parse_partitions(shard_path),
+            partitions: parse_partitions(shard_path).context("a partition's name is not UTF-8")?,
             spool,
             compression,
             encoding: arguments.encoding,
@@ -103,18 +104,18 @@ impl InputFile {
             Some(Compression::Gzip) => Box::new(flate2::read::MultiGzDecoder::new(file)),
             Some(Compression::Zstd) => Box::new(zstd::Decoder::new(file)?),
         };
-        let mut builder = DecodeReaderBytesBuilder::new();
-        builder.encoding(self.encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
-        Ok((BufReader::with_capacity(256 << 10, builder.build(bytes)), handle))
+        let input = BufReader::with_capacity(BUFFER_BYTES, bytes);
+        let text = TextDecoder::new(input, self.encoding.unwrap_or(UTF_8));
+        Ok((BufReader::with_capacity(BUFFER_BYTES, text), handle))
     }
 }
 
-fn parse_partitions(shard_path: &Path) -> Vec<(String, String)> {
-    let decode_text = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+fn parse_partitions(shard_path: &Path) -> Result<Vec<(String, String)>> {
+    let decode_text = |text| percent_decode_str(text).decode_utf8().map(String::from);
     (shard_path.parent().into_iter().flatten())
         .filter_map(|directory| directory.to_str()?.split_once('='))
         .filter(|(_, value)| *value != NULL_PARTITION)
-        .map(|(key, value)| (decode_text(key), decode_text(value)))
+        .map(|(key, value)| Ok((decode_text(key)?, decode_text(value)?)))
         .collect()
 }
 

@@ -99,6 +99,20 @@ impl TableInference {
         self.columns[index].observe_cell(cell, file_name, 1);
     }
 
+    /// Returns the name of each column, and the first type that fits it, even if that is ambiguous.
+    pub(super) fn resolve_id_types(self) -> Vec<(String, ColumnType)> {
+        let mut names: Vec<_> = self.column_indexes.into_iter().collect();
+        names.sort_by_key(|(_, index)| *index);
+        let resolve_type = |column: &ColumnInference| {
+            let has_quoted_string = self.has_unquoted_cell && column.has_optional_quotes;
+            match column.candidates.first().filter(|_| column.value_count > 0) {
+                Some(Boolean | Number | DecimalComma) if has_quoted_string => ColumnType::String,
+                candidate => candidate.copied().unwrap_or(ColumnType::String),
+            }
+        };
+        names.into_iter().map(|(name, index)| (name, resolve_type(&self.columns[index]))).collect()
+    }
+
     pub(super) fn resolve_types(self) -> Result<ColumnTypes> {
         let mut column_types = ColumnTypes::new();
         for (name, index) in self.column_indexes {

@@ -8,8 +8,11 @@ mod arrow_value;
 mod column_type;
 mod csv;
 mod dataset;
+mod decoder;
 mod dialect;
 mod files;
+mod generated_ids;
+mod header;
 mod inference;
 mod jsonl;
 mod literal;
@@ -33,7 +36,7 @@ const MAX_CHUNK_BYTES: usize = 1 << 20;
 pub(crate) const MAX_CHUNK_RECORD_COUNT: usize = 4000;
 
 /// Where a record is in its file, counted from 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Location {
     Line(u64),
     Row(u64),
@@ -51,6 +54,8 @@ impl fmt::Display for Location {
 pub(crate) enum Record {
     /// A row or an edge, told apart by its keys.
     Flat(Fields),
+    /// The same, if `fields` depend on the schema, the flags or other files, and it may need an id.
+    Converted { fields: Fields, id_fields: Fields },
     /// A line of an export.
     Operation(Operation),
 }
@@ -69,7 +74,10 @@ pub(crate) type ChunkSink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
 
 fn decode_utf8(bytes: &[u8]) -> Result<&str> {
     str::from_utf8(bytes).map_err(|_| {
-        anyhow::anyhow!("the text is not UTF-8; pass its encoding, such as --encoding windows-1252")
+        anyhow::anyhow!(
+            "the text is not UTF-8, or not valid in the encoding that --encoding or its byte-order \
+             mark names; pass its encoding, such as --encoding windows-1252"
+        )
     })
 }
 

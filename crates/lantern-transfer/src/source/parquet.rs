@@ -78,7 +78,7 @@ pub(super) fn check_columns(
         let name = field.name();
         ensure!(names.insert(name.clone()), "the file has the column {name:?} twice");
         ensure!(
-            !(has_interval(field) || has_variant(column))
+            is_supported(field, column)
                 || arguments.column_type.contains(&(name.clone(), ColumnType::Skip)),
             "column {name:?}: intervals, periods and variants are not supported; cast the column to \
              text or JSON, or pass --column-type \"{name}=skip\""
@@ -99,6 +99,10 @@ pub(super) fn check_columns(
         );
     }
     Ok(names)
+}
+
+fn is_supported(field: &Field, column: &parquet::schema::types::Type) -> bool {
+    !(has_interval(field) || has_variant(column))
 }
 
 /// The reader drops the months of an interval, and a period of pandas is stored as an ordinal.
@@ -131,9 +135,14 @@ pub(super) fn read_chunks(
     let converter = Arc::new(RowConverter {
         column_types: vector_types.chain(arguments.column_type.iter().cloned()).collect(),
         layout: ExportLayout::read_from_schema(metadata.schema())?,
+        generates_ids: arguments.generate_ids,
     });
+    let columns = metadata.parquet_schema().root_schema().get_fields();
     let column_indexes = (metadata.schema().fields().iter().enumerate())
-        .filter(|(_, field)| converter.column_types.get(field.name()) != Some(&ColumnType::Skip))
+        .filter(|(index, field)| {
+            !converter.is_skipped(field)
+                || (arguments.generate_ids && is_supported(field, &columns[*index]))
+        })
         .filter(|(_, field)| {
             !converter.layout.iter().any(|layout| layout.is_index_column(field.name()))
         })
@@ -171,12 +180,18 @@ struct RowConverter {
     column_types: ColumnTypes,
     /// Present if `lantern export` wrote the file.
     layout: Option<ExportLayout>,
+    generates_ids: bool,
 }
 
 impl RowConverter {
+    fn is_skipped(&self, field: &Field) -> bool {
+        self.column_types.get(field.name()) == Some(&ColumnType::Skip)
+    }
+
     fn convert_row(&self, batch: &RecordBatch, index: usize) -> Result<Record> {
         let mut fields = Fields::new();
-        for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        let columns = batch.schema_ref().fields().iter().zip(batch.columns());
+        for (field, column) in columns.clone().filter(|(field, _)| !self.is_skipped(field)) {
             let value = (self.convert_cell(field, column, index))
                 .with_context(|| format!("column {:?}", field.name()))?;
             if !value.is_null() {
@@ -186,6 +201,14 @@ impl RowConverter {
         match &self.layout {
             Some(layout) => {
                 layout.restore_operation(fields, batch.schema_ref()).map(Record::Operation)
+            }
+            None if self.generates_ids => {
+                let id_fields = columns
+                    .map(|(field, column)| {
+                        (field.name().clone(), convert_id_cell(field, column, index))
+                    })
+                    .filter(|(_, value)| !value.is_null());
+                Ok(Record::Converted { fields, id_fields: id_fields.collect() })
             }
             None => Ok(Record::Flat(fields)),
         }
@@ -198,11 +221,7 @@ impl RowConverter {
             && column.is_valid(index)
             && let Some((_, elements)) = get_list(column, index)
         {
-            let numbers = arrow_cast::cast(&elements, &DataType::Float32)
-                .context("the vector is not a list of numbers")?;
-            ensure!(numbers.null_count() == 0, "an element of the vector is null or not a number");
-            let numbers = numbers.as_primitive::<Float32Type>().values();
-            return Ok(encode_vector(numbers, VectorEncoding::Base64));
+            return encode_elements(&elements);
         }
         let converter = ColumnConverter { name: field.name(), column_type };
         let value = converter.convert_value(field, column, index)?;
@@ -211,4 +230,29 @@ impl RowConverter {
             _ => Ok(value),
         }
     }
+}
+
+fn encode_elements(elements: &dyn Array) -> Result<Value> {
+    let numbers = arrow_cast::cast(elements, &DataType::Float32)
+        .context("the vector is not a list of numbers")?;
+    ensure!(numbers.null_count() == 0, "an element of the vector is null or not a number");
+    Ok(encode_vector(numbers.as_primitive::<Float32Type>().values(), VectorEncoding::Base64))
+}
+
+/// Converts a cell for a generated id. One that needs `--column-type` counts as its text.
+fn convert_id_cell(field: &Field, column: &dyn Array, index: usize) -> Value {
+    if column.is_valid(index)
+        && let Some((element_field, elements)) = get_list(column, index)
+        && element_field.data_type().is_floating()
+        && let Ok(vector) = encode_elements(&elements)
+    {
+        return vector;
+    }
+    let convert_value = |column_type| {
+        ColumnConverter { name: field.name(), column_type }.convert_value(field, column, index).ok()
+    };
+    [None, Some(ColumnType::String), Some(ColumnType::Hex)]
+        .into_iter()
+        .find_map(convert_value)
+        .unwrap_or_default()
 }

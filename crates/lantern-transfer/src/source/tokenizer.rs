@@ -63,6 +63,12 @@ impl Row {
         self.iterate_cells().any(|cell| cell.bytes.eq_ignore_ascii_case(name.as_bytes()))
     }
 
+    /// Ignores quotes and trailing empty cells.
+    pub(super) fn has_equal_cells(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+            && self.cell_ends.iter().zip(&other.cell_ends).all(|(left, right)| left.0 == right.0)
+    }
+
     pub(super) fn fits_columns(&self, column_count: usize) -> bool {
         (self.count_used_cells()..=self.count_cells()).contains(&column_count)
     }

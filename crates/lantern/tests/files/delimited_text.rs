@@ -131,3 +131,62 @@ async fn totals_and_formula_errors_of_a_spreadsheet_are_left_out() {
         assert_eq!(import_column(&cluster, "", content).await, Ok(expected), "{content}");
     }
 }
+
+#[tokio::test]
+async fn a_record_is_never_taken_for_the_header() {
+    let cluster = start_cluster().await;
+    for (content, expected_count) in [
+        ("city,a,zip\nAustin,TX,\nBoise,ID,83702\nReno,NV,89501\n", 3),
+        ("city,a\nAustin,TX\n\nBoise,ID\nReno,NV\n", 3),
+        ("a\nego\nid\nsuperego\n", 3),
+        ("a\nan\na\nthe\n", 3),
+        ("title,a\nx,en|id\ny,en|fr\n", 2),
+        ("a\nen|de\nen|fr\n", 2),
+        ("a\nen\nde\n\nen;id\n", 3),
+        ("city,a,\nAustin,TX,x\nReno,NV,y\n", 2),
+    ] {
+        assert_error_contains(import_column(&cluster, "", content).await, &["--header-line"]);
+        let result = import_column(&cluster, "--generate-ids", content).await;
+        assert_error_contains(result, &["--header-line 1"]);
+        let values =
+            import_column(&cluster, "--generate-ids --header-line 1", content).await.unwrap();
+        let count = values.as_array().unwrap().iter().filter(|value| value.is_string()).count();
+        assert_eq!(count, expected_count, "{content}");
+    }
+    for (flags, content, expected) in [
+        ("--header-line 3", "Author,Ann\n\nid,a\n1,x\n", json!(["x"])),
+        ("", "Author,Ann\n\nid,a,b,c\n1,x,,\n", json!(["x"])),
+        ("--generate-ids", "a,b,c\nx,TX,1\nx,NV,\n\nx,ID,3\n", json!(["x", "x", "x"])),
+        ("--generate-ids", "a,b,\nx,ID,\nx,TX,\n", json!(["x", "x"])),
+        ("", "id,a\ni,da\nid,a\n", json!(["da"])),
+        ("--generate-ids", "b,a\n\"t\n|id|n|\n\",x\nu,x\nv,x\n", json!(["x", "x", "x"])),
+    ] {
+        assert_eq!(import_column(&cluster, flags, content).await, Ok(expected), "{content}");
+    }
+}
+
+#[tokio::test]
+async fn bytes_that_are_malformed_in_their_encoding_make_a_record_invalid() {
+    let cluster = start_cluster().await;
+    let utf16 = "\u{feff}id\na\n".encode_utf16().chain([0xD800, 10]).flat_map(u16::to_le_bytes);
+    for (flag, content) in [
+        ("--encoding utf-8", b"id\na\ncaf\xe9\n".to_vec()),
+        ("--encoding shift_jis", b"id\na\ncaf\xe9\n".to_vec()),
+        ("--encoding shift_jis", b"id\na\ncaf\xe9".to_vec()),
+        ("", utf16.collect()),
+    ] {
+        cluster.write_file("a.csv", content);
+        let result = import_rows(&cluster, &format!("{flag} a.csv")).await;
+        assert_error_contains(result, &["line 3", "--encoding"]);
+    }
+    for (flag, character_bytes, character) in [
+        ("--encoding shift_jis", &b"\x93\xfa"[..], "日"),
+        ("--encoding windows-1252", b"\xe9", "é"),
+        ("--encoding utf-8", "\u{fffd}".as_bytes(), "\u{fffd}"),
+    ] {
+        // The cell spans several buffers of the decoder.
+        cluster.write_file("a.csv", [&b"id,a\n1,"[..], &character_bytes.repeat(200_000)].concat());
+        let rows = import_rows(&cluster, &format!("{flag} a.csv")).await.unwrap();
+        assert!(rows["1"]["a"] == character.repeat(200_000), "{flag}");
+    }
+}

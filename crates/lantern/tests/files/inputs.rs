@@ -1,8 +1,10 @@
 //! Declared fields, shards, generated ids and Python's JSON.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
-use crate::{assert_error_contains, import_rows, read_tenant, start_cluster};
+use crate::{assert_error_contains, harness::TestCluster, import_rows, read_tenant, start_cluster};
 
 #[tokio::test]
 async fn a_declaration_that_fits_no_row_fails_before_the_schema_changes() {
@@ -89,4 +91,62 @@ async fn json_may_hold_nan_and_vectors_as_text() {
         );
         assert_error_contains(import_rows(&cluster, "a.json").await, &["line 2", number, "string"]);
     }
+}
+
+async fn generate_ids(cluster: &TestCluster, arguments: &str) -> BTreeSet<String> {
+    let rows = import_rows(cluster, &format!("--generate-ids --id-key none {arguments}")).await;
+    rows.unwrap().as_object().unwrap().keys().cloned().collect()
+}
+
+fn write_shard(cluster: &TestCluster, path: &str, content: &str) {
+    std::fs::create_dir_all(cluster.directory.path().join(path).parent().unwrap()).unwrap();
+    cluster.write_file(path, content);
+}
+
+/// The expected ids are those that the release of format 3 gave with the first flags.
+#[tokio::test]
+async fn generated_ids_do_not_depend_on_the_schema_or_the_column_types() {
+    let cluster = start_cluster().await;
+    for (name, expected_ids) in [
+        ("pandas.csv", ["0021390da53d5c3b4c6e8de5d140b9b4", "464a5451467927d4eb1f3a8b52c9669b"]),
+        (
+            "postgresql.tsv",
+            ["1404565730509e9657bd026b364a8f19", "8d0cffc7b078a746a231ead917a0f67d"],
+        ),
+        (
+            "pandas.parquet",
+            ["38d0e394e689bc9924201c06183b078f", "5dca35640a439b54b610a163f487ba74"],
+        ),
+        ("partitioned", ["5816aadaded94abec0afa82dfb19b3f7", "9850c3cc00de887f849f7249a75210ec"]),
+    ] {
+        for flags in
+            ["--text body --vector v:2", "", "--column-type year=string --column-type groups=skip"]
+        {
+            let ids = generate_ids(&cluster, &format!("{flags} fixtures/papers/{name}")).await;
+            assert_eq!(Vec::from_iter(ids), expected_ids, "{name} {flags}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn generated_ids_do_not_depend_on_other_shards() {
+    let cluster = start_cluster().await;
+    write_shard(&cluster, "shards/zone=1/a.csv", "body,code\nx,10\n");
+    write_shard(&cluster, "shards/zone=1/a.jsonl", r#"{"body": "x"}"#);
+    let first_ids = generate_ids(&cluster, "shards").await;
+    write_shard(&cluster, "shards/zone=north/a.csv", "body,code\ny,A7\n");
+    let second_ids = generate_ids(&cluster, "shards").await;
+    assert_eq!((second_ids.len(), second_ids.intersection(&first_ids).count()), (3, 2));
+}
+
+#[tokio::test]
+async fn equal_records_in_files_of_one_name_get_different_ids() {
+    let cluster = start_cluster().await;
+    for directory in ["a", "b", "c"] {
+        write_shard(&cluster, &format!("{directory}/log.jsonl"), r#"{"body": "x"}"#);
+    }
+    let ids = generate_ids(&cluster, "a b c/log.jsonl").await;
+    assert_eq!(ids.len(), 3);
+    assert_eq!(generate_ids(&cluster, "c b a ./a").await, ids);
+    assert!(generate_ids(&cluster, "b").await.is_subset(&ids));
 }

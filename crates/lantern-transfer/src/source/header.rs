@@ -1,0 +1,120 @@
+//! The search for the header row of delimited text, under each delimiter.
+
+use std::cmp::Reverse;
+
+use anyhow::{Context, Result, bail};
+
+use super::tokenizer::{Quoting, Row, RowReader};
+use crate::ImportArguments;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// The leading rows of a file under one delimiter.
+struct Table {
+    delimiter: u8,
+    rows: Vec<Row>,
+}
+
+/// Returns the earliest header in `prefix` under any delimiter, and that delimiter. Of several on one
+/// line, it takes the widest.
+pub(super) fn find_header(
+    prefix: &[u8],
+    quoting: Quoting,
+    arguments: &ImportArguments,
+) -> Result<(Row, u8)> {
+    let tables = DELIMITERS.map(|delimiter| {
+        let (mut reader, mut row) = (RowReader::new(prefix, delimiter, quoting), Row::default());
+        let rows = std::iter::from_fn(|| reader.read_row(&mut row).ok()?.then(|| row.clone()))
+            .filter(|row| arguments.header_line.is_none_or(|line| row.line == line.get()));
+        Table { delimiter, rows: rows.collect() }
+    });
+    let select_header = |find_row: &dyn Fn(&[Row]) -> Option<&Row>| {
+        (tables.iter().filter_map(|table| Some((find_row(&table.rows)?, table.delimiter))))
+            .min_by_key(|(row, _)| (row.line, Reverse(row.count_cells())))
+    };
+    let header = match select_header(&|rows| find_key_row(rows, &arguments.id_key)) {
+        None if arguments.generate_ids => {
+            select_header(&find_full_width_row).or_else(|| select_header(&<[Row]>::first))
+        }
+        header => header,
+    };
+    let (header, delimiter) = header.with_context(|| {
+        format!(
+            "no header row names the column {:?}, or \"source\" and \"target\"; pass the name \
+             of the id column with --id-key, --generate-ids if there is none, or the line of the \
+             header with --header-line",
+            arguments.id_key
+        )
+    })?;
+    let earlier_header = tables.iter().find_map(|table| {
+        find_earlier_header(
+            &table.rows,
+            header.line,
+            table.delimiter == delimiter,
+            arguments.generate_ids,
+        )
+    });
+    if let Some(earlier) = earlier_header {
+        bail!(
+            "the header is either line {0} or line {1}; pass --header-line {0} or --header-line {1}",
+            earlier.line,
+            header.line
+        );
+    }
+    Ok((header.clone(), delimiter))
+}
+
+/// Finds the first row that names the id column or both ends of an edge.
+fn find_key_row<'a>(rows: &'a [Row], id_key: &str) -> Option<&'a Row> {
+    let index = (rows.iter()).position(|row| {
+        row.has_cell(id_key) || (row.has_cell("source") && row.has_cell("target"))
+    })?;
+    let (row, later_rows) = (&rows[index], &rows[index + 1..]);
+    let is_full_width = |earlier: &Row, min_cell_count: usize| {
+        earlier.fits_columns(row.count_cells())
+            && earlier.count_used_cells() >= row.count_used_cells().max(min_cell_count)
+    };
+    // In a table without an id column, "id" may be a value, such as the code of Indonesian.
+    let is_record = rows[..index].last().is_some_and(|previous| {
+        let is_adjacent = previous.line + 1 == row.line || previous.bytes.contains(&b'\n');
+        // Notes above a table often have two cells, a name and a value.
+        let continues_table = (is_adjacent && is_full_width(previous, 2))
+            || rows[..index].iter().filter(|earlier| is_full_width(earlier, 3)).count() > 1;
+        let valid_count =
+            later_rows.iter().filter(|later| later.fits_columns(row.count_cells())).count();
+        continues_table || 2 * valid_count < later_rows.len()
+    });
+    (!is_record).then_some(row)
+}
+
+/// Finds the first row that has several cells and is as wide as the median row.
+fn find_full_width_row(rows: &[Row]) -> Option<&Row> {
+    let mut cell_counts: Vec<usize> = rows.iter().map(Row::count_used_cells).collect();
+    cell_counts.sort_unstable();
+    let median_count = *cell_counts.get(rows.len() / 2).filter(|count| **count > 1)?;
+    rows.iter().find(|row| row.count_used_cells() >= median_count)
+}
+
+/// Finds a row above `header_line` that need not be a title: it may be the header of a table in which
+/// that line is a record.
+fn find_earlier_header(
+    rows: &[Row],
+    header_line: u64,
+    has_header_delimiter: bool,
+    generates_ids: bool,
+) -> Option<&Row> {
+    let index = rows.iter().position(|row| row.line == header_line)?;
+    let header = &rows[index];
+    if !has_header_delimiter && header.count_cells() == 1 {
+        return None;
+    }
+    rows[..index].iter().find(|row| {
+        let is_wide = 2 * row.count_used_cells() > header.count_used_cells();
+        let fits_columns = row.fits_columns(header.count_cells());
+        // With `--generate-ids` any row can be a header, also that of a single column.
+        let is_unkeyed_header =
+            generates_ids && (is_wide || (!fits_columns && row.line + 1 == header_line));
+        (is_wide && fits_columns)
+            || (has_header_delimiter && (is_unkeyed_header || index + 1 == rows.len()))
+    })
+}
