@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, Etag, Priority};
 use lantern_cache::{Cache, CacheOptions};
@@ -93,10 +93,7 @@ impl Database {
     /// Returns the tenants of this backup, or `None` if it is no backup.
     pub(crate) async fn read_catalog(&self) -> Result<Option<(BTreeSet<TenantName>, Etag)>> {
         let Some(object) = self.bucket.get(CATALOG_KEY, PRIORITY).await? else { return Ok(None) };
-        let names = String::from_utf8_lossy(&object.bytes)
-            .lines()
-            .map(TenantName::new)
-            .collect::<Result<_, _>>();
+        let names = decode_catalog(&object.bytes);
         Ok(Some((names.with_context(|| format!("object {CATALOG_KEY} is damaged"))?, object.etag)))
     }
 
@@ -113,6 +110,16 @@ impl Database {
 
     pub(crate) async fn contains_key(&self, key: &str) -> Result<bool> {
         Ok(self.bucket.get(key, PRIORITY).await?.is_some())
+    }
+
+    /// Returns those of `keys` whose objects exist.
+    pub(crate) async fn filter_existing_keys(
+        &self,
+        keys: BTreeSet<String>,
+    ) -> Result<BTreeSet<String>> {
+        let reads = keys.iter().map(|key| self.bucket.get_range(key, 0..1, PRIORITY));
+        let objects = try_join_all(reads).await?;
+        Ok(keys.into_iter().zip(objects).filter_map(|(key, object)| object.map(|_| key)).collect())
     }
 
     /// Copies those objects of the checkpoint of `manifest` whose new keys `copied_keys` lacks, and adds them.
@@ -174,6 +181,13 @@ impl Database {
         }
         Ok(summary)
     }
+}
+
+/// Returns the names in the object [`CATALOG_KEY`], without a truncated last one.
+pub fn decode_catalog(bytes: &[u8]) -> Result<BTreeSet<TenantName>> {
+    let text = String::from_utf8_lossy(bytes);
+    let lines = text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
+    Ok(lines.map(TenantName::new).collect::<Result<_, _>>()?)
 }
 
 /// Returns the objects of the tenant's present state.

@@ -57,13 +57,20 @@ impl ManifestObjects {
 impl Database {
     /// Reads the present manifests of `tenants` in this backup, or of all if that is empty.
     pub(crate) async fn read_manifests(&self, tenants: &[TenantName]) -> Result<ManifestObjects> {
-        let (all_names, _) = self.read_catalog().await?.context("the source is not a backup")?;
-        let names = if tenants.is_empty() { all_names } else { tenants.iter().cloned().collect() };
+        let (catalog, _) = self.read_catalog().await?.context("the source is not a backup")?;
+        // The catalog has no checksum and a listing may lag, so each completes the other.
+        let names = match tenants {
+            [] => &catalog | &self.list_tenants().await?,
+            _ => tenants.iter().cloned().collect(),
+        };
         let reads = stream::iter(names).map(async |name| {
             let object = self.bucket.get(&get_manifest_key(&name), PRIORITY).await?;
             anyhow::Ok((name, object.map(|object| object.bytes)))
         });
-        reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await.map(ManifestObjects)
+        let mut objects =
+            ManifestObjects(reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?);
+        objects.0.retain(|name, object| object.is_some() || catalog.contains(name));
+        Ok(objects)
     }
 
     /// Stores the present manifests of this backup.

@@ -5,6 +5,7 @@
 //! every tenant at its old state or at its new one.
 
 mod backup;
+mod claim;
 mod database;
 mod generations;
 mod keys;
@@ -14,10 +15,10 @@ mod restore;
 mod tail;
 
 pub use backup::{BackupOptions, back_up_database};
-pub use database::{Database, TransferSummary};
+pub use database::{Database, TransferSummary, decode_catalog};
 pub use generations::{Generation, ManifestObjects};
 pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
-pub use record::{RECORD_KEY, decode_generations};
+pub use record::{RECORD_KEY, decode_generations, is_record_lost};
 pub use restore::{RestoreOptions, restore_database};
 
 /// How many tenants are transferred at once.

@@ -5,8 +5,8 @@
 
 use anyhow::{Context, Result, ensure};
 use lantern_api::format_time_ms;
-use lantern_bucket::{Etag, ListRequest};
-use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
+use lantern_bucket::{Bucket, BucketError, Etag, ListRequest};
+use lantern_cluster::{MEMBER_LIST_KEY, read_database_id, refuse_incomplete_restore};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -51,6 +51,11 @@ impl BackupRecord {
         );
         let (mut record, etag) = target.read_record().await?;
         let database_id = read_database_id(&source.bucket).await?;
+        database_id.as_deref().map(refuse_incomplete_restore).transpose()?;
+        ensure!(
+            etag.is_some() || !is_record_lost(&target.bucket).await?,
+            "object {RECORD_KEY} is missing; put it back, or delete the backup's {GENERATION_PREFIX}"
+        );
         match &record.database_id {
             _ if options.adopts_target => {}
             Some(id) => ensure!(
@@ -113,6 +118,16 @@ impl BackupRecord {
 /// Returns the generations in the `bytes` of the object [`RECORD_KEY`], the oldest first.
 pub fn decode_generations(bytes: &[u8]) -> serde_json::Result<Vec<Generation>> {
     serde_json::from_slice(bytes).map(|record: BackupRecord| record.generations)
+}
+
+/// Returns whether the backup in `bucket` has a generation, but not the record that precedes it.
+pub async fn is_record_lost(bucket: &Bucket) -> Result<bool, BucketError> {
+    for object in bucket.list(GENERATION_PREFIX, PRIORITY).await? {
+        if bucket.get_range(&object.key, 0..1, PRIORITY).await?.is_some() {
+            return Ok(bucket.get(RECORD_KEY, PRIORITY).await?.is_none());
+        }
+    }
+    Ok(false)
 }
 
 impl Database {

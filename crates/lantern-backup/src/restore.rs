@@ -3,17 +3,22 @@
 //! Clients have seen positions that the backup lacks. A restored tenant starts far above them, so
 //! no position gets a second meaning and every `min_position` has been reached.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lantern_api::{Epoch, TenantName, format_time_ms};
-use lantern_cluster::MEMBER_LIST_KEY;
-use lantern_log::{Log, Manifest, ManifestState};
+use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
+use lantern_log::{Manifest, ManifestState};
 use lantern_tenant::{format_copied_key, has_history};
 
-use crate::{CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary, database::PRIORITY};
+use crate::{
+    CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary,
+    claim::{RestoreClaim, format_hash},
+    database::list_object_keys,
+};
 
 /// S3 rejects the requests of a host whose clock is further off; other stores may not.
 const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
@@ -30,6 +35,7 @@ pub struct RestoreOptions {
 
 /// Copies `tenants` from `backup` to `target`, whose cluster may be running. Without `tenants`, it
 /// copies all of them to a prefix that no node has used, and continues an interrupted restore.
+/// No node starts on a new database until this has succeeded.
 pub async fn restore_database(
     backup: &Database,
     target: &Database,
@@ -45,52 +51,94 @@ pub async fn restore_database(
         "this host's clock, from which new positions derive, is before the backup's time, {}",
         format_time_ms(backup_time_ms)
     );
-    let manifests = match time_ms {
-        Some(time_ms) => backup.read_generation(record?.find_generation(*time_ms)?).await?,
+    let database_id = record.as_ref().ok().and_then(|record| record.database_id.clone());
+    let generation = match time_ms {
+        Some(time_ms) => Some(record?.find_generation(*time_ms)?.clone()),
+        None => None,
+    };
+    let manifests = match &generation {
+        Some(generation) => backup.read_generation(generation).await?,
         None => backup.read_manifests(tenants).await?,
     };
     ensure!(!target.contains_key(CATALOG_KEY).await?, "the target is a backup");
-    ensure!(
-        !tenants.is_empty() || !target.contains_key(MEMBER_LIST_KEY).await?,
-        "the target holds a database; restore into an empty prefix, or name a tenant with --tenant"
-    );
-    let names =
-        if tenants.is_empty() { manifests.list_names() } else { tenants.iter().cloned().collect() };
+    let selected_names = BTreeSet::from_iter(tenants.iter().cloned());
+    for name in &selected_names {
+        let state = manifests.decode_manifest(name).with_context(|| name.clone())?.state;
+        ensure!(
+            state != ManifestState::Deleted,
+            "{name}: the tenant was deleted before the backup"
+        );
+    }
+    let command_hash = format_hash(&(database_id, generation, &selected_names, new_name))?;
+    let content_hash = format_hash(&(&command_hash, &manifests.0))?;
+    let names = if tenants.is_empty() { manifests.list_names() } else { selected_names };
     ensure!(!names.is_empty(), "the backup has no tenants");
-    if tenants.is_empty() {
-        let position = target.log.get_recovery_origin().0.to_string();
-        target.bucket.create(Log::RESTORED_KEY, position.into_bytes(), PRIORITY).await?;
+
+    let claim = RestoreClaim::claim_prefix(target, &command_hash).await?;
+    if claim.is_none() {
+        let target_id = read_database_id(&target.bucket).await?.unwrap_or_default();
+        if target_id.starts_with(&content_hash) && !target.contains_key(MEMBER_LIST_KEY).await? {
+            return Ok(TransferSummary {
+                unchanged_tenant_count: names.len(),
+                ..Default::default()
+            });
+        }
+        ensure!(
+            !tenants.is_empty(),
+            "the target holds a database; restore into an empty prefix, or name a tenant with --tenant"
+        );
     }
     progress.set_length(names.len() as u64);
-    let restores = stream::iter(names).map(async |name| {
+    let restores = stream::iter(names.clone()).map(async |name| {
         let restore = async {
             let (source, new_name) =
                 (manifests.decode_manifest(&name)?, new_name.as_ref().unwrap_or(&name));
-            restore_tenant(backup, target, source, new_name, tenants.is_empty()).await
+            restore_tenant(backup, target, source, new_name, claim.as_ref()).await
         };
-        let result = restore.await;
+        let result = restore.await.map(|()| true);
         progress.inc(1);
         (name, result)
     });
-    target.summarize_results(restores.buffer_unordered(TENANT_CONCURRENCY).collect().await, 0)
+    let summary = target
+        .summarize_results(restores.buffer_unordered(TENANT_CONCURRENCY).collect().await, 0)?;
+    if let Some(claim) = claim {
+        for name in target.list_tenants().await?.difference(&names) {
+            ensure!(
+                Some(name) == new_name.as_ref()
+                    || target.log.read_manifest(name).await?.is_none_or(|other| other.state
+                        == ManifestState::Deleted
+                        && !has_history(&other)),
+                "the target has tenant {name}, which the backup lacks; restore into an empty prefix"
+            );
+        }
+        claim.publish_database(&content_hash).await?;
+    }
+    Ok(summary)
 }
 
-/// Returns false if an earlier run of the whole restore has written the tenant.
 async fn restore_tenant(
     backup: &Database,
     target: &Database,
     source: Manifest,
     name: &TenantName,
-    is_whole_database: bool,
-) -> Result<bool> {
-    let is_deleted = source.state == ManifestState::Deleted;
-    ensure!(is_whole_database || !is_deleted, "the tenant was deleted before the backup");
-    let current = target.log.read_manifest(name).await?;
-    match &current {
-        Some(current) if current.state != ManifestState::Deleted && is_whole_database => {
-            return Ok(false);
+    claim: Option<&RestoreClaim<'_>>,
+) -> Result<()> {
+    let mut current = target.log.read_manifest(name).await?;
+    let mut old_keys = BTreeSet::new();
+    match (&current, claim) {
+        // An earlier run may have read an older state of the backup, so only its objects are kept.
+        (Some(old), Some(claim)) => {
+            claim.verify_ownership().await?;
+            old_keys = list_object_keys(old)?;
+            let tombstone = Manifest {
+                state: ManifestState::Deleted,
+                incarnation: Epoch(0),
+                checkpoint_state: Bytes::new(),
+                ..Manifest::clone(old)
+            };
+            current = Some(target.log.write_unowned_manifest(Some(old), tombstone).await?);
         }
-        Some(current) if current.state != ManifestState::Deleted || has_history(current) => {
+        (Some(old), None) if old.state != ManifestState::Deleted || has_history(old) => {
             bail!("the target has this tenant or its history; delete it with purge=true first")
         }
         _ => {}
@@ -98,14 +146,25 @@ async fn restore_tenant(
     let (position, epoch) = target.log.get_recovery_origin();
     let (position, epoch) = (position.max(source.checkpoint_position), epoch.max(source.epoch));
     let tombstone = target.log.reserve_name(name, current.as_ref(), position, epoch).await?;
-    if is_deleted {
-        return Ok(true);
+    if source.state == ManifestState::Deleted {
+        if current.is_some() {
+            // The reminder makes a node collect the objects of the earlier run.
+            target.context.run_with_reminders(&tombstone, async {}).await?;
+        }
+        return Ok(());
     }
 
-    let get_new_key = |key: &str| format_copied_key(&tombstone, key);
+    let mut copied_keys = target.filter_existing_keys(old_keys.clone()).await?;
+    let old_keys = BTreeMap::from_iter(
+        old_keys.into_iter().map(|key| (format_copied_key(&tombstone, &key), key)),
+    );
+    let get_new_key = |key: &str| {
+        let new_key = format_copied_key(&tombstone, key);
+        old_keys.get(&new_key).cloned().unwrap_or(new_key)
+    };
     let copy = async {
-        target.copy_objects(backup, &source, &mut BTreeSet::new(), get_new_key).await?;
-        anyhow::Ok(target.context.encode_recovered_state(&source, &tombstone).await?)
+        target.copy_objects(backup, &source, &mut copied_keys, get_new_key).await?;
+        anyhow::Ok(target.context.encode_recovered_state(&source, &tombstone, get_new_key).await?)
     };
     let checkpoint_state = target.context.run_with_reminders(&tombstone, copy).await??;
     let manifest = Manifest {
@@ -122,5 +181,5 @@ async fn restore_tenant(
         ..source
     };
     target.log.write_unowned_manifest(Some(&tombstone), manifest).await?;
-    Ok(true)
+    Ok(())
 }

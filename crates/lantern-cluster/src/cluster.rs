@@ -84,6 +84,10 @@ pub enum ClusterError {
     )]
     Backup,
     #[error(
+        "the prefix holds an incomplete restore; wait for `lantern restore`, or run it again. To serve only the tenants that it has written, delete the object cluster/id"
+    )]
+    IncompleteRestore,
+    #[error(
         "the prefix has the object {key}, but neither cluster/id nor cluster/members. If its database was deleted, delete the remaining objects too. To keep them instead, create an empty object cluster/members"
     )]
     LeftoverObject { key: String },

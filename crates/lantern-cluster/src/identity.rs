@@ -8,7 +8,10 @@ use crate::{Cluster, ClusterError, MEMBER_LIST_KEY};
 
 /// Holds 32 random hex digits and 8 of their checksum. It sorts before the member list, so a
 /// recursive delete takes it first.
-const DATABASE_ID_KEY: &str = "cluster/id";
+pub const DATABASE_ID_KEY: &str = "cluster/id";
+
+/// The id starts with this until `lantern restore` has written every tenant.
+pub const INCOMPLETE_RESTORE_PREFIX: &str = "restore-";
 
 /// Holds the names of a backup's tenants, one on each line, so a restore depends on no listing. It
 /// also tells a backup from a database.
@@ -34,9 +37,17 @@ pub async fn refuse_backup(bucket: &Bucket) -> Result<(), ClusterError> {
     }
 }
 
+/// Fails if `database_id` is the placeholder of a restore.
+pub fn refuse_incomplete_restore(database_id: &str) -> Result<(), ClusterError> {
+    match database_id.starts_with(INCOMPLETE_RESTORE_PREFIX) {
+        true => Err(ClusterError::IncompleteRestore),
+        false => Ok(()),
+    }
+}
+
 /// Fails if `bucket` has objects of tenants, but no database. A node writes such objects between the
 /// deletion of its database and its next poll, and a new database must not take them for its own.
-async fn refuse_leftover_objects(bucket: &Bucket) -> Result<(), ClusterError> {
+pub async fn refuse_leftover_objects(bucket: &Bucket) -> Result<(), ClusterError> {
     let requests = ["tenants/", "runs/", "blobs/"]
         .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
     let listings = requests.each_ref().map(|request| bucket.list_page(request, Priority::Log));
@@ -60,6 +71,11 @@ fn append_checksum(digits: &str) -> String {
     format!("{digits}{:08x}", twox_hash::XxHash3_64::oneshot(digits.as_bytes()) as u32)
 }
 
+/// Returns an id that is random after `prefix`.
+pub fn create_database_id(prefix: &str, runtime: &Runtime) -> String {
+    append_checksum(&format!("{prefix}{:032x}", runtime.random_u128())[..32])
+}
+
 fn is_intact(id: &str) -> bool {
     id.get(..32).is_some_and(|digits| append_checksum(digits) == id)
 }
@@ -72,10 +88,11 @@ pub(crate) async fn load_or_create_database_id(
         let (refusal, stored_id) = futures::join!(refuse_backup(bucket), read_database_id(bucket));
         refusal?;
         if let Some(id) = stored_id? {
+            refuse_incomplete_restore(&id)?;
             return Ok(id);
         }
         refuse_leftover_objects(bucket).await?;
-        let id = append_checksum(&format!("{:032x}", runtime.random_u128()));
+        let id = create_database_id("", runtime);
         let outcome =
             bucket.create(DATABASE_ID_KEY, id.clone().into_bytes(), Priority::Log).await?;
         if outcome != CreateOutcome::Exists {

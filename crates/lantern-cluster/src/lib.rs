@@ -35,7 +35,11 @@ mod view;
 
 pub use bucket_health::TransferTest;
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
-pub use identity::{BACKUP_CATALOG_KEY, BACKUP_TIME_KEY, read_database_id, refuse_backup};
+pub use identity::{
+    BACKUP_CATALOG_KEY, BACKUP_TIME_KEY, DATABASE_ID_KEY, INCOMPLETE_RESTORE_PREFIX,
+    create_database_id, read_database_id, refuse_backup, refuse_incomplete_restore,
+    refuse_leftover_objects,
+};
 pub use lease::MEMBERSHIP_LEASE_WAIT;
 pub use member_list::{MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list};
 pub use memory_network::{MemoryNetwork, NetworkConditions};

@@ -1,15 +1,23 @@
-//! Checks the earlier states that a backup keeps. A run that several of them share is read once.
+//! Checks a backup's catalog and its earlier states. A run that several of them share is read once.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{TenantName, format_time_ms};
-use lantern_backup::{Generation, RECORD_KEY, decode_generations};
+use lantern_backup::{
+    CATALOG_KEY, Generation, RECORD_KEY, decode_catalog, decode_generations, is_record_lost,
+};
 use lantern_bucket::BucketError;
-use lantern_log::format::decode_manifest;
+use lantern_cluster::{DATABASE_ID_KEY, read_database_id, refuse_incomplete_restore};
+use lantern_log::{format::decode_manifest, get_manifest_key};
 
 use crate::{CONCURRENCY, PRIORITY, Verifier, report::Finding, tenant::check_checkpoint};
 
 impl Verifier<'_> {
     pub(crate) async fn check_generations(&mut self) -> Result<(), BucketError> {
+        if self.checks_whole_bucket
+            && let Some(finding) = self.check_completeness().await?
+        {
+            self.report.add_finding(finding, None);
+        }
         for generation in self.read_generations().await?.iter().rev() {
             let findings = self.check_generation(generation).await?;
             // A concurrent backup has removed this generation, and so all older ones.
@@ -25,8 +33,34 @@ impl Verifier<'_> {
         Ok(())
     }
 
+    /// Returns a finding if a backup's catalog or a restored database lacks tenants.
+    async fn check_completeness(&self) -> Result<Option<Finding>, BucketError> {
+        let read_object = async |key: &str| self.bucket.get(key, PRIORITY).await;
+        let Some(catalog) = read_object(CATALOG_KEY).await? else {
+            // The catalog is written before the record, and a name before its manifest.
+            if read_object(RECORD_KEY).await?.is_some() && read_object(CATALOG_KEY).await?.is_none()
+            {
+                return Ok(Some(Finding::new_missing(CATALOG_KEY.into())));
+            }
+            let id = read_database_id(self.bucket).await?.unwrap_or_default();
+            let error = refuse_incomplete_restore(&id).err();
+            return Ok(error.map(|error| Finding::new_invalid(DATABASE_ID_KEY, error)));
+        };
+        let names = decode_catalog(&catalog.bytes).unwrap_or_default();
+        for tenant in self.verified_keys.keys().filter(|tenant| !names.contains(*tenant)) {
+            if read_object(&get_manifest_key(tenant)).await?.is_some() {
+                let problem = format!("the catalog lacks tenant {tenant}");
+                return Ok(Some(Finding::new_invalid(CATALOG_KEY, problem)));
+            }
+        }
+        Ok(None)
+    }
+
     async fn read_generations(&mut self) -> Result<Vec<Generation>, BucketError> {
         let Some(record) = self.bucket.get(RECORD_KEY, PRIORITY).await? else {
+            if is_record_lost(self.bucket).await? {
+                self.report.add_finding(Finding::new_missing(RECORD_KEY.into()), None);
+            }
             return Ok(Vec::new());
         };
         Ok(decode_generations(&record.bytes).unwrap_or_else(|error| {

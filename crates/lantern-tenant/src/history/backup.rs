@@ -8,7 +8,7 @@ use lantern_log::Manifest;
 use lantern_run::RunReference;
 use lantern_snapshot::{Snapshot, rename_state_objects};
 
-use super::{History, RootCandidate, copy::format_copied_key, restore::store_snapshot};
+use super::{History, RootCandidate, restore::store_snapshot};
 use crate::{
     TenantContext,
     checkpoint_state::CheckpointState,
@@ -97,22 +97,19 @@ impl TenantContext {
     }
 
     /// Returns the state of `backup` as the one that replaces `tombstone`. Its objects must have
-    /// been copied to the keys from [`format_copied_key`].
+    /// been copied to the keys from `get_new_key`.
     pub async fn encode_recovered_state(
         &self,
         backup: &Manifest,
         tombstone: &Manifest,
+        get_new_key: impl Fn(&str) -> String,
     ) -> Result<Bytes> {
         let mut state = CheckpointState::decode(&backup.checkpoint_state)?;
         let position = tombstone.checkpoint_position.next();
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
         let snapshot = Snapshot::open(self.store.clone(), position, &state.snapshot)?;
         let schema = snapshot.get_schema().clone();
-        state.snapshot = store_snapshot(
-            &scope,
-            snapshot.rename_objects(|key| format_copied_key(tombstone, key)),
-        )
-        .await?;
+        state.snapshot = store_snapshot(&scope, snapshot.rename_objects(get_new_key)).await?;
         (state.last_write_position, state.pins, state.history) = (position, Vec::new(), None);
         if schema.get_retention_ms() > 0 {
             let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());

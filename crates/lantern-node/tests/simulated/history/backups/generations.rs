@@ -101,7 +101,9 @@ async fn verify_reports_each_damaged_object_of_an_older_generation() {
     let (report, objects) = (verify_backup().await, super::read_objects(&backup, ""));
     assert_eq!((report.generation_count, report.damaged_objects.len()), (4, 0));
     let sizes = objects.iter().flat_map(|(_, object)| object).map(|object| object.len() as u64);
-    assert_eq!(report.read_bytes, sizes.sum::<u64>());
+    // The catalog is read again after the listed tenants.
+    let catalog_size = backup.inspect_object("backup").unwrap().len() as u64;
+    assert_eq!(report.read_bytes, sizes.sum::<u64>() + catalog_size);
     for (key, object) in objects.into_iter().filter(|(key, _)| key != "backup") {
         backup.overwrite_object(&key, Some("damaged".into()));
         assert_eq!(Vec::from_iter(verify_backup().await.damaged_objects.keys()), [&key]);
