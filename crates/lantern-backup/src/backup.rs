@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use lantern_api::{Position, TenantName};
+use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Etag;
 use lantern_cluster::read_database_id;
 use lantern_log::{Manifest, ManifestState, StoredManifest};
@@ -40,6 +40,10 @@ struct TenantBackup {
     /// before it is published, so the third has every commit from before the first was read.
     seen_positions: BTreeSet<Position>,
     is_written: bool,
+    /// Whether the backup had lost an object of `old_manifest`.
+    has_lost_objects: bool,
+    /// Whether the name may be one that only a database which an adoption replaced has had.
+    may_be_foreign: bool,
 }
 
 /// The parameters of [`back_up_database`].
@@ -80,7 +84,7 @@ pub async fn back_up_database(
     let backup = Backup {
         listed_keys: target.list_keys(RUN_PREFIX).await?,
         retained_keys: target.list_retained_keys(&record.generations).await?,
-        adopts_target: options.adopts_target,
+        adopts_target: options.adopts_target || record.is_adopting(),
         source,
         target,
         record,
@@ -90,32 +94,49 @@ pub async fn back_up_database(
     let mut results;
     if options.tenants.is_empty() {
         let names = source.list_tenants().await?;
-        results = back_up_tenants(&backup, names.clone(), progress).await?;
+        results = back_up_tenants(&backup, names.clone(), true, progress).await?;
         listing_deadline.await;
         let new_names = &source.list_tenants().await? - &names;
-        results.extend(back_up_tenants(&backup, new_names, progress).await?);
+        results.extend(back_up_tenants(&backup, new_names, true, progress).await?);
         ensure!(!results.is_empty(), "the source has no tenants under this prefix");
+        let (mut other_names, _) =
+            target.read_catalog().await?.context("the catalog is missing")?;
+        for (name, _) in &results {
+            other_names.remove(name);
+        }
+        results.extend(back_up_tenants(&backup, other_names, false, progress).await?);
     } else {
         results =
-            back_up_tenants(&backup, options.tenants.iter().cloned().collect(), progress).await?;
+            back_up_tenants(&backup, options.tenants.iter().cloned().collect(), true, progress)
+                .await?;
     }
     let summary = target.summarize_results(results, start_bytes);
+    if backup.record.is_adopting() {
+        let (summary, has_retention) = (summary?, backup.record.retention_ms > 0);
+        backup.record.finish_run(target, &backup.record_etag).await?;
+        if !has_retention {
+            // The next run deletes the replaced database's generation and objects.
+            Box::pin(back_up_database(source, target, &BackupOptions::default(), progress)).await?;
+        }
+        return Ok(summary);
+    }
     // A tenant that has failed stays at its old state, and must not cost the others a generation.
     let completion = backup.record.finish_run(target, &backup.record_etag).await;
     summary.and_then(|summary| completion.map(|()| summary))
 }
 
-/// Returns whether each tenant was written.
+/// Returns whether each tenant was written. With `requires_source`, the source must have each.
 async fn back_up_tenants(
     backup: &Backup<'_>,
     names: BTreeSet<TenantName>,
+    requires_source: bool,
     progress: &ProgressBar,
 ) -> Result<Vec<(TenantName, Result<bool>)>> {
     progress.set_length(progress.position() + names.len() as u64);
     let mut results = Vec::new();
     let mut groups = BTreeMap::<_, Vec<TenantBackup>>::new();
     let mut starts = stream::iter(&names)
-        .map(|name| backup.start_tenant(name))
+        .map(|name| backup.start_tenant(name, requires_source))
         .buffered(TENANT_CONCURRENCY)
         .zip(stream::iter(&names));
     while let Some((result, name)) = starts.next().await {
@@ -130,11 +151,14 @@ async fn back_up_tenants(
             Err(error) => results.push((name.clone(), Err(error))),
         }
     }
+    backup.verify_target_id().await?;
     // If this run is interrupted, a restore then reports the tenants that it has not reached.
     backup
         .target
         .extend_catalog(groups.values().flatten().map(|tenant| tenant.name.clone()).collect())
         .await?;
+    // A later adoption finds these names in the catalog, and its writes fail those of this run.
+    backup.verify_target_id().await?;
     // The tenants of one shared stream go together, so that it is read once and alone in memory.
     for mut group in groups.into_values() {
         for attempt_count in 1..=MAX_ATTEMPT_COUNT {
@@ -166,27 +190,65 @@ impl Backup<'_> {
     async fn read_tails(&self, manifests: impl Iterator<Item = &Manifest>) -> Result<Tails> {
         let tails = Tails::read_streams(&self.source.bucket, manifests).await?;
         ensure!(
-            read_database_id(&self.source.bucket).await? == self.record.database_id,
+            read_database_id(&self.source.bucket).await?.as_deref() == self.record.get_source_id(),
             "the source's database id has changed during the backup"
         );
         Ok(tails)
     }
 
-    async fn read_source_manifest(&self, name: &TenantName) -> Result<StoredManifest> {
-        self.source.log.read_manifest(name).await?.context("the source has no such tenant")
+    async fn verify_target_id(&self) -> Result<()> {
+        ensure!(
+            self.target.read_record().await?.0.get_source_id() == self.record.get_source_id(),
+            "another database has taken the backup with --adopt"
+        );
+        Ok(())
     }
 
-    async fn start_tenant(&self, name: &TenantName) -> Result<TenantBackup> {
+    /// A foreign name gets a tombstone at position 0, above which the source may later create it.
+    async fn read_source_manifest(
+        &self,
+        name: &TenantName,
+        may_be_foreign: bool,
+    ) -> Result<Manifest> {
+        if let Some(manifest) = self.source.log.read_manifest(name).await? {
+            return Ok(Manifest::clone(&manifest));
+        }
+        ensure!(
+            may_be_foreign,
+            "the source has no such tenant; if the backup has it, {ADOPTION_ADVICE}"
+        );
+        Ok(Manifest {
+            tenant: name.clone(),
+            counter: 0,
+            nonce: 0,
+            epoch: Epoch(0),
+            incarnation: Epoch(0),
+            owner: None,
+            state: ManifestState::Deleted,
+            binding: None,
+            closed_extents: Vec::new(),
+            checkpoint_position: Position(0),
+            checkpoint_state: Bytes::new(),
+        })
+    }
+
+    async fn start_tenant(&self, name: &TenantName, requires_source: bool) -> Result<TenantBackup> {
         let old_manifest = self.target.log.read_manifest(name).await?;
+        let old_keys =
+            old_manifest.as_deref().map(list_object_keys).transpose()?.unwrap_or_default();
+        let mut copied_keys =
+            self.target.filter_existing_keys(&old_keys - &self.listed_keys).await?;
+        copied_keys.extend(&old_keys & &self.listed_keys);
+        let was_deleted =
+            old_manifest.as_ref().is_some_and(|old| old.state == ManifestState::Deleted);
+        let may_be_foreign = !requires_source && (self.adopts_target || was_deleted);
         Ok(TenantBackup {
             name: name.clone(),
-            copied_keys: old_manifest
-                .as_deref()
-                .map(list_object_keys)
-                .transpose()?
-                .unwrap_or_default(),
+            has_lost_objects: copied_keys != old_keys,
+            may_be_foreign,
+            copied_keys,
             old_manifest,
-            attempt: Ok((Manifest::clone(&*self.read_source_manifest(name).await?), Vec::new())),
+            attempt: Ok((self.read_source_manifest(name, may_be_foreign).await?, Vec::new())),
             seen_positions: BTreeSet::new(),
             is_written: false,
         })
@@ -215,10 +277,10 @@ impl Backup<'_> {
     }
 
     async fn copy_checkpoint(&self, tenant: &mut TenantBackup) -> Result<Manifest> {
-        let manifest = self.read_source_manifest(&tenant.name).await?;
+        let manifest = self.read_source_manifest(&tenant.name, tenant.may_be_foreign).await?;
         tenant.seen_positions.insert(manifest.checkpoint_position);
         if manifest.state == ManifestState::Deleted {
-            return Ok(Manifest::clone(&manifest));
+            return Ok(manifest);
         }
         let old_manifest = tenant.old_manifest.as_deref();
         let old_keys = old_manifest.map(list_object_keys).transpose()?.into_iter().flatten();
@@ -242,7 +304,7 @@ impl Backup<'_> {
         *records = tails.resolve_records(&self.source.bucket, manifest).await?;
         // Only a checkpoint beyond these records can have let a later one be trimmed unseen.
         let last_position = Position(manifest.checkpoint_position.0 + records.len() as u64);
-        let current = self.read_source_manifest(&tenant.name).await?;
+        let current = self.read_source_manifest(&tenant.name, false).await?;
         ensure!(
             current.checkpoint_position <= last_position,
             "its checkpoints keep overtaking the backup"
@@ -263,6 +325,7 @@ impl Backup<'_> {
             );
             if (old.checkpoint_position, old.state == ManifestState::Deleted)
                 == (position, is_deleted)
+                && !tenant.has_lost_objects
                 && list_object_keys(source)?.is_subset(&list_object_keys(old)?)
                 && (!records.is_empty()
                     || list_object_keys(old)?.is_subset(&list_object_keys(source)?))

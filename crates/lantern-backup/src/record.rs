@@ -2,6 +2,9 @@
 //!
 //! Each run replaces it first. Only the run that has done so last deletes objects or adds a
 //! generation, so no run deletes the objects of a generation that it has not seen.
+//!
+//! An adoption replaces the tenants one by one, so it first stores the old state as a generation.
+//! That generation stands for the backup until every tenant has been replaced.
 
 use anyhow::{Context, Result, ensure};
 use lantern_api::format_time_ms;
@@ -16,7 +19,9 @@ use crate::{
     lineage::continues_backup,
 };
 
-pub(crate) const ADOPTION_ADVICE: &str = "restore it if the source has lost data, back up to a new prefix, or pass --adopt to overwrite it";
+pub(crate) const ADOPTION_ADVICE: &str = "restore it if the source has lost data, back up to a new prefix, or pass --adopt without --tenant to overwrite it";
+/// Precedes the source's id until an adoption is complete. Earlier releases then refuse the backup.
+const ADOPTION_PREFIX: &str = "adopting:";
 /// The key of the object that names a backup's generations.
 pub const RECORD_KEY: &str = "backup.json";
 
@@ -29,7 +34,7 @@ pub(crate) struct BackupRecord {
     /// A random number and the start of the last run.
     nonce: u64,
     pub start_time_ms: u64,
-    retention_ms: u64,
+    pub retention_ms: u64,
     /// From the oldest to the newest.
     pub generations: Vec<Generation>,
 }
@@ -56,10 +61,15 @@ impl BackupRecord {
             etag.is_some() || !is_record_lost(&target.bucket).await?,
             "object {RECORD_KEY} is missing; put it back, or delete the backup's {GENERATION_PREFIX}"
         );
+        let adopts_all = options.adopts_target && options.tenants.is_empty();
+        ensure!(
+            !record.is_adopting() || options.tenants.is_empty(),
+            "an adoption of the backup is incomplete; run a backup without --tenant first"
+        );
         match &record.database_id {
-            _ if options.adopts_target => {}
+            _ if adopts_all => {}
             Some(id) => ensure!(
-                Some(id) == database_id.as_ref(),
+                database_id.is_some() && record.get_source_id() == database_id.as_deref(),
                 "the backup is of database {id:?}, and the source's id is {:?}; {ADOPTION_ADVICE}",
                 database_id.as_deref().unwrap_or("missing")
             ),
@@ -68,15 +78,27 @@ impl BackupRecord {
                 "the backup has commits that the source lacks, so it may be of another database; {ADOPTION_ADVICE}"
             ),
         }
+        let replaces_backup = adopts_all && target.contains_key(CATALOG_KEY).await?;
         target.extend_catalog(Default::default()).await?;
         let mut expired_keys = target.list_keys(GENERATION_PREFIX).await?;
-        (record.database_id, record.nonce) = (database_id, target.runtime.random_u64());
+        if !replaces_backup && !record.is_adopting() {
+            record.database_id = database_id.clone();
+        }
+        record.nonce = target.runtime.random_u64();
         record.start_time_ms = target.get_unix_time_ms();
         if let Some(retention) = options.retention {
             record.retention_ms = retention.as_millis().try_into()?;
         }
         record.remove_expired_generations();
-        let etag = target.write_record(&record, etag.as_ref()).await?;
+        let mut etag = target.write_record(&record, etag.as_ref()).await?;
+        if replaces_backup {
+            if !record.is_adopting() {
+                record.generations.push(target.write_generation().await?);
+            }
+            record.database_id =
+                Some(format!("{ADOPTION_PREFIX}{}", database_id.unwrap_or_default()));
+            etag = target.write_record(&record, Some(&etag)).await?;
+        }
         for generation in &record.generations {
             expired_keys.remove(&generation.format_key());
         }
@@ -84,13 +106,25 @@ impl BackupRecord {
         Ok((record, etag))
     }
 
-    /// Adds the present state of `target` as a generation, if it keeps any.
+    pub fn is_adopting(&self) -> bool {
+        self.database_id.as_ref().is_some_and(|id| id.starts_with(ADOPTION_PREFIX))
+    }
+
+    /// Returns the id of the database that may write this backup.
+    pub fn get_source_id(&self) -> Option<&str> {
+        let id = self.database_id.as_deref()?;
+        id.strip_prefix(ADOPTION_PREFIX).map_or(Some(id), |id| (!id.is_empty()).then_some(id))
+    }
+
+    /// Completes an adoption, and adds the present state of `target` as a generation, if it keeps any.
     pub async fn finish_run(mut self, target: &Database, etag: &Etag) -> Result<()> {
         if self.retention_ms > 0 {
             self.generations.push(target.write_generation().await?);
-            target.write_record(&self, Some(etag)).await?;
+        } else if !self.is_adopting() {
+            return Ok(());
         }
-        Ok(())
+        self.database_id = self.get_source_id().map(str::to_owned);
+        target.write_record(&self, Some(etag)).await.map(drop)
     }
 
     /// Keeps every generation that has been the newest at some time within the retention.
@@ -100,7 +134,8 @@ impl BackupRecord {
             0 => self.generations.len(),
             _ => self.generations.iter().rposition(|old| old.time_ms <= cutoff_ms).unwrap_or(0),
         };
-        self.generations.drain(..expired_count);
+        let max_count = self.generations.len().saturating_sub(self.is_adopting().into());
+        self.generations.drain(..expired_count.min(max_count));
     }
 
     /// Returns the generation that was the newest at `time_ms`.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lantern_api::{Epoch, TenantName, format_time_ms};
+use lantern_bucket::BucketError;
 use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
 use lantern_log::{Manifest, ManifestState};
 use lantern_tenant::{format_copied_key, has_history};
@@ -18,6 +19,7 @@ use crate::{
     CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
     database::list_object_keys,
+    record::BackupRecord,
 };
 
 /// S3 rejects the requests of a host whose clock is further off; other stores may not.
@@ -44,7 +46,10 @@ pub async fn restore_database(
 ) -> Result<TransferSummary> {
     ensure!(new_name.is_none() || tenants.len() == 1, "--as needs exactly one --tenant");
     // The newest state stays restorable if the record is damaged.
-    let record = backup.read_record().await.map(|(record, _)| record);
+    let record = match backup.read_record().await {
+        Err(error) if error.is::<BucketError>() => return Err(error),
+        result => result.map(|(record, _)| record),
+    };
     let backup_time_ms = record.as_ref().map_or(0, |record| record.start_time_ms);
     ensure!(
         backup_time_ms <= target.get_unix_time_ms() + MAX_CLOCK_SKEW_MS,
@@ -54,12 +59,19 @@ pub async fn restore_database(
     let database_id = record.as_ref().ok().and_then(|record| record.database_id.clone());
     let generation = match time_ms {
         Some(time_ms) => Some(record?.find_generation(*time_ms)?.clone()),
-        None => None,
+        None => record
+            .ok()
+            .filter(BackupRecord::is_adopting)
+            .and_then(|mut record| record.generations.pop()),
     };
     let manifests = match &generation {
         Some(generation) => backup.read_generation(generation).await?,
         None => backup.read_manifests(tenants).await?,
     };
+    ensure!(
+        backup.read_record().await.ok().and_then(|(record, _)| record.database_id) == database_id,
+        "the backup's database has changed meanwhile; run the restore again"
+    );
     ensure!(!target.contains_key(CATALOG_KEY).await?, "the target is a backup");
     let selected_names = BTreeSet::from_iter(tenants.iter().cloned());
     for name in &selected_names {

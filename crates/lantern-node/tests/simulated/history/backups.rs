@@ -1,5 +1,6 @@
 //! Backups of a running database, and restores from them.
 
+mod adoption;
 mod completeness;
 mod generations;
 mod identity;

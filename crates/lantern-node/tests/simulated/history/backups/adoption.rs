@@ -1,0 +1,122 @@
+//! A successful backup is a restorable copy of exactly one database.
+
+use std::time::Duration;
+
+use lantern_api::TenantOperation::*;
+use lantern_backup::BackupOptions;
+use lantern_bucket::{FaultProfile, MemoryBucket};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::{TestTenant, read_objects};
+use crate::harness::sleep_seconds;
+
+/// Returns two stopped databases, which have the tenant `common` at the same position.
+async fn create_databases() -> [TestTenant; 2] {
+    let mut tenant = TestTenant::start(0).await;
+    tenant.cluster.kill_node(0);
+    let mut create_database = async |name| {
+        tenant.cluster.store = MemoryBucket::default();
+        tenant.cluster.start_nodes([0]).await;
+        tenant.create_with_row("common", name).await;
+        tenant.create_with_row(name, name).await;
+        tenant.cluster.kill_node(0);
+        tenant.with_name(name)
+    };
+    [create_database("first").await, create_database("second").await]
+}
+
+/// Restores `backup`, and returns the row ids of the tenants `common`, `first` and `second`.
+async fn list_restored_ids(tenant: &TestTenant, backup: &MemoryBucket) -> Value {
+    let (mut restored, mut ids) = (tenant.with_name("common"), Vec::new());
+    restored.lose_bucket(backup).await;
+    for name in ["common", "first", "second"] {
+        ids.push(restored.with_name(name).list_ids(json!({})).await);
+    }
+    restored.cluster.kill_node(0);
+    ids.into()
+}
+
+fn create_adoption_options() -> BackupOptions {
+    BackupOptions { adopts_target: true, ..Default::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_adoption_leaves_one_database_restorable() {
+    let [first, second] = &create_databases().await;
+    let first_ids = json!([["first"], ["first"], "tenant_not_found"]);
+    let second_ids = json!([["second"], "tenant_not_found", ["second"]]);
+    let options = create_adoption_options();
+    for delay_ms in (0..).step_by(40) {
+        let backup = &MemoryBucket::new(FaultProfile::STANDARD, 2);
+        first.write_backup(backup).await.unwrap();
+        let adoption = second.write_backup_with(backup, &options);
+        let result = timeout(Duration::from_millis(delay_ms), adoption).await;
+        let ids = list_restored_ids(first, backup).await;
+        if result.map(Result::unwrap).is_ok() {
+            assert_eq!(ids, second_ids);
+            assert_eq!(backup.inspect_keys("runs/first/"), [""; 0]);
+            assert_eq!(first.list_damaged_keys(backup).await, [""; 0]);
+            break;
+        }
+        assert!(ids == first_ids || ids == second_ids, "{ids} after {delay_ms} ms");
+        let is_continued = second.write_backup(backup).await.is_ok();
+        let expected = if is_continued { &second_ids } else { &first_ids };
+        assert_eq!(&list_restored_ids(first, backup).await, expected, "after {delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn adoption_of_single_tenants_is_refused() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    let (objects, tenants) = (read_objects(backup, ""), vec!["common".parse().unwrap()]);
+    let options = BackupOptions { tenants, ..create_adoption_options() };
+    assert!(second.write_backup_with(backup, &options).await.unwrap_err().contains("--tenant"));
+    assert_eq!(read_objects(backup, ""), objects);
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_that_an_adoption_overlaps_adds_no_tenant() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    let adopt_backup = async {
+        sleep_seconds(5).await;
+        second.write_backup_with(backup, &create_adoption_options()).await.unwrap();
+        first.cluster.start_nodes([0]).await;
+        first.create_with_row("late", "first").await;
+        read_objects(backup, "")
+    };
+    let (result, objects) = tokio::join!(first.write_backup(backup), adopt_backup);
+    assert!(result.unwrap_err().contains("--adopt"));
+    assert_eq!(read_objects(backup, ""), objects);
+}
+
+#[tokio::test(start_paused = true)]
+async fn name_of_the_replaced_database_can_be_backed_up_from_a_lower_position() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    second.write_backup_with(backup, &create_adoption_options()).await.unwrap();
+    second.cluster.start_nodes([0]).await;
+    second.with_name("first").call_operation(PutSchema, json!({})).await;
+    second.write_backup(backup).await.unwrap();
+    assert_eq!(list_restored_ids(first, backup).await, json!([["second"], [], ["second"]]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_replaces_each_object_that_it_has_lost() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
+    tenant.upsert_row("a", "in a run").await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    tenant.upsert_row("b", "in the log").await;
+    tenant.cluster.kill_node(0);
+    tenant.write_backup(backup).await.unwrap();
+    for index in 0..2 {
+        let keys = backup.inspect_keys("runs/");
+        assert_eq!(keys.len(), 2);
+        backup.overwrite_object(&keys[index], None);
+        assert_eq!(tenant.write_backup(backup).await.unwrap().written_tenant_count, 1);
+        assert_eq!(tenant.list_damaged_keys(backup).await, [""; 0]);
+    }
+    tenant.lose_bucket(backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+}
