@@ -10,6 +10,7 @@ mod database;
 mod generations;
 mod keys;
 mod lineage;
+mod origin;
 mod record;
 mod restore;
 mod tail;

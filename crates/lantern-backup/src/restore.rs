@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use lantern_api::{Epoch, TenantName, format_time_ms};
+use lantern_api::{Epoch, Position, TenantName, format_time_ms};
 use lantern_bucket::BucketError;
 use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
 use lantern_log::{Manifest, ManifestState};
@@ -19,11 +19,9 @@ use crate::{
     CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
     database::list_object_keys,
+    origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
     record::BackupRecord,
 };
-
-/// S3 rejects the requests of a host whose clock is further off; other stores may not.
-const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
 
 /// The parameters of [`restore_database`].
 #[derive(Default)]
@@ -50,7 +48,10 @@ pub async fn restore_database(
         Err(error) if error.is::<BucketError>() => return Err(error),
         result => result.map(|(record, _)| record),
     };
-    let backup_time_ms = record.as_ref().map_or(0, |record| record.start_time_ms);
+    let backup_time_ms = match &record {
+        Ok(record) if record.start_time_ms > 0 => record.start_time_ms,
+        _ => target.get_unix_time_ms(),
+    };
     ensure!(
         backup_time_ms <= target.get_unix_time_ms() + MAX_CLOCK_SKEW_MS,
         "this host's clock, from which new positions derive, is before the backup's time, {}",
@@ -81,10 +82,17 @@ pub async fn restore_database(
             "{name}: the tenant was deleted before the backup"
         );
     }
-    let command_hash = format_hash(&(database_id, generation, &selected_names, new_name))?;
+    let command_hash = format_hash(&(database_id, &generation, &selected_names, new_name))?;
     let content_hash = format_hash(&(&command_hash, &manifests.0))?;
     let names = if tenants.is_empty() { manifests.list_names() } else { selected_names };
     ensure!(!names.is_empty(), "the backup has no tenants");
+
+    let mut offsets = ClockOffsets::default();
+    offsets.add_manifests(&manifests, backup_time_ms);
+    if generation.is_some() || new_name.is_some() {
+        let names = Vec::from_iter(tenants.iter().chain(new_name).cloned());
+        offsets.add_manifests(&backup.read_manifests(&names).await?, backup_time_ms);
+    }
 
     let claim = RestoreClaim::claim_prefix(target, &command_hash).await?;
     if claim.is_none() {
@@ -105,7 +113,10 @@ pub async fn restore_database(
         let restore = async {
             let (source, new_name) =
                 (manifests.decode_manifest(&name)?, new_name.as_ref().unwrap_or(&name));
-            restore_tenant(backup, target, source, new_name, claim.as_ref()).await
+            let [origin, new_origin] =
+                [&name, new_name].map(|name| offsets.compute_origin(&target.log, name));
+            restore_tenant(backup, target, source, new_name, origin.max(new_origin), claim.as_ref())
+                .await
         };
         let result = restore.await.map(|()| true);
         progress.inc(1);
@@ -123,6 +134,13 @@ pub async fn restore_database(
                 "the target has tenant {name}, which the backup lacks; restore into an empty prefix"
             );
         }
+        // A node starts a name without a manifest at the clock, with no offset.
+        for name in offsets.list_names() {
+            if target.log.read_manifest(name).await?.is_none() {
+                let (position, epoch) = offsets.compute_origin(&target.log, name);
+                target.log.reserve_name(name, None, position, epoch).await?;
+            }
+        }
         claim.publish_database(&content_hash).await?;
     }
     Ok(summary)
@@ -133,6 +151,7 @@ async fn restore_tenant(
     target: &Database,
     source: Manifest,
     name: &TenantName,
+    (position, epoch): (Position, Epoch),
     claim: Option<&RestoreClaim<'_>>,
 ) -> Result<()> {
     let mut current = target.log.read_manifest(name).await?;
@@ -155,7 +174,6 @@ async fn restore_tenant(
         }
         _ => {}
     }
-    let (position, epoch) = target.log.get_recovery_origin();
     let (position, epoch) = (position.max(source.checkpoint_position), epoch.max(source.epoch));
     let tombstone = target.log.reserve_name(name, current.as_ref(), position, epoch).await?;
     if source.state == ManifestState::Deleted {

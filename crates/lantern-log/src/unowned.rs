@@ -16,6 +16,12 @@ impl Log {
     /// may have seen earlier positions of tenants that the backup lacks.
     pub const RESTORED_KEY: &str = "restored";
 
+    /// The positions of one era.
+    pub const POSITIONS_PER_ERA: u64 = POSITIONS_PER_ERA;
+
+    /// The ratio of an era's first position to its first epoch.
+    pub const POSITIONS_PER_EPOCH: u64 = POSITIONS_PER_ERA / EPOCHS_PER_ERA;
+
     /// Writes a tombstone at `min_position` or later in place of `tombstone`, or for an unused name.
     /// Objects of the next epoch can then be stored without being taken for those of a lost manifest.
     pub async fn reserve_name(
@@ -67,7 +73,7 @@ impl Log {
     /// microseconds, which rises faster than any log, and the epoch of the same era.
     pub fn get_recovery_origin(&self) -> (Position, Epoch) {
         let position = self.0.runtime.get_unix_time().as_micros() as u64;
-        (Position(position), Epoch(position / (POSITIONS_PER_ERA / EPOCHS_PER_ERA)))
+        (Position(position), Epoch(position / Self::POSITIONS_PER_EPOCH))
     }
 
     /// Replaces `current`, which must have no writer, by `next` without its owner and streams.

@@ -4,6 +4,7 @@ mod adoption;
 mod completeness;
 mod generations;
 mod identity;
+mod positions;
 
 use std::{cell::Cell, time::Duration};
 

@@ -1,0 +1,46 @@
+//! Chooses the first position and epoch of a restored tenant.
+//!
+//! Both derive from the clock, which rises faster than any log. The deletion of a damaged tenant
+//! puts its name ahead of the clock, so that name's clock gets an offset.
+
+use std::collections::BTreeMap;
+
+use lantern_api::{Epoch, Position, TenantName};
+use lantern_log::Log;
+
+use crate::ManifestObjects;
+
+/// S3 rejects the requests of a host whose clock is further off; other stores may not.
+pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
+
+/// The microseconds by which names were ahead of the clock.
+#[derive(Default)]
+pub(crate) struct ClockOffsets(BTreeMap<TenantName, u64>);
+
+impl ClockOffsets {
+    /// Adds the offsets of `manifests` at `time_ms`, the start of the backup's last run. They are
+    /// rounded up to whole eras, so that a backup of the restored database gives the same ones.
+    pub fn add_manifests(&mut self, manifests: &ManifestObjects, time_ms: u64) {
+        for manifest in manifests.0.keys().flat_map(|name| manifests.decode_manifest(name)) {
+            let position =
+                manifest.checkpoint_position.0.max(manifest.epoch.0 * Log::POSITIONS_PER_EPOCH);
+            if let exact @ 1.. = position.saturating_sub(time_ms * 1000) {
+                let rounded = exact
+                    .saturating_sub(MAX_CLOCK_SKEW_MS * 1000)
+                    .next_multiple_of(Log::POSITIONS_PER_ERA);
+                let offset = self.0.entry(manifest.tenant).or_default();
+                *offset = exact.max(rounded).max(*offset);
+            }
+        }
+    }
+
+    pub fn list_names(&self) -> impl Iterator<Item = &TenantName> {
+        self.0.keys()
+    }
+
+    /// Returns a position and an epoch above those that `name` can have reached by now.
+    pub fn compute_origin(&self, log: &Log, name: &TenantName) -> (Position, Epoch) {
+        let position = log.get_recovery_origin().0.0 + self.0.get(name).unwrap_or(&0);
+        (Position(position), Epoch(position / Log::POSITIONS_PER_EPOCH))
+    }
+}
