@@ -197,15 +197,14 @@ async fn restore_tenant(
         anyhow::Ok(target.context.encode_recovered_state(&source, &tombstone, get_new_key).await?)
     };
     let checkpoint_state = target.context.run_with_reminders(&tombstone, copy).await??;
+    // A creation that has looked the absent name up expects the next epoch as its incarnation.
+    let epoch = tombstone.epoch.next().next();
+    // A late copy of the request that deleted the tenant here must not find its incarnation.
+    let keeps_incarnation = tombstone.incarnation == Epoch(0) && *name == source.tenant;
     let manifest = Manifest {
         tenant: name.clone(),
-        epoch: tombstone.epoch.next(),
-        // A late copy of the request that deleted the tenant here must not find its incarnation.
-        incarnation: if tombstone.incarnation == Epoch(0) {
-            source.incarnation
-        } else {
-            tombstone.epoch.next()
-        },
+        epoch,
+        incarnation: if keeps_incarnation { source.incarnation } else { epoch },
         checkpoint_position: tombstone.checkpoint_position.next(),
         checkpoint_state,
         ..source

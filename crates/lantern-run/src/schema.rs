@@ -115,6 +115,12 @@ impl TenantSchema {
         self.restore_generation > generation
     }
 
+    /// Returns this schema as restored from a backup, in `min_generation` or a later one.
+    pub fn start_restore_generation(&self, min_generation: u64) -> Self {
+        let drop_generation = min_generation.max(self.drop_generation + 1);
+        Self { drop_generation, restore_generation: drop_generation, ..self.clone() }
+    }
+
     /// Gives a new tenant a setting, without starting a generation.
     pub fn initialize_setting(&mut self, key: SettingKey, value: u64) {
         self.settings.insert(key, (Some(value), 0));

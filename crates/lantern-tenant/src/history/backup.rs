@@ -1,12 +1,14 @@
 //! Converts checkpoint states between a database and its backup.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_cache::ReadOptions;
 use lantern_log::Manifest;
 use lantern_run::RunReference;
-use lantern_snapshot::{Snapshot, rename_state_objects};
+use lantern_snapshot::{Change, Effect, Snapshot, rename_state_objects};
 
 use super::{History, RootCandidate, restore::store_snapshot};
 use crate::{
@@ -108,8 +110,12 @@ impl TenantContext {
         let position = tombstone.checkpoint_position.next();
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
         let snapshot = Snapshot::open(self.store.clone(), position, &state.snapshot)?;
-        let schema = snapshot.get_schema().clone();
-        state.snapshot = store_snapshot(&scope, snapshot.rename_objects(get_new_key)).await?;
+        // Clients may hold generations that the backup lacks, and `position` is above them all.
+        let schema = Arc::new(snapshot.get_schema().start_restore_generation(position.0));
+        let change =
+            Change { position, effects: vec![Effect::SetSchema(schema.clone())], request: None };
+        let snapshot = snapshot.rename_objects(get_new_key).apply(&[change]).await?;
+        state.snapshot = store_snapshot(&scope, snapshot).await?;
         (state.last_write_position, state.pins, state.history) = (position, Vec::new(), None);
         if schema.get_retention_ms() > 0 {
             let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());

@@ -258,3 +258,36 @@ async fn delayed_deletion_spares_a_run_that_a_restore_has_brought_back() {
     tenant.lose_bucket(&backup).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn restored_tenant_refuses_a_commit_that_was_encoded_for_lost_vector_fields() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.write_backup(&backup).await.unwrap();
+    for is_whole_database in [true, true, false, false] {
+        for _ in 0..3 {
+            tenant.call_operation(DropField { name: "other".into() }, json!({})).await;
+        }
+        let schema = json!({"vectors": {"lost": {"dimensions": 1, "metric": "dot"}}});
+        tenant.call_operation(PutSchema, schema).await;
+        let old_lookup = tenant.call_operation(GetGeneration, json!({})).await;
+        if is_whole_database {
+            tenant.lose_bucket(&backup).await;
+        } else {
+            tenant.call_operation(Delete, json!({})).await;
+            tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+        }
+        let new_lookup = tenant.call_operation(GetGeneration, json!({})).await;
+        let upsert = json!({"op": "upsert", "id": "a", "fields": {"lost": "AACAPw=="}});
+        let commit = &json!({"request_id": "a", "operations": [upsert]});
+        for (lookup, expected) in [(&old_lookup, Some("schema_conflict")), (&new_lookup, None)] {
+            let conditions = lantern_api::RequestConditions {
+                incarnation: new_lookup["incarnation"].as_u64().map(lantern_api::Epoch),
+                drop_generation: lookup["drop_generation"].as_u64(),
+                ..Default::default()
+            };
+            let call =
+                tenant.cluster.send_conditional_request(0, "tenant", Commit, commit, conditions);
+            assert_eq!(call.await.unwrap().body["error"]["code"].as_str(), expected);
+        }
+    }
+}
