@@ -16,7 +16,7 @@ use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Etag;
 use lantern_cluster::read_database_id;
 use lantern_log::{Manifest, ManifestState, StoredManifest};
-use lantern_tenant::{TenantContext, format_object_prefix};
+use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 
 use crate::{
     Database, TENANT_CONCURRENCY, TransferSummary,
@@ -317,6 +317,10 @@ impl Backup<'_> {
         let Ok((source, records)) = &tenant.attempt else { return Ok(None) };
         let position = Position(source.checkpoint_position.0 + records.len() as u64);
         let is_deleted = source.state == ManifestState::Deleted;
+        // A tombstone keeps only the name's quotas.
+        let encode_tombstone =
+            || self.target.context.encode_erased_state(source, ErasureScope::Name);
+        let tombstone_state = is_deleted.then(encode_tombstone).transpose()?;
         if let Some(old) = tenant.old_manifest.as_ref().filter(|_| !self.adopts_target) {
             ensure!(
                 old.checkpoint_position <= position,
@@ -326,6 +330,7 @@ impl Backup<'_> {
             if (old.checkpoint_position, old.state == ManifestState::Deleted)
                 == (position, is_deleted)
                 && !tenant.has_lost_objects
+                && tombstone_state.as_ref().is_none_or(|state| *state == old.checkpoint_state)
                 && list_object_keys(source)?.is_subset(&list_object_keys(old)?)
                 && (!records.is_empty()
                     || list_object_keys(old)?.is_subset(&list_object_keys(source)?))
@@ -333,9 +338,9 @@ impl Backup<'_> {
                 return Ok(None);
             }
         }
-        let checkpoint_state = match is_deleted {
-            true => Bytes::new(),
-            false => self.target.context.encode_backup_state(source, records).await?,
+        let checkpoint_state = match tombstone_state {
+            Some(state) => state,
+            None => self.target.context.encode_backup_state(source, records).await?,
         };
         let (epoch, source) = (source.epoch.next(), Manifest::clone(source));
         Ok(Some(Manifest { epoch, checkpoint_position: position, checkpoint_state, ..source }))

@@ -181,6 +181,13 @@ async fn restore_tenant(
             // The reminder makes a node collect the objects of the earlier run.
             target.context.run_with_reminders(&tombstone, async {}).await?;
         }
+        if !source.checkpoint_state.is_empty() {
+            let with_quotas = Manifest {
+                checkpoint_state: source.checkpoint_state,
+                ..Manifest::clone(&tombstone)
+            };
+            target.log.write_unowned_manifest(Some(&tombstone), with_quotas).await?;
+        }
         return Ok(());
     }
 

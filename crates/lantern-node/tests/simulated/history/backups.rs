@@ -291,3 +291,21 @@ async fn restored_tenant_refuses_a_commit_that_was_encoded_for_lost_vector_field
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleted_name_keeps_its_quotas_through_a_restore() {
+    for retention_seconds in [0, DAY_SECONDS] {
+        let (mut tenant, backup) =
+            (TestTenant::start(retention_seconds).await, MemoryBucket::default());
+        let quotas =
+            json!({"commits_per_second": 7, "queries_per_second": 8, "logical_bytes": 9000});
+        tenant.call_operation(PutSettings, json!({"quotas": quotas})).await;
+        tenant.call_operation(Delete, json!({})).await;
+        for expected in [1, 0] {
+            assert_eq!(tenant.write_backup(&backup).await.unwrap().written_tenant_count, expected);
+        }
+        tenant.lose_bucket(&backup).await;
+        tenant.call_operation(PutSchema, json!({})).await;
+        assert_eq!(tenant.call_operation(GetSettings, json!({})).await["quotas"], quotas);
+    }
+}
