@@ -10,7 +10,7 @@ use lantern_log::Manifest;
 use lantern_run::RunReference;
 use lantern_snapshot::{Change, Effect, Snapshot, rename_state_objects};
 
-use super::{History, RootCandidate, restore::store_snapshot};
+use super::{CLEANING_PIN_ID, History, RootCandidate, restore::store_snapshot};
 use crate::{
     TenantContext,
     checkpoint_state::CheckpointState,
@@ -18,6 +18,15 @@ use crate::{
     record::{RecordHeader, decode_header},
     view::View,
 };
+
+/// Removes the clients' pins. That of a copy's unfinished cleaning moves to the snapshot of `state`,
+/// which is at `position`, so it needs no other objects.
+fn keep_cleaning_pin(state: &mut CheckpointState, position: Position) {
+    let id = Some(CLEANING_PIN_ID.to_owned());
+    if std::mem::take(&mut state.pins).iter().any(|(_, holders, _)| holders.contains_key(&id)) {
+        state.pins.push((position, [(id, u64::MAX)].into(), state.snapshot.clone()));
+    }
+}
 
 impl TenantContext {
     fn open_manifest(&self, manifest: &Manifest) -> Result<Snapshot> {
@@ -69,7 +78,7 @@ impl TenantContext {
         }))
     }
 
-    /// Returns the state after the checkpoint of `manifest` and `records`, without pins or history.
+    /// Returns the state after the checkpoint of `manifest` and `records`, without clients' pins or history.
     /// This context's bucket must have the checkpoint's objects, and gets runs of the next epoch.
     pub async fn encode_backup_state(
         &self,
@@ -77,7 +86,7 @@ impl TenantContext {
         records: &[(Position, Bytes)],
     ) -> Result<Bytes> {
         let mut state = CheckpointState::decode(&manifest.checkpoint_state)?;
-        (state.pins, state.history, state.trailer) = (Vec::new(), None, None);
+        (state.history, state.trailer) = (None, None);
         if !records.is_empty() {
             let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
             let view = View::open(
@@ -95,6 +104,10 @@ impl TenantContext {
             state.counts.commit_count += view.commit_count;
             state.snapshot = store_snapshot(&scope, view.snapshot).await?;
         }
+        keep_cleaning_pin(
+            &mut state,
+            records.last().map_or(manifest.checkpoint_position, |(position, _)| *position),
+        );
         Ok(state.encode())
     }
 
@@ -116,7 +129,8 @@ impl TenantContext {
             Change { position, effects: vec![Effect::SetSchema(schema.clone())], request: None };
         let snapshot = snapshot.rename_objects(get_new_key).apply(&[change]).await?;
         state.snapshot = store_snapshot(&scope, snapshot).await?;
-        (state.last_write_position, state.pins, state.history) = (position, Vec::new(), None);
+        (state.last_write_position, state.history) = (position, None);
+        keep_cleaning_pin(&mut state, position);
         if schema.get_retention_ms() > 0 {
             let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
             let root = RootCandidate { position, schema, encoded_snapshot, time_ms };

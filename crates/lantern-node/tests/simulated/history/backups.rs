@@ -32,7 +32,10 @@ impl TestTenant {
             .map(|store| Database::new(store.open_bucket(runtime), runtime))
     }
 
-    async fn write_backup(&self, backup: &MemoryBucket) -> Result<TransferSummary, String> {
+    pub(super) async fn write_backup(
+        &self,
+        backup: &MemoryBucket,
+    ) -> Result<TransferSummary, String> {
         let options = BackupOptions { listing_lag: Duration::from_secs(30), ..Default::default() };
         self.write_backup_with(backup, &options).await
     }
@@ -69,7 +72,7 @@ impl TestTenant {
     }
 
     /// Replaces the bucket by one that is restored from `backup`.
-    async fn lose_bucket(&mut self, backup: &MemoryBucket) {
+    pub(super) async fn lose_bucket(&mut self, backup: &MemoryBucket) {
         self.cluster.kill_node(0);
         self.cluster.store = MemoryBucket::new(FaultProfile::STANDARD, 3);
         sleep_seconds(60).await;

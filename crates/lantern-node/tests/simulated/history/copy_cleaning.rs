@@ -109,3 +109,20 @@ async fn cleaning_keeps_the_pins_and_the_history_that_a_copy_gets_meanwhile() {
         target.crash_node().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_was_backed_up_before_its_cleaning_is_cleaned_after_a_restore() {
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    for retention_seconds in [0, DAY_SECONDS] {
+        let (mut target, _guard, _, rows) = create_uncleaned_copy(retention_seconds).await;
+        let backup = &Default::default();
+        target.cluster.kill_node(0);
+        target.write_backup(backup).await.unwrap();
+        target.lose_bucket(backup).await;
+        target.cluster.get_node(0).process.set_unix_time(target.cluster.runtime.get_unix_time());
+        assert_eq!(count_stored_secrets(&target), 2);
+        sleep_seconds(600).await;
+        assert_eq!(count_stored_secrets(&target), 0, "{retention_seconds}");
+        assert_eq!(target.scan_rows(json!({})).await, rows);
+    }
+}
