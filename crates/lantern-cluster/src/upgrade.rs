@@ -41,10 +41,11 @@ impl Cluster {
         }
         let addition = self.update_list(|list| {
             if is_obsolete(list) {
-                // A new database has no earlier release to roll back to.
-                let is_new = *list == MemberList::default();
+                // A new database has no earlier release to roll back to. One whose list is lost
+                // may have objects of the highest version.
+                let is_unknown = list.write_version == 0;
                 list.evict_members(|_| true);
-                list.write_version = if is_new { versions.max } else { versions.min };
+                list.write_version = if is_unknown { versions.max } else { versions.min };
             }
             let local = &self.0.local;
             let had_stream = (list.members.iter())

@@ -146,3 +146,16 @@ async fn new_database_does_not_adopt_the_last_writes_of_a_deleted_one() {
     delete_objects(&cluster.store, "");
     assert!(start_node().await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_version_does_not_fall_when_a_lost_member_list_is_repaired() {
+    let cluster = TestTenant::start(0).await.cluster;
+    let expected = cluster.get_node(0).node.get_cluster_status().await.write_version;
+    for lost_prefix in ["cluster/members", "cluster/"] {
+        cluster.drain_and_stop_node(0).await;
+        delete_objects(&cluster.store, lost_prefix);
+        cluster.store.overwrite_object("cluster/members", Some("".into()));
+        cluster.start_nodes([0]).await;
+        assert_eq!(cluster.get_node(0).node.get_cluster_status().await.write_version, expected);
+    }
+}
