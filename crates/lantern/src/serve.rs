@@ -111,10 +111,16 @@ impl BucketArguments {
         region: Option<String>,
     ) -> Self {
         let mut overrides = S3Credentials::read_variables("LANTERN_BACKUP_");
+        // Each setting has several names, here in the order of their precedence.
+        let find_value = |names: &[&str]| {
+            let find_variable = |name| overrides.iter().find(|(other, _)| other == name);
+            names.iter().find_map(find_variable).map(|(_, value)| value.clone())
+        };
+        let endpoint = endpoint
+            .or(find_value(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]))
+            .or(self.endpoint.clone());
+        let region = region.or(find_value(&["AWS_REGION", "AWS_DEFAULT_REGION"]));
         overrides.extend(region.map(|region| ("AWS_REGION".to_owned(), region)));
-        let own_endpoint = overrides.iter().find(|(name, _)| name == "AWS_ENDPOINT_URL");
-        let endpoint =
-            endpoint.or(own_endpoint.map(|(_, url)| url.clone())).or(self.endpoint.clone());
         Self { bucket, endpoint, overrides, ..*self }
     }
 

@@ -153,3 +153,40 @@ async fn generation_in_a_store_with_other_credentials_is_restored_beside_its_ten
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test]
+async fn every_spelling_of_the_backups_endpoint_and_region_overrides_the_databases() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let cluster = TestCluster::start().await;
+    let bucket = cluster.processes.get_bucket();
+    for (endpoint_name, region_name) in
+        [("ENDPOINT_URL", "DEFAULT_REGION"), ("ENDPOINT_URL_S3", "REGION"), ("ENDPOINT", "REGION")]
+    {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let mut command = cluster.create_command("backup --to s3://backups --listing-lag 0");
+        command.kill_on_drop(true).envs([
+            ("LANTERN_BUCKET", bucket.uri.as_str()),
+            ("LANTERN_ENDPOINT", &bucket.url),
+            ("AWS_ACCESS_KEY_ID", "backup"),
+            ("AWS_SECRET_ACCESS_KEY", &bucket.secret_access_key),
+            ("AWS_REGION", "us-east-1"),
+            (&format!("LANTERN_BACKUP_AWS_{endpoint_name}"), &url),
+            (&format!("LANTERN_BACKUP_AWS_{region_name}"), "eu-west-1"),
+        ]);
+        let read_authorization = async {
+            let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+            loop {
+                let line = lines.next_line().await.unwrap().unwrap();
+                if line.starts_with("authorization:") {
+                    return line;
+                }
+            }
+        };
+        tokio::select! {
+            header = read_authorization => assert!(header.contains("/eu-west-1/"), "{header}"),
+            result = run_command(&mut command) => panic!("{endpoint_name} was ignored: {result:?}"),
+        }
+    }
+}
