@@ -273,3 +273,61 @@ def test_datetimes_are_sent_as_instants(notes):
     assert read_rows(notes, filter={"times": values[1]}) == {"a": {"times": expected}}
     with pytest.raises(TypeError):
         Transaction().upsert("a", {"time": np.datetime64("NaT", "s")})
+
+
+VECTOR_SCHEMA = {"vectors": {"large": {"dimensions": 768}}}
+
+
+def create_large_transaction():
+    """Its vectors fit a request as base64, but not as lists."""
+    transaction = Transaction()
+    for index, vector in enumerate(np.random.default_rng(1).random((2400, 768))):
+        transaction.upsert(f"chunk:{index}", {"large": vector})
+    return transaction
+
+
+def commit_without_reply(proxy, tenant, transaction):
+    proxy.interrupt = lambda: setattr(proxy, "refuses", True)
+    with pytest.raises(UnknownOutcomeError):
+        tenant.commit(transaction)
+    proxy.refuses = False
+
+
+def test_saved_vectors_are_never_reported_as_refused(proxy, tenant, other):
+    tenant.put_schema(VECTOR_SCHEMA)
+    transaction = create_large_transaction()
+    commit_without_reply(proxy, tenant, transaction)
+    tenant.put_schema(VECTOR_SCHEMA)
+    proxy.refuses = True
+    with pytest.raises(UnknownOutcomeError, match="not_found"):
+        tenant.commit(transaction)
+    proxy.refuses = False
+    assert other.commit(transaction)["replayed"]
+
+    commit_without_reply(proxy, tenant, transaction)
+    tenant.drop_field("large")
+    with pytest.raises(UnknownOutcomeError, match="limit_exceeded"):
+        tenant.commit(transaction)
+    assert tenant.resolve(transaction.request_id)["outcome"] == "committed"
+
+
+def test_vectors_stay_base64_after_the_drop_of_another_field(tenant, other):
+    tenant.put_schema(VECTOR_SCHEMA)
+    tenant.commit(Transaction().upsert("first", {"large": np.ones(768), "draft": True}))
+    other.drop_field("draft")
+    assert not tenant.commit(create_large_transaction())["replayed"]
+
+
+def test_rebuilt_transaction_is_replayed_after_its_field_became_a_vector(tenant):
+    def commit_array(values):
+        return tenant.commit(Transaction("job").upsert("a", {"point": np.array(values)}))
+
+    position = commit_array([1 / 3, 2])["position"]
+    tenant.put_schema({"vectors": {"point": {"dimensions": 2}}})
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while tenant.describe().get("indexing"):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    assert commit_array([1 / 3, 2])["position"] == position
+    with pytest.raises(RefusedError, match="request_id_reused"):
+        commit_array([1 / 3, 3])

@@ -53,7 +53,8 @@ def serve_replies(*replies, owner_url=""):
 @pytest.mark.parametrize(
     ("replies", "expected_class"),
     [
-        ([create_error(503, "refused", retryable=True), create_error(401, "refused")], RefusedError),
+        ([create_error(503, "refused", retryable=True), create_error(401, "refused")], UnknownOutcomeError),
+        ([create_error(401, "refused")], RefusedError),
         ([DISCONNECT, create_error(401, "refused")], UnknownOutcomeError),
         ([(502, "Bad Gateway"), create_error(401, "refused")], UnknownOutcomeError),
         ([create_error(504, "unknown", retryable=True), create_error(401, "refused")], UnknownOutcomeError),

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 
 import { type ErrorDetails, LanternError } from "./errors.js";
-import type { Call, Router } from "./routing.js";
+import { type Call, MAX_REQUEST_BYTES, type Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
 import type { Transaction } from "./transaction.js";
 
@@ -11,20 +11,29 @@ interface Generation extends TenantGeneration {
   drop_generation?: number;
 }
 
+/**
+ * Returns whether a node can give this refusal without checking for another copy of the request. A proxy may have sent
+ * one to another node first.
+ */
+function mayFollowEffect({ outcome, retryable, code }: ErrorDetails): boolean {
+  return outcome === "refused" && (retryable || code === "corruption" || code === "newer_format");
+}
+
 /** Awaits `reply`, and leaves `requestId` in `requests` only if its outcome is unknown. */
 async function recordOutcome<T>(
   reply: Promise<T>,
   requests: PendingRequests,
   requestId: string,
-  getIncarnation: () => number,
+  getIncarnation: () => number | undefined,
 ): Promise<T> {
   try {
     const result = await reply;
     requests.delete(requestId);
     return result;
   } catch (error) {
+    const incarnation = getIncarnation();
     if (error instanceof LanternError && error.outcome !== "unknown") requests.delete(requestId);
-    else addPendingRequest(requests, requestId, getIncarnation());
+    else if (incarnation !== undefined) addPendingRequest(requests, requestId, incarnation);
     throw error;
   }
 }
@@ -61,7 +70,7 @@ export class ChangeSender {
     });
     // The tenant existed at the lookup, so a proxy's copy of the attempt may have reached it.
     const reviseError = (details: ErrorDetails): ErrorDetails =>
-      details.code === "tenant_not_found" ? { ...details, outcome: "unknown" } : details;
+      details.code === "tenant_not_found" || mayFollowEffect(details) ? { ...details, outcome: "unknown" } : details;
     const reply = this.router
       .sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline)
       .finally(() => (this.session.vectorFields = undefined));
@@ -78,37 +87,40 @@ export class ChangeSender {
     transaction?: Transaction,
   ): Promise<T> {
     const deadline = performance.now() + call.timeoutMs;
-    const arrayFields = transaction?.listArrayFields() ?? [];
-    const hasOtherArrays = arrayFields.some((name) => !this.session.vectorFields?.names.includes(name));
-    let knownIncarnation = pendingRequests.get(requestId) ?? (hasOtherArrays ? undefined : this.session.incarnation);
-    const fixedGeneration = transaction?.generation;
-    if (fixedGeneration) knownIncarnation = fixedGeneration.incarnation;
-    if (knownIncarnation === undefined) {
-      const lookup = await this.#lookUp("/incarnation", call, deadline);
-      knownIncarnation = this.session.incarnation = lookup.incarnation;
-      const names = lookup.vector_fields ?? arrayFields;
-      this.session.vectorFields = { names, generation: lookup.vector_fields_generation };
-    }
-    const vectorNames = fixedGeneration ? fixedGeneration.vector_fields : this.session.vectorFields?.names;
-    const body = transaction?.encode(vectorNames ?? []) ?? call.body;
-    let generation = transaction?.listArrayFields().length ? this.session.vectorFields?.generation : undefined;
-    if (fixedGeneration) generation = fixedGeneration.vector_fields_generation;
-    let revisedBody: Buffer | undefined;
-    call = { ...call, body, getRevisedBody: () => revisedBody };
+    const [{ session }, fixedGeneration] = [this, transaction?.generation];
     const hasUnknownAttempt = pendingRequests.has(requestId);
-    let incarnation = pendingRequests.get(requestId) ?? knownIncarnation;
+    let incarnation = pendingRequests.get(requestId) ?? fixedGeneration?.incarnation ?? session.incarnation;
+    let lookup = fixedGeneration ?? session.vectorFields;
+    let [hasSent, hasBase64] = [false, false];
+    const listVectorFields = (): string[] => (lookup?.incarnation === incarnation && lookup?.vector_fields) || [];
+    const prepareAttempt = async (followsUnknownAttempt: boolean): Promise<Buffer | undefined> => {
+      const arrayFields = transaction?.listArrayFields() ?? [];
+      const hasOtherArrays = arrayFields.some((name) => !listVectorFields().includes(name));
+      if (!fixedGeneration && (incarnation === undefined || hasOtherArrays)) {
+        lookup = { vector_fields: arrayFields, ...(await this.#lookUp("/incarnation", call, deadline)) };
+        [session.incarnation, session.vectorFields] = [lookup.incarnation, lookup];
+        if (!hasSent && !followsUnknownAttempt) incarnation = pendingRequests.get(requestId) ?? lookup.incarnation;
+      }
+      const body = transaction?.encode(listVectorFields());
+      [hasSent, hasBase64] = [true, Boolean(transaction?.listArrayFields().length)];
+      if (incarnation !== undefined) addPendingRequest(pendingRequests, requestId, incarnation);
+      return body;
+    };
     const getHeaders = (): Record<string, string> => {
-      addPendingRequest(pendingRequests, requestId, incarnation);
       const headers = { "lantern-incarnation": `${incarnation}` };
+      const generation = fixedGeneration || hasBase64 ? lookup?.vector_fields_generation : undefined;
       return generation === undefined ? headers : { ...headers, "lantern-drop-generation": `${generation}` };
     };
     const reviseError: Call["reviseError"] = (details, durationMs, followsUnknownAttempt) => {
+      if (mayFollowEffect(details)) return { ...details, outcome: "unknown" };
+      // If the arrays had no vector field when the request id was first used, only the same lists equal them.
+      if (details.code === "request_id_reused" && hasBase64 && transaction) {
+        return { ...details, retryable: transaction.encode([]).length <= MAX_REQUEST_BYTES };
+      }
       if (details.code !== "tenant_not_found" && details.code !== "schema_conflict") return details;
-      // The vector fields may have changed, so the next attempt sends lists, which suit every field.
-      this.session.vectorFields = generation = undefined;
-      revisedBody = transaction?.encode([]);
+      session.vectorFields = lookup = undefined;
       if (details.code === "schema_conflict") return { ...details, retryable: !fixedGeneration };
-      const replacement = (this.session.incarnation = details.incarnation as number | undefined);
+      const replacement = (session.incarnation = details.incarnation as number | undefined);
       // If the tenant was deleted during the attempt, a proxy's copy may have reached it before.
       if (followsUnknownAttempt || durationMs > Number(details.age_ms ?? 0)) {
         return { ...details, outcome: "unknown" };
@@ -117,7 +129,8 @@ export class ChangeSender {
       incarnation = replacement;
       return { ...details, retryable: true };
     };
-    const reply = this.router.sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline);
+    const hooks = { prepareAttempt, getHeaders, reviseError };
+    const reply = this.router.sendCall<T>({ ...call, hasUnknownAttempt, ...hooks }, deadline);
     return recordOutcome(reply, pendingRequests, requestId, () => incarnation);
   }
 

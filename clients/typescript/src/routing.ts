@@ -11,7 +11,7 @@ const INITIAL_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 /** Failover skips a URL for this long after it gave no reply, unless all the others gave none either. */
 const URL_EXCLUSION_MS = 10_000;
-const MAX_REQUEST_BYTES = 32 << 20;
+export const MAX_REQUEST_BYTES = 32 << 20;
 const ERROR_CLASSES = { refused: RefusedError, aborted: AbortedError, unknown: UnknownOutcomeError };
 
 /** One API call, which may take several attempts. */
@@ -28,8 +28,8 @@ export interface Call {
   ignoresPosition?: boolean;
   /** Whether an earlier call with this request id may have taken effect. */
   hasUnknownAttempt?: boolean;
-  /** Returns the body of the next attempt, if it is no longer `body`. */
-  getRevisedBody?: () => Buffer | undefined;
+  /** Precedes each attempt. Returns its body, unless that is `body`. */
+  prepareAttempt?: (followsUnknownAttempt: boolean) => Promise<Buffer | undefined>;
   /** Returns the conditional headers of the next attempt. */
   getHeaders?: () => Record<string, string>;
   /** Adjusts the `outcome` and `retryable` of an error reply. */
@@ -81,6 +81,22 @@ function createProxyFailure(url: string, status: number, body: Buffer): AttemptF
   return createTransportFailure(url, error, status < 300 || status > 403);
 }
 
+/** Returns the body of the next attempt. Failing to send one says nothing about an earlier attempt. */
+async function prepareBody(call: Call, hasUnknownAttempt: boolean): Promise<Buffer> {
+  const [outcome, { requestId }] = [hasUnknownAttempt ? "unknown" : "refused", call] as const;
+  const preparedBody = await call.prepareAttempt?.(hasUnknownAttempt).catch((error: unknown) => {
+    if (!(error instanceof RefusedError)) throw error;
+    const { details, traceId, cause } = error;
+    throw new ERROR_CLASSES[outcome]({ ...details, outcome }, { requestId, traceId, cause });
+  });
+  const body = preparedBody ?? (Buffer.isBuffer(call.body) ? call.body : Buffer.from(call.body ?? ""));
+  if (body.length > MAX_REQUEST_BYTES) {
+    const message = `the request body has ${body.length} bytes, and the limit is ${MAX_REQUEST_BYTES}`;
+    throw new ERROR_CLASSES[outcome]({ code: "limit_exceeded", message, outcome, retryable: false }, { requestId });
+  }
+  return body;
+}
+
 export class Router {
   readonly headers: Record<string, string> = { "content-type": "application/json" };
   readonly clockSamples = new ClockSamples();
@@ -109,18 +125,13 @@ export class Router {
   /** Sends `call` until a final reply arrives or `deadline` has passed. */
   async sendCall<T>(call: Call, deadline = performance.now() + call.timeoutMs): Promise<T> {
     const { session, requestId } = call;
-    const body = Buffer.isBuffer(call.body) ? call.body : Buffer.from(call.body ?? "");
-    if (body.length > MAX_REQUEST_BYTES) {
-      const message = `the request body has ${body.length} bytes, and the limit is ${MAX_REQUEST_BYTES}`;
-      throw new RefusedError({ code: "limit_exceeded", message, outcome: "refused", retryable: false }, { requestId });
-    }
     const isRead = call.method === "GET" || call.isQuery;
     let hasUnknownAttempt = call.hasUnknownAttempt ?? false;
     let failure: AttemptFailure | undefined;
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
+      const attemptBody = await prepareBody(call, hasUnknownAttempt);
       const url = session?.ownerUrl ?? (this.#urls[this.#urlIndex] as string);
       const sendTime = performance.now();
-      const attemptBody = call.getRevisedBody?.() ?? body;
       const attempt = await this.#sendAttempt(call, attemptBody, url, Math.max(1, deadline - sendTime));
       if ("result" in attempt) return attempt.result as T;
 

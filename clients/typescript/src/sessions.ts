@@ -7,7 +7,7 @@ const MAX_PINNED_POSITION_COUNT = 1024;
 /** The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to. */
 export type PendingRequests = Map<string, number>;
 
-/** The state of a tenant that all commits of a load require. */
+/** The reply to `GET …/incarnation`. */
 export interface TenantGeneration {
   incarnation: number;
   vector_fields?: string[];
@@ -20,7 +20,8 @@ export interface TenantSession {
   ownerUrl?: string;
   ownerId?: string;
   incarnation?: number;
-  vectorFields?: { names: readonly string[]; generation?: number };
+  /** The last lookup of the vector fields, which holds only for its own incarnation. */
+  vectorFields?: TenantGeneration;
   pendingRequests: PendingRequests;
   /** By position, the ids of the pins that `pinSnapshot` has created. */
   snapshotPinIds?: Map<number, string[]>;

@@ -215,3 +215,63 @@ test("dates are sent as instants", async (context) => {
     assert.throws(() => new Transaction().upsert("a", { time: invalidTime }), /RFC 3339/);
   }
 });
+
+const VECTOR_SCHEMA = { vectors: { large: { dimensions: 768 } } };
+
+/** Its vectors fit a request as base64, but not as lists. */
+function createLargeTransaction() {
+  const [transaction, large] = [new Transaction(), new Float64Array(768).fill(1 / 7)];
+  for (let index = 0; index < 2400; index++) transaction.upsert(`chunk:${index}`, { large });
+  return transaction;
+}
+
+test("saved vectors are never reported as refused", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  const transaction = createLargeTransaction();
+  const commitWithoutReply = async () => {
+    proxy.interrupt = () => (proxy.refuses = true);
+    await assert.rejects(tenant.commit(transaction), UnknownOutcomeError);
+    proxy.refuses = false;
+  };
+  await tenant.putSchema(VECTOR_SCHEMA);
+  await commitWithoutReply();
+  await tenant.putSchema(VECTOR_SCHEMA);
+  proxy.refuses = true;
+  await assert.rejects(tenant.commit(transaction), /UnknownOutcomeError: not_found/);
+  proxy.refuses = false;
+  assert.ok((await other.commit(transaction)).replayed);
+
+  await commitWithoutReply();
+  await tenant.dropField("large");
+  await assert.rejects(tenant.commit(transaction), /UnknownOutcomeError: limit_exceeded/);
+  assert.equal((await tenant.resolve(transaction.requestId)).outcome, "committed");
+});
+
+test("vectors stay base64 after the drop of another field", async (context) => {
+  const { tenant, other } = await createHandles(context);
+  await tenant.putSchema(VECTOR_SCHEMA);
+  await tenant.commit(new Transaction().upsert("first", { large: new Float32Array(768).fill(1), draft: true }));
+  await other.dropField("draft");
+  assert.equal((await tenant.commit(createLargeTransaction())).replayed, false);
+});
+
+test("a rebuilt transaction is replayed after its field became a vector", { timeout: timeoutMs }, async (context) => {
+  const { tenant } = await createHandles(context);
+  const commitArray = (values) => tenant.commit(new Transaction("job").upsert("a", { point: new Float64Array(values) }));
+  const { position } = await commitArray([1 / 3, 2]);
+  await tenant.putSchema({ vectors: { point: { dimensions: 2 } } });
+  while (!(await tenant.describe()).schema.vectors?.point) await sleep(50);
+  assert.equal((await commitArray([1 / 3, 2])).position, position);
+  await assert.rejects(commitArray([1 / 3, 3]), /RefusedError: request_id_reused/);
+});
+
+test("a commit during another change does not use the vector fields of an earlier tenant", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  const commitVector = () => tenant.commit(new Transaction().upsert("a", { point: Float32Array.of(1, 2) }));
+  await tenant.putSchema({ vectors: { point: { dimensions: 2 } } });
+  await commitVector();
+  await recreateTenant(other);
+  Object.assign(proxy, { interrupt: commitVector, resends: true });
+  await tenant.putSettings({});
+  assert.deepEqual((await readRows(other)).a, { point: [1, 2] });
+});

@@ -31,7 +31,8 @@ async function serveReplies(context, replies, ownerUrl = "") {
 }
 
 for (const [name, replies, expectedClass] of [
-  ["two refusals", [createError(503, "refused", true), createError(401, "refused")], RefusedError],
+  ["two refusals", [createError(503, "refused", true), createError(401, "refused")], UnknownOutcomeError],
+  ["a final refusal", [createError(401, "refused")], RefusedError],
   ["a refusal after a disconnection", [DISCONNECT, createError(401, "refused")], UnknownOutcomeError],
   ["a refusal after a proxy's error", [[502, "Bad Gateway"], createError(401, "refused")], UnknownOutcomeError],
   ["a refusal after a timeout", [createError(504, "unknown", true), createError(401, "refused")], UnknownOutcomeError],
@@ -41,7 +42,7 @@ for (const [name, replies, expectedClass] of [
     const { url, requestBodies } = await serveReplies(context, replies);
     const transaction = new Transaction().delete("a");
     await assert.rejects(new Client(url, { timeoutMs }).getTenant("notes").commit(transaction), expectedClass);
-    assert.deepEqual(requestBodies, Array(2).fill(String(transaction.encode())));
+    assert.deepEqual(requestBodies, Array(replies.length).fill(String(transaction.encode())));
   });
 }
 

@@ -128,11 +128,18 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Handles the reply that the incarnation has ended. The call moves on to the new one only if
-    /// no copy of it, not even a proxy's, can have reached the old one.
+    /// Allows for a proxy that has sent the attempt to another node first. The call moves on to a
+    /// new incarnation only if no such copy can have reached the old one.
     pub(crate) fn revise_error(&mut self, error: &mut Error, send_time: Instant) {
         let (Error::Api(error), Some(session)) = (error, self.session) else { return };
+        // A node can give these refusals without checking for another copy.
+        let may_follow_effect = error.outcome == Outcome::Refused
+            && (error.retryable
+                || matches!(error.code, ErrorCode::Corruption | ErrorCode::NewerFormat));
         match self.kind {
+            CallKind::Change | CallKind::Restore(_) | CallKind::Request(_) if may_follow_effect => {
+                error.outcome = Outcome::Unknown;
+            }
             CallKind::Change | CallKind::Restore(_) if error.code == ErrorCode::TenantNotFound => {
                 error.outcome = Outcome::Unknown;
             }

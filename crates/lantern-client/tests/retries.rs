@@ -80,7 +80,9 @@ async fn retries_keep_the_request_id_and_fail_over() {
 async fn outcome_covers_every_attempt() {
     use ErrorCode::*;
     for (codes, expected_outcome) in [
-        ([Overloaded, Forbidden], Outcome::Refused),
+        ([Forbidden, Forbidden], Outcome::Refused),
+        ([Overloaded, Forbidden], Outcome::Unknown),
+        ([Corruption, Corruption], Outcome::Unknown),
         ([Timeout, Forbidden], Outcome::Unknown),
         ([Timeout, PreconditionFailed], Outcome::Aborted),
     ] {

@@ -6,7 +6,8 @@
 //! declared at the position of the first attempt (see [`VectorFieldHistory`]).
 
 use lantern_api::{
-    CommitRequest, Fields, Filter, Operation, Position, Precondition, Schema, append_vector_bytes,
+    CommitRequest, Fields, Filter, Operation, Position, Precondition, Schema, VectorEncoding,
+    append_vector_bytes, decode_vector, encode_vector,
 };
 use lantern_index::codec::{write_bytes, write_varint};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,13 @@ use twox_hash::XxHash3_128;
 
 /// A 128-bit hash of a request without its id. Stored in the log and in runs, so it is stable.
 pub(crate) type Fingerprint = [u8; 16];
+
+/// The shortest digits of each f32, the digits of its f64 value, and base64.
+const VECTOR_SPELLINGS: [fn(&[f32]) -> Value; 3] = [
+    |vector| vector.iter().map(|number| number.to_string().parse::<f64>().ok()).collect(),
+    |vector| encode_vector(vector, VectorEncoding::Array),
+    |vector| encode_vector(vector, VectorEncoding::Base64),
+];
 
 /// The positions between which each field has been a vector field.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,8 +53,33 @@ impl VectorFieldHistory {
         self
     }
 
+    /// Returns whether `request` repeats the request at `position`, which has `fingerprint`.
+    pub fn is_retry(
+        &self,
+        request: &CommitRequest,
+        position: Position,
+        fingerprint: Fingerprint,
+    ) -> bool {
+        let names = self.get_names(position);
+        let is_vector_field = |name: &str| names.iter().any(|other| other == name);
+        if compute_fingerprint(request, is_vector_field) == fingerprint {
+            return true;
+        }
+        // Before its declaration, a vector was hashed as JSON, in a spelling that is not recorded.
+        let is_declared_later = |name: &str| {
+            !is_vector_field(name)
+                && self.intervals.iter().any(|(other, start, _)| other == name && *start > position)
+        };
+        VECTOR_SPELLINGS.iter().any(|spell_vector| {
+            hash_request(request, is_vector_field, |name, value| {
+                let vector = is_declared_later(name).then(|| decode_vector(name, value).ok())??;
+                Some(spell_vector(&vector))
+            }) == fingerprint
+        })
+    }
+
     /// Returns the vector fields under which the request at `position` was evaluated.
-    pub fn get_names(&self, position: Position) -> Vec<String> {
+    fn get_names(&self, position: Position) -> Vec<String> {
         let intervals = self.intervals.iter();
         intervals
             .filter(|(_, start, end)| *start < position && end.is_none_or(|end| position < end))
@@ -60,7 +93,17 @@ pub(crate) fn compute_fingerprint(
     request: &CommitRequest,
     is_vector_field: impl Fn(&str) -> bool,
 ) -> Fingerprint {
-    let mut writer = CanonicalWriter { output: Vec::with_capacity(8192), is_vector_field };
+    hash_request(request, is_vector_field, |_, _| None)
+}
+
+/// `replace_value` may return another value to hash for a row's field that is not a vector.
+fn hash_request(
+    request: &CommitRequest,
+    is_vector_field: impl Fn(&str) -> bool,
+    replace_value: impl Fn(&str, &Value) -> Option<Value>,
+) -> Fingerprint {
+    let mut writer =
+        CanonicalWriter { output: Vec::with_capacity(8192), is_vector_field, replace_value };
     writer.write_count(request.preconditions.len());
     for precondition in &request.preconditions {
         match precondition {
@@ -86,12 +129,13 @@ pub(crate) fn compute_fingerprint(
     writer.compute_digest()
 }
 
-struct CanonicalWriter<F> {
+struct CanonicalWriter<F, R> {
     output: Vec<u8>,
     is_vector_field: F,
+    replace_value: R,
 }
 
-impl<F: Fn(&str) -> bool> CanonicalWriter<F> {
+impl<F: Fn(&str) -> bool, R: Fn(&str, &Value) -> Option<Value>> CanonicalWriter<F, R> {
     fn compute_digest(&self) -> Fingerprint {
         XxHash3_128::oneshot(&self.output).to_le_bytes()
     }
@@ -174,7 +218,7 @@ impl<F: Fn(&str) -> bool> CanonicalWriter<F> {
                 }
                 self.output.truncate(start);
             }
-            self.write_value(value);
+            self.write_value((self.replace_value)(name, value).as_ref().unwrap_or(value));
         }
     }
 

@@ -204,9 +204,8 @@ impl Sequencer {
             self.sequence_request(&request.request_id, Some(&request), drop_generation).await?;
         let (position, status) = (decision.position, decision.get_status());
         let is_reused = decision.first_fingerprint.is_some_and(|first_fingerprint| {
-            let names = self.head.lock_state().get_vector_history().get_names(position);
-            let is_vector_field = |name: &str| names.iter().any(|other| other == name);
-            first_fingerprint != compute_fingerprint(&request, is_vector_field)
+            let history = self.head.lock_state().get_vector_history().clone();
+            !history.is_retry(&request, position, first_fingerprint)
         });
         let (request_id, is_replay) = (&request.request_id, decision.first_fingerprint.is_some());
         let reply = match decision.outcome {

@@ -60,12 +60,12 @@ class AsyncClient(BaseClient, AsyncInterface):
 
     async def _send(self, call: Call[T]) -> T:
         state = RetryState(self._router, call)
-        if lookup := state.create_lookup():
-            try:
-                state.set_generation(await self._send(lookup))
-            except LanternError as error:
-                state.handle_lookup_error(error)
         while True:
+            if lookup := state.create_lookup():
+                try:
+                    state.set_generation(await self._send(lookup))
+                except LanternError as error:
+                    state.handle_lookup_error(error)
             url, headers = state.prepare_attempt(self._headers)
             try:
                 reply = await self._pool.send_request(url, call, headers, state.deadline)

@@ -56,12 +56,12 @@ class Client(BaseClient, BlockingInterface):
 
     def _send(self, call: Call[T]) -> T:
         state = RetryState(self._router, call)
-        if lookup := state.create_lookup():
-            try:
-                state.set_generation(self._send(lookup))
-            except LanternError as error:
-                state.handle_lookup_error(error)
         while True:
+            if lookup := state.create_lookup():
+                try:
+                    state.set_generation(self._send(lookup))
+                except LanternError as error:
+                    state.handle_lookup_error(error)
             url, headers = state.prepare_attempt(self._headers)
             try:
                 reply = self._pool.send_request(url, call, headers, state.deadline)

@@ -4,7 +4,7 @@ import threading
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._calls import BaseTenant
-from ._sessions import MAX_PENDING_REQUEST_COUNT, TenantGeneration, VectorFields
+from ._sessions import MAX_PENDING_REQUEST_COUNT, VectorFields
 from ._transaction import Transaction
 from .errors import LanternError
 
@@ -33,8 +33,8 @@ class LoadCommits:
     """The commits of one load. `lookup` is the reply to `GET …/incarnation`."""
 
     def __init__(self, tenant: BaseTenant, lookup: dict[str, Any]) -> None:
-        vector_fields = VectorFields(frozenset(lookup.get("vector_fields", ())), lookup.get("vector_fields_generation"))
-        self.generation = TenantGeneration(lookup["incarnation"], vector_fields)
+        names = frozenset(lookup.get("vector_fields", ()))
+        self.generation = VectorFields(names, lookup.get("vector_fields_generation"), lookup["incarnation"])
         tenant._session.incarnation = self.generation.incarnation
         self._tenant, self._urls = tenant, frozenset(tenant._client._router.urls)
         self._request_ids: list[str] = []

@@ -152,7 +152,7 @@ def _create_load_error(error: Exception, load: Load, commits: LoadCommits) -> Lo
 
 def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> LoadProgress:
     commits = LoadCommits(tenant, tenant._look_up_incarnation())
-    load = Load(rows, commits.generation.vector_fields.names, options)
+    load = Load(rows, commits.generation.names, options)
     try:
         resolve_failed_loads(tenant, commits)
         with ThreadPoolExecutor(load.concurrency) as executor:
@@ -169,7 +169,7 @@ def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> 
 
 async def run_async_load(tenant: "AsyncTenant", rows: Records, options: LoadOptions) -> LoadProgress:
     commits = LoadCommits(tenant, await tenant._look_up_incarnation())
-    load = Load(rows, commits.generation.vector_fields.names, options)
+    load = Load(rows, commits.generation.names, options)
     tasks: deque[asyncio.Task[Any]] = deque(maxlen=load.concurrency)
 
     def start_commit(transaction: Transaction) -> asyncio.Task[Any]:

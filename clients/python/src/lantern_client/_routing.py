@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 import orjson
 
 from ._encoding import describe_failed_operation
-from ._sessions import ClockSamples, PendingRequests, TenantGeneration, TenantSession, VectorFields
+from ._sessions import ClockSamples, PendingRequests, TenantSession, VectorFields
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
 T = TypeVar("T")
@@ -26,6 +26,8 @@ PROBE_TIMEOUT_SECONDS = 2.0
 # Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 URL_EXCLUSION_SECONDS = 10.0
 MAX_REQUEST_BYTES = 32 << 20
+# Like a retryable refusal, these can precede the check whether a copy of the request has taken effect.
+UNREADABLE_DATA_CODES = ("corruption", "newer_format")
 
 _ERROR_CLASSES = {error.outcome: error for error in (RefusedError, AbortedError, UnknownOutcomeError)}
 
@@ -55,7 +57,7 @@ class Call(Generic[T]):
     array_fields: frozenset[str] = frozenset()
     encode_for_schema: Callable[[Collection[str]], bytes] | None = None
     # A commit with this fails after a deletion, a restore or a field drop, instead of moving on to the new state.
-    generation: TenantGeneration | None = None
+    generation: VectorFields | None = None
 
 
 @dataclass(slots=True)
@@ -115,13 +117,10 @@ class Router:
 class RetryState(Generic[T]):
     """The attempts of one call. Send `prepare_attempt()`, then call `decode_reply`, or `get_retry_delay` on failure.
 
-    A change first needs the reply to `create_lookup()`, which ties all its attempts to one incarnation of the tenant.
+    Each attempt first needs the reply to `create_lookup()`. That ties a change to one incarnation of the tenant.
     """
 
     def __init__(self, router: Router, call: Call[T]) -> None:
-        if len(call.body) > MAX_REQUEST_BYTES:
-            message = f"the request body has {len(call.body)} bytes, and the limit is {MAX_REQUEST_BYTES}"
-            raise RefusedError({"code": "limit_exceeded", "message": message, "retryable": False}, call.request_id)
         self.deadline = time.monotonic() + call.timeout
         self._router = router
         self._call = call
@@ -137,41 +136,43 @@ class RetryState(Generic[T]):
         self._vector_fields = call.session.vector_fields if call.session else VectorFields()
         self._idempotency_key = uuid.uuid4().hex if call.kind == "change" else None
         if call.generation:
-            self._incarnation, self._vector_fields = call.generation
-            self._drop_generation = self._vector_fields.generation
+            _, self._drop_generation, self._incarnation = self._vector_fields = call.generation
+        self._needs_lookup = self._incarnation is None or not call.array_fields <= self._get_vector_fields().names
 
     def create_lookup(self) -> Call[dict[str, Any]] | None:
-        """Returns the call whose reply `set_generation` needs before the first attempt, if there is one."""
+        """Returns the call whose reply `set_generation` needs before the next attempt, if there is one."""
         call = self._call
-        if not call.session or call.generation or call.kind not in ("request", "change"):
+        if not call.session or call.generation or call.kind not in ("request", "change") or not self._needs_lookup:
             return None
-        has_other_arrays = not call.array_fields <= self._vector_fields.names
-        if self._has_unknown_attempt or (self._incarnation is not None and not has_other_arrays):
-            return None
-        route = "/incarnation" if call.kind == "request" else "/generation"
-        return Call("GET", call.session.path + route, call.timeout, b"", call.session, call.request_id)
+        path = call.session.path + ("/incarnation" if call.kind == "request" else "/generation")
+        return Call("GET", path, self.deadline - time.monotonic(), b"", call.session, call.request_id)
 
     def set_generation(self, generation: Mapping[str, Any]) -> None:
-        self._incarnation, self._drop_generation = generation.get("incarnation"), generation.get("drop_generation")
+        incarnation, self._needs_lookup = generation.get("incarnation"), False
+        if not (self._has_unknown_attempt or self._previous_error):
+            self._incarnation, self._drop_generation = incarnation, generation.get("drop_generation")
         if self._call.session:
-            self._call.session.incarnation = self._incarnation
+            self._call.session.incarnation = incarnation
             names = frozenset(generation.get("vector_fields", self._call.array_fields))
-            self._vector_fields = VectorFields(names, generation.get("vector_fields_generation"))
+            self._vector_fields = VectorFields(names, generation.get("vector_fields_generation"), incarnation)
             self._call.session.vector_fields = self._vector_fields
 
     def handle_lookup_error(self, error: LanternError) -> None:
-        """Raises `error`, unless it says that the tenant is absent and this call creates or purges it."""
+        """Raises the call's error, unless `error` says that the tenant is absent and this call creates or purges it."""
         key = self._call.absent_incarnation_key
         if key is None or key not in error.details:
-            raise error
+            raise self._end_before_attempt(error.details, error.trace_id) from error.__cause__
         self.set_generation({"incarnation": error.details[key], "drop_generation": 0})
 
     def prepare_attempt(self, client_headers: Mapping[str, str]) -> tuple[str, dict[str, str]]:
         """Returns the base URL and the headers of the next attempt."""
         session, headers = self._call.session, dict(client_headers)
-        vector_names, generation = self._vector_fields
+        vector_names, generation, _ = self._get_vector_fields()
         if self._call.encode_for_schema and not self._call.array_fields <= vector_names:
             self._call.body = self._call.encode_for_schema(vector_names)
+        if len(self._call.body) > MAX_REQUEST_BYTES:
+            message = f"the request body has {len(self._call.body)} bytes, and the limit is {MAX_REQUEST_BYTES}"
+            raise self._end_before_attempt({"code": "limit_exceeded", "message": message, "retryable": False})
         if generation is not None and self._call.array_fields & vector_names:
             headers["Lantern-Drop-Generation"] = str(generation)
         if self._idempotency_key:
@@ -232,6 +233,15 @@ class RetryState(Generic[T]):
         self._set_pending(error.outcome == "unknown")
         raise error from error.__cause__
 
+    def _get_vector_fields(self) -> VectorFields:
+        return self._vector_fields if self._vector_fields.incarnation == self._incarnation else VectorFields()
+
+    def _end_before_attempt(self, details: dict[str, Any], trace_id: str | None = None) -> LanternError:
+        """Returns the error of a call whose next attempt cannot be sent, which says nothing about an earlier one."""
+        self._set_pending(self._has_unknown_attempt)
+        error_class = UnknownOutcomeError if self._has_unknown_attempt else RefusedError
+        return error_class(details, self._call.request_id, trace_id)
+
     def _set_pending(self, is_pending: bool) -> None:
         requests, request_id = self._call.pending_requests, self._call.request_id or ""
         if self._call.kind != "read" and requests is not None and self._incarnation is not None:
@@ -243,12 +253,20 @@ class RetryState(Generic[T]):
     def _revise_error(self, details: dict[str, Any]) -> dict[str, Any]:
         """Moves the call on to a recreated tenant only if no copy, not even a proxy's, can have reached the old one."""
         call = self._call
-        # The vector fields may have changed, so the next attempt sends lists, which suit every field.
-        if details["code"] in ("schema_conflict", "tenant_not_found") and call.kind == "request" and call.session:
-            call.session.vector_fields = self._vector_fields = VectorFields()
+        if call.kind not in ("change", "request") or not call.session:
+            return details
+        # A proxy may have sent this attempt to another node first.
+        if details["outcome"] == "refused" and (details.get("retryable") or details["code"] in UNREADABLE_DATA_CODES):
+            return {**details, "outcome": "unknown"}
+        # If the arrays had no vector field when the request id was first used, only the same lists equal them.
+        if details["code"] == "request_id_reused" and call.array_fields and call.encode_for_schema:
+            call.body, call.array_fields = call.encode_for_schema(()), frozenset()
+            return {**details, "retryable": len(call.body) <= MAX_REQUEST_BYTES}
+        if details["code"] in ("schema_conflict", "tenant_not_found") and call.kind == "request":
+            call.session.vector_fields, self._needs_lookup = VectorFields(), bool(call.array_fields)
             if details["code"] == "schema_conflict" and not call.generation:
                 return {**details, "retryable": True}
-        if details["code"] != "tenant_not_found" or call.kind not in ("change", "request") or not call.session:
+        if details["code"] != "tenant_not_found":
             return details
         if call.kind == "change":
             return {**details, "outcome": "unknown"}

@@ -21,17 +21,11 @@ class PendingRequests(OrderedDict[str, int]):
 
 
 class VectorFields(NamedTuple):
-    """The fields that take base64, and the drop generation in which they do."""
+    """The fields that take base64, and the drop generation and the incarnation in which they do."""
 
     names: frozenset[str] = frozenset()
     generation: int | None = None
-
-
-class TenantGeneration(NamedTuple):
-    """The state of a tenant that all commits of a load require."""
-
-    incarnation: int
-    vector_fields: VectorFields
+    incarnation: int | None = None
 
 
 class TenantSession:

@@ -16,7 +16,7 @@ from ._encoding import (
     is_float_vector,
     reject_missing_restrictions,
 )
-from ._sessions import PendingRequests, TenantGeneration
+from ._sessions import PendingRequests, VectorFields
 from .types import EdgeDeletion, EdgePattern, Fields, Filter
 
 ValueLists: TypeAlias = Mapping[str, Sequence[Any]]
@@ -53,7 +53,7 @@ class Transaction:
         self._arrays: dict[str, list[tuple[int, str, NDArray[Any]]]] = {}
         # By tenant name, where its first commit is recorded, so that other clients find that too.
         self._pending_requests: dict[str, PendingRequests] = {}
-        self._generation: TenantGeneration | None = None
+        self._generation: VectorFields | None = None
 
     @property
     def byte_count(self) -> int:

@@ -145,3 +145,26 @@ async fn deposed_owner_reports_unknown_for_all_that_depends_on_an_unconfirmed_re
     assert!(matches!(result, Err(TenantError::NotOwner)), "{result:?}");
     assert_eq!(successor.tenant.get_request("id").await.unwrap(), RequestStatus::NotSeen);
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_may_respell_a_value_whose_field_has_become_a_vector() {
+    let owner = Owner::create().await;
+    let send = async |request_id: usize, point: &Value| {
+        owner.send(create_request(&request_id.to_string(), json!({"point": point}))).await
+    };
+    let base64 = encode_vector(&[0.1, 2.0], VectorEncoding::Base64);
+    let spellings = [json!([0.1, 2]), json!([f64::from(0.1f32), 2]), base64];
+    for (request_id, point) in spellings.iter().enumerate() {
+        send(request_id, point).await.unwrap();
+    }
+    let schema = json!({"vectors": {"point": {"dimensions": 2}}});
+    owner.tenant.update_schema(parse(schema)).await.unwrap();
+    sleep_seconds(5).await;
+    for request_id in 0..spellings.len() {
+        for point in &spellings {
+            assert!(send(request_id, point).await.unwrap().replayed);
+        }
+        let error = get_api_error(send(request_id, &json!([0.1, 3])).await);
+        assert_eq!(error.code, ErrorCode::RequestIdReused);
+    }
+}
