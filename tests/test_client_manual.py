@@ -57,6 +57,58 @@ def test_recipe_for_a_bad_deploy_keeps_later_revocations_and_deletions(tenant):
     assert list(tenant.describe()["schema"]["text"]) == ["title"]
 
 
+def start_bad_deploy(tenant, schema):
+    """Returns a function that undoes the later changes at its argument's positions, and returns the failures."""
+    recipe = {}
+    exec(re.search(r"^```python\n(.*?)^```", RECOVERY_GUIDE, re.DOTALL | re.MULTILINE)[1], recipe)
+    tenant.put_schema(schema)
+    tenant.put_settings({"retention_seconds": 3600})
+    tenant.commit(Transaction().upsert("account", {"balance": 500}))
+    good_time = datetime.now(UTC)
+    time.sleep(0.01)
+    return lambda positions: recipe["undo_changes"](tenant, good_time, lambda change: change["position"] in positions)
+
+
+def read_rows(tenant):
+    return {row["id"]: row["fields"] for row in tenant.query({"type": "scan"})["results"][0]["rows"]}
+
+
+def test_recipe_for_a_bad_deploy_repeats_only_the_good_declarations(tenant):
+    schema = {"vectors": {"v": {"dimensions": 2, "metric": "dot"}}, "text": {"body": {"language": "german"}}}
+    undo_positions = start_bad_deploy(tenant, schema)
+    bad_positions = [tenant.drop_field(name)["position"] for name in ("v", "body")]
+    bad_positions.append(tenant.put_schema({"vectors": {"v": {"dimensions": 3}}, "text": {"body": {}}})["position"])
+    tenant.put_schema({"text": {"title": {"language": "none"}}})
+    tenant.commit(Transaction().upsert("good", {}))
+
+    assert undo_positions(bad_positions) == []
+    assert list(read_rows(tenant)) == ["account", "good"]
+    description = tenant.describe()
+    assert description["schema"] == {**schema, "text": {**schema["text"], "title": {"language": "none"}}}
+    assert not description.get("indexing")
+
+
+def test_recipe_for_a_bad_deploy_keeps_preconditions_and_returns_every_failure(tenant):
+    undo_positions = start_bad_deploy(tenant, {})
+    bad_position = tenant.commit(Transaction().delete("account"))["position"]
+    tenant.commit(Transaction("create").require_version("account", None).upsert("account", {"balance": 0}))
+    version = tenant.commit(Transaction().require_version("new", None).upsert("new", {"n": 1}))["position"]
+    position = tenant.commit(Transaction().require_version("new", version).upsert("new", {"n": 2}))["position"]
+    tenant.commit(Transaction("total").require_position(position).upsert("total", {"balance": 0}))
+    tenant.restore(position=position)
+    tenant.commit(Transaction("large").upsert("large", {"padding": "x" * 2000}))
+    tenant.commit(Transaction().upsert("last", {}))
+    tenant.put_settings({"quotas": {"logical_bytes": 1000}})
+
+    assert [change.get("request_id") for change, _ in undo_positions([bad_position])] == [
+        "create",
+        "total",
+        None,
+        "large",
+    ]
+    assert read_rows(tenant) == {"account": {"balance": 500}, "last": {}, "new": {"n": 2}}
+
+
 def test_wheel_runs_the_python_samples(cluster, tmp_path):
     run_command(
         sys.executable, "-m", "build", "--no-isolation", "--outdir", tmp_path, cwd=REPOSITORY / "clients/python"

@@ -262,6 +262,7 @@ export interface Change extends PositionResponse {
   request_id?: string;
   operations: ({ op: string } & Record<string, unknown>)[];
   resolutions?: Resolution[];
+  preconditions?: ({ id: string; version: number | null } | { position: number })[];
 }
 
 /** `position` is the `after` of the next page. */

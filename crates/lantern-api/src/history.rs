@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, Operation, Position, Schema, TenantName, Validate, VectorEncoding, abbreviate_text,
-    check_limit, check_request_id, is_default, limits::MAX_RESULT_COUNT,
+    ApiError, Operation, Position, Precondition, Schema, TenantName, Validate, VectorEncoding,
+    abbreviate_text, check_limit, check_request_id, is_default, limits::MAX_RESULT_COUNT,
 };
 
 /// The largest `wait_ms` of the change feed, which is below the idle timeout of common proxies.
@@ -192,6 +192,9 @@ pub struct CommittedChange {
     /// for other changes, and for commits from before write version 3.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolutions: Option<Vec<Resolution>>,
+    /// Absent for other changes, and for commits from before write version 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub preconditions: Option<Vec<Precondition>>,
 }
 
 /// An operation as it was sent, and the range of its change's `operations` that it was resolved to.

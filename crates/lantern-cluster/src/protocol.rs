@@ -28,7 +28,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The versions of this release. The messages of Lantern 0.1 start with 0 or 1.
-    pub const CURRENT: Self = Self { min: 2, max: 3 };
+    pub const CURRENT: Self = Self { min: 2, max: 4 };
 
     pub(crate) fn contains(self, version: u8) -> bool {
         (self.min..=self.max).contains(&version)

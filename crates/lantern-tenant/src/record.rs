@@ -8,6 +8,7 @@
 //!         | 0x04 unix_time_ms:u64 record                   while the tenant has a retention
 //!         | 0x05 unix_time_ms:u64 resolutions:bytes record the same for a commit; a JSON array
 //!         | 0x06 schema                                    postcard, in its extended encoding
+//!         | 0x07 unix_time_ms:u64 resolutions:bytes preconditions:bytes record    JSON arrays
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -28,7 +29,9 @@ mod redaction;
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Epoch, ErrorCode, Operation, Position, check_format_version};
+use lantern_api::{
+    ApiError, Epoch, ErrorCode, Operation, Position, Precondition, check_format_version,
+};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use lantern_run::{
     BulkPatch, Edge, FieldId, RequestRecord, Row, RowPatch, RowVectors, TenantSchema,
@@ -47,9 +50,12 @@ const SCHEMA_RECORD: u8 = 3;
 const TIMESTAMPED_RECORD: u8 = 4;
 const RESOLVED_RECORD: u8 = 5;
 const EXTENDED_SCHEMA_RECORD: u8 = 6;
-const MAX_RECORD_TYPE: u8 = EXTENDED_SCHEMA_RECORD;
+const CONDITIONAL_RECORD: u8 = 7;
+const MAX_RECORD_TYPE: u8 = CONDITIONAL_RECORD;
 /// The first write version in which every node reads a [`RESOLVED_RECORD`].
-pub(crate) const RESOLUTIONS_WRITE_VERSION: u8 = 3;
+const RESOLUTIONS_WRITE_VERSION: u8 = 3;
+/// The same for a [`CONDITIONAL_RECORD`].
+const PRECONDITIONS_WRITE_VERSION: u8 = 4;
 /// The type and the time of a record that has a timestamp.
 const TIMESTAMP_END_OFFSET: usize = 9;
 const END_OF_LIST: u8 = 0;
@@ -124,6 +130,8 @@ pub(crate) struct RecordWriter {
     operation_count: usize,
     /// An unclosed JSON array of [`lantern_api::Resolution`].
     resolutions: Option<Vec<u8>>,
+    /// A JSON array. Written only with `resolutions`.
+    preconditions: Option<Vec<u8>>,
 }
 
 impl RecordWriter {
@@ -132,12 +140,22 @@ impl RecordWriter {
         output.push(REQUEST_RECORD);
         write_bytes(&mut output, request_id.as_bytes());
         output.extend_from_slice(fingerprint);
-        Self { effects_offset: output.len(), output, operation_count: 0, resolutions: None }
+        Self {
+            effects_offset: output.len(),
+            output,
+            operation_count: 0,
+            resolutions: None,
+            preconditions: None,
+        }
     }
 
-    /// Makes the record of a commit keep its resolutions. It then needs [`add_timestamp`].
-    pub fn enable_resolutions(&mut self) {
-        self.resolutions = Some(b"[".to_vec());
+    /// Makes the record of a commit keep its resolutions and `preconditions`, as far as
+    /// `write_version` allows. It then needs [`add_timestamp`].
+    pub fn enable_resolutions(&mut self, preconditions: &[Precondition], write_version: u8) {
+        self.resolutions = (write_version >= RESOLUTIONS_WRITE_VERSION).then(|| b"[".to_vec());
+        if write_version >= PRECONDITIONS_WRITE_VERSION {
+            write_json(self.preconditions.get_or_insert_default(), &preconditions);
+        }
     }
 
     pub fn get_operation_count(&self) -> usize {
@@ -145,7 +163,7 @@ impl RecordWriter {
     }
 
     pub fn get_resolution_bytes(&self) -> usize {
-        self.resolutions.as_ref().map_or(0, Vec::len)
+        self.resolutions.iter().chain(&self.preconditions).map(Vec::len).sum()
     }
 
     /// Records that `operation` has written the effects since [`Self::get_operation_count`] was
@@ -251,9 +269,14 @@ impl RecordWriter {
         let mut prefix = Vec::new();
         if let Some(mut resolutions) = self.resolutions {
             resolutions.push(b']');
-            prefix.push(RESOLVED_RECORD);
+            prefix.push(if self.preconditions.is_some() {
+                CONDITIONAL_RECORD
+            } else {
+                RESOLVED_RECORD
+            });
             prefix.resize(TIMESTAMP_END_OFFSET, 0);
             write_bytes(&mut prefix, &resolutions);
+            self.preconditions.iter().for_each(|json| write_bytes(&mut prefix, json));
         }
         // The record stays in memory until a checkpoint, so it must have no spare capacity.
         [prefix, self.output].concat().into()
@@ -283,7 +306,7 @@ pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
 
 pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
     let (record_type, rest) = match record {
-        [RESOLVED_RECORD, ..] => (RESOLVED_RECORD, &record[TIMESTAMP_END_OFFSET..]),
+        [RESOLVED_RECORD | CONDITIONAL_RECORD, ..] => (record[0], &record[TIMESTAMP_END_OFFSET..]),
         _ => (TIMESTAMPED_RECORD, record),
     };
     [&[record_type][..], &time_ms.to_le_bytes(), rest].concat().into()
@@ -303,11 +326,21 @@ pub(crate) fn split_timestamp(record: &[u8]) -> (Option<u64>, &[u8]) {
     }
 }
 
-/// Returns the JSON of the resolutions of `record`, and the record inside it.
-pub(crate) fn split_resolutions(record: &[u8]) -> Option<(&[u8], &[u8])> {
-    let rest = record.get(TIMESTAMP_END_OFFSET..).filter(|_| record[0] == RESOLVED_RECORD)?;
-    let mut reader = Reader::new(rest);
-    Some((reader.read_bytes().ok()?, reader.get_remaining()))
+/// What a record keeps of its commit as it was sent, as JSON arrays.
+#[derive(Clone, Copy)]
+pub(crate) struct SentRequest<'a> {
+    pub resolutions: &'a [u8],
+    pub preconditions: Option<&'a [u8]>,
+}
+
+/// Returns the request that `record` keeps, and the record inside it.
+pub(crate) fn split_resolutions(record: &[u8]) -> Option<(SentRequest<'_>, &[u8])> {
+    let [record_type @ (RESOLVED_RECORD | CONDITIONAL_RECORD), ..] = *record else { return None };
+    let mut reader = Reader::new(record.get(TIMESTAMP_END_OFFSET..)?);
+    let resolutions = reader.read_bytes().ok()?;
+    let preconditions =
+        (record_type == CONDITIONAL_RECORD).then(|| reader.read_bytes()).transpose().ok()?;
+    Some((SentRequest { resolutions, preconditions }, reader.get_remaining()))
 }
 
 /// What the sequencer needs to know about a record, read without decoding its effects.

@@ -46,8 +46,8 @@ use crate::{
     maintenance::Maintenance,
     recent::RetentionGuard,
     record::{
-        RESOLUTIONS_WRITE_VERSION, RecordWriter, RequestOutcome, add_timestamp, complete_error,
-        decode_record, report_corrupt_record,
+        RecordWriter, RequestOutcome, add_timestamp, complete_error, decode_record,
+        report_corrupt_record,
     },
     replica::Replica,
     scope::TenantScope,
@@ -418,10 +418,9 @@ impl Sequencer {
         let fingerprint =
             compute_fingerprint(request, |name| reads.schema.vectors.contains_key(name));
         let mut writer = RecordWriter::new(&request.request_id, &fingerprint);
-        if reads.schema.get_retention_ms() > 0
-            && self.scope.get_context().get_write_version() >= RESOLUTIONS_WRITE_VERSION
-        {
-            writer.enable_resolutions();
+        if reads.schema.get_retention_ms() > 0 {
+            let write_version = self.scope.get_context().get_write_version();
+            writer.enable_resolutions(&request.preconditions, write_version);
         }
         let planner = PatchPlanner::new(self.scope.get_options(), is_after_checkpoint);
         let outcome = match evaluate_request(request, planner, reads, &mut writer).await {

@@ -342,6 +342,7 @@ class Change(PositionResponse):
     request_id: NotRequired[str]
     operations: list[dict[str, Any]]
     resolutions: NotRequired[list[Resolution]]
+    preconditions: NotRequired[list[dict[str, Any]]]
 
 
 class ChangePage(PositionResponse):

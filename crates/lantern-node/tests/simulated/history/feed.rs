@@ -107,6 +107,29 @@ async fn records_have_no_resolutions_before_write_version_3() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn changes_have_their_preconditions_from_write_version_4() {
+    let preconditions = json!([{"id": "a", "version": null}, {"position": 1}]);
+    for (max, expected) in [(3, Value::Null), (4, preconditions.clone())] {
+        let mut options = create_options(Layout::Shared);
+        options.cluster.versions = VersionRange { min: 2, max };
+        let tenant = TestTenant { cluster: TestCluster::start(1, options).await, name: "tenant" };
+        tenant.call_operation(PutSchema, json!({})).await;
+        tenant.call_operation(PutSettings, json!({"retention_seconds": 60})).await;
+        let operations = json!([{"op": "patch", "id": "a", "create": true}]);
+        let commit =
+            json!({"request_id": "a", "preconditions": preconditions, "operations": operations});
+        tenant.call_operation(Commit, commit).await;
+        for _ in 0..2 {
+            let change = read_change(&tenant, 2).await;
+            assert_eq!(change["preconditions"], expected);
+            assert_eq!(change["resolutions"][0]["operation"], operations[0]);
+            tenant.crash_node().await;
+            tenant.call_operation(Checkpoint, json!({})).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn feed_applies_across_restores_between_conflicting_uses_of_a_field() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let start_position = tenant.upsert_row("a", "kept").await;

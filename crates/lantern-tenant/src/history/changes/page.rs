@@ -12,14 +12,15 @@ use lantern_scheduler::{MemoryAccount, ReservedBuffer, yield_if_due};
 use lantern_snapshot::Effect;
 use serde::Serialize;
 
+use crate::record::SentRequest;
+
 type Result<T = ()> = std::result::Result<T, ApiError>;
 
 /// The contents of a [`lantern_api::CommittedChange`], apart from its position and time.
 #[derive(Default)]
 pub(super) struct ChangeContents<'a> {
     pub request_id: Option<&'a str>,
-    /// A JSON array.
-    pub resolutions: Option<&'a [u8]>,
+    pub request: Option<SentRequest<'a>>,
     pub schema_operations: Vec<SchemaOperation>,
     pub effects: &'a [Effect],
 }
@@ -69,7 +70,11 @@ impl PageEncoder {
         self.write_text(&format!(r#"{separator}{{"position":{position},"time":"{time}""#))?;
         (self.change_count, self.operation_count) = (self.change_count + 1, 0);
         self.write_members([("request_id", change.request_id)])?;
-        if let Some(resolutions) = change.resolutions {
+        if let Some(SentRequest { resolutions, preconditions }) = change.request {
+            if let Some(preconditions) = preconditions {
+                self.write_key("preconditions")?;
+                self.output.append_bytes(preconditions)?;
+            }
             self.write_key("resolutions")?;
             self.output.append_bytes(resolutions)?;
         }
