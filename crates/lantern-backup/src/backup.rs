@@ -318,9 +318,12 @@ impl Backup<'_> {
         let position = Position(source.checkpoint_position.0 + records.len() as u64);
         let is_deleted = source.state == ManifestState::Deleted;
         // A tombstone keeps only the name's quotas.
-        let encode_tombstone =
-            || self.target.context.encode_erased_state(source, ErasureScope::Name);
-        let tombstone_state = is_deleted.then(encode_tombstone).transpose()?;
+        let tombstone_state = match is_deleted {
+            true => {
+                Some(self.target.context.encode_erased_state(source, ErasureScope::Name).await?)
+            }
+            false => None,
+        };
         if let Some(old) = tenant.old_manifest.as_ref().filter(|_| !self.adopts_target) {
             ensure!(
                 old.checkpoint_position <= position,
