@@ -26,7 +26,7 @@ Every place in the tenant and node layers that drops a history or deletes a run 
 |---|---|---|
 | `write_tombstone` | The history | `purge`, or a retention of 0 in a confirmed record |
 | `Ownership::erase_tenant` | The history and the tail | `purge`, or a decoded manifest without a history |
-| `purge_tombstone`, `Retention::purge_before` | The history; the predecessors | `purge`; a token with `admin` on all tenants |
+| `purge_tombstone`, `Checkpointer::purge_before` | The history; the predecessors | `purge`; a token with `admin` on all tenants |
 | `handle_reminder`, `list_unexpired_predecessors` | A deleted tenant's history | Its stored deadline has passed. An undecodable state is an error |
 | `History::remove_expired` | Old roots and archives | A later root that is older than the retention. After an error nothing is removed |
 | `advance_history` | The history | A confirmed retention of 0, at the checkpoint or as a record without a timestamp before it |

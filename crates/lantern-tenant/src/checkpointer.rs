@@ -22,6 +22,7 @@ use tokio::sync::MutexGuard;
 
 use crate::{
     build::merge_parts,
+    change::record_write,
     checkpoint::{Checkpoint, Pin},
     checkpoint_state::{CheckpointState, RequestCounts, StateTrailer},
     collection::create_object_key,
@@ -321,6 +322,9 @@ impl Checkpointer {
         pins: BTreeMap<Position, Pin>,
         state: CheckpointState,
     ) -> Result<()> {
+        if !self.log.is_deposed() {
+            record_write();
+        }
         let result = self.log.publish_checkpoint(checkpoint.get_position(), state.encode()).await;
         // The write may have won, so this epoch no longer knows what the manifest references.
         result.inspect_err(|_| {

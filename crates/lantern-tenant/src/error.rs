@@ -18,6 +18,15 @@ pub enum TenantError {
 }
 
 impl TenantError {
+    /// Converts the failure of an operation that may already have taken effect.
+    pub fn mark_outcome_unknown(self) -> ApiError {
+        let error = match self {
+            Self::Api(error) => error,
+            error => ApiError::new(ErrorCode::Unavailable, error.to_string()),
+        };
+        error.with_outcome(Outcome::Unknown)
+    }
+
     pub(crate) fn get_unreadable_data_error(&self) -> Option<&ApiError> {
         match self {
             Self::Api(error) if error.code.is_unreadable_data() => Some(error),

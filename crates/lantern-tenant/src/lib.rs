@@ -20,6 +20,7 @@
 #![recursion_limit = "256"]
 
 mod build;
+mod change;
 mod checkpoint;
 mod checkpoint_state;
 mod checkpointer;

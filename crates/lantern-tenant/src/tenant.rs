@@ -233,10 +233,11 @@ impl Tenant {
         additions: Schema,
         drop_generation: u64,
     ) -> Result<Position> {
-        self.run_task(|engine| async move {
-            engine.sequencer.update_schema(&additions, drop_generation).await
-        })
-        .await
+        self.engine
+            .run_change(|engine| async move {
+                engine.sequencer.update_schema(&additions, drop_generation).await
+            })
+            .await
     }
 
     /// Removes the top-level field `name` from the schema and from every row.
@@ -250,9 +251,13 @@ impl Tenant {
         self.engine.sequencer.drop_field(name, drop_generation).await
     }
 
-    /// Returns the present settings, linearizably.
+    /// Returns the present settings, linearizably. The history of their retention has started.
     pub async fn read_settings(&self) -> Result<TenantSettings> {
-        self.engine.sequencer.update_settings(SettingsUpdate::default(), 0).await
+        let settings = self.engine.sequencer.update_settings(SettingsUpdate::default(), 0).await?;
+        if settings.retention_seconds > 0 && self.engine.checkpointer.get_history().is_none() {
+            self.checkpoint().await?;
+        }
+        Ok(settings)
     }
 
     /// Applies `update`, except to the settings that were changed after `drop_generation`.
@@ -261,27 +266,27 @@ impl Tenant {
         update: SettingsUpdate,
         drop_generation: u64,
     ) -> Result<TenantSettings> {
-        if let Some(seconds) = update.retention_seconds {
-            let seconds =
-                seconds.unwrap_or(self.engine.scope.get_options().default_retention.as_secs());
-            if seconds < self.engine.head.lock_state().get_schema().get_retention_ms() / 1000 {
-                self.separate_inherited_history().await?;
-            }
-        }
-        let settings = self.engine.sequencer.update_settings(update, drop_generation).await?;
-        self.engine.retention.start_expiry();
-        if update.retention_seconds.is_some()
-            && !self.engine.retention.has_retention(settings.retention_seconds)
-        {
-            // A history starts, ends and changes its retention with a checkpoint.
-            let apply_retention =
-                |engine: Arc<Engine>| async move { engine.maintenance.write_checkpoint().await };
-            self.run_task(apply_retention).await.map_err(|error| {
-                ApiError::new(lantern_api::ErrorCode::Unavailable, error.to_string())
-                    .with_outcome(lantern_api::Outcome::Unknown)
-            })?;
-        }
-        Ok(settings)
+        self.engine
+            .run_change(|engine| async move {
+                if let Some(seconds) = update.retention_seconds {
+                    let seconds =
+                        seconds.unwrap_or(engine.scope.get_options().default_retention.as_secs());
+                    if seconds < engine.head.lock_state().get_schema().get_retention_ms() / 1000 {
+                        engine.checkpointer.separate_inherited_history().await?;
+                    }
+                }
+                let _expiry_guard = scopeguard::guard((), |()| engine.retention.start_expiry());
+                let settings = engine.sequencer.update_settings(update, drop_generation).await?;
+                if update.retention_seconds.is_some()
+                    && !engine.retention.has_retention(settings.retention_seconds)
+                {
+                    // A history starts, ends and changes its retention with a checkpoint. If that
+                    // fails, the expiry task repeats it.
+                    engine.maintenance.write_checkpoint().await?;
+                }
+                Ok(settings)
+            })
+            .await
     }
 
     pub async fn read_usage(&self) -> Result<TenantUsage> {
@@ -352,10 +357,11 @@ impl Tenant {
         key: Option<&str>,
     ) -> Result<PinnedSnapshot> {
         let call = PinCall::new(key, "pin_snapshot", "");
-        self.run_task(|engine| async move {
-            engine.pins.create_pin(None, request.ttl_seconds, call).await
-        })
-        .await
+        self.engine
+            .run_change(|engine| async move {
+                engine.pins.create_pin(None, request.ttl_seconds, call).await
+            })
+            .await
     }
 
     /// Checkpoints and pins the present state. If the pin `id` exists, it is renewed instead.
@@ -366,10 +372,11 @@ impl Tenant {
         key: Option<&str>,
     ) -> Result<PinnedSnapshot> {
         let call = PinCall::new(key, "create_pin", &id);
-        self.run_task(|engine| async move {
-            engine.pins.create_pin(Some(id), request.ttl_seconds, call).await
-        })
-        .await
+        self.engine
+            .run_change(|engine| async move {
+                engine.pins.create_pin(Some(id), request.ttl_seconds, call).await
+            })
+            .await
     }
 
     /// Extends the lifetime of the pin `id`, which must exist.
@@ -380,20 +387,22 @@ impl Tenant {
         key: Option<&str>,
     ) -> Result<PinnedSnapshot> {
         let call = PinCall::new(key, "renew_pin", &id);
-        self.run_task(
-            |engine| async move { engine.pins.renew_pin(id, request.ttl_seconds, call).await },
-        )
-        .await
+        self.engine
+            .run_change(|engine| async move {
+                engine.pins.renew_pin(id, request.ttl_seconds, call).await
+            })
+            .await
     }
 
     /// Removes the pin `id`, if it exists.
     pub async fn delete_pin(&self, id: String, key: Option<&str>) -> Result<DeletedPin> {
         let call = PinCall::new(key, "delete_pin", &id);
-        self.run_task(|engine| async move {
-            engine.pins.remove_pins(|_, pin_id| pin_id == Some(&id), call).await?;
-            Ok(DeletedPin { id })
-        })
-        .await
+        self.engine
+            .run_change(|engine| async move {
+                engine.pins.remove_pins(|_, pin_id| pin_id == Some(&id), call).await?;
+                Ok(DeletedPin { id })
+            })
+            .await
     }
 
     pub async fn list_snapshots(&self) -> Result<SnapshotList> {
@@ -414,11 +423,12 @@ impl Tenant {
         let is_removed = move |pin_position, id: Option<&str>| {
             pin_position == position && id.is_none_or(|id| id.starts_with(SNAPSHOT_PIN_PREFIX))
         };
-        self.run_task(|engine| async move {
-            engine.pins.remove_pins(is_removed, call).await?;
-            Ok(position)
-        })
-        .await
+        self.engine
+            .run_change(|engine| async move {
+                engine.pins.remove_pins(is_removed, call).await?;
+                Ok(position)
+            })
+            .await
     }
 
     /// Closes admission, checkpoints and gives the tenant up. This epoch is never served again,

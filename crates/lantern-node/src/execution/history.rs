@@ -9,7 +9,7 @@ use lantern_api::{
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
 use lantern_tenant::{ErasureScope, RestorePlan, Tenant, TenantError};
 
-use super::{Executor, mark_outcome_unknown};
+use super::Executor;
 use crate::{NodeRequest, ownership::OpenTenant};
 
 /// Returns whether a deletion also erases the history.
@@ -82,19 +82,13 @@ impl Executor {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
     ) -> Result<Position, TenantError> {
-        if !is_purge(request) {
-            open.tenant.prepare_deletion().await?;
-        } else if !request.conditions.is_operator {
-            open.tenant.separate_inherited_history().await?;
-        }
+        let scope = get_erasure_scope(request);
+        open.tenant.prepare_deletion(scope).await?;
         let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
-        let (ownership, open, is_purge) = (self.ownership.clone(), open.clone(), is_purge(request));
-        if is_purge && request.conditions.is_operator {
-            open.tenant.expire_predecessors();
-        }
+        let (ownership, open) = (self.ownership.clone(), open.clone());
         // A detached task finishes the deletion even if the client disconnects.
         let deletion = self.context.runtime.spawn(async move {
-            let result = open.tenant.delete_with_options(PurgeOptions { purge: is_purge }).await;
+            let result = open.tenant.delete_with_scope(scope).await;
             let log = open.tenant.get_log();
             match &result {
                 Ok(_) => ownership.record_tombstone(&open.name, log.get_epoch()),
@@ -107,7 +101,7 @@ impl Executor {
                 // Only the steps before the tombstone's write report this.
                 TenantError::Api(error) if error.code == ErrorCode::Corruption => error.into(),
                 // The tombstone may have been written before another node replaced it.
-                error => mark_outcome_unknown(error).into(),
+                error => error.mark_outcome_unknown().into(),
             })
         });
         deletion.await

@@ -253,7 +253,7 @@ impl Executor {
                 let (schema, _reservation) = self.admission.parse_body::<Schema>(request)?;
                 tenant.update_schema_once(schema, drop_generation).await?;
                 let description = tenant.describe(address).await;
-                encode_response(&description.map_err(mark_outcome_unknown)?)
+                encode_response(&description.map_err(TenantError::mark_outcome_unknown)?)
             }
             TenantOperation::GetSettings => encode_response(&tenant.read_settings().await?),
             TenantOperation::PutSettings => {
@@ -281,12 +281,7 @@ impl Executor {
                 encode_response(&tenant.describe_at(*position, address).await?)
             }
             TenantOperation::Purge => {
-                if request.conditions.is_operator {
-                    tenant.expire_predecessors();
-                } else {
-                    tenant.separate_inherited_history().await?;
-                }
-                encode_response(&tenant.purge(drop_generation).await?)
+                encode_response(&tenant.purge(get_erasure_scope(request), drop_generation).await?)
             }
             TenantOperation::DropField { name } => {
                 encode_position(tenant.drop_field_once(name, drop_generation).await?)
@@ -340,15 +335,6 @@ pub(crate) fn read_query_timeout(request: &NodeRequest) -> Option<Duration> {
     }
     let Timeout { timeout_ms } = serde_json::from_slice(&request.body).ok()?;
     Some(Duration::from_millis(timeout_ms.map_or(DEFAULT_TIMEOUT_MS, NonZeroU64::get)))
-}
-
-/// Converts the failure of an operation that may already have taken effect.
-fn mark_outcome_unknown(error: TenantError) -> ApiError {
-    let error = match error {
-        TenantError::Api(error) => error,
-        error => ApiError::new(ErrorCode::Unavailable, error.to_string()),
-    };
-    error.with_outcome(Outcome::Unknown)
 }
 
 fn encode_position(position: Position) -> Result<Bytes, TenantError> {

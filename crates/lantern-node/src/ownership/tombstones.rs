@@ -1,6 +1,6 @@
 //! Removes what deleted tenants have left in the bucket.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{Epoch, TenantName};
@@ -28,13 +28,19 @@ impl Ownership {
     }
 
     /// Gives `tombstone` the reduced `state`, and only then deletes objects, so no undelete loses any.
+    /// No caller can cancel it between those steps.
     pub async fn expire_tombstone(
-        &self,
+        self: &Arc<Self>,
         tombstone: &StoredManifest,
         state: Bytes,
     ) -> Result<(), LogError> {
-        self.collect_tombstone(&self.context.log.expire_tombstone(tombstone, state).await?);
-        Ok(())
+        let (ownership, tombstone) = (self.clone(), tombstone.clone());
+        let expiry = self.context.runtime.spawn(async move {
+            let tombstone = ownership.context.log.expire_tombstone(&tombstone, state).await?;
+            ownership.collect_tombstone(&tombstone);
+            Ok(())
+        });
+        expiry.await
     }
 
     /// Records that this process has started to delete the objects of a tombstone.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_run::RunError;
 use lantern_scheduler::Class;
@@ -13,7 +14,10 @@ use crate::{
     checkpoint_state::CheckpointState,
     collection::{get_object_name, list_orphan_candidates, list_retained_names},
     error::Result,
-    history::{CLEANING_PIN_ID, History, Predecessor, RootCandidate, ValueReader, store_reminder},
+    history::{
+        CLEANING_PIN_ID, ErasureScope, History, Predecessor, RootCandidate, ValueReader,
+        store_reminder,
+    },
     objects::ObjectSet,
 };
 
@@ -52,9 +56,22 @@ impl Checkpointer {
         self.progress.lock().predecessors.iter().map(|other| other.erasure_time_ms).min()
     }
 
-    /// Leaves every predecessor out of the next manifest.
-    pub fn expire_predecessors(&self) {
-        self.progress.lock().predecessors.iter_mut().for_each(|other| other.erasure_time_ms = 0);
+    /// Erases the pins before `position`, the history if it starts before that, and the predecessors
+    /// if `scope` has them. One manifest write does all that, and no later one if this fails.
+    pub async fn purge_before(
+        self: &Arc<Self>,
+        position: Position,
+        scope: ErasureScope,
+    ) -> Result<()> {
+        let mut checkpoint = self.lock_checkpoint().await;
+        let pins = self.get_unexpired_pins().split_off(&position);
+        let old_position = std::mem::replace(&mut checkpoint.min_history_position, position);
+        let result = self.create_manifest_state(&mut checkpoint, &pins).await;
+        let mut state = result.inspect_err(|_| checkpoint.min_history_position = old_position)?;
+        if let (ErasureScope::Name, Some(trailer)) = (scope, &mut state.trailer) {
+            trailer.predecessors.clear();
+        }
+        self.publish_state(&mut checkpoint, pins, state).await
     }
 
     /// Returns whether `state` lacks a part of the histories of the last manifest.

@@ -184,6 +184,12 @@ impl Retention {
         }
     }
 
+    /// Returns whether the settings have another retention than the last manifest's history.
+    pub fn is_retention_pending(&self) -> bool {
+        let retention_ms = self.head.lock_state().get_schema().get_retention_ms();
+        retention_ms != self.checkpointer.get_history().map_or(0, |history| history.retention_ms)
+    }
+
     /// Starts the task that removes expired history, if the tenant has a history or needs one.
     pub fn start_expiry(self: &Arc<Self>) {
         if self.is_enabled() {
@@ -220,7 +226,8 @@ impl Retention {
                 .into_iter()
                 .chain(self.checkpointer.find_predecessor_due_time_ms())
                 .min();
-            if (due_time_ms.is_some_and(|time_ms| time_ms <= now_ms)
+            if (self.is_retention_pending()
+                || due_time_ms.is_some_and(|time_ms| time_ms <= now_ms)
                 || oldest_record.is_some_and(|(_, time_ms)| time_ms + max_record_age_ms <= now_ms))
                 && let Err(error) = self.publish_history().await
             {
@@ -248,17 +255,9 @@ impl Retention {
             .await
     }
 
-    /// Held from before a purge takes its position until [`Self::purge_before`] returns. Otherwise
+    /// Held from before a purge takes its position until it has published its manifest. Otherwise
     /// an earlier purge could start the history after that position, with runs not yet compacted.
     pub async fn lock_purge(&self) -> MutexGuard<'_, ()> {
         self.purge_lock.lock().await
-    }
-
-    /// Erases the pins before `position`, and the history if it starts before that.
-    pub async fn purge_before(&self, position: Position) -> Result<()> {
-        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        let mut pins = self.checkpointer.get_unexpired_pins();
-        checkpoint.min_history_position = position;
-        self.checkpointer.publish_checkpoint(&mut checkpoint, pins.split_off(&position)).await
     }
 }

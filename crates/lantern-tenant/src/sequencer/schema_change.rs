@@ -10,7 +10,9 @@ use lantern_run::TenantSchema;
 
 use super::Sequencer;
 use crate::{
+    change::record_write,
     error::{Result, report_unknown_outcome},
+    head::HeadState,
     record::encode_schema_record,
 };
 
@@ -27,8 +29,7 @@ impl Sequencer {
             let exclusive_guard = self.append_gate.lock_exclusive().await;
             (position, result) = self.derive_schema(additions, drop_generation).await?;
             if let Ok(Some(schema)) = &result {
-                let record = encode_schema_record(schema);
-                position = self.append_record(&mut self.head.lock_state(), record, None)?;
+                position = self.append_schema(&mut self.head.lock_state(), schema)?;
                 drop(exclusive_guard);
                 self.start_indexing();
                 self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?;
@@ -37,6 +38,14 @@ impl Sequencer {
         }
         self.confirm_head(position).await?;
         Ok(result.map(|_| position)?)
+    }
+
+    pub(super) fn append_schema(
+        self: &Arc<Self>,
+        state: &mut HeadState,
+        schema: &TenantSchema,
+    ) -> Result<Position> {
+        self.append_record(state, encode_schema_record(schema), None).inspect(|_| record_write())
     }
 
     /// Waits until an answer from the head at `position` is both durable and not stale.
@@ -97,8 +106,8 @@ impl Sequencer {
             {
                 (state.get_schema_position(), true)
             } else {
-                let record = encode_schema_record(&state.get_schema().drop_field(name));
-                (self.append_record(&mut state, record, None)?, false)
+                let schema = state.get_schema().drop_field(name);
+                (self.append_schema(&mut state, &schema)?, false)
             }
         };
         match is_repeated {

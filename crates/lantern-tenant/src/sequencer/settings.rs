@@ -11,10 +11,7 @@ use lantern_run::{RunError, TenantSchema};
 use lantern_scheduler::Class;
 
 use super::{Sequencer, quota_copy::QuotaCopy};
-use crate::{
-    error::{Result, report_unknown_outcome},
-    record::encode_schema_record,
-};
+use crate::error::{Result, report_unknown_outcome};
 
 /// Keeps the check of the [`QuotaCopy`] out of a takeover.
 const QUOTA_COPY_REPAIR_DELAY: Duration = Duration::from_secs(30);
@@ -28,7 +25,7 @@ impl Sequencer {
             let mut state = self.head.lock_state();
             let change = (SettingKey::PurgePosition, Some(state.get_position().next().0));
             if let Some(schema) = state.get_schema().change_settings(&[change], generation) {
-                self.append_record(&mut state, encode_schema_record(&schema), None)?;
+                self.append_schema(&mut state, &schema)?;
             }
             Position(state.get_schema().get_setting(SettingKey::PurgePosition).unwrap_or(0))
         };
@@ -49,7 +46,7 @@ impl Sequencer {
             let mut state = self.head.lock_state();
             let new_schema = state.get_schema().change_settings(&update.list_changes(), generation);
             if let Some(schema) = &new_schema {
-                self.append_record(&mut state, encode_schema_record(schema), None)?;
+                self.append_schema(&mut state, schema)?;
             }
             (state.get_schema_position(), get_settings(state.get_schema()), new_schema.is_some())
         };

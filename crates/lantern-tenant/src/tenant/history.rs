@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_api::{
-    ChangesRequest, CompactResponse, CopyRequest, ErrorCode, HistoryRange, Position, PurgeOptions,
+    ChangesRequest, CompactResponse, CopyRequest, ErrorCode, HistoryRange, Position,
     RestoreRequest, TenantDescription, TenantName,
 };
 use lantern_log::LogError;
@@ -12,7 +12,7 @@ use lantern_scheduler::{Class, TaskSize, WorkContext};
 
 use super::Tenant;
 use crate::{
-    PreparedRestore, RestorePlan, TenantError,
+    ErasureScope, PreparedRestore, RestorePlan, TenantError,
     engine::Engine,
     error::{Result, verify_corruption},
     history::{encode_final_state, report_required_purge},
@@ -35,39 +35,32 @@ impl Tenant {
         self.end_epoch(async move { engine.release_restored(restore).await }).await
     }
 
-    /// Call before a deletion without a purge, whose tombstone would keep the runs of a new copy as
-    /// they are. The tenant stays available meanwhile.
-    pub async fn prepare_deletion(&self) -> Result<()> {
-        if self.engine.head.lock_state().get_schema().get_retention_ms() == 0 {
-            return Ok(());
-        }
-        let result = self.run_task(|engine| async move { engine.clean_copy().await }).await;
-        result.map_err(explain_failed_deletion)
+    /// Call before a deletion with `scope`. It publishes what the tombstone must not drop, and cleans
+    /// a new copy whose runs the tombstone would keep. The tenant stays available meanwhile.
+    pub async fn prepare_deletion(&self, scope: ErasureScope) -> Result<()> {
+        let has_retention = self.engine.head.lock_state().get_schema().get_retention_ms() > 0;
+        self.run_task(|engine| async move {
+            match scope {
+                ErasureScope::Expired if has_retention => {
+                    engine.clean_copy().await.map_err(explain_failed_deletion)
+                }
+                ErasureScope::Tenant => engine.checkpointer.separate_inherited_history().await,
+                ErasureScope::Expired | ErasureScope::Name => Ok(()),
+            }
+        })
+        .await
     }
 
     /// Writes the tombstone and returns the last position. Unless the tenant has a retention, its
     /// runs are deleted in the background.
     pub async fn delete(&self) -> Result<Position> {
-        self.delete_with_options(PurgeOptions::default()).await
+        self.delete_with_scope(ErasureScope::Expired).await
     }
 
-    /// Like [`Self::delete`]. With `options.purge`, the retention does not apply.
-    pub async fn delete_with_options(&self, options: PurgeOptions) -> Result<Position> {
+    /// Like [`Self::delete`], but it also erases the histories in `scope`.
+    pub async fn delete_with_scope(&self, scope: ErasureScope) -> Result<Position> {
         let engine = self.engine.clone();
-        self.end_epoch(async move { write_tombstone(&engine, options).await }).await
-    }
-
-    /// Call before a purge that must not reach the name's earlier tenants.
-    pub async fn separate_inherited_history(&self) -> Result<()> {
-        self.run_task(
-            |engine| async move { engine.checkpointer.separate_inherited_history().await },
-        )
-        .await
-    }
-
-    /// Makes the next purge or deletion erase the histories of the name's earlier tenants too.
-    pub fn expire_predecessors(&self) {
-        self.engine.checkpointer.expire_predecessors();
+        self.end_epoch(async move { write_tombstone(&engine, scope).await }).await
     }
 
     /// Returns a lower bound of the time since this incarnation was created.
@@ -75,16 +68,24 @@ impl Tenant {
         self.engine.checkpointer.get_age()
     }
 
-    /// Compacts the tenant, and erases its history and pins. A copy of an earlier request, as
-    /// `drop_generation` tells, leaves those that are newer than the first.
-    pub async fn purge(&self, drop_generation: u64) -> Result<CompactResponse> {
+    /// Compacts the tenant, and erases its pins and the histories in `scope`. A copy of an earlier
+    /// request, as `drop_generation` tells, leaves those that are newer than the first.
+    pub async fn purge(
+        &self,
+        scope: ErasureScope,
+        drop_generation: u64,
+    ) -> Result<CompactResponse> {
         let position = self
-            .run_task(|engine| async move {
+            .engine
+            .run_change(|engine| async move {
                 engine.clean_copy().await?;
+                if scope != ErasureScope::Name {
+                    engine.checkpointer.separate_inherited_history().await?;
+                }
                 let _purge_guard = engine.retention.lock_purge().await;
                 let purge_position = engine.sequencer.sequence_purge(drop_generation).await?;
                 let position = engine.maintenance.compact().await?;
-                engine.retention.purge_before(purge_position).await?;
+                engine.checkpointer.purge_before(purge_position, scope).await?;
                 Ok(position)
             })
             .await?;
@@ -166,11 +167,11 @@ fn explain_failed_deletion(error: TenantError) -> TenantError {
     }
 }
 
-async fn write_tombstone(engine: &Engine, options: PurgeOptions) -> Result<Position> {
+async fn write_tombstone(engine: &Engine, scope: ErasureScope) -> Result<Position> {
     let (position, context) = (engine.log.close_admission(), engine.scope.get_context());
     let (tenant, epoch) = (engine.log.get_tenant(), engine.log.get_epoch());
     let schema = engine.head.lock_state().get_schema().clone();
-    let checkpoint = match options.purge || schema.get_retention_ms() == 0 {
+    let checkpoint = match scope != ErasureScope::Expired || schema.get_retention_ms() == 0 {
         true => None,
         false => {
             let result =
@@ -180,6 +181,7 @@ async fn write_tombstone(engine: &Engine, options: PurgeOptions) -> Result<Posit
     };
     let (_checkpoint, state) = checkpoint.unzip();
     let state = match state {
+        None if scope == ErasureScope::Name => encode_final_state(&schema, Vec::new()),
         None => encode_final_state(&schema, engine.checkpointer.list_unexpired_predecessors()),
         Some(mut state) => {
             state.pins.clear();

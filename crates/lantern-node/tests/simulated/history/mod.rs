@@ -1,5 +1,6 @@
 //! Past reads, restores, copies, the change feed, backups and the erasure of history.
 
+mod atomicity;
 mod backups;
 mod copy_cleaning;
 mod deletions;
