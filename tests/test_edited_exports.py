@@ -105,3 +105,21 @@ def test_renamed_column_of_objects_is_an_error_that_names_the_flag(export):
     with pytest.raises(ValueError, match=r'"page".*"location=json"'):
         export.import_file()
     assert export.import_rows("--column-type=location=json")["a"]["location"] == ROWS["a"]["page"]
+
+
+@pytest.mark.parametrize(
+    ("value", "options"), [(2**53 + 1, {}), ([2**53 + 1, None], {}), (2**63 + 1, {"dtype_backend": "pyarrow"})]
+)
+def test_rounded_integer_in_a_renamed_column_is_an_error(export, tenant, value, options):
+    tenant.commit(Transaction().patch("a", {"hash": value}))
+    export.write_file()
+    pd.read_parquet(export.path, **options).rename(columns={"hash": "digest"}).to_parquet(export.path)
+    with pytest.raises(ValueError, match=r'row 1: column "digest".*"hash".*"digest=number"'):
+        export.import_file()
+    assert "digest" in export.import_rows("--column-type=digest=number")["a"]
+
+
+def test_integer_beyond_64_bits_in_an_edited_json_cell_is_an_error(export):
+    pd.read_parquet(export.path).assign(page=json.dumps([2**64 + 1])).to_parquet(export.path)
+    with pytest.raises(ValueError, match=f'column "page".*{2**64 + 1}'):
+        export.import_file()

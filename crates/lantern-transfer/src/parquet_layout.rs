@@ -12,7 +12,7 @@ use lantern_api::{Fields, Operation, Upsert, UpsertEdge};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::export::ExportHeader;
+use crate::{export::ExportHeader, source::parse_exact_json};
 
 /// The name of the overflow column, before underscores are prepended to make it unique.
 pub(crate) const OVERFLOW_COLUMN: &str = "_overflow";
@@ -121,14 +121,33 @@ impl ExportLayout {
         }
     }
 
-    /// Gives `value`, a cell of `column`, the type that the export wrote.
-    pub(crate) fn restore_cell(&self, column: &Field, value: Value) -> Result<Value> {
+    /// Gives `value`, a cell of `column` in `table`, the type that the export wrote.
+    pub(crate) fn restore_cell(
+        &self,
+        column: &Field,
+        value: Value,
+        table: &arrow_schema::Schema,
+    ) -> Result<Value> {
         match (self.field_columns.get(column.name()), column.into(), value) {
-            (Some(ColumnContent::Json), ColumnContent::Other, Value::String(text)) => text
-                .parse()
-                .context("the export wrote JSON to this column, but the cell is not JSON"),
+            (Some(ColumnContent::Json), ColumnContent::Other, Value::String(text)) => {
+                parse_exact_json(&text)
+                    .context("the export wrote JSON to this column, but the cell is not valid")
+            }
             (Some(ColumnContent::Integers), ColumnContent::Other, value) => {
                 restore_integers(column.name(), value)
+            }
+            // A renamed column has neither its recorded type nor its entries in the overflow column.
+            (None, ColumnContent::Other, value) if has_imprecise_float(&value) => {
+                let is_missing = |name: &&String| table.column_with_name(name).is_none();
+                let Some(old_name) = self.field_columns.keys().find(is_missing) else {
+                    return Ok(value);
+                };
+                bail!(
+                    "the cell may hold a rounded integer of a renamed column, such as {old_name:?}; \
+                     keep the exported name, write the column as integers, or pass --column-type \
+                     \"{}=number\"",
+                    column.name()
+                )
             }
             (.., value) => Ok(value),
         }
@@ -186,6 +205,19 @@ fn is_equal_as_float(cell: &Value, value: &Value) -> bool {
     }
 }
 
+/// Returns whether `value` has a float to which several integers are rounded.
+fn has_imprecise_float(value: &Value) -> bool {
+    match value {
+        Value::Array(elements) => elements.iter().any(has_imprecise_float),
+        _ => {
+            value.is_f64()
+                && value
+                    .as_f64()
+                    .is_some_and(|float| float.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64)
+        }
+    }
+}
+
 fn restore_integers(name: &str, value: Value) -> Result<Value> {
     if let Value::Array(elements) = value {
         return elements.into_iter().map(|element| restore_integers(name, element)).collect();
@@ -194,7 +226,7 @@ fn restore_integers(name: &str, value: Value) -> Result<Value> {
         return Ok(value);
     };
     ensure!(
-        float.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64,
+        !has_imprecise_float(&value),
         "the export wrote integers to this column, but the cell is the float {float}, which may be \
          rounded; read the export with dtype_backend=\"pyarrow\" in pandas, or pass --column-type \
          \"{name}=number\""

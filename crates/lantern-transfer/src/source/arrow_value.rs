@@ -12,7 +12,7 @@ use arrow_schema::{DataType, Field};
 use lantern_api::Fields;
 use serde_json::{Number, Value};
 
-use super::{ColumnType, number::is_exact};
+use super::{ColumnType, number::is_exact, parse_exact_json};
 
 /// Converts the values of one top-level column.
 pub(super) struct ColumnConverter<'a> {
@@ -76,7 +76,9 @@ impl ColumnConverter<'_> {
         let format_text = || self.format_scalar(field, array, index);
         match (field.extension_type_name(), array.data_type()) {
             (Some("arrow.json"), _) => {
-                return Ok(lantern_api::parse_json(format_text()?.as_bytes())?);
+                return parse_exact_json(&format_text()?).with_context(|| {
+                    format!("correct the JSON, or pass --column-type \"{}=string\"", self.name)
+                });
             }
             (Some("arrow.bool8"), DataType::Int8) => {
                 return Ok((array.as_primitive::<Int8Type>().value(index) != 0).into());

@@ -9,6 +9,7 @@ use lantern_api::abbreviate_text;
 use serde_json::Value;
 
 use super::{
+    json_text::{check_numbers, has_large_number},
     literal::{parse_python_literal, parse_sql_array},
     number::{is_exact, parse_number, remove_number_format},
 };
@@ -75,13 +76,20 @@ impl ColumnType {
         match self {
             Self::String => Ok((!text.is_empty()).then(|| text.into())),
             _ if self == Self::Skip || is_missing_value(text.trim()) => Ok(None),
-            _ => self.parse_formatted_value(text.trim()).map(Some).with_context(|| {
-                format!(
-                    "{:?} cannot be stored as type {self}; correct the value, or pass --column-type \
-                     \"{name}=string\"",
-                    abbreviate_text(text)
-                )
-            }),
+            _ => {
+                let describe_error = || {
+                    format!(
+                        "{:?} cannot be stored as type {self}; correct the value, or pass \
+                         --column-type \"{name}=string\"",
+                        abbreviate_text(text)
+                    )
+                };
+                let value = self.parse_formatted_value(text.trim()).with_context(describe_error)?;
+                if self == Self::Json && has_large_number(std::iter::once(&value)) {
+                    check_numbers(text).with_context(describe_error)?;
+                }
+                Ok(Some(value))
+            }
         }
     }
 

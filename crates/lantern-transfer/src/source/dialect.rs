@@ -16,6 +16,13 @@ use crate::ImportArguments;
 /// The bytes that are searched for the header, which may follow a title and notes.
 const HEADER_SEARCH_BYTES: u64 = 256 << 10;
 
+/// What the quotes at the start of a tab-separated file's cells are.
+enum QuoteUsage {
+    Literal,
+    Enclosing,
+    Ambiguous,
+}
+
 #[derive(Clone)]
 pub(super) struct Dialect {
     pub(super) header: Row,
@@ -82,14 +89,16 @@ impl Dialect {
     fn detect_tsv_quoting(&self, file: &InputFile) -> Result<Quoting> {
         let column_count = self.header.count_cells();
         let (mut invalid_row_count, mut first_escape_line) = (0, None);
-        let (mut has_leading_quote, mut has_null_marker) = (false, false);
+        let (mut first_quote_line, mut has_null_marker) = (None, false);
         let mut has_invalid_escape = false;
         let unquoted = Self { quoting: Quoting::None, ..self.clone() };
         unquoted.visit_rows(file.open_text()?.0, |row| {
             invalid_row_count += u64::from(!row.fits_columns(column_count));
             has_null_marker |= row.has_null_marker;
             for mut text in row.iterate_cells().map(|cell| cell.bytes) {
-                has_leading_quote |= text.starts_with(b"\"");
+                if text.starts_with(b"\"") {
+                    first_quote_line.get_or_insert(row.line);
+                }
                 while let Some(index) = memchr(b'\\', text) {
                     first_escape_line.get_or_insert(row.line);
                     has_invalid_escape |=
@@ -99,11 +108,20 @@ impl Dialect {
             }
             Ok(())
         })?;
-        if has_null_marker && !has_invalid_escape && invalid_row_count == 0 {
-            return Ok(Quoting::Backslash);
+        let has_escapes = has_null_marker && !has_invalid_escape && invalid_row_count == 0;
+        if let Some(line) = first_quote_line {
+            match self.classify_quotes(file, invalid_row_count)? {
+                QuoteUsage::Literal => {}
+                QuoteUsage::Enclosing if !has_escapes => return Ok(Quoting::Double),
+                _ => bail!(
+                    "line {line}: a quote is ambiguous; pass --quoting double if quotes enclose \
+                     cells, as DuckDB and pandas write them, or --quoting {} if they are text",
+                    if has_escapes { "backslash" } else { "none" }
+                ),
+            }
         }
-        if has_leading_quote && self.fits_double_quoting(file, invalid_row_count)? {
-            return Ok(Quoting::Double);
+        if has_escapes {
+            return Ok(Quoting::Backslash);
         }
         if let Some(line) = first_escape_line.filter(|_| !has_invalid_escape) {
             bail!(
@@ -116,31 +134,37 @@ impl Dialect {
     }
 
     /// Compares double quoting with no quoting, under which `unquoted_invalid_count` rows are invalid.
-    fn fits_double_quoting(&self, file: &InputFile, unquoted_invalid_count: u64) -> Result<bool> {
-        let (mut invalid_row_count, mut has_literal_quote) = (0, false);
+    fn classify_quotes(&self, file: &InputFile, unquoted_invalid_count: u64) -> Result<QuoteUsage> {
+        let (mut invalid_row_count, mut has_literal_quote, mut has_line_break) = (0, false, false);
         // For each column: whether it has plain text without quotes, and with quotes.
         let mut text_styles = vec![[false; 2]; self.header.count_cells()];
         let result = self.visit_rows(file.open_text()?.0, |row| {
             let is_valid = row.fits_columns(self.header.count_cells()) && !row.has_text_after_quote;
             invalid_row_count += u64::from(!is_valid);
-            // A quoting writer leaves no quote in an unquoted cell. A quoted cell whose lines are
-            // valid rows by themselves is a pair of unrelated quotes.
-            has_literal_quote |= row.iterate_cells().any(|cell| match cell.is_quoted {
-                true => memchr2(b'\n', b'\r', cell.bytes).is_some(),
-                false => memchr(b'"', cell.bytes).is_some(),
-            });
             for (styles, cell) in text_styles.iter_mut().zip(row.iterate_cells()) {
+                // A quoting writer leaves no quote in an unquoted cell.
+                has_literal_quote |= !cell.is_quoted && memchr(b'"', cell.bytes).is_some();
+                has_line_break |= memchr2(b'\n', b'\r', cell.bytes).is_some();
                 let has_style = &mut styles[usize::from(cell.is_quoted)];
                 *has_style = *has_style || is_plain_text(cell.bytes);
             }
             Ok(())
         });
-        // A writer quotes either all text of a column, or only the cells that need it.
-        has_literal_quote |= text_styles.contains(&[true; 2]);
+        // Most writers quote either all text of a column, or only the cells that need it. A quoted
+        // cell whose lines are valid rows by themselves may be a pair of unrelated quotes.
+        let is_irregular = has_line_break || text_styles.contains(&[true; 2]);
         Ok(match result {
-            Ok(()) => invalid_row_count + u64::from(has_literal_quote) <= unquoted_invalid_count,
             // The next pass reports the unclosed quote.
-            Err(_) => unquoted_invalid_count > 0,
+            Err(_) if unquoted_invalid_count > 0 => QuoteUsage::Enclosing,
+            Ok(()) if invalid_row_count < unquoted_invalid_count => QuoteUsage::Enclosing,
+            Ok(()) if invalid_row_count == unquoted_invalid_count && !has_literal_quote => {
+                if is_irregular {
+                    QuoteUsage::Ambiguous
+                } else {
+                    QuoteUsage::Enclosing
+                }
+            }
+            _ => QuoteUsage::Literal,
         })
     }
 }

@@ -82,6 +82,7 @@ impl TableInference {
         let column = &mut self.columns[index];
         column.known_type = column.known_type.or(known_type);
         column.is_comma_separated |= delimiter == b',';
+        column.has_non_semicolon_delimiter |= delimiter != b';';
         (name, index)
     }
 
@@ -114,13 +115,17 @@ impl TableInference {
     }
 
     pub(super) fn resolve_types(self) -> Result<ColumnTypes> {
-        let mut column_types = ColumnTypes::new();
+        let (mut column_types, mut errors) = (ColumnTypes::new(), Vec::new());
         for (name, index) in self.column_indexes {
-            let (column_type, warning) =
-                self.columns[index].resolve_type(&name, self.has_unquoted_cell)?;
-            warning.inspect(|warning| eprintln!("warning: {warning}"));
-            column_types.insert(name, column_type);
+            match self.columns[index].resolve_type(&name, self.has_unquoted_cell) {
+                Ok((column_type, warning)) => {
+                    warning.inspect(|warning| eprintln!("warning: {warning}"));
+                    column_types.insert(name, column_type);
+                }
+                Err(error) => errors.push(error.to_string()),
+            }
         }
+        ensure!(errors.is_empty(), errors.join("\n"));
         Ok(column_types)
     }
 }
@@ -134,6 +139,7 @@ struct ColumnInference {
     /// Once no candidate is left: the types that fit all cells without number formats, such as `$5`.
     formatted_candidates: Vec<ColumnType>,
     is_comma_separated: bool,
+    has_non_semicolon_delimiter: bool,
     has_ambiguous_comma: bool,
     /// Whether a cell is quoted although a number with its text would not need quotes.
     has_optional_quotes: bool,
@@ -164,7 +170,9 @@ impl ColumnInference {
         self.bracketed_count +=
             u64::from(matches!(text.as_bytes(), [b'[', .., b']'] | [b'{', .., b'}']));
         let describe_cell = || format!("{file_name}: line {line}: {:?}", abbreviate_text(text));
-        self.number_spellings.observe_cell(text, describe_cell);
+        if !self.candidates.is_empty() {
+            self.number_spellings.observe_cell(text, describe_cell);
+        }
         // Python literals include JSON, so the later candidates need not parse a JSON cell.
         match self.candidates.first() {
             None => return self.observe_formatted_number(text),
@@ -247,17 +255,16 @@ impl ColumnInference {
             }
             ([], ..) => ColumnType::String,
         };
-        let (cell, text_type) = match (self.number_spellings.get_lossy_cell(), column_type) {
-            (Some(cell), Number) => (cell, ColumnType::String),
-            (Some(cell), Json | Python | NumberArray) => (cell, StringArray),
-            _ => return Ok((column_type, None)),
-        };
-        let message = format!(
-            "{cell} loses digits as a number; pass --column-type \"{name}={text_type}\" if the column \
-             holds codes, or \"{name}={column_type}\" if it holds quantities"
-        );
-        ensure!(self.number_spellings.has_padded_fractions(), message);
-        Ok((column_type, Some(message)))
+        match self
+            .number_spellings
+            .find_ambiguous_cell(column_type, !self.has_non_semicolon_delimiter)
+        {
+            Some((cell, text_type)) => bail!(
+                "{cell} in column {name:?} may be a code, which type {column_type} would change; pass \
+                 --column-type \"{name}={text_type}\" to keep its text, or \"{name}={column_type}\""
+            ),
+            None => Ok((column_type, None)),
+        }
     }
 }
 
@@ -327,11 +334,10 @@ mod tests {
     }
 
     #[test]
-    fn padded_fractions_are_numbers_with_a_warning() {
+    fn trailing_zeros_need_a_column_type() {
         assert_eq!(infer_type(&["1.5", "2.0", "10"], b',').unwrap(), (Number, None));
-        let (column_type, warning) = infer_type(&["5.25", "19.90", "7"], b',').unwrap();
-        assert_eq!(column_type, Number);
-        assert!(warning.unwrap().starts_with("a.csv: line 3"));
+        let error = infer_type(&["5.25", "19.90", "7"], b',').unwrap_err();
+        assert!(error.to_string().starts_with("a.csv: line 3"));
     }
 
     #[test]

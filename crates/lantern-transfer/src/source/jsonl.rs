@@ -4,14 +4,15 @@ use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lantern_api::{
-    Fields, Schema, Verbatim, abbreviate_text, limits::MAX_REQUEST_BYTES, split_json_array,
+    Fields, Operation, Schema, Upsert, UpsertEdge, Verbatim, abbreviate_text,
+    limits::MAX_REQUEST_BYTES, split_json_array,
 };
 use serde::de::{DeserializeOwned, IgnoredAny};
-use serde_json::{Number, Value};
+use serde_json::Value;
 
 use super::{
     ChunkBuilder, ChunkSink, InputFile, Record, decode_utf8,
-    number::{is_exact, is_infinity},
+    json_text::{check_numbers, has_large_number, split_tokens},
 };
 use crate::export::{ExportHeader, ExportTrailer};
 
@@ -28,7 +29,7 @@ pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) ->
     let is_export = read_export_header(file)?.is_some();
     let (mut reader, handle) = file.open_text()?;
     let mut chunks = ChunkBuilder::new(handle, sink, move |line: Vec<u8>| match is_export {
-        true => parse_line(&line).map(Record::Operation),
+        true => parse_operation(&line).map(Record::Operation),
         false => parse_fields(&line, &schema).map(Record::Flat),
     });
     let (mut record_count, mut trailer) = (0, None);
@@ -84,6 +85,17 @@ fn split_array(text: &str) -> Result<Vec<(u64, &str)>> {
     Ok(elements.into_iter().map(locate_element).collect())
 }
 
+fn parse_operation(line: &[u8]) -> Result<Operation> {
+    let operation = parse_line(line)?;
+    if let Operation::Upsert(Upsert { fields, .. })
+    | Operation::UpsertEdge(UpsertEdge { fields, .. }) = &operation
+        && has_large_number(fields.values())
+    {
+        check_numbers(decode_utf8(line)?)?;
+    }
+    Ok(operation)
+}
+
 /// Parses an object, in which Python's `NaN` is null. The text is searched only after the parser
 /// has failed or has returned a number that it may have rounded.
 fn parse_fields(line: &[u8], schema: &Schema) -> Result<Fields> {
@@ -94,28 +106,8 @@ fn parse_fields(line: &[u8], schema: &Schema) -> Result<Fields> {
         return Ok(fields);
     }
     let text = decode_utf8(line)?;
-    let is_rounded_integer = |token: &str| {
-        !token.contains(['.', 'e', 'E'])
-            && token.parse::<Number>().is_ok_and(|number| !is_exact(&number, token))
-    };
-    if let Some(token) =
-        split_tokens(text).find(|token| is_infinity(token) || is_rounded_integer(token))
-    {
-        bail!(
-            "{} cannot be stored as a number; write it as a string or as null",
-            abbreviate_text(token)
-        );
-    }
+    check_numbers(text)?;
     parse_line(replace_nan(text).as_bytes()).map(|Verbatim(fields)| fields)
-}
-
-/// The parser returns an integer beyond 64 bits as a float.
-fn has_large_number<'a>(mut values: impl Iterator<Item = &'a Value>) -> bool {
-    values.any(|value| match value {
-        Value::Array(elements) => has_large_number(elements.iter()),
-        Value::Object(fields) => has_large_number(fields.values()),
-        _ => value.as_f64().is_some_and(|float| float.abs() >= i64::MAX as f64),
-    })
 }
 
 fn replace_nan(text: &str) -> String {
@@ -123,27 +115,6 @@ fn replace_nan(text: &str) -> String {
         return text.to_owned();
     }
     split_tokens(text).map(|token| if token == "NaN" { "null" } else { token }).collect()
-}
-
-/// Splits JSON text into strings, words and single other characters.
-fn split_tokens(mut text: &str) -> impl Iterator<Item = &str> {
-    let is_word = |character: char| character.is_ascii_alphanumeric() || "+-.".contains(character);
-    std::iter::from_fn(move || {
-        let mut is_escaped = true;
-        let is_closing_quote = |character| {
-            let is_closing = character == '"' && !is_escaped;
-            is_escaped = character == '\\' && !is_escaped;
-            is_closing
-        };
-        let length = match text.chars().next()? {
-            '"' => text.find(is_closing_quote).map(|index| index + 1),
-            character if is_word(character) => text.find(|character| !is_word(character)),
-            character => Some(character.len_utf8()),
-        };
-        let token;
-        (token, text) = text.split_at(length.unwrap_or(text.len()));
-        Some(token)
-    })
 }
 
 fn parse_line<T: DeserializeOwned>(line: &[u8]) -> Result<T> {

@@ -1,54 +1,116 @@
-//! Codes that are spelled like numbers, such as the arXiv id 2301.10000 and the version 1.10.
-//!
-//! A number would lose their trailing zeros. A program that formats quantities, such as the price
-//! 19.90, writes such zeros too, but it pads every fraction of the column to one length.
+//! Codes that are spelled like numbers or dates, such as the arXiv id 2301.10000, the versions 1.10
+//! and 2024.1.5, and the address 10.100.200.101. A conversion would lose their text.
 
-/// What the spellings of a column's numbers say about their meaning.
+use super::ColumnType;
+
+/// What the spellings of a column's cells say about their meaning. A field named `*_cell` describes
+/// the first such cell.
 #[derive(Default)]
 pub(super) struct NumberSpellings {
-    /// The first cell with a spelling that a number would lose.
+    /// A number or an array with a spelling that a number would lose.
     lossy_cell: Option<String>,
+    /// The same in a struct of DuckDB, which quotes no string of digits.
+    lossy_struct_cell: Option<String>,
+    /// `[555 1234]`: two integers of NumPy, or one string of DuckDB.
+    spaced_list_cell: Option<String>,
+    /// A cell with a decimal or a group separator.
+    separated_cell: Option<String>,
+    /// Three numbers with points, other than in `31.12.2026`.
+    version_cell: Option<String>,
     /// Whether a value has a sign or a group separator, which codes do not have.
     has_quantity: bool,
-    /// Whether a value is not 4 digits, a point, and 4 or 5 digits.
-    has_non_arxiv_value: bool,
-    first_fraction_length: Option<usize>,
-    has_irregular_format: bool,
+    has_point: bool,
+    has_comma: bool,
 }
 
 impl NumberSpellings {
-    /// Observes a cell that holds a number or an array of numbers.
     pub(super) fn observe_cell(&mut self, text: &str, describe_cell: impl Fn() -> String) {
-        let separators: &[char] =
-            if text.starts_with(['[', '{']) { &['[', ']', '{', '}', ',', ' '] } else { &[] };
+        let record_cell = |cell: &mut Option<String>, is_match: bool| {
+            if is_match {
+                cell.get_or_insert_with(&describe_cell);
+            }
+        };
+        let has_only_digits = |text: &str, separator| {
+            text.bytes().all(|byte| byte == separator || byte.is_ascii_digit())
+        };
+        let mut separators: &[char] = &[];
+        if text.starts_with(['[', '{']) {
+            separators = &['[', ']', '{', '}', ',', ' '];
+            let elements = text.trim_matches(['[', ']']);
+            record_cell(
+                &mut self.spaced_list_cell,
+                has_only_digits(elements, b' ') && elements.trim().contains(' '),
+            );
+            record_cell(
+                &mut self.lossy_struct_cell,
+                text.split("': ").skip(1).any(starts_with_code),
+            );
+        } else {
+            self.has_point |= text.contains('.');
+            self.has_comma |= text.contains(',');
+            let magnitude = text.trim_start_matches(['-', '\u{2212}']);
+            record_cell(
+                &mut self.separated_cell,
+                magnitude.contains(['.', ',', ' ', '\'']) || !magnitude.is_ascii(),
+            );
+            let is_version = has_only_digits(text, b'.')
+                && text.split('.').count() == 3
+                && !text.split('.').map(str::len).eq([2, 2, 4]);
+            record_cell(&mut self.version_cell, is_version);
+        }
         for number in text.split(separators).filter(|number| !matches!(*number, "" | "NULL")) {
-            self.has_quantity |=
-                !number.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'.' | b'e' | b'E'));
+            self.has_quantity |= !is_unsigned_number(number);
             if self.has_quantity {
                 return;
             }
-            let lengths =
-                number.split_once('.').map(|(integer, fraction)| (integer.len(), fraction.len()));
-            self.has_non_arxiv_value |= !matches!(lengths, Some((4, 4 | 5)));
-            self.has_irregular_format |= match lengths {
-                Some((_, length)) => length != *self.first_fraction_length.get_or_insert(length),
-                None => is_numeric_code(number),
-            };
-            if is_numeric_code(number) {
-                self.lossy_cell.get_or_insert_with(&describe_cell);
-            }
+            record_cell(&mut self.lossy_cell, is_numeric_code(number));
         }
     }
 
-    /// Returns a cell that loses digits as a number, unless the column surely holds quantities.
-    pub(super) fn get_lossy_cell(&self) -> Option<&str> {
-        self.lossy_cell.as_deref().filter(|_| !self.has_quantity)
+    /// Returns a cell that may be a code although it fits `column_type`, and the type that keeps its
+    /// text. Locales with a decimal comma separate cells by semicolons.
+    pub(super) fn find_ambiguous_cell(
+        &self,
+        column_type: ColumnType,
+        is_semicolon_separated: bool,
+    ) -> Option<(&str, ColumnType)> {
+        use ColumnType::{
+            DateDmy, DateMdy, DecimalComma, Json, Number, NumberArray, Python, StringArray,
+        };
+        let (cell, text_type) = match column_type {
+            Number if !self.has_point && self.separated_cell.is_some() => {
+                (&self.separated_cell, ColumnType::String)
+            }
+            Number => (&self.lossy_cell, ColumnType::String),
+            DecimalComma if !(self.has_comma && is_semicolon_separated) => {
+                (&self.separated_cell, ColumnType::String)
+            }
+            DateDmy | DateMdy => (&self.version_cell, ColumnType::String),
+            Python if self.lossy_struct_cell.is_some() => {
+                (&self.lossy_struct_cell, ColumnType::String)
+            }
+            Python if self.spaced_list_cell.is_some() => (&self.spaced_list_cell, StringArray),
+            Json | Python | NumberArray => (&self.lossy_cell, StringArray),
+            _ => return None,
+        };
+        Some((cell.as_deref()?, text_type))
     }
+}
 
-    /// Returns whether a number format explains the trailing zeros.
-    pub(super) fn has_padded_fractions(&self) -> bool {
-        self.has_non_arxiv_value && !self.has_irregular_format
-    }
+fn is_unsigned_number(text: &str) -> bool {
+    text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'.' | b'e' | b'E'))
+}
+
+/// Returns whether the value at the start of `text` is a numeric code, or a list with one.
+fn starts_with_code(text: &str) -> bool {
+    let terminators: &[char] = if text.starts_with('[') { &['\'', '}'] } else { &[',', '}'] };
+    let mut elements =
+        text.split(terminators).next().unwrap_or_default().split(['[', ']', ',']).map(str::trim);
+    elements.any(|element| {
+        is_unsigned_number(element)
+            && is_numeric_code(element)
+            && element.parse::<serde_json::Number>().is_ok()
+    })
 }
 
 /// Returns whether `text` has a spelling that no program gives a float, as in "1.10" or "12E45".

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs::File, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float32Type};
-use arrow_schema::{DataType, Field, TimeUnit};
+use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use lantern_api::{Fields, Schema, VectorEncoding, encode_vector};
 use parquet::{
     arrow::{
@@ -47,23 +47,54 @@ pub(super) fn read_metadata(file: &InputFile) -> Result<ArrowReaderMetadata> {
 
 /// Reads Spark's INT96 timestamps in microseconds, since nanoseconds overflow after the year 2262.
 fn widen_int96_columns(metadata: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
-    let mut fields = metadata.schema().fields().to_vec();
-    for (field, column) in
-        fields.iter_mut().zip(metadata.parquet_schema().root_schema().get_fields())
-    {
-        if column.is_primitive()
-            && column.get_physical_type() == PhysicalType::INT96
-            && let DataType::Timestamp(TimeUnit::Nanosecond, zone) = field.data_type()
-        {
-            let data_type = DataType::Timestamp(TimeUnit::Microsecond, zone.clone());
-            Arc::make_mut(field).set_data_type(data_type);
-        }
-    }
+    let mut leaf_types =
+        metadata.parquet_schema().columns().iter().map(|column| column.physical_type());
+    let fields: Vec<FieldRef> = metadata
+        .schema()
+        .fields()
+        .iter()
+        .map(|field| widen_int96_field(field, &mut leaf_types))
+        .collect();
     if fields[..] == metadata.schema().fields()[..] {
         return Ok(metadata);
     }
-    let options = ArrowReaderOptions::new().with_schema(arrow_schema::Schema::new(fields).into());
+    let schema =
+        arrow_schema::Schema::new_with_metadata(fields, metadata.schema().metadata().clone());
+    let options = ArrowReaderOptions::new().with_schema(schema.into());
     Ok(ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?)
+}
+
+/// `leaf_types` yields the physical type of each leaf column, in depth-first order.
+fn widen_int96_field(
+    field: &Field,
+    leaf_types: &mut impl Iterator<Item = PhysicalType>,
+) -> FieldRef {
+    use DataType::{
+        FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct, Timestamp,
+    };
+    let mut widen_child = |child: &FieldRef| widen_int96_field(child, leaf_types);
+    let data_type = match field.data_type() {
+        Struct(children) => Struct(children.iter().map(widen_child).collect()),
+        List(child) => List(widen_child(child)),
+        LargeList(child) => LargeList(widen_child(child)),
+        ListView(child) => ListView(widen_child(child)),
+        LargeListView(child) => LargeListView(widen_child(child)),
+        FixedSizeList(child, length) => FixedSizeList(widen_child(child), *length),
+        Map(child, is_sorted) => Map(widen_child(child), *is_sorted),
+        leaf_type => {
+            let value_type = match leaf_type {
+                DataType::Dictionary(_, value_type) => value_type,
+                _ => leaf_type,
+            };
+            match (leaf_types.next(), value_type) {
+                (Some(PhysicalType::INT96), Timestamp(_, zone)) => {
+                    Timestamp(TimeUnit::Microsecond, zone.clone())
+                }
+                _ => leaf_type.clone(),
+            }
+        }
+    };
+    field.clone().with_data_type(data_type).into()
 }
 
 /// Returns the column names, or an error for a column whose values would be misread.
@@ -192,7 +223,7 @@ impl RowConverter {
         let mut fields = Fields::new();
         let columns = batch.schema_ref().fields().iter().zip(batch.columns());
         for (field, column) in columns.clone().filter(|(field, _)| !self.is_skipped(field)) {
-            let value = (self.convert_cell(field, column, index))
+            let value = (self.convert_cell(field, column, index, batch.schema_ref()))
                 .with_context(|| format!("column {:?}", field.name()))?;
             if !value.is_null() {
                 fields.insert(field.name().clone(), value);
@@ -215,7 +246,13 @@ impl RowConverter {
     }
 
     /// A declared vector goes straight to base64.
-    fn convert_cell(&self, field: &Field, column: &dyn Array, index: usize) -> Result<Value> {
+    fn convert_cell(
+        &self,
+        field: &Field,
+        column: &dyn Array,
+        index: usize,
+        table: &arrow_schema::Schema,
+    ) -> Result<Value> {
         let mut column_type = self.column_types.get(field.name()).copied();
         if column_type.take_if(|column_type| *column_type == ColumnType::Vector).is_some()
             && column.is_valid(index)
@@ -226,7 +263,7 @@ impl RowConverter {
         let converter = ColumnConverter { name: field.name(), column_type };
         let value = converter.convert_value(field, column, index)?;
         match (&self.layout, column_type) {
-            (Some(layout), None) => layout.restore_cell(field, value),
+            (Some(layout), None) => layout.restore_cell(field, value, table),
             _ => Ok(value),
         }
     }

@@ -15,12 +15,10 @@ async fn import_column(cluster: &TestCluster, flags: &str, content: &str) -> Res
 async fn quotes_and_backslashes_are_text_in_a_plain_tsv_file() {
     let cluster = start_cluster().await;
     for cells in [
-        ["\"Open", "a 5\"", "c"],
         ["\"Open", "a 5\" disk", "c"],
         ["\"Open", "b", "c"],
         ["\"Title\" and more", "\"Whole\"", "c"],
         ["\"Whole\"", "5\"", "c"],
-        ["\"Whole\"", "b", "c"],
         ["C:\\new", "\\alpha", "c"],
     ] {
         let content = format!("id\ta\n1\t{}\n2\t{}\n3\t{}\n", cells[0], cells[1], cells[2]);
@@ -35,6 +33,34 @@ async fn ambiguous_or_invalid_text_is_refused_until_the_named_flag_is_passed() {
         ("id\ta\n1\tC:\\new\n", "--quoting none", json!(["C:\\new"])),
         ("id\ta\n1\tx\\ny\n", "--quoting backslash", json!(["x\ny"])),
         ("id,a\n1,\"Open\n2,5\" disk\n", "--quoting none", json!(["\"Open", "5\" disk"])),
+        ("id\ta\n1\t\"Open\n2\ta 5\"\n", "--quoting none", json!(["\"Open", "a 5\""])),
+        ("id\ta\n1\t\"Open\n2\ta 5\"\n", "--quoting double", json!(["Open\n2\ta 5"])),
+        ("id\ta\n1\t\"Whole\"\n2\tb\n", "--quoting none", json!(["\"Whole\"", "b"])),
+        ("id\ta\n1\t\"F#\"\n2\tGo\n", "--quoting double", json!(["F#", "Go"])),
+        ("id\ta\n1\t\"5\"\" disk\"\n2\t\\N\n", "--quoting double", json!(["5\" disk", null])),
+        ("id,a\n1,3.10\n2,3.11\n", "--column-type a=string", json!(["3.10", "3.11"])),
+        ("id,a\n1,19.90\n2,5.25\n", "--column-type a=number", json!([19.9, 5.25])),
+        ("id,a\n1,2025.3.1\n", "--column-type a=string", json!(["2025.3.1"])),
+        ("id,a\n1,6.1.7601\n", "--column-type a=string", json!(["6.1.7601"])),
+        ("id,a\n1,2025.03.01\n", "--column-type a=date-dmy", json!(["2025-03-01"])),
+        ("id;a\n1;172.116.254.100\n", "--column-type a=string", json!(["172.116.254.100"])),
+        ("id,a\n1,\"4,20\"\n2,8\n", "--column-type a=string", json!(["4,20", "8"])),
+        ("id\ta\n1\t4,25\n", "--column-type a=decimal-comma", json!([4.25])),
+        ("id,a\n1,\"101,205,309\"\n", "--column-type a=string", json!(["101,205,309"])),
+        ("id,a\n1,612 345 678\n", "--column-type a=number", json!([612345678])),
+        ("id,a\n1,[612 3456]\n", "--column-type a=string-array", json!([["612 3456"]])),
+        ("id,a\n1,[612 3456]\n", "--column-type a=python", json!([[612, 3456]])),
+        (
+            "id;a\n1;{'n': -1, 'v': 1.10}\n",
+            "--column-type a=string",
+            json!(["{'n': -1, 'v': 1.10}"]),
+        ),
+        ("id;a\n1;[{'v': [2, 1.10]}]\n", "--column-type a=python", json!([[{"v": [2, 1.1]}]])),
+        (
+            "id,a\n1,[18446744073709551617]\n",
+            "--column-type a=string",
+            json!(["[18446744073709551617]"]),
+        ),
         ("id,a\n1,{k=1}\n", "--column-type a=string-array", json!([["k=1"]])),
         ("id,a\n1,inf\n2,1\n", "--column-type a=string", json!(["inf", "1"])),
         (

@@ -86,3 +86,14 @@ async fn key_that_serde_json_reserves_is_imported_and_exported_as_data() {
         );
     }
 }
+
+#[tokio::test]
+async fn an_integer_beyond_64_bits_in_an_edited_export_is_refused() {
+    let cluster = start_cluster().await;
+    cluster.write_file("a.jsonl", r#"{"id": 1, "hash": "unknown"}"#);
+    cluster.run_lantern("import --tenant a a.jsonl").await.unwrap();
+    let export = cluster.run_lantern("export --tenant a").await.unwrap();
+    cluster.write_file("b.jsonl", export.replace("\"unknown\"", "18446744073709551617"));
+    let result = cluster.run_lantern("import --tenant b b.jsonl").await;
+    assert_error_contains(result, &["line 2", "18446744073709551617"]);
+}

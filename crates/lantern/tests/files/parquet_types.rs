@@ -22,11 +22,22 @@ async fn arrow_types_keep_their_values() {
 }
 
 #[tokio::test]
+async fn nested_int96_timestamps_do_not_overflow() {
+    let time = "9999-03-04T05:06:07";
+    let expected = json!({"1": {"struct": {"count": 1, "times": [time]}, "map": {"a": time}}});
+    assert_eq!(
+        import_rows(&start_cluster().await, "fixtures/nested-int96.parquet").await,
+        Ok(expected)
+    );
+}
+
+#[tokio::test]
 async fn a_value_without_a_json_equivalent_needs_a_column_type() {
     let cluster = start_cluster().await;
     for (name, column_type, expected) in [
         ("decimal", "value=string", json!({"value": "1234567890123456.78"})),
         ("decimal", "value=number", json!({"value": 1234567890123456.8})),
+        ("large-json-integer", "value=string", json!({"value": "[18446744073709551617]"})),
         ("binary", "value=hex", json!({"value": "ff00"})),
         ("infinity", "value=string", json!({"value": "inf"})),
         ("interval", "value=skip", json!({})),

@@ -88,6 +88,10 @@ def write_arrow_types() -> None:
     duckdb.sql("copy (select 1 id, 5::variant as value) to 'variant.parquet'")
     table = pa.table({"id": [1], "value": [time.replace(year=9999)]})
     pq.write_table(table, "int96.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+    times = pa.array([[("a", time.replace(year=9999))]], pa.map_(pa.string(), pa.timestamp("us")))
+    table = pa.table({"id": [1], "struct": [{"count": 1, "times": [time.replace(year=9999)]}], "map": times})
+    pq.write_table(table, "nested-int96.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
+    write_row("large-json-integer", value=pa.array([json.dumps([2**64 + 1])], pa.json_()))
 
 
 def write_zero_row_count() -> None:
