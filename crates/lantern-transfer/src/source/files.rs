@@ -12,13 +12,12 @@ use percent_encoding::percent_decode_str;
 use tempfile::TempPath;
 use walkdir::{DirEntry, WalkDir};
 
-use super::decoder::TextDecoder;
+use super::decoder::{BUFFER_BYTES, TextDecoder};
 use crate::{
     ImportArguments,
     file_type::{Compression, Format, split_extensions},
 };
 
-const BUFFER_BYTES: usize = 256 << 10;
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 pub(crate) struct InputFile {
@@ -105,8 +104,7 @@ impl InputFile {
             Some(Compression::Zstd) => Box::new(zstd::Decoder::new(file)?),
         };
         let input = BufReader::with_capacity(BUFFER_BYTES, bytes);
-        let text = TextDecoder::new(input, self.encoding.unwrap_or(UTF_8));
-        Ok((BufReader::with_capacity(BUFFER_BYTES, text), handle))
+        Ok((TextDecoder::new(input, self.encoding.unwrap_or(UTF_8)), handle))
     }
 }
 

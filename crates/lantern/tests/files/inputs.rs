@@ -150,3 +150,17 @@ async fn equal_records_in_files_of_one_name_get_different_ids() {
     assert_eq!(generate_ids(&cluster, "c b a ./a").await, ids);
     assert!(generate_ids(&cluster, "b").await.is_subset(&ids));
 }
+
+/// `read_to_end` passes the reader whatever capacity its buffer has left, down to one byte.
+#[tokio::test]
+async fn a_json_array_may_span_several_buffers_of_the_decoder() {
+    let cluster = start_cluster().await;
+    for text in ["x".repeat(600_000), "日".repeat(200_000)] {
+        let rows = json!([{"id": 1, "a": text}, {"id": 2, "a": text}]);
+        cluster.write_file("a.json", format!("{rows:#}"));
+        assert!(
+            import_rows(&cluster, "a.json").await.unwrap()
+                == json!({"1": {"a": text}, "2": {"a": text}})
+        );
+    }
+}
