@@ -12,6 +12,7 @@ use lantern_snapshot::{encode_empty_state, verify_new_objects};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    field_changes::FieldChanges,
     fingerprint::VectorFieldHistory,
     history::{History, Predecessor, ValueReader},
     pins::PinCall,
@@ -56,6 +57,8 @@ pub(crate) struct StateTrailer {
     pub pin_calls: Vec<(PinCall, Position)>,
     /// [`History::object_bytes`], as of the last encoding.
     pub history_bytes: u64,
+    /// `None` if the writer did not record them.
+    pub field_changes: Option<FieldChanges>,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,
@@ -64,7 +67,7 @@ pub(crate) struct StateTrailer {
 impl StateTrailer {
     fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
         // A zero byte stands for a missing trailer, or for each of its missing last fields.
-        let bytes = [bytes, &[0; 3]].concat();
+        let bytes = [bytes, &[0; 4]].concat();
         match postcard::take_from_bytes(&bytes)? {
             (Some(trailer), _) => Ok(Some(trailer)),
             (None, rest) => {

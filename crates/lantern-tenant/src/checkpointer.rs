@@ -376,6 +376,8 @@ impl Checkpointer {
             .iter()
             .map(|(&position, pin)| (position, pin.holders.clone(), pin.encoded_snapshot.clone()));
         let vector_history = self.head.lock_state().get_vector_history().clone();
+        let field_changes =
+            self.head.lock_state().get_field_changes().truncate_after(checkpoint.get_position());
         Ok(CheckpointState {
             snapshot,
             history,
@@ -385,6 +387,7 @@ impl Checkpointer {
                 age_ms: self.get_age().as_millis() as u64,
                 ended_pin_hashes,
                 pin_calls: self.get_pin_calls(),
+                field_changes: Some(field_changes),
                 ..Default::default()
             }),
             last_write_position: checkpoint.get_view().last_write_position,

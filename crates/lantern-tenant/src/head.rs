@@ -18,6 +18,7 @@ pub use self::deferred::hash_record_key;
 use crate::{
     error::Result,
     evaluation::{ReadSet, has_filter},
+    field_changes::FieldChanges,
     fingerprint::VectorFieldHistory,
     history::UnarchivedRecords,
     memory::{MemtableSize, open_reservation},
@@ -50,6 +51,7 @@ pub(crate) struct HeadState {
     schema: Arc<TenantSchema>,
     schema_position: Position,
     schema_memory: Reservation,
+    field_changes: FieldChanges,
     vector_history: VectorFieldHistory,
     /// The position of the last record that has an effect.
     last_write_position: Position,
@@ -70,11 +72,17 @@ fn estimate_schema_memory(schema: &TenantSchema) -> u64 {
 
 impl HeadState {
     /// Returns the state of a log that ends at the checkpoint `view`.
-    pub fn new(ledger: &MemoryLedger, view: &View, vector_history: VectorFieldHistory) -> Self {
+    pub fn new(
+        ledger: &MemoryLedger,
+        view: &View,
+        vector_history: VectorFieldHistory,
+        field_changes: FieldChanges,
+    ) -> Self {
         let mut schema_memory = open_reservation(ledger, MemoryUse::Schema);
         schema_memory.set_bytes(estimate_schema_memory(view.snapshot.get_schema()));
         Self {
             schema_memory,
+            field_changes,
             fork_slot: Arc::default(),
             recent: RecentRecords::new(view.get_position()),
             schema: view.snapshot.get_schema().clone(),
@@ -110,6 +118,10 @@ impl HeadState {
 
     pub fn get_schema(&self) -> &Arc<TenantSchema> {
         &self.schema
+    }
+
+    pub fn get_field_changes(&self) -> &FieldChanges {
+        &self.field_changes
     }
 
     pub fn get_schema_position(&self) -> Position {
@@ -208,6 +220,7 @@ impl HeadState {
             RecordHeader::Schema(schema) => {
                 self.vector_history.record_schema(position, &schema.get_declarations());
                 self.schema_memory.set_bytes(estimate_schema_memory(&schema));
+                self.field_changes.record_schema(position, &self.schema, &schema);
                 (self.schema, self.schema_position) = (schema, position);
                 (None, true)
             }

@@ -33,6 +33,7 @@ mod engine;
 mod error;
 mod evaluation;
 mod feed;
+mod field_changes;
 mod fingerprint;
 mod head;
 mod history;

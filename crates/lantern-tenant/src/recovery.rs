@@ -22,6 +22,7 @@ use crate::{
     checkpoint_state::{CheckpointState, StateTrailer},
     engine::{Engine, RestoredState},
     error::Result,
+    field_changes::FieldChanges,
     head::HeadState,
     objects::ObjectRegistry,
     record::report_undecodable_record,
@@ -190,7 +191,10 @@ impl RestoredState {
             pins.insert(position, Pin { holders, encoded_snapshot, view });
         }
         let checkpoint = Checkpoint::new(context, &objects, view.clone(), stored.snapshot, &pins);
-        let mut head = HeadState::new(&context.ledger, &view, stored.vector_history);
+        let field_changes = (stored.trailer.as_mut())
+            .and_then(|trailer| trailer.field_changes.take())
+            .unwrap_or_else(|| FieldChanges::start_after(view.snapshot.get_schema()));
+        let mut head = HeadState::new(&context.ledger, &view, stored.vector_history, field_changes);
         head.add_answered_queries(stored.counts.query_count);
         for (position, record) in records {
             (head.advance_head(record.clone(), None))

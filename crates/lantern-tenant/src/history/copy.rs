@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     TenantContext, checkpoint_state::CheckpointState, collection::format_object_prefix,
-    engine::Engine, error::Result, scope::TenantScope,
+    engine::Engine, error::Result, field_changes::FieldChanges, scope::TenantScope,
 };
 
 /// Up to this size of runs with dead data is rewritten before the reply, in a second or two.
@@ -129,8 +129,9 @@ impl TenantContext {
         let source_snapshot = self.load_source(source, request).await?;
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
         // The target of a copy has no history to inherit.
-        let (settings, trailer, _) = self.inherit_name(&scope, Some(tombstone)).await?;
+        let (settings, mut trailer, _) = self.inherit_name(&scope, Some(tombstone)).await?;
         let schema = Arc::new(settings.restore_fields(source_snapshot.get_schema(), true));
+        trailer.field_changes = Some(FieldChanges::start_incarnation(&schema));
         let (snapshot, needs_cleaning) =
             copy_live_data(&scope, &source_snapshot, schema.clone(), tombstone).await?;
         let position = tombstone.checkpoint_position.next();

@@ -30,6 +30,7 @@ use crate::{
     collection::create_object_key,
     engine::Engine,
     error::{Result, report_unknown_outcome, verify_corruption},
+    field_changes::FieldChanges,
     fingerprint::Fingerprint,
     objects::ObjectRegistry,
     record::{RequestOutcome, report_corrupt_record},
@@ -118,6 +119,13 @@ impl PreparedRestore {
         let schema = snapshot.get_schema().clone();
         state.snapshot = store_snapshot(scope, snapshot.apply(&[request]).await?).await?;
         state.last_write_position = position;
+        match &mut state.trailer.get_or_insert_default().field_changes {
+            changes if is_new_incarnation => {
+                *changes = Some(FieldChanges::start_incarnation(&schema))
+            }
+            Some(changes) => changes.record_schema(position, view.snapshot.get_schema(), &schema),
+            None => {}
+        }
         state.vector_history.record_schema(position, &schema.get_declarations());
         let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
         let root = RootCandidate { position, schema, encoded_snapshot, time_ms };

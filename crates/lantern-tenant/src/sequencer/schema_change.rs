@@ -68,20 +68,29 @@ impl Sequencer {
     }
 
     /// Returns the head position, and the schema with `additions` or their conflict at that
-    /// position. The schema is `None` if it has all of them already.
+    /// position. The schema is `None` if it has all of them already, and is final only if
+    /// the caller holds the append gate.
     async fn derive_schema(
         self: &Arc<Self>,
         additions: &Schema,
         drop_generation: u64,
     ) -> Result<(Position, Result<Option<TenantSchema>, ApiError>)> {
-        let (position, schema) = self.get_head_schema();
         let write_version = self.scope.get_context().get_write_version();
-        let additions = &remove_changed_fields(additions, &schema, drop_generation);
+        let (position, schema, additions) = {
+            let state = self.head.lock_state();
+            let (schema, changes) = (state.get_schema(), state.get_field_changes());
+            let additions =
+                changes.select_additions(additions, drop_generation, schema, write_version);
+            (state.get_position(), schema.clone(), additions)
+        };
+        let additions = &match additions {
+            Ok(additions) => additions,
+            Err(conflict) => return Ok((position, Err(conflict))),
+        };
         if schema.add_fields(additions, &[], write_version).is_ok_and(|new| new == *schema) {
             return Ok((position, Ok(None)));
         }
-        let (view, schema) = self.fork_head().await?;
-        let additions = &remove_changed_fields(additions, &schema, drop_generation);
+        let (view, _) = self.fork_head().await?;
         let mut used_names = Vec::new();
         for name in additions.vectors.keys().chain(additions.text.keys()) {
             let filter = Filter::Field { path: name.clone(), condition: Condition::Exists };
@@ -98,44 +107,21 @@ impl Sequencer {
         name: &str,
         drop_generation: u64,
     ) -> Result<Position> {
-        let (position, is_repeated) = {
+        let (position, earlier_drop) = {
             let _shared_guard = self.append_gate.lock_shared().await;
             let mut state = self.head.lock_state();
-            if state.get_schema().is_restored_after(drop_generation)
-                || state.get_schema().get_fields_dropped_after(drop_generation).contains(&name)
-            {
-                (state.get_schema_position(), true)
-            } else {
-                let schema = state.get_schema().drop_field(name);
-                (self.append_schema(&mut state, &schema)?, false)
+            let (schema, position) = (state.get_schema().clone(), state.get_schema_position());
+            match state.get_field_changes().find_drop(name, drop_generation, &schema, position) {
+                Ok(None) => (self.append_schema(&mut state, &schema.drop_field(name))?, None),
+                result => (position, result.transpose()),
             }
         };
-        match is_repeated {
-            true => self.confirm_head(position).await?,
-            false => self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?,
+        match earlier_drop {
+            Some(_) => self.confirm_head(position).await?,
+            None => self.log.wait_confirmed(position).await.map_err(report_unknown_outcome)?,
         }
-        Ok(position)
+        Ok(earlier_drop.unwrap_or(Ok(position))?)
     }
-}
-
-/// A declaration that began before a restore, or before a drop or a replacement of its field, is
-/// ordered before that.
-fn remove_changed_fields(
-    additions: &Schema,
-    schema: &TenantSchema,
-    drop_generation: u64,
-) -> Schema {
-    if schema.is_restored_after(drop_generation) {
-        return Schema::default();
-    }
-    let mut additions = additions.clone();
-    additions.cancel_indexing.retain(|name| {
-        let field = schema.get_pending_fields().get(name);
-        field.is_some_and(|field| schema.get_index_generation(field.get_id()) <= drop_generation)
-    });
-    additions.vectors.retain(|name, _| !schema.is_field_changed_after(name, drop_generation));
-    additions.text.retain(|path, _| !schema.is_field_changed_after(path, drop_generation));
-    additions
 }
 
 /// Refuses a commit that was encoded for the fields of `drop_generation`, if `schema` may lack one.

@@ -13,6 +13,7 @@ mod long_requests;
 mod replay;
 mod restores;
 mod reused_names;
+mod schema_races;
 mod values;
 
 use std::time::Duration;
