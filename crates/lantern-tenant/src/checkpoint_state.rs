@@ -18,7 +18,11 @@ use crate::{
     pins::PinCall,
 };
 
-const FORMAT_VERSION: u8 = 2;
+/// Version 3 has the layout of version 2, and marks a state with a history. A history embeds schemas
+/// without a version of their own, which an earlier reader would report as damaged.
+const FORMAT_VERSION: u8 = 3;
+/// The first write version with states of version 3.
+const FORMAT_WRITE_VERSION: u8 = 4;
 
 /// The Unix time in seconds at which each pin of a snapshot expires, by its id. `None` is the one
 /// pin that all holders without an id share.
@@ -118,10 +122,18 @@ impl CheckpointState {
         self.trailer.as_ref().map_or(&[], |trailer| &trailer.predecessors)
     }
 
+    /// Returns an encoding that nodes of every write version read.
     pub fn encode(&self) -> Bytes {
+        self.encode_for_version(0)
+    }
+
+    pub fn encode_for_version(&self, write_version: u8) -> Bytes {
+        let has_history = self.history.is_some() || !self.get_predecessors().is_empty();
+        let version =
+            if has_history && write_version >= FORMAT_WRITE_VERSION { FORMAT_VERSION } else { 2 };
         let history_bytes = self.history.as_ref().map_or(0, |history| history.object_bytes);
         let trailer = self.trailer.clone().map(|trailer| StateTrailer { history_bytes, ..trailer });
-        let prefix = vec![FORMAT_VERSION];
+        let prefix = vec![version];
         let bytes = match trailer.as_ref().and_then(|trailer| trailer.inherited_deadline_ms) {
             None => postcard::to_extend(&(self, trailer), prefix),
             // Earlier readers hide an inherited history only if they find no trailer.
@@ -137,13 +149,15 @@ impl CheckpointState {
             .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
         let state = match version {
             1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
-            FORMAT_VERSION => postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
-                let mut state = Self { trailer: StateTrailer::decode(rest).ok()?, ..state };
-                if let (Some(history), Some(trailer)) = (&mut state.history, &state.trailer) {
-                    history.object_bytes = trailer.history_bytes;
-                }
-                Some(state)
-            }),
+            2 | FORMAT_VERSION => {
+                postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
+                    let mut state = Self { trailer: StateTrailer::decode(rest).ok()?, ..state };
+                    if let (Some(history), Some(trailer)) = (&mut state.history, &state.trailer) {
+                        history.object_bytes = trailer.history_bytes;
+                    }
+                    Some(state)
+                })
+            }
             _ => None,
         };
         state.ok_or_else(|| RunError::Corrupt {

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lantern_api::{ApiError, Position};
 use lantern_bucket::Priority;
@@ -316,6 +317,10 @@ impl Checkpointer {
         self.publish_state(checkpoint, pins, state).await
     }
 
+    fn encode_state(&self, state: &CheckpointState) -> Bytes {
+        state.encode_for_version(self.scope.get_context().get_write_version())
+    }
+
     async fn publish_state(
         self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
@@ -325,7 +330,8 @@ impl Checkpointer {
         if !self.log.is_deposed() {
             record_write();
         }
-        let result = self.log.publish_checkpoint(checkpoint.get_position(), state.encode()).await;
+        let result =
+            self.log.publish_checkpoint(checkpoint.get_position(), self.encode_state(&state)).await;
         // The write may have won, so this epoch no longer knows what the manifest references.
         result.inspect_err(|_| {
             self.log.abandon();
@@ -339,7 +345,7 @@ impl Checkpointer {
     pub async fn release(self: &Arc<Self>) -> Result<()> {
         let (mut checkpoint, mut state) = self.close_log().await?;
         self.schedule_reminder(&mut state).await?;
-        self.log.release(checkpoint.get_position(), state.encode()).await?;
+        self.log.release(checkpoint.get_position(), self.encode_state(&state)).await?;
         let mut pins = self.get_published_pins();
         pins.retain(|position, _| state.pins.iter().any(|pin| pin.0 == *position));
         self.record_publication(&mut checkpoint, pins, state);

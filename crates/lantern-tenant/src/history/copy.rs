@@ -154,7 +154,7 @@ impl TenantContext {
             };
             state.history = Some(History::start(&scope, &root).await?);
         }
-        Ok(state.encode())
+        Ok(state.encode_for_version(self.get_write_version()))
     }
 
     async fn load_source(&self, source: &CopySource, request: &RestoreRequest) -> Result<Snapshot> {

@@ -261,7 +261,8 @@ impl Engine {
             Some(history) => history.schedule_reminder(&self.scope, 0).await?,
             None => super::store_reminder(&self.scope, self.scope.get_unix_time_ms()).await?,
         }
-        self.log.release(position, state.encode()).await.map_err(report_unknown_outcome)?;
+        let state = state.encode_for_version(self.scope.get_context().get_write_version());
+        self.log.release(position, state).await.map_err(report_unknown_outcome)?;
         Ok(result)
     }
 }
@@ -309,7 +310,9 @@ impl TenantContext {
         };
         Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
             RestorePlan::Replayed(position) => RestorePlan::Replayed(position),
-            RestorePlan::Pending(state) => RestorePlan::Pending(state.encode()),
+            RestorePlan::Pending(state) => {
+                RestorePlan::Pending(state.encode_for_version(self.get_write_version()))
+            }
         })
     }
 
@@ -341,6 +344,6 @@ impl TenantContext {
                 }
             }
         }
-        Ok(state.encode())
+        Ok(state.encode_for_version(self.get_write_version()))
     }
 }

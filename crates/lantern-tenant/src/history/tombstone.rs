@@ -57,13 +57,18 @@ fn copy_quotas(source: &TenantSchema, mut target: TenantSchema) -> TenantSchema 
 }
 
 /// Returns the state of a tombstone whose tenant, with `schema`, cannot be restored.
-pub(crate) fn encode_final_state(schema: &TenantSchema, predecessors: Vec<Predecessor>) -> Bytes {
+pub(crate) fn encode_final_state(
+    schema: &TenantSchema,
+    predecessors: Vec<Predecessor>,
+    write_version: u8,
+) -> Bytes {
     let quotas = copy_quotas(schema, TenantSchema::default());
     if quotas == TenantSchema::default() && predecessors.is_empty() {
         return Bytes::new();
     }
     let trailer = Some(StateTrailer { predecessors, ..Default::default() });
-    CheckpointState { snapshot: encode_empty_state(quotas), trailer, ..Default::default() }.encode()
+    CheckpointState { snapshot: encode_empty_state(quotas), trailer, ..Default::default() }
+        .encode_for_version(write_version)
 }
 
 impl TenantContext {
@@ -128,13 +133,13 @@ impl TenantContext {
             });
         }
         if scope == ErasureScope::Expired && state.history.is_some() {
-            return Ok(state.encode());
+            return Ok(state.encode_for_version(self.get_write_version()));
         }
         let schema = match self.decode_schema(&state) {
             Err(RunError::Corrupt { .. }) => TenantSchema::default(),
             result => result?,
         };
-        Ok(encode_final_state(&schema, state.get_predecessors().to_vec()))
+        Ok(encode_final_state(&schema, state.get_predecessors().to_vec(), self.get_write_version()))
     }
 
     /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`,

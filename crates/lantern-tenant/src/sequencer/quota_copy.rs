@@ -103,6 +103,7 @@ impl TenantContext {
         Ok(encode_final_state(
             &schema,
             CheckpointState::decode(&state)?.get_predecessors().to_vec(),
+            self.get_write_version(),
         ))
     }
 }

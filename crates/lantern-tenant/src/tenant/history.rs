@@ -181,14 +181,20 @@ async fn write_tombstone(engine: &Engine, scope: ErasureScope) -> Result<Positio
     };
     let (_checkpoint, state) = checkpoint.unzip();
     let state = match state {
-        None if scope == ErasureScope::Name => encode_final_state(&schema, Vec::new()),
-        None => encode_final_state(&schema, engine.checkpointer.list_unexpired_predecessors()),
+        None if scope == ErasureScope::Name => {
+            encode_final_state(&schema, Vec::new(), context.get_write_version())
+        }
+        None => encode_final_state(
+            &schema,
+            engine.checkpointer.list_unexpired_predecessors(),
+            context.get_write_version(),
+        ),
         Some(mut state) => {
             state.pins.clear();
             if let Some(history) = &mut state.history {
                 history.schedule_erasure(&engine.scope).await?;
             }
-            state.encode()
+            state.encode_for_version(context.get_write_version())
         }
     };
     let result = engine.log.delete_with_state(state.clone()).await;

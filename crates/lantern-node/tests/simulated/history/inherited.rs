@@ -162,3 +162,29 @@ async fn only_an_operators_purge_erases_a_predecessor_at_write_version_2() {
         }
     }
 }
+
+/// Readers of state version 2 cannot decode every schema that a history embeds, and nodes of write
+/// version 3 read no later state.
+#[tokio::test(start_paused = true)]
+async fn state_with_a_history_has_version_3_from_write_version_4_on() {
+    for (write_version, expected_version) in [(3, 2), (4, 3)] {
+        let tenant = TestTenant::start_at_version(write_version).await;
+        tenant.with_name("source").call_operation(PutSchema, json!({})).await;
+        let copy = CopyFrom { source: "source".parse().unwrap() };
+        for (operation, body) in [
+            (PutSchema, json!({"text": {"text": {}}})),
+            (PinSnapshot, json!({})),
+            (Restore, json!({"request_id": "restore", "position": 0})),
+            (Delete, json!({})),
+            (Restore, json!({"request_id": "undelete"})),
+            (Delete, json!({})),
+            (PutSchema, json!({})),
+            (Delete, json!({"purge": true})),
+            (copy, json!({"request_id": "copy", "target": tenant.name})),
+        ] {
+            tenant.call_operation(operation.clone(), body).await;
+            let state = tenant.inspect_manifest().checkpoint_state;
+            assert_eq!(state[0], expected_version, "{operation:?}");
+        }
+    }
+}
