@@ -8,7 +8,6 @@ use lantern_index::table::BlockBuilder;
 use lantern_index::text::TextColumns;
 
 use crate::field_cache::FieldCache;
-use crate::row::remove_fields;
 use crate::table::{MemoryTable, TableWriter};
 use crate::{
     BuildInput, BuildOptions, Destination, Direction, Edge, OrdinalMaps, PartData, PartSummary,
@@ -99,25 +98,17 @@ impl MemoryPart {
         Ok(Self::from_blocks(rows, [keys, outgoing_edges, incoming_edges, requests], summary))
     }
 
-    /// Returns a copy without the JSON of `names` and without vectors that `schema` does not
-    /// declare. Those of `names` that it declares as vectors are converted. Ordinals do not change.
-    pub fn remove_fields(&self, names: &[&str], schema: &TenantSchema) -> Result<Self, RunError> {
+    /// Returns a copy after [`Row::remove_fields`] of each row. Ordinals do not change.
+    pub fn remove_fields(
+        &self,
+        names: &[&str],
+        converted_names: &[&str],
+        schema: &TenantSchema,
+    ) -> Result<Self, RunError> {
         let (attribute_cache, field_caches) = Default::default();
         let mut part = Self { attribute_cache, field_caches, ..self.clone() };
-        let converted_fields =
-            Vec::from_iter(names.iter().filter_map(|name| schema.vectors.get_key_value(*name)));
         for row in &mut part.rows {
-            let fields =
-                remove_fields(&row.fields, names).map_err(RunError::from_memory_corruption)?;
-            let mut vectors = row.vectors.clone();
-            vectors.retain(|(id, _)| schema.vectors.values().any(|field| field.id == *id));
-            for (name, field) in &converted_fields {
-                vectors.extend(row.derive_vector(name, field).map(|vector| (field.id, vector)));
-            }
-            if fields.is_some() || vectors.len() < row.vectors.len() {
-                let fields = fields.unwrap_or_else(|| row.fields.clone());
-                *row = Arc::new(Row::new(row.id.clone(), row.version, fields, vectors));
-            }
+            *row = row.remove_fields(names, converted_names, schema)?;
         }
         Ok(part.update_sizes())
     }

@@ -66,7 +66,7 @@ impl PatchOverlay {
     pub fn remove_fields(&self, names: &[&str]) -> Self {
         let mut entries = self.entries.clone();
         for entry in &mut entries {
-            Arc::make_mut(&mut entry.patch).0.retain(|name, _| !names.contains(&name.as_str()));
+            Arc::make_mut(&mut entry.patch).remove_fields(names);
         }
         Self::new(entries)
     }

@@ -44,6 +44,11 @@ impl RowPatch {
         sizes.sum()
     }
 
+    /// Removes the dropped fields `names`.
+    pub fn remove_fields(&mut self, names: &[&str]) {
+        self.0.retain(|name, _| !names.contains(&name.as_str()));
+    }
+
     pub fn encode(&self, output: &mut Vec<u8>) {
         write_varint(output, self.0.len() as u64);
         for (name, value) in &self.0 {

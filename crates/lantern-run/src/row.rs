@@ -1,6 +1,7 @@
 //! One row with its vectors.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use compact_str::CompactString;
@@ -10,7 +11,7 @@ use lantern_api::{
 use lantern_index::codec::DecodeError;
 use smallvec::SmallVec;
 
-use crate::{FieldId, attribute, text, vector};
+use crate::{FieldId, RunError, TenantSchema, attribute, text, vector};
 
 /// The vectors of a row as little-endian `f32` values, in any order and at any alignment.
 pub type RowVectors = SmallVec<[(FieldId, Bytes); 1]>;
@@ -59,6 +60,30 @@ impl Row {
         !matches!(remove_fields(&self.fields, names), Ok(None))
     }
 
+    /// Returns this row without the JSON of `names` and without vectors that `schema` does not
+    /// declare. The values of `converted_names`, a subset of `names`, become vectors.
+    pub fn remove_fields(
+        self: &Arc<Self>,
+        names: &[&str],
+        converted_names: &[&str],
+        schema: &TenantSchema,
+    ) -> Result<Arc<Self>, RunError> {
+        let fields =
+            remove_fields(&self.fields, names).map_err(RunError::from_memory_corruption)?;
+        let mut vectors = self.vectors.clone();
+        vectors.retain(|(id, _)| schema.vectors.values().any(|field| field.id == *id));
+        if fields.is_none() && vectors.len() == self.vectors.len() {
+            return Ok(self.clone());
+        }
+        for name in converted_names {
+            if let Some(field) = schema.vectors.get(*name) {
+                vectors.extend(self.derive_vector(name, field).map(|vector| (field.id, vector)));
+            }
+        }
+        let fields = fields.unwrap_or_else(|| self.fields.clone());
+        Ok(Arc::new(Self::new(self.id.clone(), self.version, fields, vectors)))
+    }
+
     /// Returns the size of the id, the fields and the vectors.
     pub fn get_byte_count(&self) -> usize {
         let vector_bytes: usize = self.vectors.iter().map(|(_, vector)| vector.len()).sum();
@@ -101,7 +126,9 @@ pub(crate) fn remove_fields(fields: &[u8], names: &[&str]) -> Result<Option<Byte
     }
     let mut object = split_fields(fields)?;
     let key_count = object.len();
-    object.retain(|name, _| !names.contains(&name.as_str()));
+    for name in names {
+        object.remove(*name);
+    }
     if object.len() == key_count {
         return Ok(None);
     }

@@ -9,9 +9,9 @@ use lantern_run::{
     Edge, FilterUse, IdBatch, MemoryPart, PartData, QUERY_READ_OPTIONS, RequestRecord, Row,
     RunError, TenantSchema,
 };
+use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
-use self::patches::split_at_patches;
 use crate::change::NetChanges;
 use crate::edge_marks::DeletionBatch;
 use crate::snapshot::SnapshotState;
@@ -38,44 +38,79 @@ impl Snapshot {
             return Err(RunError::InvalidArgument("positions of changes descend"));
         }
         let mut state = self.fork_state().await?;
-        let pieces = split_at_patches(changes);
-        let ends_batch =
-            |change: &Change| change.get_schema().is_some() || change.get_final_patch().is_some();
-        let batches: Vec<_> =
-            pieces.as_deref().unwrap_or(changes).split_inclusive(ends_batch).collect();
-        for batch in batches {
-            state.apply_writes(batch).await?;
-            if let Some(last) = batch.last() {
-                state.position = last.position;
-                if let Some(patch) = last.get_final_patch() {
-                    Box::pin(state.apply_patch(patch)).await?;
-                }
-                last.get_schema().map_or(Ok(()), |schema| state.set_schema(schema))?;
-            }
+        for batch in split_at_conversions(changes, &self.0.schema) {
+            state.apply_batch(batch).await?;
         }
         state.merge_small_memory_parts().await?;
         Ok(state.into_snapshot())
     }
 }
 
+/// Divides `changes` after each one that converts the JSON values of a field to vectors.
+fn split_at_conversions<'a>(changes: &'a [Change], schema: &TenantSchema) -> Vec<&'a [Change]> {
+    let mut generation = schema.get_drop_generation();
+    let has_conversion = |change: &Change| {
+        change.get_schema().is_some_and(|schema| {
+            let old_generation = std::mem::replace(&mut generation, schema.get_drop_generation());
+            !schema.get_fields_converted_after(old_generation).is_empty()
+        })
+    };
+    changes.split_inclusive(has_conversion).collect()
+}
+
 impl SnapshotState {
-    async fn apply_writes(&mut self, changes: &[Change]) -> Result<(), RunError> {
-        let mut net = NetChanges::new(changes);
+    /// Applies `changes`, of which only the last may convert a field.
+    async fn apply_batch(&mut self, changes: &[Change]) -> Result<(), RunError> {
+        let generation = self.schema.get_drop_generation();
+        let schema = changes.iter().rev().find_map(Change::get_schema);
+        self.schema = schema.unwrap_or(&self.schema).clone();
+        self.position = changes.last().map_or(self.position, |change| change.position);
+        let net = NetChanges::new(changes, generation);
+        if !net.dropped_names.is_empty() {
+            for part in &mut self.parts {
+                if let Some(run) = part.data.get_run() {
+                    part.set_overlay(run.get_overlay().remove_fields(&net.dropped_names));
+                }
+            }
+            self.rewrite_memory_parts(&net.dropped_names, &[]).await?;
+        }
+        self.apply_writes(net).await?;
+        if let Some(names) = schema.map(|schema| schema.get_fields_converted_after(generation))
+            && !names.is_empty()
+        {
+            self.rewrite_memory_parts(&names, &names).await?;
+        }
+        Ok(())
+    }
+
+    async fn apply_writes(&mut self, mut net: NetChanges<'_>) -> Result<(), RunError> {
         // In id order, successive lookups touch the same directory entries and blocks.
         net.written_ids.sort_unstable();
-        let ids = IdBatch::new(net.written_ids);
+        let patched_ids = net.patched_ids.iter().map(|(id, _)| *id);
+        let ids = IdBatch::new(net.written_ids.iter().copied().chain(patched_ids));
         let mut lookups = Vec::with_capacity(self.parts.len());
         for part in &self.parts {
             lookups.push(part.data.find_ordinals(&ids, FilterUse::All, QUERY_READ_OPTIONS));
         }
         let matches = try_join_all(lookups).await?;
 
-        let edge_deletions = Arc::new(DeletionBatch::new(net.edge_deletions));
+        for rewrite in &net.row_rewrites {
+            net.rows[rewrite.row_index] = net.rewrite_row(rewrite, &self.schema)?;
+            yield_if_due().await;
+        }
+        let edge_deletions = Arc::new(DeletionBatch::new(std::mem::take(&mut net.edge_deletions)));
         for (part, matches) in self.parts.iter_mut().zip(matches) {
-            part.mark_rows_dead(matches.into_iter().map(|(_, ordinal)| ordinal));
+            let written = matches.iter().filter(|(index, _)| *index < net.written_ids.len());
+            part.mark_rows_dead(written.map(|(_, ordinal)| *ordinal));
+            if !net.patched_ids.is_empty() {
+                Box::pin(part.apply_patches(&matches, &mut net)).await?;
+            }
             if !edge_deletions.deletions.is_empty() && part.data.get_summary().edge_count > 0 {
                 part.edge_marks = part.edge_marks.add_batch(edge_deletions.clone());
             }
+        }
+        if !net.patched_ids.is_empty() {
+            self.remove_dead_memory_parts();
         }
         self.add_memory_parts(net.rows, &net.edges, &net.requests);
         Ok(())
@@ -105,24 +140,19 @@ impl SnapshotState {
         }
     }
 
-    /// Removes dropped fields from memory parts and overlays at once, so only runs ever need masks.
-    fn set_schema(&mut self, schema: &Arc<TenantSchema>) -> Result<(), RunError> {
-        let generation = self.schema.get_drop_generation();
-        let dropped_names = schema.get_fields_dropped_after(generation);
-        let removed_names =
-            [dropped_names.clone(), schema.get_fields_converted_after(generation)].concat();
-        for part in self.parts.iter_mut().filter(|_| !removed_names.is_empty()) {
-            match &mut part.data {
-                PartData::Memory(rows) => {
-                    *rows = Arc::new(rows.remove_fields(&removed_names, schema)?)
-                }
-                PartData::Run(run) => {
-                    let overlay = run.get_overlay().remove_fields(&dropped_names);
-                    part.set_overlay(overlay);
-                }
+    /// Drops and conversions rewrite the memory parts at once, so only runs ever need masks.
+    async fn rewrite_memory_parts(
+        &mut self,
+        removed_names: &[&str],
+        converted_names: &[&str],
+    ) -> Result<(), RunError> {
+        for part in &mut self.parts {
+            if let PartData::Memory(rows) = &mut part.data {
+                *rows =
+                    Arc::new(rows.remove_fields(removed_names, converted_names, &self.schema)?);
+                yield_if_due().await;
             }
         }
-        self.schema = schema.clone();
         Ok(())
     }
 

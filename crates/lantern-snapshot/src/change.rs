@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet, HashSetExt};
 use lantern_api::Position;
-use lantern_run::{BulkPatch, CompactString, Edge, EdgePattern, RequestRecord, Row, TenantSchema};
+use lantern_run::{
+    BulkPatch, CompactString, Edge, EdgePattern, RequestRecord, Row, RowPatch, RunError,
+    TenantSchema,
+};
 
 /// A write whose filters and conditions have been evaluated.
 #[derive(Clone, Debug)]
@@ -50,12 +53,31 @@ impl Change {
 /// Source, label and target; `None` matches anything.
 type EdgeSelector<'a> = [Option<&'a str>; 3];
 
+/// Indexes in [`NetChanges::patches`], from the newest patch to the oldest.
+type PatchIndexes = Vec<usize>;
+
+/// The drops and patches that follow the write of a row.
+pub(crate) struct RowRewrite {
+    /// The index in [`NetChanges::rows`].
+    pub row_index: usize,
+    /// The length of a prefix of [`NetChanges::dropped_names`].
+    dropped_name_count: usize,
+    patch_indexes: PatchIndexes,
+}
+
 /// What remains of a sequence of changes once later effects have cancelled earlier ones.
 #[derive(Default)]
 pub(crate) struct NetChanges<'a> {
     /// The distinct ids whose older copies are dead.
     pub written_ids: Vec<&'a str>,
     pub rows: Vec<Arc<Row>>,
+    pub row_rewrites: Vec<RowRewrite>,
+    /// The distinct ids that are patched but not written, in ascending order.
+    pub patched_ids: Vec<(&'a str, PatchIndexes)>,
+    /// From newest to oldest, each with its version and without the fields dropped after it.
+    pub patches: Vec<(Position, Arc<RowPatch>)>,
+    /// The distinct dropped fields, from the newest drop to the oldest.
+    pub dropped_names: Vec<&'a str>,
     pub edges: Vec<&'a Edge>,
     /// What to remove from older parts, including the older copies of `edges`.
     pub edge_deletions: Vec<(Position, EdgePattern)>,
@@ -63,22 +85,38 @@ pub(crate) struct NetChanges<'a> {
 }
 
 impl<'a> NetChanges<'a> {
-    pub fn new(changes: &'a [Change]) -> Self {
+    /// `generation` is the drop generation before `changes`.
+    pub fn new(changes: &'a [Change], generation: u64) -> Self {
         let mut net = Self::default();
+        let mut drops = list_last_drops(changes, generation);
+        let mut later_patches = HashMap::<&str, PatchIndexes>::default();
         let mut written_ids = HashSet::with_capacity(changes.len());
         let mut later_edge_writes = EdgeSelectors::default();
         later_edge_writes.edges.reserve(changes.iter().map(|change| change.effects.len()).sum());
         let mut edge_positions = Vec::new();
         // In reverse, an effect survives exactly if nothing seen so far covers it.
-        for change in changes.iter().rev() {
+        for (change_index, change) in changes.iter().enumerate().rev() {
+            while let Some((_, name)) = drops.pop_if(|(index, _)| *index == change_index) {
+                net.dropped_names.push(name);
+            }
             net.requests.extend(&change.request);
             for effect in change.effects.iter().rev() {
                 match effect {
                     Effect::PutRow(row) if written_ids.insert(row.id.as_str()) => {
                         net.written_ids.push(&row.id);
-                        net.rows.push(row.clone());
+                        net.add_row(row, later_patches.remove(row.id.as_str()).unwrap_or_default());
                     }
-                    Effect::DeleteRow(id) if written_ids.insert(id) => net.written_ids.push(id),
+                    Effect::PatchRows(bulk_patch) => {
+                        let ids = bulk_patch.ids.iter().map(CompactString::as_str);
+                        for id in ids.filter(|id| !written_ids.contains(id)) {
+                            later_patches.entry(id).or_default().push(net.patches.len());
+                        }
+                        net.add_patch(bulk_patch);
+                    }
+                    Effect::DeleteRow(id) if written_ids.insert(id) => {
+                        net.written_ids.push(id);
+                        later_patches.remove(id.as_str());
+                    }
                     Effect::PutEdge(edge) if later_edge_writes.insert_edge(edge) => {
                         net.edges.push(edge);
                         edge_positions.push(change.position);
@@ -103,8 +141,63 @@ impl<'a> NetChanges<'a> {
                 net.edge_deletions.push((position, EdgePattern::from_edge(edge)));
             }
         }
+        net.patched_ids.extend(later_patches);
+        net.patched_ids.sort_unstable_by_key(|(id, _)| *id);
         net
     }
+
+    fn add_row(&mut self, row: &Arc<Row>, patch_indexes: PatchIndexes) {
+        let (row_index, dropped_name_count) = (self.rows.len(), self.dropped_names.len());
+        if dropped_name_count > 0 || !patch_indexes.is_empty() {
+            self.row_rewrites.push(RowRewrite { row_index, dropped_name_count, patch_indexes });
+        }
+        self.rows.push(row.clone());
+    }
+
+    fn add_patch(&mut self, bulk_patch: &BulkPatch) {
+        let mut patch = bulk_patch.patch.clone();
+        if !self.dropped_names.is_empty() {
+            Arc::make_mut(&mut patch).remove_fields(&self.dropped_names);
+        }
+        self.patches.push((bulk_patch.version, patch));
+    }
+
+    /// Returns the row of `rewrite` as of the last change, whose schema is `schema`.
+    pub fn rewrite_row(
+        &self,
+        rewrite: &RowRewrite,
+        schema: &TenantSchema,
+    ) -> Result<Arc<Row>, RunError> {
+        let mut row = self.rows[rewrite.row_index].clone();
+        if rewrite.dropped_name_count > 0 {
+            let names = &self.dropped_names[..rewrite.dropped_name_count];
+            row = row.remove_fields(names, &[], schema)?;
+        }
+        self.patch_row(row, &rewrite.patch_indexes)
+    }
+
+    /// Parses and encodes `row` once for all its patches.
+    pub fn patch_row(&self, row: Arc<Row>, patch_indexes: &[usize]) -> Result<Arc<Row>, RunError> {
+        let Some(&newest_index) = patch_indexes.first() else { return Ok(row) };
+        let patches = patch_indexes.iter().rev().map(|&index| &*self.patches[index].1);
+        let result = row.apply_patches(patches, self.patches[newest_index].0);
+        result.map(Arc::new).map_err(RunError::from_memory_corruption)
+    }
+}
+
+/// Returns (index in `changes`, field name) for the last drop of each field, in ascending order.
+fn list_last_drops(changes: &[Change], mut generation: u64) -> Vec<(usize, &str)> {
+    let mut change_indexes = HashMap::default();
+    for (index, change) in changes.iter().enumerate() {
+        if let Some(schema) = change.get_schema() {
+            let names = schema.get_fields_dropped_after(generation);
+            change_indexes.extend(names.into_iter().map(|name| (name, index)));
+            generation = schema.get_drop_generation();
+        }
+    }
+    let mut drops = Vec::from_iter(change_indexes.into_iter().map(|(name, index)| (index, name)));
+    drops.sort_unstable();
+    drops
 }
 
 /// A set of edge writes that can tell whether any of them covers an edge.

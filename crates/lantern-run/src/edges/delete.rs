@@ -4,6 +4,7 @@ use futures::future::try_join;
 use lantern_cache::ReadOptions;
 use roaring::RoaringBitmap;
 
+use super::pattern::matches_any_pattern;
 use super::{Direction, EdgePattern, decode_value};
 use crate::table::Probe;
 use crate::{FilterUse, PartData, RunError};
@@ -64,16 +65,16 @@ impl PartData {
                 pattern.direction == direction && table.may_contain(pattern.node_hash)
             })
             .collect();
-        // Without this, a hub that is deleted many times would be read once for each deletion.
+        // One probe for each prefix, so that a hub is not scanned once for each of its deletions.
         patterns.sort_unstable_by_key(|pattern| (pattern.node_hash, *pattern));
-        patterns.dedup();
-        let probes: Vec<Probe> = (patterns.iter())
+        let groups = Vec::from_iter(patterns.chunk_by(|left, right| left.prefix == right.prefix));
+        let probes: Vec<Probe> = (groups.iter().map(|group| group[0]))
             .map(|pattern| Probe { key: &pattern.prefix, is_prefix: true, hash: pattern.node_hash })
             .collect();
         let (mut numbers, mut incoming_ordinals) = (Vec::new(), Vec::new());
         table
             .visit_matches(&probes, FilterUse::All, |index, entry| {
-                if patterns[index].matches_key(entry.key) {
+                if matches_any_pattern(groups[index], entry.key) {
                     numbers.push(decode_value(direction, &entry, table.get_entry_count())?.0);
                     if direction == Direction::Incoming {
                         incoming_ordinals.push(entry.ordinal);

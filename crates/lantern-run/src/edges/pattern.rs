@@ -53,12 +53,15 @@ impl EdgePattern {
     fn compute_filter_hash(&self) -> u64 {
         hash_key(&self.prefix) ^ self.required_target.as_deref().map_or(0, hash_key).rotate_left(1)
     }
+}
 
-    /// Returns whether the pattern matches the edge with this `key`, which starts with its prefix.
-    pub(super) fn matches_key(&self, key: &[u8]) -> bool {
-        let target = self.required_target.as_deref();
-        target.is_none_or(|target| &key[get_prefix(key, 2).len()..] == target)
-    }
+/// Returns whether any of `patterns` matches the edge with this `key`. They are sorted, and all have
+/// the same prefix, with which `key` starts.
+pub(super) fn matches_any_pattern(patterns: &[&EdgePattern], key: &[u8]) -> bool {
+    let contains_target = |target: Option<&[u8]>| {
+        patterns.binary_search_by(|pattern| pattern.required_target.as_deref().cmp(&target)).is_ok()
+    };
+    contains_target(None) || contains_target(Some(&key[get_prefix(key, 2).len()..]))
 }
 
 /// Deletions that have not been turned into dead marks, indexed so that a scan can check the edges

@@ -1,95 +1,75 @@
-//! Applies a patch to many rows without reading them from runs.
+//! Applies bulk patches without reading their rows from runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use lantern_run::{
-    BulkPatch, CompactString, FilterUse, IdBatch, OverlayEntry, PartData, PatchOverlay,
-    QUERY_READ_OPTIONS, Run, RunError,
-};
+use lantern_run::{OverlayEntry, PartData, PatchOverlay, Run, RunError};
 use lantern_scheduler::yield_if_due;
 
+use crate::Part;
+use crate::change::NetChanges;
 use crate::snapshot::SnapshotState;
-use crate::{Change, Effect, Part};
-
-impl Change {
-    /// Returns the patch that is the last effect, if any.
-    pub(crate) fn get_final_patch(&self) -> Option<&BulkPatch> {
-        match self.effects.last() {
-            Some(Effect::PatchRows(patch)) => Some(patch),
-            _ => None,
-        }
-    }
-}
-
-/// Returns `changes` divided after each patch, or `None` if they have no patch.
-pub(crate) fn split_at_patches(changes: &[Change]) -> Option<Vec<Change>> {
-    let is_patch = |effect: &Effect| matches!(effect, Effect::PatchRows(_));
-    changes.iter().flat_map(|change| &change.effects).any(is_patch).then(|| {
-        let mut pieces = Vec::new();
-        for Change { position, effects, request } in changes {
-            pieces.push(Change {
-                position: *position,
-                effects: Vec::new(),
-                request: request.clone(),
-            });
-            for effects in effects.split_inclusive(is_patch) {
-                pieces.push(Change {
-                    position: *position,
-                    effects: effects.to_vec(),
-                    request: None,
-                });
-            }
-        }
-        pieces
-    })
-}
 
 impl SnapshotState {
-    /// Adds the patch to the overlays of runs, and replaces the rows of memory parts.
-    pub(crate) async fn apply_patch(&mut self, bulk_patch: &BulkPatch) -> Result<(), RunError> {
-        let BulkPatch { ids, version, patch } = bulk_patch;
-        let ids = IdBatch::new(ids.iter().map(CompactString::as_str));
-        let mut lookups = Vec::with_capacity(self.parts.len());
-        for part in &self.parts {
-            lookups.push(part.data.find_ordinals(&ids, FilterUse::All, QUERY_READ_OPTIONS));
-        }
-        let matches = try_join_all(lookups).await?;
-        let mut new_rows = Vec::new();
-        for (part, matches) in self.parts.iter_mut().zip(matches) {
-            let mut ordinals: Vec<u32> = matches.into_iter().map(|(_, ordinal)| ordinal).collect();
-            ordinals.retain(|&ordinal| !part.dead_rows.contains(ordinal as usize));
-            match &part.data {
-                _ if ordinals.is_empty() => {}
-                PartData::Run(run) => {
-                    let ordinals = Arc::new(ordinals.into_iter().collect());
-                    let entry = OverlayEntry { version: *version, patch: patch.clone(), ordinals };
-                    part.set_overlay(run.get_overlay().add_entry(entry));
-                }
-                PartData::Memory(memory_part) => {
-                    for &ordinal in &ordinals {
-                        let row = memory_part.get_rows()[ordinal as usize]
-                            .apply_patches([&**patch], *version);
-                        new_rows.push(Arc::new(row.map_err(RunError::from_memory_corruption)?));
-                        yield_if_due().await;
-                    }
-                    part.mark_rows_dead(ordinals);
-                }
-            }
-        }
-        // A replay of repeated patches must not keep a copy of the rows for each.
+    /// Repeated patches must not keep a copy of their rows for each.
+    pub(super) fn remove_dead_memory_parts(&mut self) {
         self.parts.retain(|part| {
             let summary = part.data.get_summary();
             part.data.get_run().is_some()
                 || part.is_reserved()
                 || [part.get_live_row_count(), summary.edge_count, summary.request_count] != [0; 3]
         });
-        self.add_memory_parts(new_rows, &[], &[]);
-        Ok(())
     }
 }
 
 impl Part {
+    /// Adds the patches of `net` to a run's overlay, or moves a memory part's patched rows to
+    /// `net.rows`. `matches` has (index in the written ids followed by the patched ids, ordinal).
+    pub(super) async fn apply_patches(
+        &mut self,
+        matches: &[(usize, u32)],
+        net: &mut NetChanges<'_>,
+    ) -> Result<(), RunError> {
+        let mut live_matches = Vec::new();
+        for &(index, ordinal) in matches {
+            if let Some(index) = index.checked_sub(net.written_ids.len())
+                && !self.dead_rows.contains(ordinal as usize)
+            {
+                live_matches.push((ordinal, &net.patched_ids[index].1));
+            }
+        }
+        match &self.data {
+            PartData::Run(run) => {
+                let mut ordinals_by_patch = BTreeMap::<usize, Vec<u32>>::new();
+                for (ordinal, patch_indexes) in live_matches {
+                    for &index in patch_indexes {
+                        ordinals_by_patch.entry(index).or_default().push(ordinal);
+                    }
+                }
+                let mut overlay: Option<PatchOverlay> = None;
+                for (index, ordinals) in ordinals_by_patch.into_iter().rev() {
+                    let (version, patch) = net.patches[index].clone();
+                    let ordinals = Arc::new(ordinals.into_iter().collect());
+                    let entry = OverlayEntry { version, patch, ordinals };
+                    overlay = Some(overlay.as_ref().unwrap_or(run.get_overlay()).add_entry(entry));
+                    yield_if_due().await;
+                }
+                if let Some(overlay) = overlay {
+                    self.set_overlay(overlay);
+                }
+            }
+            PartData::Memory(memory_part) => {
+                for (ordinal, patch_indexes) in &live_matches {
+                    let row = memory_part.get_rows()[*ordinal as usize].clone();
+                    net.rows.push(net.patch_row(row, patch_indexes)?);
+                    yield_if_due().await;
+                }
+                self.mark_rows_dead(live_matches.into_iter().map(|(ordinal, _)| ordinal));
+            }
+        }
+        Ok(())
+    }
+
     /// Does nothing in a memory part, whose rows include their patches.
     pub(crate) fn set_overlay(&mut self, overlay: PatchOverlay) {
         if let PartData::Run(run) = &mut self.data {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_api::Position;
 use lantern_run::{
-    BuildOptions, Destination, Direction, Edge, EdgeScan, RequestKey, RequestRecord, Row,
-    RowVectors, TenantSchema,
+    BuildOptions, BulkPatch, Destination, Direction, Edge, EdgeScan, RequestKey, RequestRecord,
+    Row, RowPatch, RowVectors, TenantSchema,
 };
 use lantern_snapshot::{Change, Effect, MergeOutput, Reservation, Snapshot};
 use lantern_threshold::{Shrinking, ShrunkThresholds};
@@ -26,12 +26,13 @@ fn list_ids() -> Vec<String> {
 }
 
 const LABELS: [&str; 3] = ["", "x", "xy"];
-const FIELD_NAMES: [&str; 3] = ["body", "embedding", "padding"];
+const FIELD_NAMES: [&str; 4] = ["body", "embedding", "padding", "tag"];
 
 #[derive(Clone, Debug)]
 enum Write {
     PutRow { id: usize, padding_length: usize, has_vector: bool },
     DeleteRow { id: usize },
+    PatchRows { id_mask: u16, name: usize, is_unset: bool },
     PutEdge { source: usize, label: usize, target: usize, has_fields: bool },
     DeleteEdges { source: Option<usize>, label: Option<usize>, target: Option<usize> },
 }
@@ -62,6 +63,8 @@ fn generate_write() -> impl Strategy<Value = Write> {
             |(id, padding_length, has_vector)| Write::PutRow { id, padding_length, has_vector }
         ),
         1 => id.clone().prop_map(|id| Write::DeleteRow { id }),
+        3 => (any::<u16>(), 2..FIELD_NAMES.len(), any::<bool>())
+            .prop_map(|(id_mask, name, is_unset)| Write::PatchRows { id_mask, name, is_unset }),
         8 => (id.clone(), label.clone(), id.clone(), any::<bool>()).prop_map(
             |(source, label, target, has_fields)| Write::PutEdge { source, label, target, has_fields }
         ),
@@ -73,7 +76,7 @@ fn generate_write() -> impl Strategy<Value = Write> {
 fn generate_step() -> impl Strategy<Value = Step> {
     prop_oneof![
         14 => vec(generate_write(), 0..12).prop_map(Step::Commit),
-        1 => (0..FIELD_NAMES.len()).prop_map(Step::DropField),
+        2 => (0..FIELD_NAMES.len()).prop_map(Step::DropField),
         2 => Just(Step::DeclareFields),
         8 => Just(Step::Apply),
         4 => any::<(u16, bool)>()
@@ -127,6 +130,21 @@ impl Model {
             Write::DeleteRow { id } => {
                 self.rows.remove(&ids[id]);
                 Effect::DeleteRow(ids[id].as_str().into())
+            }
+            Write::PatchRows { id_mask, name, is_unset } => {
+                let (name, mut ids) = (FIELD_NAMES[name], Vec::new());
+                let rows = self.rows.iter_mut().zip(0..).filter(|(_, bit)| id_mask >> bit & 1 == 1);
+                for ((id, row), _) in rows {
+                    match is_unset {
+                        true => row.fields.remove(name),
+                        false => row.fields.insert(name.into(), id_mask.into()),
+                    };
+                    row.version = position;
+                    ids.push(id.into());
+                }
+                let value = (!is_unset).then(|| id_mask.to_string().into());
+                let patch = Arc::new(RowPatch([(name.into(), value)].into()));
+                Effect::PatchRows(Arc::new(BulkPatch { ids, version: position, patch }))
             }
             Write::PutEdge { source, label, target, has_fields } => {
                 let fields = if has_fields { json!({"position": position}) } else { json!({}) };
