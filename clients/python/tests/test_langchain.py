@@ -193,3 +193,11 @@ def test_add_texts_fails_if_a_restore_removes_an_earlier_batch(tenant):
     position = tenant.create_pin()["position"]
     with pytest.raises(RefusedError, match="may have been removed"):
         store.add_texts(["log", "lease"], batch_size=1)
+
+
+def test_omitted_language_and_metric_are_the_declared_ones(tenant):
+    tenant.put_schema({"text": {"text": {"language": "french"}}})
+    LanternVectorStore(tenant, TableEmbeddings(), metric="dot")
+    assert tenant.describe()["schema"]["text"] == {"text": {"language": "french"}}
+    LanternVectorStore(tenant, TableEmbeddings())
+    assert tenant.describe()["schema"]["vectors"]["embedding"]["metric"] == "dot"

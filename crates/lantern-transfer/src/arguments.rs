@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use encoding_rs::Encoding;
-use lantern_api::{Schema, TextField, Validate, VectorField, parse_request};
+use lantern_api::{Language, Metric, Schema, TextField, Validate, VectorField, parse_request};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -31,10 +31,10 @@ pub struct ImportArguments {
     schema: Option<PathBuf>,
     /// Declare a text field; can be repeated
     #[arg(long, value_name = "NAME[:LANGUAGE]", value_parser = parse_text_field)]
-    text: Vec<(String, TextField)>,
+    text: Vec<(String, Option<Language>)>,
     /// Declare a vector field; can be repeated
     #[arg(long, value_name = "NAME:DIMENSIONS[:METRIC]", value_parser = parse_vector_field)]
-    vector: Vec<(String, VectorField)>,
+    vector: Vec<(String, VectorFlag)>,
     /// The key that names a row
     #[arg(long, value_name = "KEY", default_value = "id")]
     pub(crate) id_key: String,
@@ -68,6 +68,12 @@ pub struct ImportArguments {
     pub(crate) concurrency: NonZeroUsize,
 }
 
+#[derive(Clone, Debug)]
+struct VectorFlag {
+    dimensions: usize,
+    metric: Option<Metric>,
+}
+
 impl ImportArguments {
     /// Returns whether `--text` or `--vector` declares the field `name`.
     pub(crate) fn has_field_flag(&self, name: &str) -> bool {
@@ -75,8 +81,9 @@ impl ImportArguments {
             || self.vector.iter().any(|(vector_name, _)| vector_name == name)
     }
 
-    /// Returns the fields that `--schema`, `--text` and `--vector` declare.
-    pub(crate) fn read_schema(&self) -> Result<Schema> {
+    /// Returns the fields that `--schema`, `--text` and `--vector` declare. A flag without a language
+    /// or a metric takes that of `existing_schema`.
+    pub(crate) fn read_schema(&self, existing_schema: &Schema) -> Result<Schema> {
         let read_file =
             |path: &PathBuf| -> Result<Schema> { Ok(parse_request(&std::fs::read(path)?)?) };
         let mut schema = match &self.schema {
@@ -85,28 +92,36 @@ impl ImportArguments {
             }
             None => Schema::default(),
         };
-        schema.text.extend(self.text.iter().cloned());
-        schema.vectors.extend(self.vector.iter().cloned());
+        for (name, language) in &self.text {
+            let language = language.or(existing_schema.text.get(name).map(|field| field.language));
+            schema.text.insert(name.clone(), TextField { language: language.unwrap_or_default() });
+        }
+        for (name, VectorFlag { dimensions, metric }) in self.vector.iter().cloned() {
+            let metric = metric.or(existing_schema.vectors.get(&name).map(|field| field.metric));
+            schema
+                .vectors
+                .insert(name, VectorField { dimensions, metric: metric.unwrap_or_default() });
+        }
         schema.validate()?;
         Ok(schema)
     }
 }
 
-fn parse_variant<T: DeserializeOwned + Default>(name: Option<&str>) -> Result<T> {
-    Ok(name.map(|name| serde_json::from_value(name.into())).transpose()?.unwrap_or_default())
+fn parse_variant<T: DeserializeOwned>(name: Option<&str>) -> Result<Option<T>> {
+    Ok(name.map(|name| serde_json::from_value(name.into())).transpose()?)
 }
 
-fn parse_text_field(text: &str) -> Result<(String, TextField)> {
+fn parse_text_field(text: &str) -> Result<(String, Option<Language>)> {
     let mut parts = text.splitn(2, ':');
     let name = parts.next().unwrap_or_default().to_owned();
-    Ok((name, TextField { language: parse_variant(parts.next())? }))
+    Ok((name, parse_variant(parts.next())?))
 }
 
-fn parse_vector_field(text: &str) -> Result<(String, VectorField)> {
+fn parse_vector_field(text: &str) -> Result<(String, VectorFlag)> {
     let mut parts = text.splitn(3, ':');
     let name = parts.next().unwrap_or_default().to_owned();
     let dimensions = parts.next().context("expected NAME:DIMENSIONS")?.parse()?;
-    Ok((name, VectorField { dimensions, metric: parse_variant(parts.next())? }))
+    Ok((name, VectorFlag { dimensions, metric: parse_variant(parts.next())? }))
 }
 
 fn parse_column_type(text: &str) -> Result<(String, ColumnType)> {

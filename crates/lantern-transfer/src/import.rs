@@ -64,19 +64,18 @@ async fn prepare_import(
     arguments: ImportArguments,
 ) -> Result<(Dataset, TenantDescription)> {
     let files = list_files(&arguments)?;
-    let declared_schema = arguments.read_schema()?;
+    let description = match tenant.describe().await {
+        Err(error) if error.get_code() == Some(ErrorCode::TenantNotFound) => None,
+        result => Some(result?),
+    };
+    let existing_schema = description.as_ref().map(add_pending_text_fields).unwrap_or_default();
+    let declared_schema = arguments.read_schema(&existing_schema)?;
     let mut required_schema = declared_schema.clone();
     for file in &files {
         if let Some(schema) = read_export_schema(file).context(file.name.clone())? {
             required_schema = merge_schemas(required_schema, schema);
         }
     }
-    let description = match tenant.describe().await {
-        Err(error) if error.get_code() == Some(ErrorCode::TenantNotFound) => None,
-        result => Some(result?),
-    };
-    let existing_schema =
-        description.as_ref().map(|description| description.schema.clone()).unwrap_or_default();
     let schema = merge_schemas(existing_schema.clone(), required_schema.clone());
     let dataset = Dataset::scan_files(files, arguments, schema)?;
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
@@ -84,6 +83,17 @@ async fn prepare_import(
         Some(description) if dataset.schema == existing_schema => Ok((dataset, description)),
         _ => Ok((dataset, tenant.put_schema(&required_schema).await?)),
     }
+}
+
+fn add_pending_text_fields(description: &TenantDescription) -> Schema {
+    let mut schema = description.schema.clone();
+    schema.text.extend(
+        description
+            .indexing
+            .iter()
+            .filter_map(|(name, progress)| Some((name.clone(), progress.text?))),
+    );
+    schema
 }
 
 fn merge_schemas(mut schema: Schema, additions: Schema) -> Schema {

@@ -52,8 +52,9 @@ class LanternVectorStore(VectorStore):
     ) -> None:
         """With `metadata_field=None`, the metadata are the row's other top-level fields.
 
-        `create_schema` declares the fields, which needs the `admin` scope. The defaults are `cosine`, `english` and
-        the dimensions of one embedded text. Without it, the first search checks these arguments against the schema.
+        `create_schema` declares the fields, which needs the `admin` scope. The defaults are the dimensions of one
+        embedded text, and the declared metric and language, or else `cosine` and `english`. Without it, the first
+        search checks these arguments against the schema.
         """
         if len({text_field, vector_field, metadata_field}) < 3:
             raise ValueError(f"{text_field=}, {vector_field=} and {metadata_field=} must differ")
@@ -66,6 +67,9 @@ class LanternVectorStore(VectorStore):
         self._schema: Schema | None = None
         if create_schema:
             dimensions = dimensions or len(embedding.embed_query("dimensions"))
+            if metric is None or language is None:
+                declarations = self._read_declarations()
+                metric, language = metric or declarations.get("metric"), language or declarations.get("language")
             schema: Schema = {
                 "vectors": {vector_field: {"dimensions": dimensions, "metric": metric or "cosine"}},
                 "text": {text_field: {"language": language or "english"}},
@@ -255,6 +259,20 @@ class LanternVectorStore(VectorStore):
         vectors: list[Any] = [decode_vector(row["fields"][self._vector_field]) for row in rows]
         indexes = maximal_marginal_relevance(np.asarray(vector), vectors, lambda_mult, k)
         return [self._create_document(rows[index]) for index in indexes]
+
+    def _read_declarations(self) -> dict[str, Any]:
+        """Returns the settings of both fields, also from a declaration that is still being indexed."""
+        try:
+            description = self._tenant.describe()
+        except LanternError as error:
+            if error.code == "tenant_not_found":
+                return {}
+            error.add_note("unless metric and language are passed, the constructor reads them from the schema")
+            raise
+        schema, progress = description["schema"], description.get("indexing", {}).get(self._text_field)
+        pending_text = progress.get("text", {}) if progress else {}
+        vector, text = schema["vectors"].get(self._vector_field), schema["text"].get(self._text_field)
+        return {**(vector or {}), **(text or {}), **pending_text}
 
     def _load_schema(self) -> Schema:
         """Returns the tenant's schema. The first call checks the constructor's arguments against it."""

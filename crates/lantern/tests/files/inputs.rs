@@ -164,3 +164,21 @@ async fn a_json_array_may_span_several_buffers_of_the_decoder() {
         );
     }
 }
+
+#[tokio::test]
+async fn an_omitted_language_or_metric_is_the_declared_one() {
+    let cluster = start_cluster().await;
+    cluster.write_file("a.jsonl", r#"{"id": 1, "body": "chevaux", "v": [1, 2]}"#);
+    for (flags, expected_language) in [
+        ("--text body:french --vector v:2:dot", "french"),
+        ("--text body", "french"),
+        ("--text body:dutch", "dutch"),
+        ("--text body --vector v:2", "dutch"),
+    ] {
+        cluster.run_lantern(&format!("import --tenant t {flags} a.jsonl")).await.unwrap();
+        let (_, tenant) = cluster.call_route("GET /v1/tenants/t", Value::Null).await;
+        let field =
+            tenant.pointer("/indexing/body/text").unwrap_or(&tenant["schema"]["text"]["body"]);
+        assert_eq!(field["language"], expected_language, "{flags}");
+    }
+}
