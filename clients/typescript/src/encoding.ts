@@ -80,6 +80,11 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
     throw createError(path, `the text has the unpaired surrogate U+${digits} at index ${index}`);
   }
   if (typeof value === "string" || typeof value === "boolean" || value === null) return JSON.stringify(value);
+  if (typeof value === "bigint" && (value < -(2n ** 63n) || value >= 2n ** 64n)) {
+    throw createError(path, `the integer ${value} exceeds 64 bits`);
+  }
+  // `String` pads the shortest digits with zeros, which a node would read as another integer.
+  if (Number.isInteger(value) && !Number.isSafeInteger(value)) return (value as number).toExponential();
   if (typeof value === "bigint" || Number.isFinite(value)) return String(value);
   if (typeof value !== "object") {
     throw createError(path, `JSON cannot represent ${String(value)}${isInFilter ? " in a filter" : ""}`);

@@ -52,7 +52,7 @@ test("values and vectors round-trip exactly", async () => {
   const tenant = await createTenant();
   const values = {
     integers: [2n ** 64n - 1n, -(2n ** 63n), 2n ** 53n + 1n, Number.MAX_SAFE_INTEGER],
-    floats: [0.12345678901234566, 1e300, -1.5e-7],
+    floats: [0.12345678901234566, 1e300, -1.5e-7, 2 ** 61, -(2 ** 53)],
     text: '灯 \\":12345678901234567890,😀\\',
   };
   const value = new Float32Array([9, 0.1, -3e-20, 7]).subarray(1);
@@ -67,7 +67,7 @@ test("values and vectors round-trip exactly", async () => {
 });
 
 test("invalid arguments are rejected before a request", async () => {
-  for (const value of [NaN, [Infinity], new Set([1]), () => 1]) {
+  for (const value of [NaN, [Infinity], new Set([1]), () => 1, 2n ** 64n, -(2n ** 63n) - 1n]) {
     assert.throws(() => new Transaction().upsert("a", { value }), TypeError);
   }
   for (const urls of [[], "localhost:7700", "ftp://localhost"]) assert.throws(() => new Client(urls), /urls/);

@@ -3,7 +3,7 @@
 import math
 import re
 from collections.abc import Mapping, Sequence
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
 
@@ -86,7 +86,8 @@ def describe_failed_operation(message: str, body: bytes) -> str:
 
 
 def _encode_value(value: object) -> bytes:
-    options = orjson.OPT_PASSTHROUGH_DATACLASS | orjson.OPT_NAIVE_UTC
+    # orjson drops a leading zero of the microseconds of a `time`, and rounds zone offsets.
+    options = orjson.OPT_PASSTHROUGH_DATACLASS | orjson.OPT_PASSTHROUGH_DATETIME
     encoded = orjson.dumps(value, default=_convert_value, option=options)
     _reject_non_finite(value)
     return encoded
@@ -111,11 +112,13 @@ def _locate_error(value: object, error: Exception, path: tuple[str, ...] = ()) -
 
 
 def _format_instant(value: datetime | np.datetime64) -> str:
-    """Formats the timestamps that orjson does not, such as those of pandas. One without a time zone is in UTC."""
+    """A timestamp without a time zone is in UTC. One whose offset has seconds, which RFC 3339 lacks, is converted."""
     if value != value:
         raise ValueError("NaT is not an instant")
     if isinstance(value, datetime):
-        return (value.replace(tzinfo=UTC) if value.utcoffset() is None else value).isoformat()
+        if (offset := value.utcoffset()) is None:
+            return value.replace(tzinfo=UTC).isoformat()
+        return (value.astimezone(UTC) if offset % timedelta(minutes=1) else value).isoformat()
     return f"{value + np.timedelta64(0, 's')}+00:00"
 
 
@@ -133,8 +136,14 @@ def _convert_decimal(value: Decimal) -> int | float:
 def _convert_value(value: object) -> Any:
     if isinstance(value, datetime | np.datetime64):
         return _format_instant(value)
-    if isinstance(value, np.ndarray) and value.dtype.kind == "M":
-        # `tolist` would turn nanosecond timestamps into integers.
+    if isinstance(value, date | time):
+        return value.isoformat()
+    if isinstance(value, np.timedelta64):
+        raise ValueError(f"JSON cannot represent the duration {value}; divide it by a unit")
+    if isinstance(value, np.void) and value.dtype.names:
+        return [value[name] for name in value.dtype.names]
+    if isinstance(value, np.ndarray) and value.dtype.kind in "MmV":
+        # `tolist` would turn nanoseconds into integers, and NaT into `None`.
         return list(value) if value.ndim else value[()]
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
@@ -147,7 +156,7 @@ def _convert_value(value: object) -> Any:
 
 def _reject_non_finite(value: object) -> None:
     """Raises an error for NaN and infinity, which orjson writes as null."""
-    if isinstance(value, np.ndarray):
+    if isinstance(value, (np.ndarray, np.void)):
         _reject_non_finite(value.tolist())
     elif isinstance(value, (dict, list, tuple, Mapping)):
         for element in value if isinstance(value, (list, tuple)) else value.values():

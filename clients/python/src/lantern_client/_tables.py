@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
 from ._encoding import is_float_vector
+from ._table_values import EXPORT_METADATA_KEY, RecordConverter
 
 # Bounds the Python objects that exist at once, however large the table's own batches are.
 SLICE_ROW_COUNT = 1024
@@ -41,23 +42,29 @@ def _iterate_data_frame(pandas: Any, frame: Any, vector_fields: Collection[str])
     if index_names := [name for name in frame.index.names if name is not None and name not in frame.columns]:
         frame = frame.reset_index(index_names)
     names = _check_column_names([str(name) for name in frame.columns])
+    types = {name: getattr(dtype, "pyarrow_dtype", None) for name, dtype in zip(names, frame.dtypes, strict=True)}
+    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY))
     for cells in frame.itertuples(index=False, name=None):
-        yield {
+        record = {
             name: cell.tolist() if is_float_vector(cell) and name not in vector_fields else cell
             for name, cell in zip(names, cells, strict=True)
             if not (pandas.api.types.is_scalar(cell) and pandas.isna(cell))
         }
+        yield converter.convert_record(record)
 
 
 def _iterate_arrow_stream(stream: ArrowStream, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
     reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
+    layout_text = (reader.schema.metadata or {}).get(EXPORT_METADATA_KEY.encode())
+    converter = RecordConverter(dict(zip(names, reader.schema.types, strict=True)), layout_text)
     for batch in reader:
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
             rows = batch.slice(offset, SLICE_ROW_COUNT)
             columns = [_read_arrow_column(rows[name], name in vector_fields) for name in names]
             for cells in zip(*columns, strict=True):
-                yield {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
+                record = {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
+                yield converter.convert_record(record)
 
 
 def _read_arrow_column(column: Any, is_vector_field: bool) -> Any:

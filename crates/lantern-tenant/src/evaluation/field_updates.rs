@@ -73,10 +73,10 @@ impl Update<'_> {
     /// A missing `value` is null.
     fn apply_to(&self, value: Value) -> Result<Value, &'static str> {
         match (self, value) {
-            (Self::Increment(operand), Value::Null) => Ok((*operand).clone().into()),
-            (Self::Increment(operand), Value::Number(number)) => add_numbers(&number, operand)
-                .map(Value::Number)
-                .ok_or("the result of increment exceeds 64 bits"),
+            (Self::Increment(_), Value::Null) => self.apply_to(0.into()),
+            (Self::Increment(operand), Value::Number(number)) => {
+                add_numbers(&number, operand).map(Value::Number)
+            }
             (Self::Increment(_), _) => Err("the stored value for increment is not a number"),
             (Self::Remove(_), Value::Null) => Ok(Value::Null),
             (Self::Remove(keys), Value::Array(elements)) => Ok(elements
@@ -94,10 +94,21 @@ impl Update<'_> {
     }
 }
 
-/// The sum of two integers is exact.
-fn add_numbers(left: &Number, right: &Number) -> Option<Number> {
-    match left.as_i128().zip(right.as_i128()) {
-        Some((left, right)) => Number::from_i128(left + right),
-        None => Number::from_f64(left.as_f64()? + right.as_f64()?),
-    }
+/// The sum of two integers is exact. An `operand` such as `1.0` is an integer, as in the fingerprint.
+fn add_numbers(stored: &Number, operand: &Number) -> Result<Number, &'static str> {
+    let [stored_float, operand_float] =
+        [stored, operand].map(|number| number.as_f64().unwrap_or(f64::NAN));
+    let is_integral =
+        operand_float.fract() == 0.0 && Number::from_i128(operand_float as i128).is_some();
+    let sum = match (
+        stored.as_i128(),
+        operand.as_i128().or(is_integral.then_some(operand_float as i128)),
+    ) {
+        (Some(stored), Some(operand)) => Number::from_i128(stored + operand),
+        (Some(stored), None) if stored_float as i128 != stored => {
+            return Err("increment by a float would round the stored integer");
+        }
+        _ => Number::from_f64(stored_float + operand_float),
+    };
+    sum.ok_or("the result of increment exceeds 64 bits")
 }

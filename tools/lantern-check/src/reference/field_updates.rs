@@ -5,12 +5,18 @@ use serde_json::{Number, Value, json};
 
 use super::values::are_equal;
 
-/// Returns `None` if a stored value has the wrong type, or a sum overflows.
+/// Returns `None` if a stored value has the wrong type or would be rounded, or a sum overflows.
 pub(super) fn apply_updates(fields: &mut Fields, updates: FieldUpdates) -> Option<()> {
     for (name, operand) in updates.increment {
         let value = get_or_insert(fields, name, json!(0));
-        *value = Value::Number(match (value.as_number()?.as_i128(), operand.as_i128()) {
+        let is_integer = |float: &f64| {
+            float.fract() == 0.0 && (i64::MIN as f64..u64::MAX as f64).contains(float)
+        };
+        let integer =
+            operand.as_i128().or(operand.as_f64().filter(is_integer).map(|float| float as i128));
+        *value = Value::Number(match (value.as_number()?.as_i128(), integer) {
             (Some(stored), Some(operand)) => Number::from_i128(stored + operand)?,
+            (Some(stored), None) if stored as f64 as i128 != stored => return None,
             _ => Number::from_f64(value.as_f64()? + operand.as_f64()?)?,
         });
     }

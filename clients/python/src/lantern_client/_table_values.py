@@ -1,0 +1,67 @@
+"""Restores the values that a table holds in another form: JSON as text, and an export's integers as floats."""
+
+import json
+import math
+from collections.abc import Mapping
+from typing import Any
+
+# The key under which `lantern export` describes its columns, in Arrow's metadata and in `DataFrame.attrs`.
+EXPORT_METADATA_KEY = "lantern"
+JSON_EXTENSION_NAME = "arrow.json"
+
+
+class RecordConverter:
+    """Converts the records of one table. `types` has the Arrow type of each column, or `None`."""
+
+    def __init__(self, types: Mapping[str, Any], layout_text: str | bytes | None) -> None:
+        layout = json.loads(layout_text or "{}")
+        self._json_types = {name: value for name, value in types.items() if JSON_EXTENSION_NAME in str(value)}
+        self._exported_contents: dict[str, str] = layout.get("field_columns", {})
+        self._overflow_column: str | None = layout.get("overflow_column")
+
+    def convert_record(self, record: dict[str, Any]) -> dict[str, Any]:
+        if self._overflow_column in record:
+            raise ValueError(
+                f"column {self._overflow_column!r} of this export has values that its other columns lack; "
+                "use `lantern import`, or drop the column"
+            )
+        if not (self._json_types or self._exported_contents):
+            return record
+        return {name: self._convert_cell(name, cell) for name, cell in record.items()}
+
+    def _convert_cell(self, name: str, cell: Any) -> Any:
+        content = self._exported_contents.get(name)
+        try:
+            if name in self._json_types:
+                return _parse_json_members(self._json_types[name], cell)
+            if content == "json" and isinstance(cell, str):
+                return json.loads(cell)
+            return _restore_integers(cell) if content == "integers" else cell
+        except ValueError as error:
+            raise ValueError(f"column {name!r}: {error}") from error
+
+
+def _parse_json_members(arrow_type: Any, value: Any) -> Any:
+    if isinstance(value, str) and getattr(arrow_type, "extension_name", None) == JSON_EXTENSION_NAME:
+        return json.loads(value)
+    arrow_type = getattr(arrow_type, "storage_type", arrow_type)
+    if value is not None and hasattr(arrow_type, "item_type"):
+        return {key: _parse_json_members(arrow_type.item_type, member) for key, member in dict(value).items()}
+    if isinstance(value, dict):
+        return {key: _parse_json_members(arrow_type.field(key).type, member) for key, member in value.items()}
+    if isinstance(value, list):
+        return [_parse_json_members(arrow_type.value_type, element) for element in value]
+    return value
+
+
+def _restore_integers(value: Any) -> Any:
+    """pandas reads integers as floats if one of them is missing."""
+    if isinstance(value, list):
+        return [_restore_integers(element) for element in value]
+    if not isinstance(value, float):
+        return value
+    if abs(value) >= 2**53:
+        raise ValueError(f'the float {value} may be a rounded integer; read the export with dtype_backend="pyarrow"')
+    if math.isnan(value):
+        return None
+    return int(value) if value.is_integer() else value
