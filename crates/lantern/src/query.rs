@@ -90,11 +90,18 @@ struct QueryFlags {
 }
 
 pub async fn run_query(tenant: TenantClient, arguments: QueryArguments) -> Result<()> {
+    let at_position = arguments.at_position.map(Position);
     let mut request = match arguments.request {
         Some(source) => parse_request(&read_request(source)?)?,
-        None => build_request(&tenant, arguments.flags).await?,
+        None => {
+            build_request(
+                arguments.flags,
+                read_schema(&tenant, at_position, arguments.at_time.clone()),
+            )
+            .await?
+        }
     };
-    request.at_position = arguments.at_position.map(Position).or(request.at_position);
+    request.at_position = at_position.or(request.at_position);
     request.at_time = arguments.at_time.or(request.at_time);
     request.explain |= arguments.explain;
     let response = tenant.query(request).await?;
@@ -119,14 +126,36 @@ fn read_request(source: String) -> Result<Vec<u8>> {
         .with_context(|| format!("cannot read the request file {source:?}; to search, use --text"))
 }
 
-async fn build_request(tenant: &TenantClient, flags: QueryFlags) -> Result<QueryRequest> {
+/// Returns the schema of the state that the query reads.
+async fn read_schema(
+    tenant: &TenantClient,
+    mut at_position: Option<Position>,
+    at_time: Option<String>,
+) -> Result<Schema> {
+    if at_time.is_some() {
+        let queries = vec![CountQuery::default().into()];
+        at_position = Some(
+            tenant.query(QueryRequest { at_time, queries, ..Default::default() }).await?.position,
+        );
+    }
+    Ok(match at_position {
+        Some(position) => tenant.describe_at(position).await?.schema,
+        None => tenant.describe().await?.schema,
+    })
+}
+
+/// Only a search awaits `schema`.
+async fn build_request(
+    flags: QueryFlags,
+    schema: impl Future<Output = Result<Schema>>,
+) -> Result<QueryRequest> {
     let QueryFlags {
         text, vector, vector_field, id: ids, count, mut filter, limit, select, ..
     } = flags;
     let QueryFlags { vector_id, offset, boost, snippets, group_by, prefix, fuzzy, .. } = flags;
     let has_vector = vector.is_some() || vector_id.is_some();
     let query: Query = if text.is_some() || has_vector {
-        let schema = tenant.describe().await?.schema;
+        let schema = schema.await?;
         let text = text.map(|text| build_text_query(&schema, text)).transpose()?;
         let text = text.map(|text| TextQuery { prefix, fuzzy, ..text });
         let vector = has_vector
