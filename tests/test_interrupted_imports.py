@@ -157,3 +157,10 @@ def test_second_process_with_the_same_files_is_refused(importer):
     importer.run_import("--concurrency=1", "rows.jsonl")
     assert ["another process" in error for error in errors] == [True]
     assert importer.count_rows(revision=1) == ROW_COUNT
+
+
+def test_import_of_the_same_standard_input_is_resumed(importer, tenant):
+    importer.interrupt_import("-")
+    tenant.commit(Transaction().delete("0"))
+    importer.run_import("-")
+    assert importer.count_rows(revision=1) == ROW_COUNT - 1

@@ -6,6 +6,11 @@
 //! still be in flight, so that none overwrites its rows later. An aborted batch has a further
 //! request id, with which it can be resumed.
 
+use std::{
+    fs::File,
+    io::{BufRead, BufReader},
+};
+
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use lantern_api::{ErrorCode, RequestStatus, Schema};
@@ -33,7 +38,7 @@ impl ImportIdentity {
     pub(crate) async fn load_or_create(dataset: &Dataset, tenant: &TenantClient) -> Result<Self> {
         let new_state = ImportState {
             import_id: generate_request_id(),
-            input_hash: hash_inputs(dataset)?,
+            input_hash: Some(hash_inputs(dataset)?),
             version: env!("CARGO_PKG_VERSION").into(),
             schema: dataset.schema.clone(),
             generation: tenant.get_commit_generation().context("the generation is not set")?,
@@ -111,7 +116,7 @@ impl ImportIdentity {
     }
 
     pub(crate) fn is_resumable(&self) -> bool {
-        self.state_file.as_ref().is_some_and(|file| file.state.input_hash.is_some())
+        self.state_file.is_some()
     }
 
     /// Makes the next run of the same command a new import. Each commit of this run must have an
@@ -241,19 +246,23 @@ fn hash_records(dataset: &Dataset) -> (u128, bool) {
     (hasher.finish_128(), result.is_ok())
 }
 
-fn hash_inputs(dataset: &Dataset) -> Result<Option<String>> {
-    if dataset.files.iter().any(|file| file.spool.is_some()) {
-        return Ok(None);
-    }
-    let identify_file = |file: &InputFile| {
+fn identify_file(file: &InputFile) -> Result<String> {
+    if file.spool.is_none() {
         let metadata = file.path.metadata()?;
-        Ok((
-            file.path.canonicalize()?,
-            file.shard_name.clone(),
-            metadata.len(),
-            metadata.modified()?,
-        ))
-    };
+        return Ok(format!(
+            "{:?}",
+            (file.path.canonicalize()?, &file.shard_name, metadata.len(), metadata.modified()?)
+        ));
+    }
+    let (mut reader, mut hasher) = (BufReader::new(File::open(&file.path)?), XxHash3_128::new());
+    while let byte_count @ 1.. = reader.fill_buf()?.len() {
+        hasher.write(reader.buffer());
+        reader.consume(byte_count);
+    }
+    Ok(format!("{:?}", (&file.shard_name, hasher.finish_128())))
+}
+
+fn hash_inputs(dataset: &Dataset) -> Result<String> {
     let files: Vec<_> =
         dataset.files.iter().map(|file| identify_file(file)).collect::<Result<_>>()?;
     let arguments = &dataset.arguments;
@@ -263,5 +272,5 @@ fn hash_inputs(dataset: &Dataset) -> Result<Option<String>> {
         (files, arguments.header_line, arguments.quoting, arguments.generate_ids),
         (format, id_key, label, column_type, encoding, skip_invalid),
     );
-    Ok(Some(format!("{:032x}", XxHash3_128::oneshot(format!("{inputs:?}").as_bytes()))))
+    Ok(format!("{:032x}", XxHash3_128::oneshot(format!("{inputs:?}").as_bytes())))
 }

@@ -16,7 +16,7 @@ const STATE_EXTENSION: &str = "jsonl";
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ImportState {
     pub(crate) import_id: String,
-    /// Identifies the files and the flags. A stream has none, so its import is never resumed.
+    /// Identifies the files and the flags. Without it, the import is never resumed.
     pub(crate) input_hash: Option<String>,
     /// The version of the program, which determines the batches together with `schema`.
     pub(crate) version: String,
