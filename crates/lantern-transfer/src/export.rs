@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use lantern_api::{
     EdgesQuery, ErrorCode, Operation, Position, Query, QueryRequest, QueryResult, ScanQuery,
-    Schema, TenantName, Upsert, UpsertEdge, VectorEncoding,
+    Schema, TenantDescription, TenantName, Upsert, UpsertEdge, VectorEncoding,
     limits::{MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
 };
 use lantern_client::{TenantClient, generate_request_id};
@@ -83,9 +83,9 @@ async fn write_export(
     at_position: Option<Position>,
     mut output: impl Write,
 ) -> Result<()> {
-    let read_schema = async || match at_position {
-        Some(position) => tenant.describe_at(position).await.map(|description| description.schema),
-        None => tenant.describe().await.map(|description| description.schema),
+    let describe_tenant = async || match at_position {
+        Some(position) => tenant.describe_at(position).await,
+        None => tenant.describe().await,
     };
     let create_request = |queries| QueryRequest {
         at_position,
@@ -113,12 +113,20 @@ async fn write_export(
             .into()
         },
     ];
-    let schema = read_schema().await?;
+    let TenantDescription { schema, indexing, .. } = describe_tenant().await?;
+    for name in indexing.keys() {
+        eprintln!(
+            "warning: field {name:?} is still being indexed; the export has its values, but not that declaration"
+        );
+    }
     // One request gives both cursors the same position.
     let first_pages = tenant
         .query(create_request(query_factories.map(|create_query| create_query(None)).into()))
         .await?;
-    ensure!(read_schema().await? == schema, "the schema changed as the export began; run it again");
+    ensure!(
+        describe_tenant().await?.schema == schema,
+        "the schema changed as the export began; run it again"
+    );
     let header = ExportHeader {
         format_version: EXPORT_FORMAT_VERSION,
         tenant: tenant.get_name().clone(),

@@ -45,12 +45,14 @@ pub async fn export_tenant(tenant: TenantClient, arguments: ExportArguments) -> 
         let device = File::create(&path).with_context(describe_failure)?;
         return write_file(&tenant, position, format, &device, &std::env::temp_dir()).await;
     }
-    let absolute_path = std::path::absolute(&path)?;
+    // A symbolic link stays, and its target is replaced.
+    let absolute_path =
+        if path.exists() { path.canonicalize() } else { std::path::absolute(&path) }?;
     let directory = absolute_path.parent().unwrap_or(&path);
     let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;
     write_file(&tenant, position, format, file.as_file(), directory).await?;
     file.as_file().sync_all().with_context(describe_failure)?;
-    file.persist(&path).map(drop).with_context(describe_failure)
+    file.persist(&absolute_path).map(drop).with_context(describe_failure)
 }
 
 fn select_format(path: &Path) -> Result<ExportFormat> {

@@ -58,6 +58,12 @@ pub(crate) fn list_files(arguments: &ImportArguments) -> Result<Vec<InputFile>> 
         }
         ensure!(files.len() > earlier_file_count, "{} has no data files", path.display());
     }
+    let is_empty =
+        |file: &InputFile| file.path.metadata().is_ok_and(|metadata| metadata.len() == 0);
+    ensure!(
+        !files.iter().all(is_empty),
+        "the input has 0 bytes; the program that wrote it may have failed"
+    );
     Ok(files)
 }
 

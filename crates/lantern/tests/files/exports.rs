@@ -97,3 +97,27 @@ async fn an_integer_beyond_64_bits_in_an_edited_export_is_refused() {
     let result = cluster.run_lantern("import --tenant b b.jsonl").await;
     assert_error_contains(result, &["line 2", "18446744073709551617"]);
 }
+
+#[tokio::test]
+async fn an_export_replaces_the_target_of_a_symbolic_link() {
+    let cluster = start_cluster().await;
+    cluster.call_route("PUT /v1/tenants/t", json!({})).await;
+    let target_path = cluster.write_file("target.jsonl", "old");
+    let link_path = cluster.directory.path().join("link.jsonl");
+    std::os::unix::fs::symlink(&target_path, &link_path).unwrap();
+    cluster.run_lantern("export --tenant t link.jsonl").await.unwrap();
+    assert!(link_path.is_symlink());
+    assert!(std::fs::read_to_string(target_path).unwrap().contains("lantern_export_end"));
+}
+
+#[tokio::test]
+async fn an_export_that_is_truncated_to_0_bytes_is_refused() {
+    let cluster = start_cluster().await;
+    cluster.write_file("a.jsonl", "");
+    for path in ["a.jsonl", "-"] {
+        assert_error_contains(
+            cluster.run_lantern(&format!("import --tenant t {path}")).await,
+            &["0 bytes"],
+        );
+    }
+}
