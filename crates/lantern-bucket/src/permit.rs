@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use lantern_runtime::Runtime;
 use lantern_scheduler::{Class, TenantKey};
 use tokio::{sync::oneshot, time::timeout};
 
@@ -12,6 +13,11 @@ use crate::{
 };
 
 impl Bucket {
+    /// Returns the runtime whose clock and executor the attempts use.
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
     /// Limits the transfers of queries, warming and merges to what the cores can spare beside a log.
     pub fn limit_bulk_transfers(&self) {
         let core_count = self.0.runtime.get_core_count() as u64;

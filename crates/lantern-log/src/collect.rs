@@ -16,12 +16,15 @@ use crate::{
     Log, LogError, Manifest, ManifestState, STREAM_PREFIX, Slot, StreamId,
     format::{HEADER_BYTES, PackedTenant},
     ids::{get_blob_prefix, parse_blob_key, parse_pack_key, parse_slot_key},
-    mutation::Mutation,
     store::Backoff,
     tail::{SealedStream, TailReader},
 };
 
 const MAX_MANIFEST_READ_COUNT: usize = 32;
+
+/// A pass deletes at most this many slots by key, and leaves earlier ones to the final sweep. It
+/// exceeds the tail bound, but a lost trim exposes every slot that the stream ever had.
+const MAX_DELETED_SLOT_COUNT: u64 = 20_000;
 
 /// How long a sweep waits for listings to show recent objects, and for late uploads to land.
 /// An object that it misses is only garbage.
@@ -131,7 +134,8 @@ impl Log {
                 pinning_tenants.push(entry.tenant.clone());
             }
         }
-        store.trim_stream(id, &mut version, old_trim..trim).await?;
+        let first_deleted_slot = old_trim.max(Slot(trim.0.saturating_sub(MAX_DELETED_SLOT_COUNT)));
+        store.trim_stream(id, &mut version, first_deleted_slot..trim).await?;
         stream.record_trim(version.slot);
         if version.slot == end {
             self.sweep_stream(id, Some(end)).await?;
@@ -182,27 +186,6 @@ impl Log {
         };
         let reads = futures::stream::iter(tenants).map(read_manifest);
         reads.buffer_unordered(MAX_MANIFEST_READ_COUNT).boxed().try_collect().await
-    }
-
-    /// Deletes the listed slots and packs below the trim, and with `end` also the slots after that
-    /// seal and every pack. The trim must have been seen at `end` after the seal was, so those
-    /// slots never counted.
-    pub(crate) async fn sweep_stream(
-        &self,
-        id: StreamId,
-        end: Option<Slot>,
-    ) -> Result<(), LogError> {
-        let trim = self.0.store.read_trim(id).await?.slot;
-        let is_garbage = |slot: Slot| slot < trim || end.is_some_and(|end| slot > end);
-        let mut keys = self.0.store.list_keys(&id.get_prefix()).await?;
-        keys.retain(|key| {
-            parse_slot_key(key).is_some_and(is_garbage)
-                || parse_pack_key(key).is_some_and(|end_slot| end.is_some() || end_slot <= trim)
-        });
-        if Mutation::DeleteSeal.is_active() {
-            keys.extend(end.map(|end| id.get_slot_key(end)));
-        }
-        self.0.store.delete_keys(&keys).await
     }
 
     /// Later deletes what the abandoned PUTs of a stream's own writer have created. If a dedicated

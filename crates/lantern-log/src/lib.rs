@@ -31,7 +31,8 @@
 //! A stream's *trim* is the first slot that anyone needs. It rises only over segments whose batches
 //! are all covered by their tenants' checkpoints, never over a seal, and it is published before
 //! anything below it is deleted. A successor therefore rereads it to learn whether its seal took
-//! an empty slot or a collected one.
+//! an empty slot or a collected one, and looks for later objects to learn whether it took the slot
+//! of a lost segment. [`LogReader`] finds the same end without a seal.
 //!
 //! # Reads
 //!
@@ -47,6 +48,7 @@ mod deferred;
 mod erase;
 mod error;
 pub mod format;
+mod frontier;
 mod ids;
 mod log;
 mod manifest;
@@ -54,11 +56,13 @@ mod mutation;
 mod pack;
 mod policy;
 mod queue;
+mod reader;
 mod replay;
 mod seal;
 mod shared_listing;
 mod store;
 mod stream;
+mod sweep;
 mod tail;
 mod takeover;
 mod tenant_log;
@@ -81,6 +85,7 @@ pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, Store
 pub use mutation::is_mutation_active;
 pub use policy::{FlushPolicy, READ_COST};
 pub use queue::{StreamTail, TenantTail};
+pub use reader::LogReader;
 pub use shared_listing::SharedListing;
 pub use stream::Stream;
 pub use takeover::{Claim, Recovered, RecoveryTimes};

@@ -97,6 +97,15 @@ impl Log {
         options: LogOptions,
     ) -> Self {
         let store = Store::new(bucket, runtime.clone(), options.pack_slot_count);
+        Self::from_store(store, runtime, identity, options)
+    }
+
+    pub(crate) fn from_store(
+        store: Store,
+        runtime: Runtime,
+        identity: NodeIdentity,
+        options: LogOptions,
+    ) -> Self {
         let tails = TailCache::new(store.clone(), runtime.clone());
         let (counters, max_request_rate) = (Mutex::default(), Mutex::new(f64::INFINITY));
         Self(Arc::new(LogContext {

@@ -83,8 +83,14 @@ impl Manifest {
 
     /// Returns the streams that a takeover would read.
     pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
-        let bindings = self.closed_extents.iter().map(|extent| extent.binding).chain(self.binding);
-        bindings.map(|binding| binding.stream)
+        self.list_min_ends().map(|(stream, _)| stream)
+    }
+
+    /// Returns those streams, each with a slot before which every slot has held a segment.
+    pub(crate) fn list_min_ends(&self) -> impl Iterator<Item = (StreamId, Slot)> {
+        let extents =
+            self.closed_extents.iter().map(|extent| (extent.binding.stream, extent.end_slot));
+        extents.chain(self.binding.map(|binding| (binding.stream, binding.first_slot)))
     }
 
     /// Returns whether this or a later version can refer to the blob of `epoch` at `position`.

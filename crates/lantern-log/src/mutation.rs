@@ -30,6 +30,8 @@ pub(crate) enum Mutation {
     SkipUnreadableFragment,
     OmitClosingTenant,
     ReplaceTrimWithoutProof,
+    IgnoreLaterObjects,
+    DeleteAfterContradictedEnd,
     // Only the model has the mutations below.
     #[cfg(test)]
     #[allow(dead_code)]

@@ -10,6 +10,10 @@ use lantern_bucket::Bucket;
 
 use crate::{SegmentCopies, copies::CopyGain};
 
+/// No writer of any release has more slots in flight. Readers rely on it: the key of a segment
+/// proves that the slots this far before it were confirmed.
+pub(crate) const MAX_PIPELINE_DEPTH: u64 = 64;
+
 /// The price of a GET relative to a PUT on S3.
 pub const READ_COST: f64 = 0.08;
 
@@ -69,7 +73,7 @@ impl FlushPolicy {
             light_request_rate: 41.0,
             busy_record_rate: 1500.0,
             max_segment_bytes: 1 << 20,
-            max_pipeline_depth: 64,
+            max_pipeline_depth: MAX_PIPELINE_DEPTH,
             segment_copies: SegmentCopies::Auto,
             hedge_delays: vec![2.5, 4.5, 6.5],
             probe_delays: vec![0.25, 0.5, 0.75, 1.0, 1.4],
@@ -158,7 +162,11 @@ impl FlushSchedule {
 
     /// Every slot in flight retries on its own, so an overloaded bucket gets few, larger segments.
     pub(crate) fn get_max_pipeline_depth(&self) -> u64 {
-        self.policy.max_pipeline_depth.min(if self.is_overloaded() { 2 } else { u64::MAX })
+        self.policy.max_pipeline_depth.min(if self.is_overloaded() {
+            2
+        } else {
+            MAX_PIPELINE_DEPTH
+        })
     }
 
     pub(crate) fn get_max_segment_bytes(&self) -> u64 {

@@ -27,7 +27,7 @@ pub(crate) struct Replay<'a> {
     manifest: &'a Manifest,
     /// The position before that of the first record.
     start_position: Position,
-    records: Vec<(Epoch, Position, StoredRecord)>,
+    pub(crate) records: Vec<(Epoch, Position, StoredRecord)>,
 }
 
 /// The progress of reading one binding.

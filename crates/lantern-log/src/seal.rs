@@ -1,231 +1,313 @@
-//! Ends a stream: finds its first empty slot, creates a seal there, and verifies the seal.
+//! Finds the end of a stream: its first slot that has never held a segment. A successor creates a
+//! seal there. Takeover, collection, backup and verification all use this one search.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesOrdered};
-use lantern_threshold::Threshold;
+use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
+use lantern_bucket::Priority;
 
 use crate::{
-    LogError, Slot, StreamId,
+    LogError, Slot,
     format::SlotHeader,
+    frontier::{Frontier, StreamListing},
     mutation::Mutation,
     parse_slot_key,
-    store::Store,
+    policy::MAX_PIPELINE_DEPTH,
     tail::{SealedStream, SharedResult},
 };
-
-/// The slots probed first, relative to the start. They are dense near it, because most dedicated
-/// streams have short tails, and reach past the bound on a shared stream's tail.
-const FIRST_PROBE_OFFSETS: [u64; 12] = [0, 1, 3, 8, 32, 128, 384, 1024, 2048, 3072, 4096, 5120];
-
-/// The same relative to the slot before an estimated end, which is a fraction of a second old.
-const ESTIMATE_PROBE_OFFSETS: [u64; 4] = [0, 4, 8, 24];
-
-/// The most probes in a later round. Two such rounds search 1,024 slots.
-const MAX_PROBE_COUNT: Threshold = Threshold::new(32, 4..=8);
 
 /// How many slots to seal at once after a live writer has won one. A writer fills about 7 slots
 /// in a round trip, or 15 at the size limit; the window doubles until it outruns the writer.
 const FIRST_SEAL_WINDOW: u64 = 16;
 const MAX_SEAL_WINDOW: u64 = 256;
 
-/// Slots after a seal whose headers reveal a segment that was confirmed and later lost.
-const LOSS_PROBE_OFFSETS: [u64; 2] = [1, 8];
+/// An older end is verified again before it is used, since lost objects may have been put back.
+const MAX_VERIFICATION_AGE: Duration = Duration::from_secs(2);
 
 /// The verified end of a stream.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StreamEnd {
-    /// The first seal with no empty slot before it.
+    /// The first seal in a slot that has never held a segment.
     pub(crate) slot: Slot,
     /// When every earlier slot was known to be occupied. The writer issued no proof after it.
     pub(crate) known_time: Duration,
+    verification_time: Duration,
 }
 
-/// What header probes have shown about a stream.
-struct Frontier {
-    /// The writer has confirmed every earlier slot.
-    first_unconfirmed_slot: Slot,
-    /// The slot after the last segment that was seen.
-    next_slot: Slot,
-    /// The slots with an intact segment header.
-    occupied_slots: BTreeSet<Slot>,
-}
-
-impl Frontier {
-    fn new(start: Slot) -> Self {
-        Self { first_unconfirmed_slot: start, next_slot: start, occupied_slots: BTreeSet::new() }
-    }
-
-    /// Reads the headers of `slots`. A damaged one counts as a segment with no hint, so that the
-    /// search goes on beyond it; whoever needs its content reports it.
-    async fn probe_slots(
-        &mut self,
-        store: &Store,
-        id: StreamId,
-        slots: &[Slot],
-    ) -> Result<(), LogError> {
-        let reads = slots.iter().map(|slot| async move {
-            match store.read_header(id, *slot).await {
-                Ok(Some(SlotHeader::Segment { first_unconfirmed_slot, .. })) => {
-                    Ok(Some(Some(first_unconfirmed_slot)))
-                }
-                Err(LogError::Corruption { .. }) => Ok(Some(None)),
-                result => result.map(|_| None),
-            }
-        });
-        for (slot, hint) in slots.iter().zip(try_join_all(reads).await?) {
-            if let Some(hint) = hint {
-                self.first_unconfirmed_slot =
-                    self.first_unconfirmed_slot.max(hint.unwrap_or_default());
-                self.occupied_slots.extend(hint.map(|_| *slot));
-                self.next_slot = self.next_slot.max(*slot + 1);
-            }
-        }
-        Ok(())
-    }
-
-    /// Searches for the newest segments from `start` on, beginning near `estimated_end`.
-    /// Holes can make it stop early, which costs the sealer time but not safety.
-    async fn locate(
-        store: &Store,
-        id: StreamId,
-        start: Slot,
-        estimated_end: Slot,
-    ) -> Result<Self, LogError> {
-        let mut frontier = Self::new(start);
-        let mut slots = match estimated_end > start {
-            true => {
-                ESTIMATE_PROBE_OFFSETS.map(|offset| Slot(estimated_end.0 - 1) + offset).to_vec()
-            }
-            false => FIRST_PROBE_OFFSETS.map(|offset| start + offset).to_vec(),
-        };
-        let mut limit = None;
-        while !slots.is_empty() {
-            frontier.probe_slots(store, id, &slots).await?;
-            let next_slot = frontier.next_slot;
-            limit = slots.iter().copied().find(|slot| *slot >= next_slot).or(limit);
-            slots = match limit {
-                Some(limit) => {
-                    let slot_count = (limit.0 - next_slot.0) as usize;
-                    let stride =
-                        slot_count.div_ceil(MAX_PROBE_COUNT.get_limit_for(slot_count)).max(1);
-                    next_slot.iterate_until(limit).step_by(stride).collect()
-                }
-                None => (0..MAX_PROBE_COUNT.get_value() as u64)
-                    .map(|index| next_slot + (index << 10))
-                    .collect(),
-            };
-        }
-        Ok(frontier)
-    }
+#[derive(Clone, Copy, PartialEq)]
+enum SearchMode {
+    /// Writes nothing, so a live writer may pass the result.
+    ReadOnly,
+    Seal,
+    /// Also passes a damaged header, and a damaged or missing trim.
+    SealDespiteDamage,
 }
 
 impl SealedStream {
-    /// Starts [`Self::seal`] in the background, unless it has started or succeeded before.
-    pub(crate) fn start_sealing(self: &Arc<Self>, first_slot: Slot) {
-        drop(self.get_sealing(first_slot));
+    /// Starts [`Self::seal`] in the background, unless it is running or has just succeeded.
+    pub(crate) fn start_sealing(self: &Arc<Self>, min_end: Slot) {
+        self.record_min_end(min_end);
+        drop(self.get_sealing());
     }
 
-    /// Returns the end of the stream, sealing it if necessary. `first_slot` is not after the
-    /// writer's first unconfirmed slot; every such start leads to the same end.
-    pub(crate) async fn seal(self: &Arc<Self>, first_slot: Slot) -> Result<StreamEnd, LogError> {
-        self.get_sealing(first_slot).await
+    /// Returns the end of the stream, sealing it if necessary. Every slot before `min_end` is known
+    /// to have held a segment. In an intact stream, every such start leads to the same end.
+    pub(crate) async fn seal(self: &Arc<Self>, min_end: Slot) -> Result<StreamEnd, LogError> {
+        self.record_min_end(min_end);
+        loop {
+            let end = self.get_sealing().await?;
+            if end.slot >= min_end {
+                return Ok(end);
+            }
+        }
     }
 
     /// Like [`Self::seal`], but passes a damaged header or trim. The result fences the writer, but
     /// need not be the end that a recovery would find after a repair, so nothing is replayed to it.
     pub(crate) async fn seal_despite_damage(
         self: &Arc<Self>,
-        first_slot: Slot,
+        min_end: Slot,
     ) -> Result<StreamEnd, LogError> {
-        match self.seal(first_slot).await {
-            Err(LogError::Corruption { .. }) => self.find_verified_end(first_slot, true).await,
+        match self.seal(min_end).await {
+            Err(LogError::Corruption { .. }) => {
+                self.find_verified_end(SearchMode::SealDespiteDamage).await
+            }
             result => result,
         }
     }
 
-    /// Returns the trim. If that is damaged and `passes_damage` is set, a listing stands in for it.
-    async fn find_search_start(&self, passes_damage: bool) -> Result<Slot, LogError> {
+    /// Returns the slot in which a seal would have ended the stream at some time during this call.
+    pub(crate) async fn find_end_without_sealing(&self) -> Result<Slot, LogError> {
+        Ok(self.find_verified_end(SearchMode::ReadOnly).await?.slot)
+    }
+
+    fn get_sealing(self: &Arc<Self>) -> SharedResult<StreamEnd> {
+        let mut sealing = self.end.lock();
+        let mut previous_end = None;
+        if let Some(task) = &*sealing {
+            previous_end = task.clone().now_or_never().and_then(Result::ok).filter(|end| {
+                end.slot < self.get_known_min_end()
+                    || self.runtime.now() > end.verification_time + MAX_VERIFICATION_AGE
+            });
+            if previous_end.is_none() {
+                return task.clone();
+            }
+        }
+        let stream = self.clone();
+        let task = self.runtime.spawn(async move {
+            let result = stream.refresh_end(previous_end).await;
+            if result.is_err() {
+                stream.end.lock().take();
+            }
+            result
+        });
+        sealing.insert(task.boxed().shared()).clone()
+    }
+
+    /// Returns `previous_end` if its seal exists and nothing contradicts it, or else searches again.
+    async fn refresh_end(&self, previous_end: Option<StreamEnd>) -> Result<StreamEnd, LogError> {
+        if let Some(end) = previous_end {
+            let mut frontier = self.create_frontier(end.slot);
+            let (header, listing, trim) = futures::try_join!(
+                self.store.read_header(self.id, end.slot),
+                self.list_objects(end.slot),
+                self.read_trim(),
+            )?;
+            frontier.add_listing(&listing).await?;
+            let min_end = frontier.min_end.max(trim).max(self.get_known_min_end());
+            if matches!(header, Some(SlotHeader::Seal { .. })) && min_end == end.slot {
+                return Ok(StreamEnd { verification_time: self.runtime.now(), ..end });
+            }
+        }
+        self.find_verified_end(SearchMode::Seal).await
+    }
+
+    fn create_frontier(&self, start: Slot) -> Frontier<'_> {
+        Frontier::new(&self.store, self.id, start)
+    }
+
+    async fn list_objects(&self, first_slot: Slot) -> Result<StreamListing, LogError> {
+        if Mutation::IgnoreLaterObjects.is_active() {
+            return Ok(StreamListing::default());
+        }
+        StreamListing::list_objects(&self.store, self.id, first_slot, Priority::Log).await
+    }
+
+    /// Returns the trim. If that is damaged and `mode` passes damage, a listing stands in for it.
+    async fn find_search_start(&self, mode: SearchMode) -> Result<Slot, LogError> {
         match self.read_trim().await {
-            Err(LogError::Corruption { .. }) if passes_damage => {
+            Err(LogError::Corruption { .. }) if mode == SearchMode::SealDespiteDamage => {
                 let keys = self.store.list_keys(&self.id.get_prefix()).await?;
                 let slots: Vec<Slot> = keys.iter().filter_map(|key| parse_slot_key(key)).collect();
-                let mut frontier = Frontier::new(slots.first().copied().unwrap_or_default());
-                frontier.probe_slots(&self.store, self.id, &slots).await?;
-                Ok(frontier.first_unconfirmed_slot)
+                let mut frontier = self.create_frontier(slots.first().copied().unwrap_or_default());
+                frontier.probe_slots(&slots).await?;
+                Ok(frontier.min_end)
             }
             result => result,
         }
     }
 
-    fn get_sealing(self: &Arc<Self>, first_slot: Slot) -> SharedResult<StreamEnd> {
-        let start_task = || {
-            let stream = self.clone();
-            let task = self.runtime.spawn(async move {
-                let result = stream.find_verified_end(first_slot, false).await;
-                if result.is_err() {
-                    stream.end.lock().take();
-                }
-                result
-            });
-            task.boxed().shared()
-        };
-        self.end.lock().get_or_insert_with(start_task).clone()
-    }
-
-    async fn find_verified_end(
-        self: &Arc<Self>,
-        first_slot: Slot,
-        passes_damage: bool,
-    ) -> Result<StreamEnd, LogError> {
-        let mut start = first_slot.max(self.find_search_start(passes_damage).await?);
+    async fn find_verified_end(&self, mode: SearchMode) -> Result<StreamEnd, LogError> {
+        let mut start = self.find_search_start(mode).await?.max(self.get_known_min_end());
+        let (mut is_first_attempt, mut max_initial_end) = (true, None);
         loop {
-            let estimated_end = *self.estimated_end.lock();
-            let frontier = Frontier::locate(&self.store, self.id, start, estimated_end).await?;
-            let slot = self.find_first_seal(frontier, passes_damage).await?;
-            let end = StreamEnd { slot, known_time: self.runtime.now() };
-            if Mutation::DeleteAfterUnverifiedSeal.is_active() {
+            let (mut frontier, estimated_end) =
+                (self.create_frontier(start), *self.estimated_end.lock());
+            frontier.locate(estimated_end).await?;
+            // During a slow listing, a live writer can collect the slots that were just located.
+            let listing = match std::mem::take(&mut is_first_attempt) {
+                true => self.list_objects(frontier.next_slot).await?,
+                false => StreamListing::default(),
+            };
+            self.skip_lost_segments(&mut frontier, &listing).await?;
+            if frontier.occupied_slots.is_empty() && mode != SearchMode::SealDespiteDamage {
+                self.check_trim_exists(frontier.min_end, listing.has_trim).await?;
+            }
+            let slot = self.find_first_seal(frontier, mode).await?;
+            let known_time = self.runtime.now();
+            if Mutation::DeleteAfterUnverifiedSeal.is_active() && mode != SearchMode::ReadOnly {
                 self.store.delete_slots(self.id, slot + 1..slot + MAX_SEAL_WINDOW).await?;
             }
-            if Mutation::SkipVerify.is_active() {
+            start = self.verify_end(slot, mode).await?;
+            let end = StreamEnd { slot, known_time, verification_time: self.runtime.now() };
+            if start == slot || Mutation::SkipVerify.is_active() {
                 return Ok(end);
             }
-            let mut beyond = Frontier::new(slot);
-            let later_slots = LOSS_PROBE_OFFSETS.map(|offset| slot + offset);
-            let (trim, ()) = futures::try_join!(
-                self.find_search_start(passes_damage),
-                beyond.probe_slots(&self.store, self.id, &later_slots)
-            )?;
-            // Either shows that this slot once held a segment, so the seal there fences nobody.
-            start = trim.max(beyond.first_unconfirmed_slot);
-            if start == slot {
-                return Ok(end);
+            // Nothing stops the writer, so it may pass and collect every slot that is found empty.
+            if mode == SearchMode::ReadOnly {
+                match max_initial_end {
+                    None => max_initial_end = Some(self.find_unreached_slot(start).await?),
+                    Some(max_end) if start >= max_end => {
+                        return Ok(StreamEnd { slot: start, ..end });
+                    }
+                    Some(_) => {}
+                }
             }
         }
     }
 
-    /// Occupies every slot from the frontier on, until one of them holds a seal.
+    /// Returns a slot after `start` that the writer had not reached when this call began.
+    async fn find_unreached_slot(&self, mut start: Slot) -> Result<Slot, LogError> {
+        let mut distance = MAX_PIPELINE_DEPTH;
+        loop {
+            let slot = start + distance;
+            start = self.read_later_objects(slot, SearchMode::ReadOnly).await?.next_slot;
+            if start == slot {
+                return Ok(slot + 1);
+            }
+            distance *= 2;
+        }
+    }
+
+    /// Moves `frontier` past the lost segments that `listing` reveals, so that no seal takes the
+    /// slot of an object that can be put back.
+    async fn skip_lost_segments(
+        &self,
+        frontier: &mut Frontier<'_>,
+        listing: &StreamListing,
+    ) -> Result<(), LogError> {
+        // A damaged object in a distant slot must not widen the range that is sealed.
+        let mut listed_frontier = self.create_frontier(frontier.min_end);
+        listed_frontier.add_listing(listing).await?;
+        frontier.raise_min_end(listed_frontier.min_end);
+        frontier.occupied_slots.append(&mut listed_frontier.occupied_slots);
+        if let Some(last_slot) = frontier.occupied_slots.last() {
+            frontier.next_slot = frontier.next_slot.max(*last_slot + 1);
+        }
+        Ok(())
+    }
+
+    /// Fails if the stream has had a trim, and has none now. No segment was found from `slot` on, so
+    /// only the trim could say whether the writer has passed `slot`.
+    async fn check_trim_exists(&self, slot: Slot, is_trim_listed: bool) -> Result<(), LogError> {
+        if self.get_known_trim() > Slot(0) {
+            return Ok(());
+        }
+        let was_trimmed = match slot.0.checked_sub(1).map(Slot) {
+            Some(previous_slot) => {
+                !self.holds_segment(previous_slot).await? && !self.holds_segment(Slot(0)).await?
+            }
+            None => is_trim_listed,
+        };
+        if was_trimmed && self.read_trim().await? == Slot(0) {
+            let reason = "it is missing, and so are the segments before the end of its stream";
+            return Err(LogError::new_corruption(self.id.get_trim_key(), reason));
+        }
+        Ok(())
+    }
+
+    /// Returns whether `slot` holds a segment or a damaged object.
+    async fn holds_segment(&self, slot: Slot) -> Result<bool, LogError> {
+        let mut frontier = self.create_frontier(slot);
+        frontier.probe_slots(&[slot]).await?;
+        Ok(frontier.next_slot > slot)
+    }
+
+    /// Returns `slot`, which was found without a segment, if it is the end. Otherwise it once held
+    /// a segment, a seal there fences nobody, and the result is where the search continues.
+    async fn verify_end(&self, slot: Slot, mode: SearchMode) -> Result<Slot, LogError> {
+        if mode == SearchMode::ReadOnly && self.has_writer_filled(slot).await? {
+            return Ok(slot);
+        }
+        Ok(self.read_later_objects(slot, mode).await?.min_end)
+    }
+
+    /// Returns what the objects after `slot`, and the trim, prove.
+    async fn read_later_objects(
+        &self,
+        slot: Slot,
+        mode: SearchMode,
+    ) -> Result<Frontier<'_>, LogError> {
+        let mut frontier = self.create_frontier(slot);
+        if !Mutation::IgnoreLaterObjects.is_active() {
+            let (listing, ()) =
+                futures::try_join!(self.list_objects(slot), frontier.probe_later_objects())?;
+            frontier.add_listing(&listing).await?;
+        }
+        // The trim is read last, so that it stands in for any evidence that was just collected.
+        frontier.raise_min_end(self.find_search_start(mode).await?);
+        Ok(frontier)
+    }
+
+    /// Returns whether `slot`, which was empty, has received its first segment since.
+    async fn has_writer_filled(&self, slot: Slot) -> Result<bool, LogError> {
+        let (holds_segment, trim) = futures::try_join!(self.holds_segment(slot), self.read_trim())?;
+        Ok(holds_segment && trim <= slot)
+    }
+
+    /// Occupies every slot from the frontier on, until one of them holds a seal. A read-only search
+    /// takes an empty slot for a seal.
     async fn find_first_seal(
         &self,
-        frontier: Frontier,
-        passes_damage: bool,
+        frontier: Frontier<'_>,
+        mode: SearchMode,
     ) -> Result<Slot, LogError> {
-        let Frontier { first_unconfirmed_slot, next_slot, occupied_slots } = frontier;
-        let mut slots = first_unconfirmed_slot..next_slot + 1;
+        let Frontier { mut min_end, next_slot, occupied_slots, .. } = frontier;
+        while occupied_slots.contains(&min_end) {
+            min_end = min_end + 1;
+        }
+        let mut slots = min_end..next_slot + 1;
         let mut window = FIRST_SEAL_WINDOW;
         loop {
+            // A damaged object that was passed may have been a seal.
+            let min_end = if mode == SearchMode::Seal { slots.start } else { Slot(0) };
             let mut headers: FuturesOrdered<_> = (slots.start.iterate_until(slots.end))
                 .filter(|slot| !occupied_slots.contains(slot))
                 .map(|slot| async move {
-                    let is_likely_occupied = slot < next_slot;
-                    (slot, self.store.occupy_slot(self.id, slot, is_likely_occupied).await)
+                    let header = match mode {
+                        SearchMode::ReadOnly => self.store.read_header(self.id, slot).await,
+                        _ => (self.store.occupy_slot(self.id, slot, min_end, slot < next_slot))
+                            .await
+                            .map(Some),
+                    };
+                    (slot, header)
                 })
                 .collect();
             while let Some((slot, header)) = headers.next().await {
                 match header {
-                    Ok(SlotHeader::Seal) => return Ok(slot),
-                    Ok(SlotHeader::Segment { .. }) => {}
-                    Err(LogError::Corruption { .. }) if passes_damage => {}
+                    Ok(None | Some(SlotHeader::Seal { .. })) => return Ok(slot),
+                    Ok(Some(SlotHeader::Segment { .. })) => {}
+                    Err(LogError::Corruption { .. }) if mode == SearchMode::SealDespiteDamage => {}
                     Err(error) => return Err(error),
                 }
             }

@@ -55,6 +55,8 @@ pub(crate) struct TrimVersion {
 pub(crate) struct Store {
     pub(crate) bucket: Bucket,
     pub(crate) pack_slot_count: u64,
+    /// Replaces the priority of every download of a segment or a pack, but not that of a header.
+    pub(crate) download_priority: Option<Priority>,
     runtime: Runtime,
 }
 
@@ -73,7 +75,11 @@ fn decode_trim_version(stream: StreamId, object: Option<Object>) -> Result<TrimV
 
 impl Store {
     pub(crate) fn new(bucket: Bucket, runtime: Runtime, pack_slot_count: u64) -> Self {
-        Self { bucket, pack_slot_count, runtime }
+        Self { bucket, pack_slot_count, download_priority: None, runtime }
+    }
+
+    fn select_read_priority(&self, priority: Priority) -> Priority {
+        self.download_priority.filter(|_| priority != Priority::Log).unwrap_or(priority)
     }
 
     /// Returns the last end slot of a pack that is not after `slot`.
@@ -184,7 +190,7 @@ impl Store {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Option<Bytes>, LogError> {
-        match self.bucket.get_range(key, range, priority).await {
+        match self.bucket.get_range(key, range, self.select_read_priority(priority)).await {
             Err(error) if error.get_kind() == ErrorKind::InvalidRange => Ok(Some(Bytes::new())),
             result => Ok(result?.map(|object| object.bytes)),
         }
@@ -212,16 +218,17 @@ impl Store {
         priority: Priority,
     ) -> Result<Option<SlotObject>, LogError> {
         let key = stream.get_slot_key(slot);
-        let object = self.bucket.get(&key, priority).await?;
+        let object = self.bucket.get(&key, self.select_read_priority(priority)).await?;
         let decoded = object.map(|object| SlotObject::decode(stream, slot, &object.bytes));
         decoded.transpose().map_err(|error| LogError::from_decode_error(key, error))
     }
 
-    /// Creates a seal in `slot` unless it is occupied, and returns what occupies it.
+    /// Creates a seal with `min_end` in `slot` unless it is occupied, and returns what occupies it.
     pub(crate) async fn occupy_slot(
         &self,
         stream: StreamId,
         slot: Slot,
+        min_end: Slot,
         is_likely_occupied: bool,
     ) -> Result<SlotHeader, LogError> {
         let (key, mut reads_first) = (stream.get_slot_key(slot), is_likely_occupied);
@@ -229,14 +236,14 @@ impl Store {
             if reads_first && let Some(header) = self.read_header(stream, slot).await? {
                 return Ok(header);
             }
-            let seal = format::encode_seal(stream, slot);
+            let seal = format::encode_seal(stream, slot, min_end);
             let result = tokio::select! {
                 biased;
                 result = self.bucket.create(&key, seal, Priority::Log) => result,
                 header = self.wait_until_occupied(stream, slot) => return header,
             };
             match result {
-                Ok(CreateOutcome::Created(_)) => return Ok(SlotHeader::Seal),
+                Ok(CreateOutcome::Created(_)) => return Ok(SlotHeader::Seal { min_end }),
                 Err(error) if error.get_kind() != ErrorKind::Conflict => return Err(error.into()),
                 _ => reads_first = true,
             }

@@ -23,6 +23,7 @@ use tokio::{sync::Semaphore, time::sleep};
 use crate::{
     LogError, Slot, StreamId,
     format::{Segment, SlotObject},
+    frontier::StreamListing,
     pack::{DecodedRange, PackedTail},
     seal::StreamEnd,
     store::Store,
@@ -38,6 +39,10 @@ const MAX_READ_AHEAD: Threshold = Threshold::new(2048, 8..=64);
 /// This many payloads are read at once at first, and one more for each that has arrived. On a slow
 /// link the queue then stays short, for the open and the first commits.
 const INITIAL_PAYLOAD_READ_COUNT: usize = 4;
+
+/// After this many missing segments in a row, a listing finds the next one. A lost trim can expose
+/// millions of collected slots.
+const MAX_MISSING_READ_COUNT: u64 = 16;
 
 /// How many unused streams keep their end, which saves a later recovery the lease wait.
 const MAX_IDLE_STREAM_COUNT: usize = 1024;
@@ -66,6 +71,7 @@ impl TailCache {
             store: self.store.clone(),
             runtime: self.runtime.clone(),
             known_trim: AtomicU64::new(0),
+            known_min_end: AtomicU64::new(0),
             estimated_end: Mutex::default(),
             end: Mutex::default(),
             reads: Mutex::default(),
@@ -81,6 +87,8 @@ pub(crate) struct SealedStream {
     pub(crate) store: Store,
     pub(crate) runtime: Runtime,
     known_trim: AtomicU64,
+    /// A manifest or a later object has shown that every earlier slot held a segment.
+    known_min_end: AtomicU64,
     pub(crate) estimated_end: Mutex<Slot>,
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
     /// `None` while nothing is retained.
@@ -107,6 +115,14 @@ impl SealedStream {
 
     pub(crate) fn record_trim(&self, trim: Slot) {
         self.known_trim.fetch_max(trim.0, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_known_min_end(&self) -> Slot {
+        Slot(self.known_min_end.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn record_min_end(&self, min_end: Slot) {
+        self.known_min_end.fetch_max(min_end.0, Ordering::Relaxed);
     }
 
     /// Returns a trim that is at least the one stored when this call began.
@@ -203,6 +219,8 @@ pub(crate) struct TailReader<'a> {
     stream: &'a Arc<SealedStream>,
     slots: Range<Slot>,
     priority: Priority,
+    /// How many slots directly before `slots` have lost their segments.
+    missing_count: u64,
 }
 
 impl<'a> TailReader<'a> {
@@ -211,13 +229,21 @@ impl<'a> TailReader<'a> {
         slots: Range<Slot>,
         priority: Priority,
     ) -> Self {
-        Self { stream, slots, priority }
+        Self { stream, slots, priority, missing_count: 0 }
     }
 
-    /// Returns the next slot with its segment, or with the corruption found there.
+    /// Returns the next slot with its segment, or with the corruption found there. Of a long
+    /// run of missing segments, it returns only the first ones.
     pub(crate) async fn read_next(
         &mut self,
     ) -> Result<Option<(Slot, Result<Arc<Segment>, LogError>)>, LogError> {
+        if self.missing_count >= MAX_MISSING_READ_COUNT {
+            let SealedStream { store, id, .. } = &**self.stream;
+            let listing = StreamListing::list_objects(store, *id, self.slots.start, self.priority);
+            self.slots.start = listing.await?.segments.first().copied().unwrap_or(self.slots.end);
+            self.missing_count = 0;
+        }
+        let missing_count = std::mem::take(&mut self.missing_count);
         loop {
             let slot = self.slots.start.max(self.stream.get_known_trim());
             if slot >= self.slots.end {
@@ -231,15 +257,17 @@ impl<'a> TailReader<'a> {
             }
             let corruption = match self.stream.start_segment_read(slot, self.priority).await {
                 Ok(Some(segment)) => return Ok(Some((slot, Ok(segment)))),
-                Ok(None) => {
-                    let key = self.stream.id.get_slot_key(slot);
-                    LogError::new_corruption(key, "a segment at or above the trim is missing")
-                }
-                Err(error @ LogError::Corruption { .. }) => error,
+                Ok(None) => None,
+                Err(error @ LogError::Corruption { .. }) => Some(error),
                 Err(error) => return Err(error),
             };
             // The trim is published before any deletion, so it explains every legitimate absence.
             if self.stream.get_known_trim() <= slot && self.stream.read_trim().await? <= slot {
+                let corruption = corruption.unwrap_or_else(|| {
+                    self.missing_count = missing_count + 1;
+                    let reason = "the segment is missing, and no trim records its collection";
+                    LogError::new_corruption(self.stream.id.get_slot_key(slot), reason)
+                });
                 return Ok(Some((slot, Err(corruption))));
             }
         }

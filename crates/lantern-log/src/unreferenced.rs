@@ -1,15 +1,17 @@
 //! Finds the streams that no manifest refers to, and collects the damaged ones among them.
 //!
 //! An unreadable segment does not say whose batches it holds. Trimming it too early would turn the
-//! `corruption` of such a tenant into a silent loss, so every manifest is read first.
+//! `corruption` of such a tenant into a silent loss, so every manifest is read first: those
+//! in a listing, and by name those of the tenants in the readable segments.
 
 use std::{collections::BTreeSet, time::Duration};
 
+use lantern_bucket::Priority;
 use tokio::time::sleep;
 
 use crate::{
     Log, LogError, MANIFEST_PREFIX, Manifest, Slot, StreamId, collect::SWEEP_DELAY,
-    mutation::Mutation, parse_manifest_key,
+    frontier::StreamListing, mutation::Mutation, parse_manifest_key,
 };
 
 impl Log {
@@ -25,19 +27,41 @@ impl Log {
     /// Seals the damaged stream `id`, and later deletes it if no manifest can refer to it.
     pub(crate) fn schedule_damaged_stream_collection(&self, id: StreamId) {
         self.run_in_background(Duration::ZERO, move |log| async move {
-            let end = log.0.tails.get_stream(id).seal_despite_damage(Slot(0)).await?.slot;
+            let (store, stream) = (&log.0.store, log.0.tails.get_stream(id));
+            let end = stream.seal_despite_damage(Slot(0)).await?.slot;
             // Every tenant with a batch before the seal has a manifest, which is listed by then.
             sleep(SWEEP_DELAY).await;
-            let is_referenced = log.read_all_manifests().await?.into_iter().any(|manifest| {
-                manifest.is_none_or(|manifest| manifest.list_streams().any(|stream| stream == id))
-            });
-            if is_referenced && !Mutation::TrimReferencedDamage.is_active() {
+            if stream.seal_despite_damage(Slot(0)).await?.slot > end {
+                log.schedule_collection(id);
                 return Ok(());
             }
-            let mut version = log.0.store.read_trim_despite_damage(id).await?;
-            log.0.store.trim_stream(id, &mut version, end..end).await?;
-            log.sweep_stream(id, (version.slot == end).then_some(end)).await
+            let listing = StreamListing::list_objects(store, id, Slot(0), Priority::Background);
+            let listing = listing.await?;
+            if !Mutation::TrimReferencedDamage.is_active()
+                && log.may_be_referenced(id, &listing.segments).await?
+            {
+                return Ok(());
+            }
+            let mut version = store.read_trim_despite_damage(id).await?;
+            store.trim_stream(id, &mut version, end..end).await?;
+            log.delete_listed_objects(id, &listing, version.slot, version.slot == end).await
         });
+    }
+
+    /// Returns whether a tenant may still need stream `id`, whose listed `segments` are given. A
+    /// stream has had a tenant, so a listing without any manifest is no evidence.
+    async fn may_be_referenced(&self, id: StreamId, segments: &[Slot]) -> Result<bool, LogError> {
+        let may_refer = |manifest: &Option<Manifest>| {
+            manifest
+                .as_ref()
+                .is_none_or(|manifest| manifest.list_streams().any(|other| other == id))
+        };
+        let listed_manifests = self.read_all_manifests().await?;
+        if listed_manifests.is_empty() || listed_manifests.iter().any(may_refer) {
+            return Ok(true);
+        }
+        let (tenants, _damage) = self.read_segment_tenants(id, segments).await?;
+        Ok(self.read_manifests(tenants).await?.values().any(may_refer))
     }
 
     /// Reads every listed manifest. An unreadable one is `None`.

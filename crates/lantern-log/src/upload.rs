@@ -261,7 +261,7 @@ impl Upload<'_> {
             return UploadOutcome::Stored;
         }
         match SlotHeader::decode(self.writer.id, self.slot, header) {
-            Ok(SlotHeader::Seal) => UploadOutcome::Sealed,
+            Ok(SlotHeader::Seal { .. }) => UploadOutcome::Sealed,
             _ => {
                 let reason = "it is neither this writer's segment nor a seal";
                 UploadOutcome::Damaged(LogError::new_corruption(self.key, reason))

@@ -58,6 +58,8 @@ pub struct Arguments {
 pub enum VerifyError {
     #[error(transparent)]
     Bucket(#[from] BucketError),
+    #[error(transparent)]
+    Log(#[from] lantern_log::LogError),
     #[error("tenant {0} does not exist in this bucket")]
     UnknownTenant(TenantName),
     #[error("the bucket holds no Lantern database under this prefix")]
@@ -174,17 +176,18 @@ impl Verifier<'_> {
     async fn run_round(&mut self) -> Result<(), VerifyError> {
         let (bucket, earlier_misses) = (self.bucket, std::mem::take(&mut self.suspects));
         let manifests = self.read_manifests(earlier_misses.keys().cloned().collect()).await?;
-        let scans = scan_streams(bucket, &manifests).await?;
+        let reader = lantern_log::LogReader::new(bucket, &manifests, PRIORITY);
+        let scans = scan_streams(bucket, &reader, &manifests).await?;
         for finding in scans.values().flat_map(|scan| scan.list_findings()) {
             self.report.add_finding(finding, None);
         }
         let checks = futures::stream::iter(&manifests).map(async |manifest| {
-            let check = check_tenant(bucket, manifest, &scans).await?;
+            let check = check_tenant(bucket, &reader, manifest, &scans).await?;
             let is_current = check.findings.iter().all(|finding| !finding.is_missing())
                 || read_manifest(bucket, &manifest.tenant).await?.is_some_and(|current| {
                     current.is_ok_and(|current| current.counter == manifest.counter)
                 });
-            Ok::<_, BucketError>((&manifest.tenant, check, is_current))
+            Ok::<_, VerifyError>((&manifest.tenant, check, is_current))
         });
         let mut checks = checks.buffer_unordered(CONCURRENCY);
         while let Some((tenant, check, is_current)) = checks.try_next().await? {

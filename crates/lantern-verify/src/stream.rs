@@ -1,24 +1,22 @@
 //! Reads a stream from its trim to its end, without sealing it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{Bucket, BucketError};
 use lantern_log::{
-    Manifest, Slot, StreamId,
-    format::{BlobReference, SlotHeader, SlotObject, StoredBatch, StoredRecord, decode_trim},
+    LogError, LogReader, Manifest, Slot, StreamId,
+    format::{BlobReference, SlotObject, StoredBatch, StoredRecord, decode_trim},
 };
 use lantern_tenant::verify_record;
 
 use crate::{CONCURRENCY, PRIORITY, pack::check_packs, report::Finding};
 
-/// How many slots past the last listed or confirmed one are read at once.
-const READ_AHEAD: u64 = 8;
-
-/// How many batches of read-ahead follow a writer that keeps adding segments.
-const MAX_READ_AHEAD_COUNT: usize = 256;
+/// How many slots are read at once. If all of them are missing, the scan continues at the next
+/// listed one, since a lost trim can expose millions of collected slots.
+const SLOTS_PER_READ: u64 = 128;
 
 /// A batch without its inline records, which have been checked already.
 pub(crate) struct BatchSummary {
@@ -29,25 +27,21 @@ pub(crate) struct BatchSummary {
     pub blobs: Result<Vec<(Position, BlobReference)>, Finding>,
 }
 
-enum SlotContent {
-    Empty,
-    Seal,
-    Segment { first_unconfirmed_slot: Slot, batches: Result<Vec<BatchSummary>, Finding> },
-    DamagedHeader(Finding),
-}
+type SegmentSummary = Result<Vec<BatchSummary>, Finding>;
 
 /// The slots of a stream that count, in order.
 #[derive(Default)]
 pub(crate) struct StreamScan {
-    pub slots: BTreeMap<Slot, Result<Vec<BatchSummary>, Finding>>,
+    pub slots: BTreeMap<Slot, SegmentSummary>,
     /// Damage that hides where the stream ends, so that no tenant bound to it can be taken over.
     pub sealing_damage: Vec<Finding>,
-    pack_damage: Vec<Finding>,
+    /// Damage that no takeover depends on.
+    unused_damage: Vec<Finding>,
 }
 
 impl StreamScan {
     pub fn list_findings(&self) -> Vec<Finding> {
-        let mut findings = [&self.sealing_damage[..], &self.pack_damage].concat();
+        let mut findings = [&self.sealing_damage[..], &self.unused_damage].concat();
         for content in self.slots.values() {
             match content {
                 Ok(batches) => {
@@ -60,11 +54,12 @@ impl StreamScan {
     }
 }
 
-/// Scans every stream that one of `manifests` refers to.
+/// Scans every stream that one of `manifests` refers to, up to the end that `reader` finds.
 pub(crate) async fn scan_streams(
     bucket: &Bucket,
+    reader: &LogReader,
     manifests: &[Manifest],
-) -> Result<BTreeMap<StreamId, StreamScan>, BucketError> {
+) -> Result<BTreeMap<StreamId, StreamScan>, LogError> {
     // For each stream: the first slot that anyone replays, and a slot that its end is not before.
     let mut bounds = BTreeMap::<StreamId, (Slot, Slot)>::new();
     for manifest in manifests {
@@ -76,9 +71,18 @@ pub(crate) async fn scan_streams(
         }
     }
     let scans = futures::stream::iter(bounds).map(async |(id, (first_slot, min_end))| {
-        Scanner { bucket, id }.scan_slots(first_slot, min_end).await.map(|scan| (id, scan))
+        Ok((id, Scanner { bucket, id }.scan_slots(reader, first_slot, min_end).await?))
     });
     scans.buffer_unordered(CONCURRENCY).try_collect().await
+}
+
+/// Returns the finding that `error` reports, or `error` itself if the bucket has failed.
+pub(crate) fn convert_log_error(error: LogError) -> Result<Finding, LogError> {
+    match error {
+        LogError::Corruption { key, reason } => Ok(Finding::new_invalid(key, reason)),
+        LogError::NewerFormat { key, cause } => Ok(Finding::from_newer_format(key, cause)),
+        error => Err(error),
+    }
 }
 
 struct Scanner<'a> {
@@ -89,103 +93,98 @@ struct Scanner<'a> {
 impl Scanner<'_> {
     async fn scan_slots(
         &self,
+        reader: &LogReader,
         first_slot: Slot,
         mut min_end: Slot,
-    ) -> Result<StreamScan, BucketError> {
+    ) -> Result<StreamScan, LogError> {
         let mut scan = StreamScan::default();
-        // Without a trim, the first listed slot is the best guess for it.
         let listing = self.bucket.list(&self.id.get_prefix(), PRIORITY).await?;
         let listed_slots: Vec<Slot> =
             listing.iter().filter_map(|object| lantern_log::parse_slot_key(&object.key)).collect();
-        let trim = self.read_trim().await?.unwrap_or_else(|finding| {
-            scan.sealing_damage.push(finding);
-            listed_slots.first().copied().unwrap_or(min_end)
-        });
+        let end = match reader.find_stream_end(self.id).await {
+            Ok(end) => {
+                min_end = end;
+                end
+            }
+            Err(error) => {
+                scan.sealing_damage.push(convert_log_error(error)?);
+                listed_slots.last().map_or(min_end, |last| min_end.max(*last + 1))
+            }
+        };
+        // The first listed slot is the best guess for an unreadable trim.
+        let first_listed_slot = listed_slots.first().copied().unwrap_or(min_end);
+        let mut trim = self.read_trim().await?.unwrap_or(first_listed_slot);
 
-        let mut contents = BTreeMap::new();
         let mut start = first_slot.max(trim);
-        let mut end = listed_slots.last().map_or(start, |last| start.max(*last + 1)).max(min_end);
-        for _ in 0..MAX_READ_AHEAD_COUNT {
-            contents
-                .extend(self.read_slots(start.iterate_until(end + READ_AHEAD).collect()).await?);
-            let mut read_ahead = contents.range(end..).map(|(_, content)| content);
-            if read_ahead.all(|content| matches!(content, SlotContent::Empty)) {
-                break;
+        while start < end {
+            let slots = start..end.min(start + SLOTS_PER_READ);
+            let segments = self.read_slots(slots.clone()).await?;
+            let absent_count = segments.iter().filter(|(_, segment)| segment.is_none()).count();
+            if absent_count > 0 {
+                // The trim is published before any deletion, so it explains every legitimate absence.
+                trim = self.read_trim().await?.unwrap_or(trim);
             }
-            (start, end) = (end + READ_AHEAD, end + READ_AHEAD);
-        }
-        for content in contents.values() {
-            if let SlotContent::Segment { first_unconfirmed_slot, .. } = content {
-                min_end = min_end.max(*first_unconfirmed_slot);
+            for (slot, segment) in segments {
+                let loss = (trim..min_end).contains(&slot).then(|| Err(self.describe_loss(slot)));
+                scan.slots.extend(segment.or(loss).map(|segment| (slot, segment)));
             }
-        }
-
-        // A slot before `min_end` has held a segment, but perhaps only since it was read, and it
-        // may have been trimmed since.
-        let absent = contents
-            .range(..min_end)
-            .filter(|(_, c)| matches!(c, SlotContent::Empty | SlotContent::Seal));
-        let absent_slots = absent.map(|(slot, _)| *slot).collect();
-        contents.extend(self.read_slots(absent_slots).await?);
-        let final_trim = self.read_trim().await?.unwrap_or(trim);
-        for (slot, content) in contents {
-            let content = match content {
-                SlotContent::Segment { batches, .. } => batches,
-                _ if slot < final_trim => continue,
-                SlotContent::DamagedHeader(finding) if slot >= min_end => {
-                    scan.sealing_damage.push(finding);
-                    break;
-                }
-                SlotContent::DamagedHeader(finding) => Err(finding),
-                SlotContent::Empty | SlotContent::Seal if slot >= min_end => break,
-                SlotContent::Empty | SlotContent::Seal => {
-                    let problem = "a confirmed segment is missing";
-                    Err(Finding::new_invalid(self.id.get_slot_key(slot), problem))
-                }
-            };
-            scan.slots.insert(slot, content);
+            start = slots.end.max(trim);
+            if absent_count as u64 == SLOTS_PER_READ && trim < slots.end {
+                let mut later_slots = listed_slots.iter().copied().filter(|slot| *slot >= start);
+                start = later_slots.next().unwrap_or(end).min(end);
+                // This finding stands for the skipped slots, in which a binding may start.
+                let loss = scan.slots.get(&Slot(slots.end.0 - 1)).and_then(|s| s.as_ref().err());
+                scan.slots.extend(loss.cloned().map(|loss| (Slot(start.0 - 1), Err(loss))));
+            }
         }
         let packs = listing.iter().filter_map(|object| lantern_log::parse_pack_key(&object.key));
-        let packs = packs.filter(|end_slot| *end_slot > final_trim).collect();
-        scan.pack_damage = check_packs(self.bucket, self.id, packs).await?;
+        let packs = packs.filter(|end_slot| *end_slot > trim).collect();
+        scan.unused_damage = check_packs(self.bucket, self.id, packs).await?;
+        if trim == Slot(0) && first_slot > trim && self.is_trim_lost().await? {
+            let problem = "it is missing, although the first segment of its stream is gone";
+            scan.unused_damage.push(Finding::new_invalid(self.id.get_trim_key(), problem));
+        }
         Ok(scan)
     }
 
-    async fn read_trim(&self) -> Result<Result<Slot, Finding>, BucketError> {
-        let key = self.id.get_trim_key();
-        let Some(object) = self.bucket.get(&key, PRIORITY).await? else { return Ok(Ok(Slot(0))) };
-        Ok(decode_trim(self.id, &object.bytes)
-            .map_err(|error| Finding::from_decode_error(key, error)))
+    fn describe_loss(&self, slot: Slot) -> Finding {
+        let problem = "a confirmed segment is missing, and no trim records its collection";
+        Finding::new_invalid(self.id.get_slot_key(slot), problem)
     }
 
-    async fn read_slots(&self, slots: Vec<Slot>) -> Result<Vec<(Slot, SlotContent)>, BucketError> {
-        let reads = futures::stream::iter(slots).map(async |slot| {
+    /// Returns whether slot 0, which is known to have held a segment, is empty without a trim.
+    async fn is_trim_lost(&self) -> Result<bool, BucketError> {
+        let segments = self.read_slots(Slot(0)..Slot(1)).await?;
+        Ok(segments[0].1.is_none() && self.read_trim().await? == Some(Slot(0)))
+    }
+
+    /// Returns `None` for an unreadable trim, which the search for the end has reported.
+    async fn read_trim(&self) -> Result<Option<Slot>, BucketError> {
+        let object = self.bucket.get(&self.id.get_trim_key(), PRIORITY).await?;
+        Ok(object.map_or(Some(Slot(0)), |object| decode_trim(self.id, &object.bytes).ok()))
+    }
+
+    /// `None` stands for a slot that is empty or holds a seal.
+    async fn read_slots(
+        &self,
+        slots: Range<Slot>,
+    ) -> Result<Vec<(Slot, Option<SegmentSummary>)>, BucketError> {
+        let reads = futures::stream::iter(slots.start.iterate_until(slots.end)).map(async |slot| {
             let object = self.bucket.get(&self.id.get_slot_key(slot), PRIORITY).await?;
-            Ok((
-                slot,
-                object.map_or(SlotContent::Empty, |object| self.decode_slot(slot, &object.bytes)),
-            ))
+            Ok((slot, object.and_then(|object| self.decode_slot(slot, &object.bytes))))
         });
         reads.buffer_unordered(2 * CONCURRENCY).try_collect().await
     }
 
-    fn decode_slot(&self, slot: Slot, object: &Bytes) -> SlotContent {
+    fn decode_slot(&self, slot: Slot, object: &Bytes) -> Option<SegmentSummary> {
         let key = self.id.get_slot_key(slot);
-        let first_unconfirmed_slot = match SlotHeader::decode(self.id, slot, object) {
-            Ok(SlotHeader::Segment { first_unconfirmed_slot, .. }) => first_unconfirmed_slot,
-            Ok(SlotHeader::Seal) => return SlotContent::Seal,
-            Err(error) => {
-                return SlotContent::DamagedHeader(Finding::from_decode_error(key, error));
-            }
-        };
-        let batches = match SlotObject::decode(self.id, slot, object) {
+        match SlotObject::decode(self.id, slot, object) {
             Ok(SlotObject::Segment(segment)) => {
-                Ok(segment.batches.iter().map(|batch| summarize_batch(&key, batch)).collect())
+                Some(Ok(segment.batches.iter().map(|batch| summarize_batch(&key, batch)).collect()))
             }
-            Ok(SlotObject::Seal) => return SlotContent::Seal,
-            Err(error) => Err(Finding::from_decode_error(key, error)),
-        };
-        SlotContent::Segment { first_unconfirmed_slot, batches }
+            Ok(SlotObject::Seal) => None,
+            Err(error) => Some(Err(Finding::from_decode_error(key, error))),
+        }
     }
 }
 

@@ -8,8 +8,8 @@ use std::{
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{Bucket, BucketError};
 use lantern_log::{
-    Binding, Manifest, ManifestState, Slot, StreamId,
-    format::{BlobReference, decode_blob, decode_manifest},
+    Binding, LogError, LogReader, Manifest, ManifestState, Slot, StreamId,
+    format::{BlobReference, StoredRecord, decode_blob, decode_manifest},
     get_blob_key, get_manifest_key,
 };
 use lantern_run::RunError;
@@ -18,7 +18,7 @@ use lantern_tenant::{verify_checkpoint, verify_record};
 use crate::{
     PRIORITY,
     report::{Finding, FindingKind},
-    stream::StreamScan,
+    stream::{StreamScan, convert_log_error},
 };
 
 /// Returns `None` if the tenant has no manifest.
@@ -59,9 +59,10 @@ pub(crate) struct TenantCheck {
 
 pub(crate) async fn check_tenant(
     bucket: &Bucket,
+    reader: &LogReader,
     manifest: &Manifest,
     scans: &BTreeMap<StreamId, StreamScan>,
-) -> Result<TenantCheck, BucketError> {
+) -> Result<TenantCheck, LogError> {
     let mut check = TenantCheck {
         findings: Vec::new(),
         record_count: 0,
@@ -82,6 +83,9 @@ pub(crate) async fn check_tenant(
         let scan = &scans[&binding.stream];
         check.findings.extend(scan.sealing_damage.clone());
         check.follow_extent(manifest, binding, scan, binding.first_slot..Slot(u64::MAX));
+    }
+    if check.findings.iter().any(|finding| finding.kind == FindingKind::Invalid) {
+        check.recover_from_packs(reader, manifest).await?;
     }
     check.read_blobs(bucket, &manifest.tenant).await?;
     let key = get_manifest_key(&manifest.tenant);
@@ -168,6 +172,30 @@ impl TenantCheck {
             }
         }
         self.findings.append(&mut unreadable_segments);
+    }
+
+    /// Drops the findings about segments if a takeover would not need them, because packs have the
+    /// tenant's records or show that it has none there.
+    async fn recover_from_packs(
+        &mut self,
+        reader: &LogReader,
+        manifest: &Manifest,
+    ) -> Result<(), LogError> {
+        let records = match reader.read_records(manifest).await {
+            Ok(records) => records,
+            Err(error) => return convert_log_error(error).map(drop),
+        };
+        let mut blobs = Vec::new();
+        for (epoch, position, record) in &records {
+            match record {
+                StoredRecord::Blob(reference) => blobs.push((*epoch, *position, *reference)),
+                StoredRecord::Inline(record) if verify_record(*position, record).is_ok() => {}
+                StoredRecord::Inline(_) => return Ok(()),
+            }
+        }
+        self.findings.clear();
+        (self.blobs, self.record_count) = (blobs, records.len() as u64);
+        Ok(())
     }
 
     async fn read_blobs(

@@ -7,6 +7,7 @@ mod segment;
 
 use bytes::Bytes;
 use lantern_api::{NewerFormat, check_format_version};
+pub(crate) use pack::PACK_HEADER_BYTES;
 pub use pack::{Fragment, PackIndex, PackedTenant, PayloadLocation, encode_pack};
 pub use segment::{
     Batch, BlobReference, HEADER_BYTES, Segment, SlotHeader, SlotObject, StoredBatch, StoredRecord,

@@ -16,7 +16,7 @@ use crate::{KeyHash, Slot, StreamId};
 const PACK_FORMAT: Format = Format { name: "pack", magic: *b"LNPK", version: 1 };
 
 /// The envelope, the stream, the end slot, and the length and checksum of the index.
-const PACK_HEADER_BYTES: usize = ENVELOPE_BYTES + 32;
+pub(crate) const PACK_HEADER_BYTES: usize = ENVELOPE_BYTES + 32;
 
 /// Where every uncovered record before [`Self::end_slot`] is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

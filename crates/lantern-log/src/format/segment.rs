@@ -131,7 +131,10 @@ fn take_record(payload: &mut Bytes) -> Option<StoredRecord> {
 /// The first [`HEADER_BYTES`] of a slot's object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotHeader {
-    Seal,
+    Seal {
+        /// The sealer knew that every earlier slot had held a segment. Older seals have slot 0.
+        min_end: Slot,
+    },
     Segment {
         /// The writer's first unconfirmed slot when it built this segment. Every earlier slot
         /// held a segment, so the stream cannot end before this one.
@@ -156,8 +159,9 @@ impl SlotHeader {
         let (directory_length, directory_checksum) = (fields.get_u32_le(), fields.get_u32_le());
         // The checksum does not cover the magic, so a seal is also marked by an empty directory.
         match (is_seal, directory_length == 0) {
-            (true, true) => Ok(Self::Seal),
-            (false, false) if first_unconfirmed_slot <= slot => {
+            _ if first_unconfirmed_slot > slot => Err(DecodeError::Length),
+            (true, true) => Ok(Self::Seal { min_end: first_unconfirmed_slot }),
+            (false, false) => {
                 Ok(Self::Segment { first_unconfirmed_slot, directory_length, directory_checksum })
             }
             _ => Err(DecodeError::Length),
@@ -188,7 +192,7 @@ impl SlotObject {
             false => Err(DecodeError::Length),
         };
         let decoded = match header {
-            SlotHeader::Seal => Self::Seal,
+            SlotHeader::Seal { .. } => Self::Seal,
             SlotHeader::Segment { directory_length, directory_checksum, .. } => {
                 let directory = take_bytes(directory_length)?;
                 verify_checksum(&directory, directory_checksum)?;
@@ -219,9 +223,9 @@ fn encode_header(
     wrap_payload(format, &fields)
 }
 
-/// Encodes a seal. All seals for one slot are identical, so it does not matter whose lands.
-pub fn encode_seal(stream: StreamId, slot: Slot) -> Bytes {
-    encode_header(SEAL_FORMAT, stream, slot, Slot(0), &[]).into()
+/// Encodes a seal. All seals for one slot are equivalent, so it does not matter whose lands.
+pub fn encode_seal(stream: StreamId, slot: Slot, min_end: Slot) -> Bytes {
+    encode_header(SEAL_FORMAT, stream, slot, min_end, &[]).into()
 }
 
 /// Encodes a segment as two parts: the header with the directory, and the payloads.

@@ -5,6 +5,7 @@
 //! state that it exists for. Every mutation must violate a property in the scenario named for it.
 
 mod erasure;
+mod losses;
 #[path = "../../src/mutation.rs"]
 mod mutation;
 mod packs;
@@ -99,6 +100,7 @@ const NO_BUDGET: Budget = Budget {
     deletes: 0,
     erasures: 0,
     packs: 0,
+    losses: 0,
 };
 
 const BASE: Protocol = Protocol {
@@ -276,6 +278,23 @@ fn trim_replacement_races_with_a_takeover_and_collection() {
     };
     protocol.assert_safe("damaged trim");
     protocol.assert_detects(&[Mutation::ReplaceTrimWithoutProof]);
+}
+
+/// The bucket loses segments or the trim before, during or after a takeover and a collection.
+#[test]
+fn lost_objects_never_end_a_stream() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [3, 0, 0], takeovers, checkpoints: 1, losses: 2, ..NO_BUDGET },
+        goal: |State { streams: [stream, ..], sealers, .. }| {
+            let is_at_end = matches!(sealers[1][0], Sealer::Done { end: 3, .. });
+            let has_losses = stream.lost_trim == 1 && stream.lost_slots[1];
+            is_at_end && has_losses && stream.slots[0] == SlotContent::Seal
+        },
+        ..BASE
+    };
+    protocol.assert_safe("lost objects");
+    protocol.assert_detects(&[Mutation::IgnoreLaterObjects, Mutation::DeleteAfterContradictedEnd]);
 }
 
 /// A tenant with a retention is restored, deleted and undeleted, or its tombstone expires.

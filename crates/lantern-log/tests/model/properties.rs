@@ -87,11 +87,12 @@ fn is_in_landed_prefix(state: &State, index: usize, record: Record) -> bool {
     })
 }
 
-/// Returns what a successor would recover if nothing else ran, or `None` if it would fail.
+/// Returns what a successor would recover if nothing else ran and every lost object were put back,
+/// or `None` if it would fail.
 pub fn recover_history(state: &State, index: usize) -> Option<History> {
     let (tenant, manifest) = (&state.tenants[index], &state.tenants[index].manifest);
     let replay_binding = |mut history: History, binding: Binding, end_slot: u8| {
-        let stream = &state.streams[usize::from(binding.stream)];
+        let stream = state.streams[usize::from(binding.stream)].restore_lost_objects();
         let slots = usize::from(binding.first_slot.max(stream.trim))..end_slot.into();
         for slot in slots.take_while(|slot| stream.slots[*slot] == SlotContent::Segment) {
             history =

@@ -140,6 +140,9 @@ pub struct Stream {
     pub writer_trim: u8,
     /// The next slot at the time when the writer read the present trim as damaged.
     pub trim_proof_slot: Option<u8>,
+    /// The slots whose segments the bucket has lost, and the value of a trim that it has lost.
+    pub lost_slots: [bool; SLOT_COUNT],
+    pub lost_trim: u8,
     pub pack: Pack,
     /// Seals have been sent to every slot from this one on.
     pub first_sealed_slot: Option<u8>,
@@ -226,6 +229,7 @@ pub struct Budget {
     pub deletes: u8,
     pub erasures: u8,
     pub packs: u8,
+    pub losses: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -46,6 +46,7 @@ impl Successors<'_> {
             self.add_bucket_steps(node);
             self.add_pack_steps(node);
             self.add_trim_repair_steps(node);
+            self.add_loss_steps(node);
             for stream in 0..MODEL_NODE_COUNT {
                 self.add_sealer_steps(node, stream);
                 self.add_damaged_stream_collection(node, stream);
@@ -138,7 +139,9 @@ impl Successors<'_> {
 
     fn may_delete(&self, stream: &Stream, slot: usize) -> bool {
         let trim = usize::from(stream.trim);
-        let is_finished = stream.slots[trim] == SlotContent::Seal;
+        let is_finished = stream.slots[trim] == SlotContent::Seal
+            && (stream.find_min_end() <= stream.trim
+                || self.is_mutated(Mutation::DeleteAfterContradictedEnd));
         slot < trim
             || (is_finished && (slot > trim || self.is_mutated(Mutation::DeleteSeal)))
             || (self.is_mutated(Mutation::DeleteBeforeTrim)

@@ -33,8 +33,9 @@ fn start_replay(manifest: &Manifest, source: u8) -> Phase {
 
 /// Ends a recovery that misses a record. It reports corruption unless the manifest has changed.
 fn fail_replay(state: &mut State, node: usize, index: usize) {
+    let is_intact = !state.streams.iter().any(Stream::has_losses);
     let tenant = &mut state.tenants[index];
-    state.has_false_corruption |= tenant.manifest == tenant.sessions[node].manifest;
+    state.has_false_corruption |= is_intact && tenant.manifest == tenant.sessions[node].manifest;
     tenant.sessions[node] = Session::default();
 }
 
@@ -81,10 +82,14 @@ impl Successors<'_> {
                 }
             }
             Sealer::Verifying { end, lease_slot } => {
-                let is_verified = stream.trim <= end || self.is_mutated(Mutation::SkipVerify);
+                let min_end = match self.is_mutated(Mutation::IgnoreLaterObjects) {
+                    true => stream.trim,
+                    false => stream.trim.max(stream.find_min_end()),
+                };
+                let is_verified = min_end <= end || self.is_mutated(Mutation::SkipVerify);
                 self.add("verify", (node, index), |next| match is_verified {
                     true => next.sealers[node][index] = Sealer::Done { end, lease_slot },
-                    false => search_from(next, stream.trim),
+                    false => search_from(next, min_end),
                 });
             }
             Sealer::Done { .. } => {}

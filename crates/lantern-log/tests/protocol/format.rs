@@ -93,8 +93,9 @@ proptest! {
     fn seal_trim_and_blob_round_trip_and_detect_damage(
         trim: u64, record in vec(any::<u8>(), 0..99), index: Index, mask in 1..=255u8,
     ) {
-        let seal = encode_seal(get_stream(), SLOT);
-        prop_assert_eq!(SlotHeader::decode(get_stream(), SLOT, &seal), Ok(SlotHeader::Seal));
+        let seal = encode_seal(get_stream(), SLOT, SLOT);
+        let expected = SlotHeader::Seal { min_end: SLOT };
+        prop_assert_eq!(SlotHeader::decode(get_stream(), SLOT, &seal), Ok(expected));
         for damaged in create_damaged_copies(&seal, index, mask) {
             prop_assert!(decode_records(&damaged).is_err());
         }

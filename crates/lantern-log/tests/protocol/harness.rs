@@ -94,6 +94,14 @@ pub fn start_packing(stream: &Stream, group_count: u64) {
     );
 }
 
+pub fn copy_bucket(bucket: &MemoryBucket) -> MemoryBucket {
+    let copy = MemoryBucket::default();
+    for key in bucket.inspect_keys("") {
+        copy.overwrite_object(&key, bucket.inspect_object(&key));
+    }
+    copy
+}
+
 pub fn append_text(log: &TenantLog, text: &str) -> Position {
     log.append(Bytes::from(text.to_owned())).unwrap()
 }

@@ -8,6 +8,7 @@ mod erasure;
 mod format;
 mod gate;
 mod harness;
+mod lost_objects;
 mod newer_formats;
 mod packs;
 mod random_faults;

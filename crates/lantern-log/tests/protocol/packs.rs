@@ -37,14 +37,6 @@ async fn commit_in_turn(logs: &[TenantLog], round_count: usize) -> Vec<Vec<Strin
     texts
 }
 
-fn copy_bucket(bucket: &MemoryBucket) -> MemoryBucket {
-    let copy = MemoryBucket::default();
-    for key in bucket.inspect_keys("") {
-        copy.overwrite_object(&key, bucket.inspect_object(&key));
-    }
-    copy
-}
-
 #[tokio::test(start_paused = true)]
 async fn fourteen_successors_recover_a_full_tail_in_few_reads() {
     let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);

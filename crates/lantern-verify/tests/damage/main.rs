@@ -1,6 +1,8 @@
 //! Damages each object of a real node's bucket in turn. The check must name the object and its
 //! tenants, and a client must get either the right answer or `corruption`.
 
+mod agreement;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
@@ -25,11 +27,15 @@ struct TestNode {
 impl TestNode {
     /// Every node has the same address, so a new one replaces its predecessor at once.
     async fn start(store: &MemoryBucket, seed: u64) -> Self {
-        let process = SimulatedProcess::new(seed);
-        let runtime = process.get_runtime();
         let mut options = NodeOptions { layout: Layout::Shared, ..NodeOptions::default() };
         options.log.min_blob_bytes = 2000;
         options.log.pack_slot_count = 4;
+        Self::start_with_options(store, seed, options).await
+    }
+
+    async fn start_with_options(store: &MemoryBucket, seed: u64, options: NodeOptions) -> Self {
+        let process = SimulatedProcess::new(seed);
+        let runtime = process.get_runtime();
         let transport = MemoryNetwork::new(seed).get_transport(&options.advertise_url);
         let start = Node::start(options, runtime.clone(), store.open_bucket(&runtime), transport);
         Self { node: runtime.spawn(start).await.unwrap(), process }

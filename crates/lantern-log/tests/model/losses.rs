@@ -1,0 +1,52 @@
+//! The bucket loses a segment or a trim. Only losses that a stored header reveals are modelled,
+//! since any other looks like an upload that never landed.
+
+use crate::{state::*, steps::Successors};
+
+impl Stream {
+    /// Returns the slot up to which the stored headers count every slot as confirmed.
+    pub fn find_min_end(&self) -> u8 {
+        let segments = self.slots.iter().zip(self.segments);
+        let stored = segments.filter(|(content, _)| **content == SlotContent::Segment);
+        stored.map(|(_, segment)| segment.first_unconfirmed_slot).max().unwrap_or(0)
+    }
+
+    pub fn has_losses(&self) -> bool {
+        self.lost_trim > 0 || self.lost_slots.contains(&true)
+    }
+
+    /// Returns the stream after a repair, which overwrites any seal in the slot of a lost segment.
+    pub fn restore_lost_objects(mut self) -> Self {
+        for slot in (0..SLOT_COUNT).filter(|slot| self.lost_slots[*slot]) {
+            self.slots[slot] = SlotContent::Segment;
+        }
+        self.trim = self.trim.max(self.lost_trim);
+        self
+    }
+}
+
+impl Successors<'_> {
+    pub fn add_loss_steps(&mut self, index: usize) {
+        let stream = &self.state.streams[index];
+        if self.state.budget.losses == 0 {
+            return;
+        }
+        let min_end = stream.find_min_end();
+        for slot in usize::from(stream.trim)..min_end.into() {
+            if stream.slots[slot] == SlotContent::Segment {
+                self.add("lose_segment", (index, slot), |next| {
+                    next.budget.losses -= 1;
+                    let stream = &mut next.streams[index];
+                    (stream.slots[slot], stream.lost_slots[slot]) = (SlotContent::Empty, true);
+                });
+            }
+        }
+        if (1..=min_end).contains(&stream.trim) {
+            self.add("lose_trim", (index, 0), |next| {
+                next.budget.losses -= 1;
+                let stream = &mut next.streams[index];
+                (stream.trim, stream.lost_trim) = (0, stream.lost_trim.max(stream.trim));
+            });
+        }
+    }
+}
