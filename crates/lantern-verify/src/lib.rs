@@ -6,7 +6,7 @@
 //!
 //! The cluster may be running. A failed checksum is damage in any case. A missing object may only
 //! have been collected, so it counts if the tenant's manifest is unchanged afterwards, or if the
-//! next version needs the same object.
+//! next version needs the same object or the same record.
 
 mod generations;
 mod pack;
@@ -129,8 +129,8 @@ struct Verifier<'a> {
     bucket: &'a Bucket,
     progress: &'a ProgressBar,
     report: Report,
-    /// The tenants that are left to check, each with the keys that it missed in the last round.
-    suspects: BTreeMap<TenantName, Vec<String>>,
+    /// The tenants that are left to check, each with what it missed in the last round.
+    suspects: BTreeMap<TenantName, Vec<Finding>>,
     /// Every selected tenant, with the runs that have been read.
     verified_keys: BTreeMap<TenantName, BTreeSet<String>>,
     checks_whole_bucket: bool,
@@ -193,13 +193,11 @@ impl Verifier<'_> {
         while let Some((tenant, check, is_current)) = checks.try_next().await? {
             let mut misses = Vec::new();
             for finding in check.findings {
-                if !finding.is_missing()
-                    || is_current
-                    || earlier_misses[tenant].contains(&finding.key)
+                if !finding.is_missing() || is_current || earlier_misses[tenant].contains(&finding)
                 {
                     self.report.add_finding(finding, Some(tenant));
                 } else {
-                    misses.push(finding.key);
+                    misses.push(finding);
                 }
             }
             if misses.is_empty() {

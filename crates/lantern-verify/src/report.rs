@@ -11,7 +11,7 @@ use lantern_log::format::DecodeError;
 use serde::Serialize;
 
 /// A problem with one object.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Finding {
     pub key: String,
     pub problem: String,

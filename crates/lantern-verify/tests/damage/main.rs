@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use lantern_api::{TenantName, TenantOperation};
-use lantern_bucket::{FaultProfile, MemoryBucket};
+use lantern_bucket::{FaultProfile, MemoryBucket, simulated::Latency};
 use lantern_cluster::MemoryNetwork;
 use lantern_node::{Layout, Node, NodeOptions, NodeRequest};
 use lantern_runtime::{Runtime, SimulatedProcess};
@@ -221,6 +221,34 @@ async fn running_node_that_checkpoints_and_collects_causes_no_false_report() {
     sleep(Duration::from_secs(6)).await;
     for _ in 0..50 {
         let report = check_store(&store, &[]).await.unwrap();
+        assert!(report.damaged_objects.is_empty(), "{report}");
+        assert_eq!(report.tenant_count as usize + report.unchecked_tenants.len(), 2);
+    }
+    assert_eq!(node.process.get_panic_messages(), [""; 0]);
+}
+
+/// Each round reads a manifest whose first records are trimmed before the scan reaches them.
+#[tokio::test(start_paused = true)]
+async fn trims_that_overtake_a_slow_check_cause_no_false_report() {
+    let store = MemoryBucket::new(FaultProfile::STANDARD, 1);
+    let node = TestNode::start(&store, 1).await;
+    node.create_tenants().await;
+    for tenant in TENANTS {
+        let writer = node.clone();
+        node.process.get_runtime().spawn(async move {
+            for index in 0.. {
+                writer.commit_row(tenant, &index.to_string(), 2).await;
+                if index % 10 == 0 {
+                    writer.send_request(tenant, TenantOperation::Checkpoint, json!({})).await;
+                }
+            }
+        });
+    }
+    let client = store.create_client("verify");
+    for median_ms in [150.0, 400.0, 1000.0].repeat(6) {
+        let read_latency = Latency { median_ms, sigma: 0.0, min_ms: median_ms, max_ms: median_ms };
+        client.set_client_profile(Some(FaultProfile { read_latency, ..FaultProfile::STANDARD }));
+        let report = check_store(&client, &TENANTS).await.unwrap();
         assert!(report.damaged_objects.is_empty(), "{report}");
         assert_eq!(report.tenant_count as usize + report.unchecked_tenants.len(), 2);
     }
