@@ -227,24 +227,30 @@ impl Log {
         self.run_in_background(Duration::ZERO, move |log| {
             let tenant = tenant.clone();
             async move {
-                let store = &log.0.store;
                 sleep(SWEEP_DELAY).await;
                 let max_delay = SWEEP_DELAY.mul_f64(log.0.runtime.random_fraction() / 2.0);
-                let sizes =
-                    log.0.blob_listing.list_sizes(&get_blob_prefix(&tenant), max_delay).await?;
-                let mut keys = Vec::from_iter(sizes.into_keys());
-                if !keys.is_empty()
-                    && let Some(manifest) =
-                        store.read_manifest(&tenant, Priority::Background).await?
-                {
-                    let is_garbage =
-                        |(epoch, position)| !manifest.may_reference_blob(epoch, position);
-                    keys.retain(|key| parse_blob_key(key).is_some_and(is_garbage));
-                    store.delete_keys(&keys).await?;
-                }
-                Ok(())
+                log.sweep_blobs(&tenant, max_delay).await
             }
         });
+    }
+
+    /// Lists the blobs of `tenant` within `max_delay`, and deletes those that its stored manifest can
+    /// no longer refer to.
+    pub(crate) async fn sweep_blobs(
+        &self,
+        tenant: &TenantName,
+        max_delay: Duration,
+    ) -> Result<(), LogError> {
+        let sizes = self.0.blob_listing.list_sizes(&get_blob_prefix(tenant), max_delay).await?;
+        let (store, mut keys) = (&self.0.store, Vec::from_iter(sizes.into_keys()));
+        if !keys.is_empty()
+            && let Some(manifest) = store.read_manifest(tenant, Priority::Background).await?
+        {
+            let is_garbage = |(epoch, position)| !manifest.may_reference_blob(epoch, position);
+            keys.retain(|key| parse_blob_key(key).is_some_and(is_garbage));
+            store.delete_keys(&keys).await?;
+        }
+        Ok(())
     }
 
     /// Runs `job` after `delay`, and again after each failure of the bucket.

@@ -4,8 +4,9 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -40,11 +41,17 @@ struct OpenEpoch {
     manifest: tokio::sync::Mutex<StoredManifest>,
     /// The blobs of records after the checkpoint, in position order.
     blobs: Mutex<VecDeque<(Epoch, Position)>>,
+    has_uploaded_blobs: AtomicBool,
 }
 
 impl Drop for OpenEpoch {
     fn drop(&mut self) {
-        self.stream.get_writer().depose_tenant(self.queue_id);
+        let writer = self.stream.get_writer();
+        writer.depose_tenant(self.queue_id);
+        // A writer that was paused may have stored a blob after its successor's sweep.
+        if *self.has_uploaded_blobs.get_mut() {
+            writer.log.schedule_blob_sweep(&self.progress.tenant);
+        }
     }
 }
 
@@ -77,6 +84,7 @@ impl TenantLog {
             checkpoint_state: Mutex::new(manifest.checkpoint_state.clone()),
             manifest: tokio::sync::Mutex::new(manifest),
             blobs: Mutex::new(blobs.into()),
+            has_uploaded_blobs: AtomicBool::new(false),
         }))
     }
 
@@ -159,6 +167,7 @@ impl TenantLog {
         let is_full = state.queue.ready_bytes >= state.schedule.get_max_segment_bytes();
         if let Some(record) = blob {
             self.0.blobs.lock().push_back((self.get_epoch(), position));
+            self.0.has_uploaded_blobs.store(true, Ordering::Relaxed);
             drop(state);
             let deposed = self.0.progress.deposed.clone();
             let upload = self.clone().upload_blob(position, record);
@@ -363,6 +372,17 @@ impl TenantLog {
                     backoff.wait_before_retry().await;
                 }
             });
+        }
+    }
+
+    /// Deletes the listed blobs that the stored manifest cannot refer to: late copies, and those
+    /// whose deletion has failed. The listing starts within `max_delay`. After a failure, the sweep
+    /// is repeated in the background.
+    pub async fn sweep_blobs(&self, max_delay: Duration) {
+        let (log, tenant) = (&self.get_writer().log, self.get_tenant());
+        if let Err(error) = log.sweep_blobs(tenant, max_delay).await {
+            tracing::warn!(%tenant, %error, "sweeping blobs failed; retrying");
+            log.schedule_blob_sweep(tenant);
         }
     }
 

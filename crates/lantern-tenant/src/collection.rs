@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
+use lantern_log::TenantLog;
 use lantern_run::RunError;
 use lantern_snapshot::list_state_objects;
 
@@ -125,6 +126,13 @@ impl TenantContext {
 pub(crate) fn create_object_key(scope: &TenantScope) -> String {
     let prefix = format_object_prefix(scope.get_tenant());
     format!("{prefix}{}-{:016x}", scope.get_epoch(), scope.get_runtime().random_u64())
+}
+
+/// Deletes the blobs that the stored manifest cannot refer to, after `orphan_collection_delay`.
+pub(crate) async fn collect_orphaned_blobs(scope: &TenantScope, log: &TenantLog) {
+    let delay = scope.get_options().orphan_collection_delay;
+    tokio::time::sleep(delay).await;
+    log.sweep_blobs(delay.mul_f64(scope.get_runtime().random_fraction() / 2.0)).await;
 }
 
 /// Lists the sizes of the objects of this epoch and earlier ones, after `orphan_collection_delay`.

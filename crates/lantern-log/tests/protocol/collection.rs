@@ -149,6 +149,20 @@ async fn sweep_deletes_the_unlogged_blob_and_keeps_the_referenced_ones() {
     assert_eq!(bucket.inspect_keys("blobs/"), [""; 0]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn replaced_writer_deletes_the_blob_that_it_stores_after_the_sweep_of_its_successor() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    let old_log = old.create_tenant("t").await;
+    let _new_log = new.take_over("t").await;
+    sleep(Duration::from_secs(200)).await;
+    assert_deposed(commit_text(&old_log, &"x".repeat(1 << 20)).await);
+    assert_eq!(bucket.inspect_keys("blobs/"), ["blobs/t/1-1"]);
+    drop(old_log);
+    sleep(Duration::from_secs(200)).await;
+    assert_eq!(bucket.inspect_keys("blobs/"), [""; 0]);
+}
+
 /// A tombstone lands although its write fails, so no manifest names the tenant's dedicated stream.
 #[tokio::test(start_paused = true)]
 async fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {

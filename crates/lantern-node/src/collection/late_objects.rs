@@ -30,19 +30,25 @@ impl Collector {
         }
     }
 
+    async fn list_tenants_with_objects(
+        &self,
+        prefix: &str,
+    ) -> Result<BTreeSet<TenantName>, ApiError> {
+        let objects = self.context.cache.get_bucket().list(prefix, Priority::Background).await;
+        let objects = objects.map_err(create_retryable_error)?;
+        Ok(objects.iter().filter_map(|object| object.key.split('/').nth(1)?.parse().ok()).collect())
+    }
+
     async fn collect_late_objects(&self) -> Result<(), ApiError> {
-        let mut tenants = BTreeSet::<TenantName>::new();
-        for prefix in ["runs/", "blobs/"] {
-            let objects = self.context.cache.get_bucket().list(prefix, Priority::Background).await;
-            for object in objects.map_err(create_retryable_error)? {
-                tenants.extend(object.key.split('/').nth(1).and_then(|name| name.parse().ok()));
-            }
-        }
-        let tenants = Vec::from_iter(tenants);
+        let tenants_with_runs = self.list_tenants_with_objects("runs/").await?;
+        let tenants_with_blobs = self.list_tenants_with_objects("blobs/").await?;
+        let tenants = Vec::from_iter(&tenants_with_runs | &tenants_with_blobs);
         let manifests = self.context.read_manifests(&tenants, CHECKPOINT_CONCURRENCY).await;
         for manifest in manifests.iter().flatten().flatten() {
             if manifest.state == ManifestState::Deleted {
                 self.ownership.start_tombstone_collection(manifest);
+            } else if tenants_with_blobs.contains(&manifest.tenant) {
+                self.context.log.schedule_blob_sweep(&manifest.tenant);
             }
         }
         self.adopt_lost_streams().await?;

@@ -8,6 +8,7 @@ mod harness;
 mod held_requests;
 mod history;
 mod late_requests;
+mod orphaned_blobs;
 mod overload;
 mod pins;
 mod placement;

@@ -12,7 +12,9 @@ use super::Checkpointer;
 use crate::{
     checkpoint::Checkpoint,
     checkpoint_state::CheckpointState,
-    collection::{get_object_name, list_orphan_candidates, list_retained_names},
+    collection::{
+        collect_orphaned_blobs, get_object_name, list_orphan_candidates, list_retained_names,
+    },
     error::Result,
     history::{
         CLEANING_PIN_ID, ErasureScope, History, Predecessor, RootCandidate, ValueReader,
@@ -181,7 +183,10 @@ impl Checkpointer {
     }
 
     pub(super) async fn collect_orphans(self: Arc<Self>) -> Result<()> {
-        let mut sizes = list_orphan_candidates(&self.scope).await;
+        let (mut sizes, ()) = futures::join!(
+            list_orphan_candidates(&self.scope),
+            collect_orphaned_blobs(&self.scope, &self.log)
+        );
         let mut candidates = Vec::from_iter(sizes.keys().cloned());
         loop {
             let checkpoint = self.checkpoint.lock().await;
