@@ -34,6 +34,8 @@ pub enum DiskState {
 pub(crate) enum SendError {
     ConnectionRefused,
     Unanswered,
+    /// A deletion got `corruption` on a damaged bucket, with the advice to purge the tenant.
+    PurgeRequired,
 }
 
 /// One run of the node program on a host.
@@ -397,7 +399,8 @@ impl SimulatedCluster {
         ));
         if self.is_bucket_damaged() && parse_error_code(&reply) == Some(ErrorCode::Corruption) {
             self.recorder.add_count("corruption replies", 1);
-            return Err(SendError::Unanswered);
+            let needs_purge = text.contains("purge=true");
+            return Err(if needs_purge { SendError::PurgeRequired } else { SendError::Unanswered });
         }
         if *status == 500 {
             self.recorder.record_failure(format!("{operation:?} on {tenant} failed: {text}"));

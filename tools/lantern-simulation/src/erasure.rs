@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     SimulatedCluster, Simulation,
     clients::{LONG_TIMEOUT, RETRY_DELAY, draw_client_timeout},
+    cluster::SendError,
     invariants::parse_slot_key,
     trap::is_data_key,
     verdict::MAX_SWEPT_HOLD,
@@ -38,9 +39,7 @@ impl SimulatedCluster {
                 .await
             {
                 Ok(reply) if reply.status < 429 => return,
-                Ok(reply) if String::from_utf8_lossy(&reply.body).contains("purge=true") => {
-                    body = br#"{"purge": true}"#;
-                }
+                Err(SendError::PurgeRequired) => body = br#"{"purge": true}"#,
                 _ => {}
             }
             sleep(RETRY_DELAY).await;
