@@ -96,6 +96,21 @@ async fn seal_in_a_collected_slot_is_detected_and_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn trim_alone_reveals_a_seal_in_a_collected_slot() {
+    let [old, new] = start_nodes(&MemoryBucket::default());
+    let trim_write = old.backend.add_gate(RequestKind::Put, "/trim", Stage::BeforeEffect);
+    let [log, _busy_log] = cover_four_slots(&old).await;
+    let trim_read = new.backend.add_gate(RequestKind::Get, "/trim", Stage::AfterEffect);
+    let claim = new.claim("idle").await;
+    trim_read.wait_reached().await;
+    trim_write.open();
+    wait_until_settled().await;
+    trim_read.open();
+    assert!(claim.recover().await.unwrap().records.is_empty());
+    assert_deposed(commit_text(&log, "stale").await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_deleted_before_the_trim_is_published() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let trim_write = old.backend.add_gate(RequestKind::Put, "/trim", Stage::BeforeEffect);
