@@ -1,7 +1,7 @@
 # Three losses that leave a replaced writer unfenced
 
 All three are open. Each needs a lost or damaged object, and a replaced owner that still runs. That owner then acknowledges a commit
-that is lost. No fix was attempted, for lack of time; each has an expected failure in `lantern-log/tests/protocol/lost_objects.rs`.
+that is lost. No fix was attempted, for lack of time; each has an expected failure in `lantern-log/tests/protocol/known_issues_lost_objects.rs`.
 
 | Found by | Cause | Test | Possible fix |
 |---|---|---|---|

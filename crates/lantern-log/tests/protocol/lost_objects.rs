@@ -12,17 +12,17 @@ use crate::harness::*;
 const COLLECTION_TIME: Duration = Duration::from_secs(400);
 
 /// No listing shows any object before the test has ended.
-const EMPTY_LISTINGS: FaultProfile = FaultProfile { listing_lag_ms: 8e7, ..FaultProfile::NONE };
+pub const EMPTY_LISTINGS: FaultProfile = FaultProfile { listing_lag_ms: 8e7, ..FaultProfile::NONE };
 
 /// Commits `count` records, each in a segment of its own, and returns them.
-async fn commit_records(log: &TenantLog, count: u64) -> Vec<String> {
+pub async fn commit_records(log: &TenantLog, count: u64) -> Vec<String> {
     let texts = Vec::from_iter((0..count).map(|index| format!("record {index}")));
     commit_texts(log, &Vec::from_iter(texts.iter().map(String::as_str))).await;
     wait_until_settled().await;
     texts
 }
 
-async fn write_and_trim_slots(log: &TenantLog, slot_count: u64) {
+pub async fn write_and_trim_slots(log: &TenantLog, slot_count: u64) {
     commit_records(log, slot_count).await;
     checkpoint_all(log).await;
     wait_until_settled().await;
@@ -36,7 +36,7 @@ async fn collect_stream(collector: &TestNode, writer: &TestNode) {
 }
 
 /// Returns the records that a takeover finds, or `None` if it reports corruption.
-async fn recover_records(node: &TestNode, tenant: &str) -> Option<Vec<String>> {
+pub async fn recover_records(node: &TestNode, tenant: &str) -> Option<Vec<String>> {
     match node.claim(tenant).await.recover().await {
         Err(LogError::Corruption { .. }) => None,
         result => {
@@ -101,19 +101,6 @@ async fn probes_find_lost_segments_without_a_listing() {
     check_lost_slots(EMPTY_LISTINGS, true, 16, 8..10).await;
 }
 
-/// Later objects are neither listed nor near, so the stream cannot be told from one that has ended.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a long gap before unlisted segments ends the stream")]
-async fn long_gap_before_unlisted_segments_is_found() {
-    let bucket = MemoryBucket::new(EMPTY_LISTINGS, 1);
-    let [old, new] = start_nodes(&bucket);
-    commit_records(&old.create_tenant("t").await, 100).await;
-    let lost_keys = Vec::from_iter((8..90).map(|slot| old.get_slot_key(slot)));
-    new.bucket.delete_many(&lost_keys, Priority::Log).await.unwrap();
-    let records = recover_records(&new, "t").await;
-    assert_eq!(records, None, "known issue: a long gap before unlisted segments ends the stream");
-}
-
 #[tokio::test(start_paused = true)]
 async fn lost_trim_loses_no_record() {
     for trimmed_slot_count in [40, 6000] {
@@ -148,20 +135,6 @@ async fn lost_trim_of_a_stream_without_segments_is_reported() {
     bucket.overwrite_object(&key, trim);
     let _new_log = new.take_over("t").await;
     assert_deposed(commit_text(&logs[0], "stale").await);
-}
-
-/// The stream has no object left and the binding starts at slot 0, so it looks unused.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a stream that has lost its only object is not fenced")]
-async fn writer_of_a_stream_that_has_lost_its_only_object_is_fenced() {
-    let bucket = MemoryBucket::default();
-    let [old, new] = start_nodes(&bucket);
-    let [busy_log, quiet_log] = [old.create_tenant("t").await, old.create_tenant("u").await];
-    write_and_trim_slots(&busy_log, 5).await;
-    bucket.overwrite_object(&old.stream.get_id().get_trim_key(), None);
-    let is_safe = recover_records(&new, "u").await.is_none()
-        || commit_text(&quiet_log, "stale").await.is_err();
-    assert!(is_safe, "known issue: a stream that has lost its only object is not fenced");
 }
 
 #[tokio::test(start_paused = true)]
@@ -247,40 +220,4 @@ async fn damaged_stream_is_kept_for_a_tenant_whose_manifest_is_not_listed() {
     keys.iter().for_each(|key| bucket.overwrite_object(key, original.inspect_object(key)));
     let third = TestNode::start(&bucket, 3, LogOptions::default());
     assert_eq!(recover_records(&third, "t").await, Some(expected));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a writer whose seal is lost acknowledges a lost record")]
-async fn writer_stays_fenced_after_the_loss_of_its_seal() {
-    let bucket = MemoryBucket::default();
-    let [old, new] = start_nodes(&bucket);
-    let log = old.create_tenant("t").await;
-    let gates = old.hold_slot(0);
-    let position = append_text(&log, "stale");
-    gates[0].wait_reached().await;
-    assert_eq!(new.take_over("t").await.1, [""; 0]);
-    bucket.overwrite_object(&old.get_slot_key(0), None);
-    gates.iter().for_each(|gate| gate.open());
-    assert!(
-        log.wait_confirmed(position).await.is_err(),
-        "known issue: a writer whose seal is lost acknowledges a lost record"
-    );
-}
-
-/// Only the membership lease stops this writer in a node, and that depends on its clocks.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an erasure seals no dedicated stream without segments")]
-async fn erasure_without_a_manifest_fences_a_fully_trimmed_dedicated_stream() {
-    let bucket = MemoryBucket::default();
-    let [mut old, new] = start_nodes(&bucket);
-    old.stream = old.log.create_dedicated_stream();
-    let log = old.create_tenant("t").await;
-    write_and_trim_slots(&log, 3).await;
-    bucket.overwrite_object("tenants/t/manifest", Some("damaged".into()));
-    let claim = new.log.claim_damaged_manifest(log.get_tenant()).await.unwrap();
-    claim.erase_tenant(Default::default(), [].into(), Default::default()).await.unwrap();
-    assert!(
-        commit_text(&log, "stale").await.is_err(),
-        "known issue: an erasure seals no dedicated stream without segments"
-    );
 }

@@ -8,6 +8,7 @@ mod erasure;
 mod format;
 mod gate;
 mod harness;
+mod known_issues_lost_objects;
 mod lost_objects;
 mod newer_formats;
 mod packs;
