@@ -15,7 +15,7 @@ use indicatif::ProgressBar;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Etag;
 use lantern_cluster::read_database_id;
-use lantern_log::{Manifest, ManifestState, StoredManifest};
+use lantern_log::{Manifest, ManifestState, StoredManifest, get_manifest_key, has_tenant_objects};
 use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 
 use crate::{
@@ -213,6 +213,11 @@ impl Backup<'_> {
         if let Some(manifest) = self.source.log.read_manifest(name).await? {
             return Ok(Manifest::clone(&manifest));
         }
+        let key = get_manifest_key(name);
+        ensure!(
+            !has_tenant_objects(&self.source.bucket, name, PRIORITY).await?,
+            "object {key} of the source is missing"
+        );
         ensure!(
             may_be_foreign,
             "the source has no such tenant; if the backup has it, {ADOPTION_ADVICE}"

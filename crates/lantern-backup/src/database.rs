@@ -8,9 +8,7 @@ use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, Etag, Priority};
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{BACKUP_TIME_KEY, read_database_id};
-use lantern_log::{
-    Log, LogOptions, MANIFEST_PREFIX, Manifest, ManifestState, NodeIdentity, parse_manifest_key,
-};
+use lantern_log::{Log, LogOptions, Manifest, ManifestState, NodeIdentity, list_all_tenants};
 use lantern_runtime::Runtime;
 use lantern_tenant::{TenantContext, TenantOptions};
 use tokio::sync::Semaphore;
@@ -86,8 +84,7 @@ impl Database {
     }
 
     pub(crate) async fn list_tenants(&self) -> Result<BTreeSet<TenantName>> {
-        let objects = self.bucket.list(MANIFEST_PREFIX, PRIORITY).await?;
-        Ok(objects.iter().filter_map(|object| parse_manifest_key(&object.key)).collect())
+        Ok(list_all_tenants(&self.bucket, PRIORITY).await?)
     }
 
     /// Returns the tenants of this backup, or `None` if it is no backup.

@@ -9,6 +9,8 @@ use lantern_bucket::{Bucket, BucketError, ListRequest, Priority};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
+use crate::tenant_listing::is_unlisted_directory;
+
 #[derive(Default)]
 struct Waiters {
     next_id: u64,
@@ -61,7 +63,8 @@ impl SharedListing {
     /// Lists one page from `first_prefix` on, and answers the earlier calls whose keys are all in it.
     async fn distribute_page(&self, first_prefix: &str) -> Result<(), BucketError> {
         let first_later_id = self.waiters.lock().next_id;
-        let start_after = Some(first_prefix.to_owned());
+        // MinIO may end a listing early if it starts inside a directory.
+        let start_after = Some(first_prefix.trim_end_matches('/').to_owned());
         let request = ListRequest { start_after, ..ListRequest::new(self.root) };
         let page = self.bucket.list_page(&request, Priority::Background).await?;
         let (keys, sizes): (Vec<_>, Vec<_>) =
@@ -73,7 +76,7 @@ impl SharedListing {
         let mut waiters = self.waiters.lock();
         let answered =
             waiters.senders.extract_if((first_prefix.to_owned(), 0).., |(prefix, id), _| {
-                *id < first_later_id && is_complete(prefix)
+                *id < first_later_id && is_complete(prefix) && !is_unlisted_directory(prefix)
             });
         for ((prefix, _), sender) in answered {
             let start = keys.partition_point(|key| *key < prefix);
@@ -111,5 +114,24 @@ mod tests {
         futures::future::join_all((0..300).map(&check_prefix)).await;
         let list_count = store.get_statistics().requests.list;
         assert!(list_count < 30, "{list_count} requests");
+    }
+
+    /// Both faults are MinIO's.
+    #[tokio::test(start_paused = true)]
+    async fn no_prefix_is_answered_from_a_page_that_omits_its_keys() {
+        let store = MemoryBucket::default();
+        store.set_listing_fault(|request, page| {
+            let ends_early = request.start_after.as_ref().is_some_and(|key| key.ends_with('/'));
+            let is_hidden = |key: &str| key[request.prefix.len()..].contains("__XLDIR__/");
+            page.objects.retain(|object| !ends_early && !is_hidden(&object.key));
+        });
+        let listing = SharedListing::new(store.open_bucket(&Runtime::new_simulated(1)), "runs/");
+        let check_prefix = async |(prefix, max_delay_seconds): (&str, u64)| {
+            store.overwrite_object(&format!("{prefix}1"), Some("".into()));
+            let sizes = listing.list_sizes(prefix, Duration::from_secs(max_delay_seconds)).await;
+            assert_eq!(sizes.unwrap().len(), 1, "{prefix}");
+        };
+        let calls = [("runs/acme/", 1), ("runs/lab/", 2), ("runs/team__XLDIR__/", 3)];
+        futures::future::join_all(calls.map(&check_prefix)).await;
     }
 }

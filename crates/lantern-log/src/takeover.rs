@@ -17,6 +17,7 @@ use crate::{
     replay::Replay,
     store::{Backoff, ManifestWrite},
     tail::SealedStream,
+    tenant_listing::ensure_listed,
 };
 
 /// The right to recover a tenant, until another node claims it in turn.
@@ -122,6 +123,7 @@ impl Log {
         current: Option<&StoredManifest>,
         next: Manifest,
     ) -> Result<StoredManifest, LogError> {
+        ensure_listed(&self.0.store.bucket, &next.tenant).await?;
         match self.0.store.write_manifest(current, next, Priority::Log).await? {
             ManifestWrite::Won(written) => Ok(written),
             ManifestWrite::Superseded(foreign) => {

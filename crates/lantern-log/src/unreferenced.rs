@@ -10,8 +10,8 @@ use lantern_bucket::Priority;
 use tokio::time::sleep;
 
 use crate::{
-    Log, LogError, MANIFEST_PREFIX, Manifest, Slot, StreamId, collect::SWEEP_DELAY,
-    frontier::StreamListing, mutation::Mutation, parse_manifest_key,
+    Log, LogError, Manifest, Slot, StreamId, collect::SWEEP_DELAY, frontier::StreamListing,
+    list_all_tenants, mutation::Mutation,
 };
 
 impl Log {
@@ -66,8 +66,7 @@ impl Log {
 
     /// Reads every listed manifest. An unreadable one is `None`.
     async fn read_all_manifests(&self) -> Result<Vec<Option<Manifest>>, LogError> {
-        let keys = self.0.store.list_keys(MANIFEST_PREFIX).await?;
-        let tenants = keys.iter().filter_map(|key| parse_manifest_key(key)).collect();
-        Ok(self.read_manifests(tenants).await?.into_values().collect())
+        let tenants = list_all_tenants(&self.0.store.bucket, Priority::Background).await?;
+        Ok(self.read_manifests(Vec::from_iter(tenants)).await?.into_values().collect())
     }
 }

@@ -1,10 +1,11 @@
-//! Lists tenants from their manifests.
+//! Answers the requests for the list of tenants.
 
-use futures::{StreamExt, stream};
-use lantern_api::{ApiError, TenantList, TenantName};
-use lantern_bucket::{BucketError, ListRequest, MAX_KEYS_PER_REQUEST, Priority};
+use futures::{StreamExt, TryStreamExt, stream};
+use lantern_api::{ApiError, DeletedTenant, TenantList, TenantName};
+use lantern_bucket::{BucketError, MAX_KEYS_PER_REQUEST, Priority};
 use lantern_log::{
-    MANIFEST_PREFIX, ManifestState, StoredManifest, get_manifest_key, parse_manifest_key,
+    ManifestState, StoredManifest, format::decode_manifest, get_manifest_key, has_tenant_objects,
+    list_tenant_page,
 };
 
 use crate::{
@@ -14,6 +15,18 @@ use crate::{
 
 /// A full page takes 16 round trips, at about a quarter of the bucket's read limit.
 const LIST_READ_CONCURRENCY: usize = 64;
+
+impl crate::Node {
+    /// Returns those of `names` that exist or can be restored.
+    pub async fn list_named_tenants(&self, names: Vec<TenantName>) -> Result<TenantList, ApiError> {
+        self.0.context.list_named_tenants(names).await
+    }
+}
+
+enum ListEntry {
+    Tenant(TenantName),
+    Deleted(DeletedTenant),
+}
 
 impl NodeContext {
     /// Returns one page of tenants, with the restorable ones apart.
@@ -29,29 +42,47 @@ impl NodeContext {
         if !prefix.is_empty() && TenantName::new(prefix).is_err() {
             return Ok(TenantList::default());
         }
-        let page = self.list_names(prefix, cursor, limit, Priority::Query).await;
-        let mut page = page.map_err(create_retryable_error)?;
-        let manifests = self.read_manifests(&page.tenants, LIST_READ_CONCURRENCY).await;
-        let mut tenants = Vec::new();
-        for (name, manifest) in page.tenants.into_iter().zip(manifests) {
-            match manifest {
-                Ok(Some(manifest)) if manifest.state != ManifestState::Deleted => {
-                    tenants.push(name)
-                }
-                Ok(Some(tombstone)) => page
-                    .deleted_tenants
-                    .extend(self.tenant_context.describe_deleted_tenant(&tombstone)),
-                Ok(None) => {}
-                Err(error) if error.retryable => return Err(error),
-                // A corrupt manifest must not hide the other tenants.
-                Err(_) => tenants.push(name),
-            }
-        }
-        page.tenants = tenants;
-        Ok(page)
+        let page = Box::pin(self.list_names(prefix, cursor, limit, Priority::Query)).await;
+        let TenantList { tenants, next_cursor, .. } = page.map_err(create_retryable_error)?;
+        Ok(TenantList { next_cursor, ..self.read_list_entries(tenants).await? })
     }
 
-    /// Lists the names that have a manifest, tombstones included.
+    /// Returns those of `names` that exist, with the restorable ones apart.
+    pub async fn list_named_tenants(&self, names: Vec<TenantName>) -> Result<TenantList, ApiError> {
+        self.read_list_entries(names).await
+    }
+
+    async fn read_list_entries(&self, names: Vec<TenantName>) -> Result<TenantList, ApiError> {
+        let mut entries = stream::iter(names)
+            .map(|name| self.read_list_entry(name))
+            .buffered(LIST_READ_CONCURRENCY);
+        let mut list = TenantList::default();
+        while let Some(entry) = entries.try_next().await.map_err(create_retryable_error)? {
+            match entry {
+                Some(ListEntry::Tenant(name)) => list.tenants.push(name),
+                Some(ListEntry::Deleted(tenant)) => list.deleted_tenants.push(tenant),
+                None => {}
+            }
+        }
+        Ok(list)
+    }
+
+    /// A tenant whose manifest is damaged or lost is listed, and its requests report the damage.
+    async fn read_list_entry(&self, name: TenantName) -> Result<Option<ListEntry>, BucketError> {
+        let bucket = self.cache.get_bucket();
+        let Some(object) = bucket.get(&get_manifest_key(&name), Priority::Query).await? else {
+            let is_damaged = Box::pin(has_tenant_objects(bucket, &name, Priority::Query)).await?;
+            return Ok(is_damaged.then_some(ListEntry::Tenant(name)));
+        };
+        Ok(match decode_manifest(&name, &object.bytes) {
+            Ok(tombstone) if tombstone.state == ManifestState::Deleted => {
+                self.tenant_context.describe_deleted_tenant(&tombstone).map(ListEntry::Deleted)
+            }
+            _ => Some(ListEntry::Tenant(name)),
+        })
+    }
+
+    /// Lists one page of names, tombstones included.
     pub async fn list_names(
         &self,
         prefix: &str,
@@ -60,21 +91,8 @@ impl NodeContext {
         priority: Priority,
     ) -> Result<TenantList, BucketError> {
         let cursor = cursor.and_then(|cursor| TenantName::new(cursor).ok());
-        let mut request = ListRequest {
-            start_after: cursor.as_ref().map(get_manifest_key),
-            max_keys: limit.clamp(1, MAX_KEYS_PER_REQUEST),
-            ..ListRequest::new(format!("{MANIFEST_PREFIX}{prefix}"))
-        };
-        loop {
-            let page = self.cache.get_bucket().list_page(&request, priority).await?;
-            let keys = page.objects.iter().map(|object| object.key.as_str());
-            let tenants: Vec<TenantName> = keys.filter_map(parse_manifest_key).collect();
-            request.page_token = page.next_page_token;
-            if !tenants.is_empty() || request.page_token.is_none() {
-                let next_cursor = request.page_token.and(tenants.last().map(TenantName::to_string));
-                return Ok(TenantList { tenants, next_cursor, ..TenantList::default() });
-            }
-        }
+        let limit = limit.clamp(1, MAX_KEYS_PER_REQUEST);
+        list_tenant_page(self.cache.get_bucket(), prefix, cursor.as_ref(), limit, priority).await
     }
 
     pub async fn read_manifests(

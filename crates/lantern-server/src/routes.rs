@@ -12,7 +12,7 @@ use axum::{
     http::{HeaderName, HeaderValue, Method, header, request::Parts},
     response::Response,
 };
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use lantern_api::{
     ApiError, ErrorCode, RequestConditions, SettingsUpdate, TenantList, TenantName,
     TenantOperation, abbreviate_text, limits::MAX_REQUEST_BYTES,
@@ -216,16 +216,5 @@ async fn list_tenants(
     let mut remaining_names = names.iter().filter(|name| Some(name.as_str()) > cursor.as_deref());
     let page_names: Vec<TenantName> = remaining_names.by_ref().take(limit).cloned().collect();
     let next_cursor = remaining_names.next().and(page_names.last()).map(ToString::to_string);
-    let mut pages = futures::stream::iter(page_names)
-        .map(|name| async move {
-            (state.node.list_tenants(name.as_str(), None, MAX_TENANT_PAGE_SIZE).await, name)
-        })
-        .buffered(16);
-    let mut list = TenantList { next_cursor, ..TenantList::default() };
-    while let Some((page, name)) = pages.next().await {
-        let TenantList { tenants, deleted_tenants, .. } = page?;
-        list.tenants.extend(tenants.into_iter().find(|other| *other == name));
-        list.deleted_tenants.extend(deleted_tenants.into_iter().find(|other| other.name == name));
-    }
-    Ok(list)
+    Ok(TenantList { next_cursor, ..state.node.list_named_tenants(page_names).await? })
 }

@@ -24,7 +24,9 @@ use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, BucketError, Priority};
 use lantern_cluster::{MEMBER_LIST_KEY, MemberListError, check_member_list};
-use lantern_log::{MANIFEST_PREFIX, Manifest, ManifestState, get_manifest_key, parse_manifest_key};
+use lantern_log::{
+    Manifest, ManifestState, get_manifest_key, has_tenant_objects, list_all_tenants,
+};
 pub use report::{Damage, Report};
 
 use crate::{
@@ -107,6 +109,7 @@ pub async fn verify_bucket(
         report: Report::default(),
         suspects: tenants.into_iter().map(|tenant| (tenant, Vec::new())).collect(),
         verified_keys: BTreeMap::new(),
+        cataloged_tenants: BTreeSet::new(),
         checks_whole_bucket: false,
     };
     let start_bytes = bucket.get_metrics().downloaded_bytes;
@@ -133,20 +136,24 @@ struct Verifier<'a> {
     suspects: BTreeMap<TenantName, Vec<Finding>>,
     /// Every selected tenant, with the runs that have been read.
     verified_keys: BTreeMap<TenantName, BTreeSet<String>>,
+    /// The tenants that a backup's catalog names.
+    cataloged_tenants: BTreeSet<TenantName>,
     checks_whole_bucket: bool,
 }
 
 impl Verifier<'_> {
     async fn list_tenants(&mut self) -> Result<(), VerifyError> {
-        let objects = self.bucket.list(MANIFEST_PREFIX, PRIORITY).await?;
-        let tenants = objects.iter().filter_map(|object| parse_manifest_key(&object.key));
-        self.suspects = tenants.map(|tenant| (tenant, Vec::new())).collect();
+        let tenants = list_all_tenants(self.bucket, PRIORITY).await?;
+        self.suspects = tenants.into_iter().map(|tenant| (tenant, Vec::new())).collect();
         // A backup names its tenants, which a listing may not show yet.
         if let Some(catalog) = self.bucket.get(lantern_backup::CATALOG_KEY, PRIORITY).await? {
             let names = String::from_utf8_lossy(&catalog.bytes);
             for name in names.lines() {
                 match TenantName::new(name) {
-                    Ok(tenant) => _ = self.suspects.insert(tenant, Vec::new()),
+                    Ok(tenant) => {
+                        self.cataloged_tenants.insert(tenant.clone());
+                        self.suspects.insert(tenant, Vec::new());
+                    }
                     Err(error) => self.report.add_finding(
                         Finding::new_invalid(lantern_backup::CATALOG_KEY, error),
                         None,
@@ -220,11 +227,19 @@ impl Verifier<'_> {
             read_manifest(bucket, &tenant).await.map(|result| (tenant, result))
         });
         let (mut reads, mut manifests) = (reads.buffered(CONCURRENCY), Vec::new());
-        while let Some((tenant, result)) = reads.try_next().await? {
-            if result.is_none() && !self.checks_whole_bucket {
-                return Err(VerifyError::UnknownTenant(tenant));
+        while let Some((tenant, mut result)) = reads.try_next().await? {
+            if result.is_none() && !self.cataloged_tenants.contains(&tenant) {
+                if has_tenant_objects(bucket, &tenant, PRIORITY).await? {
+                    // The tenant may have been created since the first read.
+                    result = read_manifest(bucket, &tenant).await?;
+                } else if self.checks_whole_bucket {
+                    // The listing was stale.
+                    self.progress.inc(1);
+                    continue;
+                } else {
+                    return Err(VerifyError::UnknownTenant(tenant));
+                }
             }
-            // A manifest is never deleted, so a listed one must exist.
             match result.unwrap_or_else(|| Err(Finding::new_missing(get_manifest_key(&tenant)))) {
                 Ok(manifest)
                     if manifest.state == ManifestState::Deleted

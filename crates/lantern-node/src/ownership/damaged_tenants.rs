@@ -2,14 +2,12 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use lantern_api::{ApiError, Epoch, Position, TenantName};
-use lantern_bucket::{ListRequest, Priority};
+use lantern_bucket::Priority;
 use lantern_cluster::MEMBERSHIP_LEASE_WAIT;
-use lantern_log::{Log, LogError, ManifestState, StreamId, get_blob_prefix};
-use lantern_tenant::{
-    ErasureScope, TenantError, format_object_prefix, is_retaining_tombstone, report_required_purge,
-};
+use lantern_log::{Log, LogError, ManifestState, StreamId, has_tenant_objects};
+use lantern_tenant::{ErasureScope, TenantError, is_retaining_tombstone, report_required_purge};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -138,26 +136,27 @@ impl Ownership {
         }
     }
 
-    /// Returns whether `tenant`, which had no manifest, has one now: because it has runs or blobs, or
-    /// because it may have existed before the database was restored.
+    /// Returns whether `tenant`, which had no manifest, has one now, because it has other objects.
     pub async fn detect_lost_manifest(&self, tenant: &TenantName) -> Result<bool, LogError> {
-        let requests = [format_object_prefix(tenant), get_blob_prefix(tenant)]
-            .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
         let bucket = self.context.cache.get_bucket();
-        let listings = try_join_all(
-            requests.each_ref().map(|request| bucket.list_page(request, Priority::Query)),
-        );
-        let (pages, restore_marker) =
-            futures::try_join!(listings, bucket.get(Log::RESTORED_KEY, Priority::Query))?;
-        let has_objects = pages.iter().any(|page| !page.objects.is_empty());
+        let has_objects = has_tenant_objects(bucket, tenant, Priority::Query).await?;
         if has_objects {
             self.context.log.mark_lost_manifest(tenant).await?;
-        } else if let Some(marker) = &restore_marker {
-            let (position, epoch) = self.context.log.get_recovery_origin();
-            let restore_position = String::from_utf8_lossy(&marker.bytes).parse().unwrap_or(0);
-            let position = position.max(Position(restore_position));
-            self.context.log.reserve_name(tenant, None, position, epoch).await?;
         }
-        Ok(has_objects || restore_marker.is_some())
+        Ok(has_objects)
+    }
+
+    /// Returns whether `tenant`, which had no manifest, has one now, because it may have existed
+    /// before the database was restored.
+    pub async fn reserve_restored_name(&self, tenant: &TenantName) -> Result<bool, LogError> {
+        let bucket = self.context.cache.get_bucket();
+        let Some(marker) = bucket.get(Log::RESTORED_KEY, Priority::Query).await? else {
+            return Ok(false);
+        };
+        let (position, epoch) = self.context.log.get_recovery_origin();
+        let restore_position = String::from_utf8_lossy(&marker.bytes).parse().unwrap_or(0);
+        let position = position.max(Position(restore_position));
+        self.context.log.reserve_name(tenant, None, position, epoch).await?;
+        Ok(true)
     }
 }

@@ -139,12 +139,13 @@ impl Router {
             Acquisition::Absent(_) if !is_initiator && !is_later => None,
             // This lookup precedes every creation and deletion.
             Acquisition::Absent(None) if request.operation == TenantOperation::GetGeneration => {
-                match timeout(TRANSITION_TIMEOUT, self.ownership.detect_lost_manifest(tenant)).await
+                match timeout(TRANSITION_TIMEOUT, self.ownership.reserve_restored_name(tenant))
+                    .await
                 {
                     Ok(Ok(true)) => None,
                     Ok(Ok(false)) => self.serve_absent_tenant(request, None).await,
                     _ => Some(AttemptResult::Retry {
-                        reason: "its objects cannot be listed".to_owned(),
+                        reason: "its name cannot be reserved".to_owned(),
                     }),
                 }
             }

@@ -1,5 +1,8 @@
 //! The life cycle of a tenant, and the outcomes that routing reports.
 
+mod listings;
+mod lost_manifests;
+
 use lantern_api::{
     TenantName,
     TenantOperation::{Checkpoint, Commit, Delete, Describe, PutSchema, Query},

@@ -1,0 +1,122 @@
+//! Nodes, `verify` and `backup` agree on which tenants exist, whatever the listings show.
+
+use indicatif::ProgressBar;
+use lantern_api::TenantOperation::*;
+use lantern_backup::{BackupOptions, Database, back_up_database};
+use lantern_bucket::{Backend, FaultProfile, ListPage, ListRequest, MemoryBucket};
+use lantern_node::Layout;
+use lantern_verify::{Report, verify_bucket};
+
+use crate::harness::{TestCluster, create_options, sleep_seconds};
+
+pub(super) const MANIFEST_KEY: &str = "tenants/lab/manifest";
+
+pub(super) async fn verify_tenants(cluster: &TestCluster, names: &[&str]) -> Report {
+    let names = names.iter().map(|name| name.parse().unwrap()).collect();
+    let bucket = cluster.store.open_bucket(&cluster.runtime);
+    verify_bucket(&bucket, names, &ProgressBar::hidden()).await.unwrap()
+}
+
+/// Returns the number of tenants in a new backup, or the error.
+pub(super) async fn back_up_tenants(cluster: &TestCluster) -> Result<usize, String> {
+    let [source, target] = [&cluster.store, &MemoryBucket::default()]
+        .map(|store| Database::new(store.open_bucket(&cluster.runtime), &cluster.runtime));
+    let (options, progress) = (BackupOptions::default(), ProgressBar::hidden());
+    let result = back_up_database(&source, &target, &options, &progress).await;
+    result.map(|summary| summary.written_tenant_count).map_err(|error| format!("{error:#}"))
+}
+
+/// Asserts that `verify` and `backup` name the manifest of `lab` as damaged.
+pub(super) async fn assert_tools_report_manifest(cluster: &TestCluster) {
+    for names in [&[][..], &["lab"]] {
+        let report = verify_tenants(cluster, names).await;
+        let keys = Vec::from_iter(report.damaged_objects.keys());
+        assert_eq!(keys, [MANIFEST_KEY]);
+    }
+    let error = back_up_tenants(cluster).await.unwrap_err();
+    assert!(error.contains(MANIFEST_KEY), "{error}");
+}
+
+/// Returns a stopped cluster whose tenants `names` each have a run.
+async fn write_database(names: &[&str]) -> TestCluster {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    for name in names {
+        cluster.create_tenant(0, name).await;
+        assert_eq!(cluster.commit_row(0, name, "row").await.status, 200);
+    }
+    cluster.drain_and_stop_node(0).await;
+    sleep_seconds(6).await;
+    cluster
+}
+
+fn empty_first_page(request: &ListRequest, page: &mut ListPage) {
+    if request.page_token.is_none() {
+        let next_page_token = Some(request.start_after.clone().unwrap_or_default());
+        *page = ListPage { next_page_token, ..ListPage::default() };
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_runs_and_no_manifest_is_damaged() {
+    for has_empty_pages in [false, true] {
+        for first_operation in [Describe, PutSchema] {
+            let cluster = write_database(&["lab", "other"]).await;
+            if has_empty_pages {
+                cluster.store.set_listing_fault(empty_first_page);
+            }
+            let manifest = cluster.store.inspect_object(MANIFEST_KEY);
+            cluster.store.overwrite_object(MANIFEST_KEY, None);
+            assert_tools_report_manifest(&cluster).await;
+
+            cluster.start_nodes([0]).await;
+            let list = cluster.get_node(0).node.list_tenants("", None, 10).await.unwrap();
+            assert_eq!(list.tenants, ["lab", "other"].map(|name| name.parse().unwrap()));
+            let reply = cluster.call_operation(0, "lab", first_operation).await;
+            assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
+            assert_eq!(cluster.call_operation(0, "la", Describe).await.status, 404);
+
+            cluster.store.overwrite_object(MANIFEST_KEY, manifest);
+            assert_eq!(cluster.commit_row(0, "lab", "next").await.body["position"], 2);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stale_listing_of_an_emptied_prefix_is_no_damage() {
+    let cluster = write_database(&["lab", "other"]).await;
+    assert_eq!(verify_tenants(&cluster, &[]).await.tenant_count, 2);
+    cluster.store.set_profile(FaultProfile { listing_lag_ms: 30_000.0, ..FaultProfile::NONE });
+    cluster.store.delete_many(&cluster.store.inspect_keys("")).await.unwrap();
+    cluster.start_nodes([0]).await;
+    cluster.create_tenant(0, "lab").await;
+    assert_eq!(cluster.call_operation(0, "other", Describe).await.status, 404);
+    let report = verify_tenants(&cluster, &[]).await;
+    assert_eq!((report.tenant_count, report.damaged_objects.len()), (1, 0));
+}
+
+/// As on MinIO, a listing enters a directory with this suffix only if its prefix names it.
+fn hide_reserved_directories(request: &ListRequest, page: &mut ListPage) {
+    let is_listed = |key: &str| !key[request.prefix.len()..].contains("__XLDIR__/");
+    page.objects.retain(|object| is_listed(&object.key));
+    page.directories.retain(|directory| is_listed(directory));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_whose_directories_the_store_hides_is_listed_and_backed_up() {
+    let names = ["lab", "team__XLDIR__", "zoo"];
+    let cluster = write_database(&names).await;
+    cluster.store.set_listing_fault(hide_reserved_directories);
+    assert_eq!(back_up_tenants(&cluster).await, Ok(3));
+
+    // An earlier release has stored no such object, and the next open adds it.
+    for key in cluster.store.inspect_keys("names/") {
+        cluster.store.overwrite_object(&key, None);
+    }
+    cluster.start_nodes([0]).await;
+    assert_eq!(cluster.call_operation(0, names[1], Describe).await.status, 200);
+    sleep_seconds(6).await;
+    assert_eq!(verify_tenants(&cluster, &[]).await.tenant_count, 3);
+    let page = cluster.get_node(0).node.list_tenants("", Some("lab"), 1).await.unwrap();
+    assert_eq!(page.tenants, [names[1].parse().unwrap()]);
+    assert_eq!(page.next_cursor.as_deref(), Some(names[1]));
+}
