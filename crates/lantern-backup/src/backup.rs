@@ -15,7 +15,10 @@ use indicatif::ProgressBar;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Etag;
 use lantern_cluster::read_database_id;
-use lantern_log::{Manifest, ManifestState, StoredManifest, get_manifest_key, has_tenant_objects};
+use lantern_log::{
+    Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, StoredManifest, get_manifest_key,
+    has_tenant_objects, is_reverted_manifest,
+};
 use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 
 use crate::{
@@ -210,10 +213,14 @@ impl Backup<'_> {
         name: &TenantName,
         may_be_foreign: bool,
     ) -> Result<Manifest> {
+        let key = get_manifest_key(name);
         if let Some(manifest) = self.source.log.read_manifest(name).await? {
+            ensure!(
+                !is_reverted_manifest(&self.source.bucket, &manifest, PRIORITY).await?,
+                "object {key} of the source is damaged: {REVERTED_MANIFEST_PROBLEM}"
+            );
             return Ok(Manifest::clone(&manifest));
         }
-        let key = get_manifest_key(name);
         ensure!(
             !has_tenant_objects(&self.source.bucket, name, PRIORITY).await?,
             "object {key} of the source is missing"

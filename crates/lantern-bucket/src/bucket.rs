@@ -2,7 +2,7 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -44,6 +44,8 @@ pub(crate) struct BucketState {
     pub(crate) options: BucketOptions,
     pub(crate) scheduler: Mutex<Scheduler>,
     pub(crate) monitor: Mutex<Monitor>,
+    /// Set by [`Bucket::probe_conditional_writes`].
+    pub(crate) recreates_missing_keys: AtomicBool,
     close_error: OnceLock<BackendError>,
 }
 
@@ -66,6 +68,7 @@ impl Bucket {
             options,
             scheduler: Mutex::default(),
             monitor,
+            recreates_missing_keys: AtomicBool::new(false),
             close_error: OnceLock::new(),
         }))
     }

@@ -141,14 +141,30 @@ impl Bucket {
     }
 
     /// Checks that the store enforces `If-None-Match` and `If-Match`, which fencing depends on.
-    /// A store that ignores either fails with [`ErrorKind::Rejected`].
+    /// A store that ignores either on an existing key fails with [`ErrorKind::Rejected`].
     pub async fn probe_conditional_writes(&self) -> Result<(), BucketError> {
         let key = format!("probes/{:032x}", self.0.runtime.random_u128());
-        let result = self.run_probe(&key).await;
+        let keys = [format!("{key}-missing"), key];
+        let results = tokio::join!(self.run_probe(&keys[1]), self.probe_missing_key(&keys[0]));
         let bucket = self.clone();
         // A probe object that is left behind is harmless, so start-up does not wait for this.
-        self.0.runtime.spawn(async move { bucket.delete_many(&[key], Priority::Background).await });
-        result
+        self.0.runtime.spawn(async move { bucket.delete_many(&keys, Priority::Background).await });
+        results.0.and(results.1)
+    }
+
+    /// Returns whether the probe has seen the store ignore `If-Match` on a missing key. A late
+    /// attempt of [`Self::compare_and_swap`] can then recreate a lost object with outdated content.
+    pub fn recreates_missing_keys(&self) -> bool {
+        self.0.recreates_missing_keys.load(Relaxed)
+    }
+
+    async fn probe_missing_key(&self, key: &str) -> Result<(), BucketError> {
+        let etag = Etag::new(format!("\"{:032}\"", 0));
+        let write = self.compare_and_swap(key, Some(&etag), "created".into(), Priority::Log);
+        if let CasOutcome::Won(_) = write.await? {
+            self.0.recreates_missing_keys.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     async fn run_probe(&self, key: &str) -> Result<(), BucketError> {

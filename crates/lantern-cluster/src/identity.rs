@@ -48,7 +48,7 @@ pub fn refuse_incomplete_restore(database_id: &str) -> Result<(), ClusterError> 
 /// Fails if `bucket` has objects of tenants, but no database. A node writes such objects between the
 /// deletion of its database and its next poll, and a new database must not take them for its own.
 pub async fn refuse_leftover_objects(bucket: &Bucket) -> Result<(), ClusterError> {
-    let requests = ["tenants/", "runs/", "blobs/"]
+    let requests = ["tenants/", "runs/", "blobs/", "versions/"]
         .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
     let listings = requests.each_ref().map(|request| bucket.list_page(request, Priority::Log));
     for mut page in try_join_all(listings).await? {

@@ -19,7 +19,7 @@ use crate::{
     barrier::LEASE_WAIT,
     collect::SWEEP_DELAY,
     format::{DecodeError, decode_manifest, encode_placeholder},
-    get_manifest_key,
+    get_manifest_key, is_reverted_manifest,
     mutation::Mutation,
 };
 
@@ -74,8 +74,10 @@ impl Log {
     ) -> Result<PlaceholderClaim, LogError> {
         let (bucket, key) = (&self.0.store.bucket, get_manifest_key(tenant));
         if let Some(object) = bucket.get(&key, Priority::Log).await?
-            && decode_manifest(tenant, &object.bytes)
-                .is_err_and(|error| !matches!(error, DecodeError::NewerFormat(_)))
+            && match decode_manifest(tenant, &object.bytes) {
+                Ok(manifest) => is_reverted_manifest(bucket, &manifest, Priority::Log).await?,
+                Err(error) => !matches!(error, DecodeError::NewerFormat(_)),
+            }
         {
             let placeholder = encode_placeholder(self.0.runtime.random_u64());
             let write =

@@ -70,6 +70,7 @@ mod tenant_log;
 mod unowned;
 mod unreferenced;
 mod upload;
+mod version_record;
 
 pub use barrier::READ_LEASE;
 pub use collect::Collection;
@@ -92,3 +93,4 @@ pub use stream::Stream;
 pub use takeover::{Claim, Recovered, RecoveryTimes};
 pub use tenant_listing::{has_tenant_objects, list_all_tenants, list_tenant_page};
 pub use tenant_log::TenantLog;
+pub use version_record::{REVERTED_MANIFEST_PROBLEM, is_reverted_manifest};

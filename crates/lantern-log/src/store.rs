@@ -13,6 +13,7 @@ use crate::{
     format::{self, BlobReference, HEADER_BYTES, SlotHeader, SlotObject},
     get_manifest_key,
     mutation::Mutation,
+    version_record::confirm_manifest,
 };
 
 const FIRST_SEAL_POLL_DELAY: Duration = Duration::from_millis(150);
@@ -98,7 +99,10 @@ impl Store {
         priority: Priority,
     ) -> Result<Option<StoredManifest>, LogError> {
         let object = self.bucket.get(&get_manifest_key(tenant), priority).await?;
-        object.map(|object| decode_stored_manifest(tenant, object)).transpose()
+        let Some(object) = object else { return Ok(None) };
+        let manifest = decode_stored_manifest(tenant, object)?;
+        confirm_manifest(&self.bucket, &manifest, priority).await?;
+        Ok(Some(manifest))
     }
 
     pub(crate) async fn create_placeholder(&self, tenant: &TenantName) -> Result<(), LogError> {
@@ -122,6 +126,12 @@ impl Store {
         loop {
             match self.bucket.compare_and_swap(&key, expected, bytes.clone(), priority).await {
                 Ok(CasOutcome::Won(etag)) => {
+                    while let Err(error) = confirm_manifest(&self.bucket, &next, priority).await {
+                        if !matches!(&error, LogError::Bucket(error) if error.is_retryable()) {
+                            return Err(error);
+                        }
+                        backoff.wait_before_retry().await;
+                    }
                     return Ok(ManifestWrite::Won(StoredManifest { manifest: next, etag }));
                 }
                 Ok(CasOutcome::Lost { current } | CasOutcome::Unknown { current }) => {

@@ -10,7 +10,9 @@ use futures::future::try_join_all;
 use lantern_api::{TenantList, TenantName};
 use lantern_bucket::{Bucket, BucketError, ListRequest, MAX_KEYS_PER_REQUEST, Priority};
 
-use crate::{MANIFEST_PREFIX, get_manifest_key, parse_manifest_key};
+use crate::{
+    MANIFEST_PREFIX, get_manifest_key, parse_manifest_key, version_record::get_version_record_key,
+};
 
 /// Each has a directory for every tenant with such objects.
 const OBJECT_ROOTS: [&str; 2] = ["runs/", "blobs/"];
@@ -42,7 +44,10 @@ pub async fn has_tenant_objects(
 ) -> Result<bool, BucketError> {
     let prefixes = OBJECT_ROOTS.map(|root| format!("{root}{tenant}/"));
     let searches = prefixes.each_ref().map(|prefix| bucket.find_first_object(prefix, priority));
-    Ok(try_join_all(searches).await?.iter().any(Option::is_some))
+    let record_key = get_version_record_key(tenant);
+    let (first_keys, has_record) =
+        futures::try_join!(try_join_all(searches), bucket.contains_key(&record_key, priority))?;
+    Ok(has_record || first_keys.iter().any(Option::is_some))
 }
 
 /// Returns the names of all pages of [`list_tenant_page`].

@@ -8,9 +8,10 @@ use std::{
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{Bucket, BucketError};
 use lantern_log::{
-    Binding, LogError, LogReader, Manifest, ManifestState, Slot, StreamId,
+    Binding, LogError, LogReader, Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, Slot,
+    StreamId,
     format::{BlobReference, StoredRecord, decode_blob, decode_manifest},
-    get_blob_key, get_manifest_key,
+    get_blob_key, get_manifest_key, is_reverted_manifest,
 };
 use lantern_run::RunError;
 use lantern_tenant::{verify_checkpoint, verify_record};
@@ -27,11 +28,17 @@ pub(crate) async fn read_manifest(
     tenant: &TenantName,
 ) -> Result<Option<Result<Manifest, Finding>>, BucketError> {
     let key = get_manifest_key(tenant);
-    Ok(bucket.get(&key, PRIORITY).await?.map(|object| {
+    let result = bucket.get(&key, PRIORITY).await?.map(|object| {
         let manifest = decode_manifest(tenant, &object.bytes)
             .map_err(|error| Finding::from_decode_error(&key, error))?;
-        check_consistency(manifest).map_err(|problem| Finding::new_invalid(key, problem))
-    }))
+        check_consistency(manifest).map_err(|problem| Finding::new_invalid(&key, problem))
+    });
+    if let Some(Ok(manifest)) = &result
+        && is_reverted_manifest(bucket, manifest, PRIORITY).await?
+    {
+        return Ok(Some(Err(Finding::new_invalid(key, REVERTED_MANIFEST_PROBLEM))));
+    }
+    Ok(result)
 }
 
 fn check_consistency(manifest: Manifest) -> Result<Manifest, String> {

@@ -62,6 +62,8 @@ pub struct FaultProfile {
     /// The probability that the connection closes just after a 412, which fails the request that
     /// its client sends at once. MinIO has 1.
     pub close_after_412_probability: f64,
+    /// The probability that a PUT with `If-Match` creates a missing key. MinIO has 1.
+    pub ignored_if_match_probability: f64,
     /// How long creates and deletes take to appear in listings.
     pub listing_lag_ms: f64,
 }
@@ -103,6 +105,7 @@ impl FaultProfile {
         partial_delete_probability: 0.0,
         empty_copy_probability: 0.0,
         close_after_412_probability: 0.0,
+        ignored_if_match_probability: 0.0,
         listing_lag_ms: 0.0,
     };
 
@@ -160,6 +163,7 @@ impl FaultProfile {
             ("partial_delete_probability", self.partial_delete_probability, 1.0),
             ("empty_copy_probability", self.empty_copy_probability, 1.0),
             ("close_after_412_probability", self.close_after_412_probability, 1.0),
+            ("ignored_if_match_probability", self.ignored_if_match_probability, 1.0),
             ("listing_lag_ms", self.listing_lag_ms, MAX_DELAY_MS),
         ];
         for latency in [self.write_latency, self.read_latency] {

@@ -250,7 +250,11 @@ impl<P: Persistence> SimulatedStore<P> {
             }
             match (&condition, state.catalog.objects.get(&key)) {
                 (Condition::Absent, Some(_)) => Err(StoreError::PreconditionFailed),
-                (Condition::Matches(_), None) => Err(StoreError::NoSuchKey),
+                (Condition::Matches(_), None)
+                    if !state.injector.draw(request.profile.ignored_if_match_probability) =>
+                {
+                    Err(StoreError::NoSuchKey)
+                }
                 (Condition::Matches(etag), Some(current)) if *etag != current.etag => {
                     Err(StoreError::PreconditionFailed)
                 }

@@ -15,7 +15,7 @@ pub use segment::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Manifest, Slot, StreamId};
+use crate::{Manifest, Slot, StreamId, version_record::ManifestVersion};
 
 /// Magic, format version and checksum, four bytes each. No version of any format changes them.
 pub(crate) const ENVELOPE_BYTES: usize = 12;
@@ -32,6 +32,8 @@ struct Format {
 const MANIFEST_FORMAT: Format = Format { name: "manifest", magic: *b"LNMF", version: 2 };
 const TRIM_FORMAT: Format = Format { name: "trim", magic: *b"LNTR", version: 1 };
 const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 };
+const VERSION_RECORD_FORMAT: Format =
+    Format { name: "version record", magic: *b"LNVR", version: 1 };
 
 const PLACEHOLDER_MAGIC: &[u8] = b"LNPH";
 
@@ -121,6 +123,14 @@ pub fn decode_manifest(
     }
     let manifest: Manifest = decode_value(MANIFEST_FORMAT, object)?;
     if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
+}
+
+pub(crate) fn encode_version_record(version: ManifestVersion) -> Bytes {
+    wrap_payload(VERSION_RECORD_FORMAT, &serialize_value(&version)).into()
+}
+
+pub(crate) fn decode_version_record(object: &[u8]) -> Result<ManifestVersion, DecodeError> {
+    decode_value(VERSION_RECORD_FORMAT, object)
 }
 
 /// Encodes a trim object. The trim only rises, so its bytes never repeat and need no nonce.

@@ -1,5 +1,6 @@
 //! The life cycle of a tenant, and the outcomes that routing reports.
 
+mod late_manifest_writes;
 mod listings;
 mod lost_manifests;
 

@@ -27,6 +27,9 @@ use crate::{
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
+const MISSING_KEY_DEFECT: &str = "the store ignores If-Match on a missing key, so a late write can \
+    recreate a lost manifest; nodes detect that with one more request for each manifest read, and two for each write";
+
 #[derive(Args)]
 pub struct CheckStoreArguments {
     #[command(flatten)]
@@ -42,6 +45,8 @@ pub struct CheckStoreArguments {
 #[derive(Serialize)]
 struct Report {
     checks: Vec<Check>,
+    /// The deviations from S3 that nodes compensate for.
+    defects: Vec<&'static str>,
     /// Absent if a check failed.
     measurements: Option<Measurements>,
     serve_flags: Vec<String>,
@@ -130,7 +135,9 @@ async fn check_store(
     let serve_flags = measurements.as_ref().map_or_else(Vec::new, |measurements| {
         [location_flags, measurements.get_serve_flags()].concat()
     });
-    Ok(Report { checks: checks.into(), measurements, serve_flags })
+    let defects =
+        Vec::from_iter(store.bucket.recreates_missing_keys().then_some(MISSING_KEY_DEFECT));
+    Ok(Report { checks: checks.into(), defects, measurements, serve_flags })
 }
 
 fn print_report(report: &Report) -> io::Result<()> {
@@ -140,6 +147,9 @@ fn print_report(report: &Report) -> io::Result<()> {
             None => writeln!(output, "ok      {name}")?,
             Some(error) => writeln!(output, "FAILED  {name}: {error}")?,
         }
+    }
+    for defect in &report.defects {
+        writeln!(output, "DEFECT  {defect}")?;
     }
     let Some(measurements) = &report.measurements else { return Ok(()) };
     let rows = measurements.list_latencies().map(|(name, latency)| {

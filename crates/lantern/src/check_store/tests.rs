@@ -122,3 +122,13 @@ async fn start_up_probe_refuses_a_store_without_start_after() {
         assert_eq!(is_refused, defect != Defect::None);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn ignored_if_match_on_a_missing_key_is_named_and_fails_no_check() {
+    for (ignored_if_match_probability, expected) in [(0.0, &[][..]), (1.0, &[MISSING_KEY_DEFECT])] {
+        let profile = FaultProfile { ignored_if_match_probability, ..FaultProfile::STANDARD };
+        let report = check_simulated_store(profile, Defect::None).await;
+        assert_eq!(report.defects, expected);
+        assert!(report.measurements.is_some());
+    }
+}
