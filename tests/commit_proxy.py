@@ -19,6 +19,7 @@ class CommitProxy(ThreadingHTTPServer):
         self.is_delayed = lambda body: False
         self.after_commit = lambda: None
         self.delayed_requests = []
+        self.reply_headers = {}
 
     def forward_request(self, *request):
         with contextlib.closing(http.client.HTTPConnection(self.target_address)) as connection:
@@ -57,6 +58,8 @@ class CommitHandler(BaseHTTPRequestHandler):
             self.server.after_commit()
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(content)))
+        for header in self.server.reply_headers.items():
+            self.send_header(*header)
         self.end_headers()
         self.wfile.write(content)
 

@@ -22,7 +22,7 @@ def create_error(status, outcome, retryable=False):
 
 
 @contextlib.contextmanager
-def serve_replies(*replies, owner_url=""):
+def serve_replies(*replies, owner_url="", database_id="first"):
     """Answers each POST with the next reply, or the result of calling it. Yields the URL and the request bodies."""
     request_bodies = []
 
@@ -39,6 +39,7 @@ def serve_replies(*replies, owner_url=""):
         def send_reply(self, status, body):
             self.send_response(status)
             self.send_header("Lantern-Owner", owner_url)
+            self.send_header("Lantern-Database", database_id)
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
@@ -134,6 +135,17 @@ def test_owner_is_followed_only_on_request_and_with_the_same_scheme(
         for _ in range(2):
             tenant.commit(Transaction().delete("a"))
     assert len(owner_requests) == expected_count
+
+
+@pytest.mark.parametrize("reply", [(200, {"position": 99}), create_error(401, "refused"), (403, "Forbidden")])
+def test_reply_of_another_server_at_the_followed_url_is_ignored(create_client, reply):
+    with (
+        serve_replies(reply, database_id="") as (owner_url, owner_requests),
+        serve_replies(COMMITTED, owner_url=owner_url) as (url, _),
+    ):
+        tenant = create_client(url, follow_owner=True).get_tenant("notes")
+        assert tenant.commit(Transaction().delete("a")) == COMMITTED[1]
+    assert (len(owner_requests), tenant.position) == (1, 5)
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])

@@ -130,9 +130,11 @@ export class Router {
     let failure: AttemptFailure | undefined;
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const attemptBody = await prepareBody(call, hasUnknownAttempt);
-      const url = session?.ownerUrl ?? (this.#urls[this.#urlIndex] as string);
+      const owner = session?.followedOwner;
+      const url = owner?.url ?? (this.#urls[this.#urlIndex] as string);
       const sendTime = performance.now();
-      const attempt = await this.#sendAttempt(call, attemptBody, url, Math.max(1, deadline - sendTime));
+      const timeoutMs = Math.max(1, deadline - sendTime);
+      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, owner?.databaseId);
       if ("result" in attempt) return attempt.result as T;
 
       const durationMs = performance.now() - sendTime;
@@ -147,7 +149,7 @@ export class Router {
       // A refusal says nothing about an earlier attempt.
       if (hasUnknownAttempt && details.outcome === "refused") details.outcome = "unknown";
       if (details.retryable) {
-        if (session) session.ownerUrl = undefined;
+        if (session) session.followedOwner = undefined;
         this.#leaveUrl(url, attempt.details.code !== "transport");
       }
       const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
@@ -174,10 +176,16 @@ export class Router {
     body: Buffer,
     url: string,
     timeoutMs: number,
+    expectedDatabaseId: string | undefined,
   ): Promise<{ result: unknown } | AttemptFailure> {
     try {
       const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
+      if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
       const reply = await this.pool.sendRequest(url, { method, path, body, headers }, timeoutMs);
+      const databaseId = reply.headers["lantern-database"]?.toString();
+      if (expectedDatabaseId && databaseId !== expectedDatabaseId) {
+        throw new TransportError(new Error(`the server is not a node of database ${expectedDatabaseId}`), true);
+      }
       const result = decodeReply(reply);
       if (!result) return createProxyFailure(url, reply.status, body);
       if (result.error) {
@@ -188,11 +196,11 @@ export class Router {
       if (session && !ignoresPosition) session.position = Math.max(session.position, result.position ?? 0);
       const clockHeader = reply.headers["lantern-clock"]?.toString();
       if (session && clockHeader) session.ownerId = this.clockSamples.recordHeader(clockHeader, sendTime);
-      const ownerHeader = reply.headers["lantern-owner"]?.toString() ?? "";
-      if (session && this.followsOwner && ownerHeader !== session.ownerUrl) {
+      if (session && this.followsOwner) {
+        const ownerUrl = normalizeUrl(reply.headers["lantern-owner"]?.toString() ?? "");
         // The token is never sent over a weaker scheme than the configured one.
-        const ownerUrl = normalizeUrl(ownerHeader);
-        session.ownerUrl = ownerUrl?.split(":")[0] === url.split(":")[0] ? ownerUrl : undefined;
+        const isUsable = ownerUrl && databaseId && ownerUrl.split(":")[0] === url.split(":")[0];
+        session.followedOwner = isUsable ? { url: ownerUrl, databaseId } : undefined;
       }
       return { result };
     } catch (error) {

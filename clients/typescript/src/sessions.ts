@@ -14,10 +14,16 @@ export interface TenantGeneration {
   vector_fields_generation?: number;
 }
 
+/** The `Lantern-Owner` and the `Lantern-Database` of a reply. */
+export interface FollowedOwner {
+  url: string;
+  databaseId: string;
+}
+
 /** What a client has learned about one tenant. */
 export interface TenantSession {
   position: number;
-  ownerUrl?: string;
+  followedOwner?: FollowedOwner;
   ownerId?: string;
   incarnation?: number;
   /** The last lookup of the vector fields, which holds only for its own incarnation. */

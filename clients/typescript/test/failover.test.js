@@ -18,16 +18,18 @@ function createError(status, outcome, retryable = false) {
 }
 
 /** Answers each POST with the next element of `replies`, which can be a promise. */
-async function serveReplies(context, replies, ownerUrl = "") {
-  const requestBodies = [];
+async function serveReplies(context, replies, ownerUrl = "", databaseId = "first") {
+  const headers = { "lantern-owner": ownerUrl, "lantern-database": databaseId };
+  const [requestBodies, databaseIds] = [[], []];
   const server = createServer(async (request, response) => {
+    if (request.method === "POST") databaseIds.push(request.headers["lantern-database"]);
     const reply = request.method === "GET" ? LOOKUP_REPLY : await replies[requestBodies.push(await text(request)) - 1];
-    if (reply) response.writeHead(reply[0], { "lantern-owner": ownerUrl }).end(JSON.stringify(reply[1]));
+    if (reply) response.writeHead(reply[0], headers).end(JSON.stringify(reply[1]));
     else request.socket.destroy();
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
-  return { url: `http://127.0.0.1:${server.address().port}`, requestBodies };
+  return { url: `http://127.0.0.1:${server.address().port}`, requestBodies, databaseIds };
 }
 
 for (const [name, replies, expectedClass] of [
@@ -87,6 +89,16 @@ test("the owner is followed only on request and with the same scheme", async (co
     const tenant = new Client(url, { timeoutMs, followOwner }).getTenant("notes");
     for (const id of "ab") await tenant.commit(new Transaction().delete(id));
     assert.equal(owner.requestBodies.length, expectedCount);
+  }
+});
+
+test("the reply of another server at the followed URL is ignored", async (context) => {
+  for (const reply of [[200, { position: 99 }], createError(401, "refused"), [403, "Forbidden"]]) {
+    const owner = await serveReplies(context, [reply], "", "second");
+    const { url } = await serveReplies(context, [COMMITTED], owner.url);
+    const tenant = new Client(url, { timeoutMs, followOwner: true }).getTenant("notes");
+    assert.deepEqual(await tenant.commit(new Transaction().delete("a")), COMMITTED[1]);
+    assert.deepEqual([owner.databaseIds, tenant.position], [["first"], 5]);
   }
 });
 

@@ -11,6 +11,7 @@ use crate::{ApiError, Epoch, abbreviate_text, check_request_id};
 pub const INCARNATION_HEADER: &str = "lantern-incarnation";
 pub const DROP_GENERATION_HEADER: &str = "lantern-drop-generation";
 pub const CLOCK_HEADER: &str = "lantern-clock";
+pub const DATABASE_HEADER: &str = "lantern-database";
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
 /// The most entries of a `Lantern-Clock` request header.

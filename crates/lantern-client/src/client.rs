@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, CLOCK_HEADER, ClockSample, ErrorResponse, Outcome, RequestConditions, TenantList,
-    TenantName,
+    ApiError, CLOCK_HEADER, ClockSample, DATABASE_HEADER, ErrorResponse, Outcome,
+    RequestConditions, TenantList, TenantName,
 };
 use parking_lot::Mutex;
 use reqwest::{Certificate, Method, StatusCode, Url, header};
@@ -26,7 +26,7 @@ use crate::{
     Error, TenantClient,
     changes::CallKind,
     probes::{PROBE_INTERVAL, PROBE_TIMEOUT, Probes},
-    session::{ClockSamples, TenantSession},
+    session::{ClockSamples, FollowedOwner, TenantSession},
 };
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
@@ -215,8 +215,9 @@ impl Client {
         let mut previous_error = None;
         loop {
             let url_index = self.0.url_index.load(Relaxed);
-            let owner_url = call.session.and_then(|session| session.lock().owner_url.clone());
-            let base_url = owner_url.as_ref().unwrap_or(&self.0.urls[url_index]);
+            let owner = call.session.and_then(|session| session.lock().followed_owner.clone());
+            let base_url = owner.as_ref().map_or(&self.0.urls[url_index], |owner| &owner.url);
+            let database_id = owner.as_ref().map(|owner| owner.database_id.as_str());
             call.record_pending_request();
             if let (CallKind::Query, Some(session)) = (call.kind, call.session) {
                 let owner_id = session.lock().owner_id;
@@ -224,7 +225,7 @@ impl Client {
                     Some(self.0.clock_samples.lock().create_echoes(owner_id));
             }
             let send_time = Instant::now();
-            let mut failure = match self.send_attempt(call, base_url, deadline).await {
+            let mut failure = match self.send_attempt(call, base_url, database_id, deadline).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
@@ -247,7 +248,7 @@ impl Client {
                 return Err(failure.error);
             }
             if let Some(session) = call.session {
-                session.lock().owner_url = None;
+                session.lock().followed_owner = None;
             }
             self.leave_url(base_url, failure.error.get_code().is_some());
             let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
@@ -278,6 +279,7 @@ impl Client {
         &self,
         call: &Call<'_>,
         base_url: &Url,
+        database_id: Option<&str>,
         deadline: Instant,
     ) -> Result<T, AttemptFailure> {
         let create_failure =
@@ -289,17 +291,19 @@ impl Client {
         let health_url = join_url(base_url, &["healthz"]);
         tokio::select! {
             biased;
-            result = self.exchange_messages(call, base_url, deadline) => result,
+            result = self.exchange_messages(call, base_url, database_id, deadline) => result,
             () = self.0.probes.wait_for_failure(&self.0.http_client, health_url) => {
                 Err(create_failure(Outcome::Unknown, "the node does not answer /healthz"))
             }
         }
     }
 
+    /// With a `database_id`, only a node of that database may execute or answer the request.
     async fn exchange_messages<T: DeserializeOwned>(
         &self,
         call: &Call<'_>,
         base_url: &Url,
+        database_id: Option<&str>,
         deadline: Instant,
     ) -> Result<T, AttemptFailure> {
         let create_failure =
@@ -315,6 +319,7 @@ impl Client {
         let (request, send_time) =
             (self.0.http_client.request(call.method.clone(), url), Instant::now());
         let response = (call.conditions.format_headers())
+            .chain(database_id.map(|id| (DATABASE_HEADER, id.to_owned())))
             .fold(request, |request, (name, value)| request.header(name, value))
             .header(header::CONTENT_TYPE, "application/json")
             .body(call.body.clone())
@@ -323,11 +328,17 @@ impl Client {
             .await
             .map_err(convert_error)?;
         let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        if let Some(id) = database_id.filter(|id| get_header(DATABASE_HEADER) != Some(id)) {
+            let message = format!("the server is not a node of database {id}");
+            return Err(create_failure(Outcome::Unknown, message.into()));
+        }
         if let (true, Some(session)) = (self.0.options.follow_owner, call.session) {
             // The token is never sent over a weaker scheme than the configured one.
-            session.lock().owner_url = (get_header("lantern-owner"))
+            session.lock().followed_owner = (get_header("lantern-owner"))
                 .and_then(|url| parse_url(url).ok())
-                .filter(|url| url.scheme() == base_url.scheme());
+                .filter(|url| url.scheme() == base_url.scheme())
+                .zip(get_header(DATABASE_HEADER).filter(|id| !id.is_empty()))
+                .map(|(url, id)| FollowedOwner { url, database_id: id.to_owned() });
         }
         let clock = get_header(CLOCK_HEADER).and_then(|text| text.parse::<ClockSample>().ok());
         if let (Some(clock), Some(session)) = (clock, call.session) {

@@ -10,11 +10,18 @@ const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
 const MAX_PINNED_POSITION_COUNT: usize = 1024;
 const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
 
+/// The `Lantern-Owner` and the `Lantern-Database` of a reply.
+#[derive(Clone)]
+pub(crate) struct FollowedOwner {
+    pub(crate) url: Url,
+    pub(crate) database_id: String,
+}
+
 /// What the client has learned about one tenant.
 #[derive(Default)]
 pub(crate) struct TenantSession {
     pub(crate) position: Position,
-    pub(crate) owner_url: Option<Url>,
+    pub(crate) followed_owner: Option<FollowedOwner>,
     pub(crate) owner_id: Option<u64>,
     pub(crate) incarnation: Option<Epoch>,
     /// The request ids that are in flight or have an unknown outcome, each with the incarnation

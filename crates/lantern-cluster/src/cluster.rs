@@ -216,6 +216,10 @@ impl Cluster {
         state.peers.clear();
     }
 
+    pub fn get_database_id(&self) -> &str {
+        &self.0.database_id
+    }
+
     pub fn get_local(&self) -> &Peer {
         &self.0.local
     }

@@ -70,6 +70,10 @@ impl NodeReport {
 }
 
 impl Node {
+    pub fn get_database_id(&self) -> &str {
+        self.0.context.cluster.get_database_id()
+    }
+
     /// Starts to measure a client's request for the cluster status, if it is a commit or a query.
     pub fn start_request_timer(&self, operation: &TenantOperation) -> Option<RequestTimer<'_>> {
         self.0.traffic.start_timer(operation)

@@ -1,9 +1,9 @@
-//! Who may send a request: the origin check and authentication.
+//! Who may send a request: the checks of its database and its origin, and authentication.
 
 use std::sync::{Arc, LazyLock};
 
-use axum::http::{HeaderName, header, request::Parts};
-use lantern_api::{ApiError, ErrorCode, check_loopback_host, check_origin};
+use axum::http::{HeaderName, HeaderValue, header, request::Parts};
+use lantern_api::{ApiError, DATABASE_HEADER, ErrorCode, check_loopback_host, check_origin};
 
 use crate::{ServerState, token::Claims};
 
@@ -12,6 +12,7 @@ static UNRESTRICTED_CLAIMS: LazyLock<Arc<Claims>> =
 
 /// Returns what the sender of a request may do.
 pub(crate) fn authenticate(state: &ServerState, request: &Parts) -> Result<Arc<Claims>, ApiError> {
+    check_database_id(state, request)?;
     check_origin(request)?;
     let verifier = state.credentials.token_verifier.load();
     let Some(verifier) = verifier.as_ref() else {
@@ -30,6 +31,21 @@ pub(crate) fn authenticate(state: &ServerState, request: &Parts) -> Result<Arc<C
         Err("the request needs the header `Authorization: Bearer TOKEN`".into())
     };
     result.map_err(|message| ApiError::new(ErrorCode::Unauthenticated, message))
+}
+
+/// A node also starts with a damaged `database_id`, which can have any length and characters.
+pub(crate) fn encode_database_id(database_id: &str) -> HeaderValue {
+    let bytes = Vec::from_iter(database_id.bytes().filter(u8::is_ascii_alphanumeric).take(64));
+    HeaderValue::try_from(bytes).expect("letters and digits are a header value")
+}
+
+/// The address of a node that has left can pass to a node of another database.
+fn check_database_id(state: &ServerState, request: &Parts) -> Result<(), ApiError> {
+    if request.headers.get(DATABASE_HEADER).is_some_and(|id| id != state.database_id) {
+        let message = "this node does not serve the database in the header Lantern-Database";
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    }
+    Ok(())
 }
 
 pub(crate) fn get_header(request: &Parts, name: HeaderName) -> Option<&str> {

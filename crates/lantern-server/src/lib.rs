@@ -74,6 +74,7 @@ pub enum ServerError {
 /// What the request handlers share.
 pub(crate) struct ServerState {
     node: Node,
+    database_id: axum::http::HeaderValue,
     credentials: Arc<Credentials>,
     peer_secret: PeerSecret,
     metrics: HttpMetrics,
@@ -134,6 +135,7 @@ impl Server {
         let node =
             Node::start(node_options, runtime.clone(), bucket.clone(), Arc::new(transport)).await?;
         let state = Arc::new(ServerState {
+            database_id: access::encode_database_id(node.get_database_id()),
             node,
             credentials,
             peer_secret,

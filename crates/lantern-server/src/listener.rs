@@ -160,7 +160,13 @@ impl Service<Request<Incoming>> for RequestService {
         if request.uri().path() == PEER_PATH {
             self.is_peer.store(true, Relaxed);
         }
-        dispatch_request(self.state.clone(), request.map(Body::new)).map(Ok).boxed()
+        let database_id = self.state.database_id.clone();
+        dispatch_request(self.state.clone(), request.map(Body::new))
+            .map(|mut response| {
+                response.headers_mut().insert(lantern_api::DATABASE_HEADER, database_id);
+                Ok(response)
+            })
+            .boxed()
     }
 }
 

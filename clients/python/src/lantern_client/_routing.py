@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 import orjson
 
 from ._encoding import describe_failed_operation
-from ._sessions import ClockSamples, PendingRequests, TenantSession, VectorFields
+from ._sessions import ClockSamples, FollowedOwner, PendingRequests, TenantSession, VectorFields
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
 T = TypeVar("T")
@@ -125,6 +125,7 @@ class RetryState(Generic[T]):
         self._router = router
         self._call = call
         self._url = ""
+        self._owner: FollowedOwner | None = None
         self._backoff = INITIAL_BACKOFF_SECONDS
         self._send_time = 0.0
         self._drop_generation: int | None = None
@@ -177,7 +178,9 @@ class RetryState(Generic[T]):
             headers["Lantern-Drop-Generation"] = str(generation)
         if self._idempotency_key:
             headers["Idempotency-Key"] = self._idempotency_key
-        self._url = (session.owner_url if session else None) or self._router.urls[self._router.url_index]
+        self._url, self._owner = self._router.urls[self._router.url_index], session.followed_owner if session else None
+        if self._owner:
+            self._url, headers["Lantern-Database"] = self._owner
         self._send_time = time.monotonic()
         if self._incarnation is not None:
             headers["Lantern-Incarnation"] = str(self._incarnation)
@@ -191,6 +194,9 @@ class RetryState(Generic[T]):
 
     def decode_reply(self, reply: Reply) -> T:
         """Returns the body of a successful reply. Raises `AttemptError` for any other."""
+        if self._owner and reply.headers.get("lantern-database") != self._owner.database_id:
+            cause = ValueError(f"the server is not a node of database {self._owner.database_id}")
+            raise TransportError(cause, was_sent=True)
         try:
             body = orjson.loads(reply.body)
         except orjson.JSONDecodeError:
@@ -222,7 +228,7 @@ class RetryState(Generic[T]):
         error = self._convert_failure(failure)
         if error.details.get("retryable"):
             if self._call.session:
-                self._call.session.owner_url = None
+                self._call.session.followed_owner = None
             self._router.leave_url(self._url, has_replied=isinstance(failure, AttemptError))
             retry_after = failure.retry_after if isinstance(failure, AttemptError) else 0
             delay = retry_after + self._backoff * random.random()
@@ -285,11 +291,11 @@ class RetryState(Generic[T]):
             session.observe_position(body.get("position", 0))
         if clock := headers.get("lantern-clock"):
             session.owner_id = self._router.clock_samples.record_header(clock, self._send_time)
-        owner_url = headers.get("lantern-owner")
-        if self._router.follow_owner and owner_url != session.owner_url:
+        owner = FollowedOwner(headers.get("lantern-owner", "").rstrip("/"), headers.get("lantern-database", ""))
+        if self._router.follow_owner and owner != session.followed_owner:
             # The token is never sent over a weaker scheme than the configured one.
-            is_usable = owner_url and is_valid_url(owner_url) and urlsplit(owner_url)[0] == urlsplit(self._url)[0]
-            session.owner_url = owner_url.rstrip("/") if owner_url and is_usable else None
+            is_usable = is_valid_url(owner.url) and urlsplit(owner.url)[0] == urlsplit(self._url)[0]
+            session.followed_owner = owner if is_usable and owner.database_id else None
 
     def _convert_failure(self, failure: "AttemptError | TransportError") -> LanternError:
         cause = failure.__cause__

@@ -28,13 +28,20 @@ class VectorFields(NamedTuple):
     incarnation: int | None = None
 
 
+class FollowedOwner(NamedTuple):
+    """The `Lantern-Owner` and the `Lantern-Database` of a reply."""
+
+    url: str
+    database_id: str
+
+
 class TenantSession:
     """What a client has learned about one tenant."""
 
     def __init__(self, path: str) -> None:
         self.path = path
         self.position = 0
-        self.owner_url: str | None = None
+        self.followed_owner: FollowedOwner | None = None
         self.owner_id: str | None = None
         self.incarnation: int | None = None
         self.vector_fields = VectorFields()

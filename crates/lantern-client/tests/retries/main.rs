@@ -2,6 +2,8 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod followed_owners;
+
 use std::{
     sync::{
         Arc,
