@@ -331,3 +331,12 @@ def test_rebuilt_transaction_is_replayed_after_its_field_became_a_vector(tenant)
     assert commit_array([1 / 3, 2])["position"] == position
     with pytest.raises(RefusedError, match="request_id_reused"):
         commit_array([1 / 3, 3])
+
+
+def test_request_id_of_a_copy_is_resolved_in_its_target(proxy, tenant):
+    proxy.interrupt = lambda: setattr(proxy, "refuses", True)
+    with pytest.raises(UnknownOutcomeError) as failure:
+        tenant.copy(f"{tenant.name}-copy")
+    proxy.refuses = False
+    for get_status in (tenant.get_request_status, tenant.resolve, tenant.resolve):
+        assert get_status(failure.value.request_id)["outcome"] == "committed"

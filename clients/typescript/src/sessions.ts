@@ -29,6 +29,8 @@ export interface TenantSession {
   /** The last lookup of the vector fields, which holds only for its own incarnation. */
   vectorFields?: TenantGeneration;
   pendingRequests: PendingRequests;
+  /** By request id, the names of the targets of this tenant's copies. */
+  copyTargets?: Map<string, string>;
   /** By position, the ids of the pins that `pinSnapshot` has created. */
   snapshotPinIds?: Map<number, string[]>;
 }
@@ -41,6 +43,10 @@ export function insertBounded<Key, Value>(map: Map<Key, Value>, key: Key, value:
 
 export function addPendingRequest(requests: PendingRequests, requestId: string, incarnation: number): void {
   insertBounded(requests, requestId, incarnation, MAX_PENDING_REQUEST_COUNT);
+}
+
+export function addCopyTarget(session: TenantSession, requestId: string, target: string): void {
+  insertBounded((session.copyTargets ??= new Map<string, string>()), requestId, target, MAX_PENDING_REQUEST_COUNT);
 }
 
 export function addSnapshotPin(session: TenantSession, position: number, pinId: string): void {

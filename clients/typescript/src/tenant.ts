@@ -6,7 +6,8 @@ import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./enco
 import { LoadCommits } from "./load-commits.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import type { Call, Router } from "./routing.js";
-import { addSnapshotPin, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
+import { addCopyTarget, addSnapshotPin } from "./sessions.js";
+import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
 import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
 
@@ -84,7 +85,9 @@ export class Tenant {
 
   /** Creates the independent tenant `target` with the present state, or that at `position` or `time`. */
   async copy(target: string, options: api.RestoreOptions = {}): Promise<api.PositionResponse> {
-    return this.#client.getTenant(target).#sendRestore(`${this.#path}/copy`, { ...options, target });
+    const { requestId = generateRequestId() } = options;
+    addCopyTarget(this.#session, requestId, target);
+    return this.#client.getTenant(target).#sendRestore(`${this.#path}/copy`, { ...options, requestId, target });
   }
 
   /** Returns the changes after the position `after`. It waits up to `waitMs` if there are none. */
@@ -145,15 +148,17 @@ export class Tenant {
 
   /** Decides `requestId`: unless it has committed, it is aborted and can never commit. */
   async resolve(requestId: string): Promise<api.RequestStatus> {
-    const call = this.#createCall("POST", "/resolve", { body: encodeJson({ request_id: requestId }), requestId });
-    return this.#changes.sendWithIncarnation(call, requestId, this.#session.pendingRequests);
+    const tenant = this.#findRequestTenant(requestId);
+    const call = tenant.#createCall("POST", "/resolve", { body: encodeJson({ request_id: requestId }), requestId });
+    return tenant.#changes.sendWithIncarnation(call, requestId, tenant.#session.pendingRequests);
   }
 
   /** Looks up `requestId` without deciding it. */
   async getRequestStatus(requestId: string): Promise<api.RequestStatus> {
-    const incarnation = this.#session.pendingRequests.get(requestId);
+    const tenant = this.#findRequestTenant(requestId);
+    const incarnation = tenant.#session.pendingRequests.get(requestId);
     const getHeaders = (): Record<string, string> => (incarnation ? { "lantern-incarnation": `${incarnation}` } : {});
-    return this.#sendCall("GET", `/requests/${encodePathSegment("requestId", requestId)}`, { getHeaders });
+    return tenant.#sendCall("GET", `/requests/${encodePathSegment("requestId", requestId)}`, { getHeaders });
   }
 
   /** Runs `queries` at one position: the tracked one or a later one, unless `options` say otherwise. */
@@ -246,6 +251,12 @@ export class Tenant {
     }
     // The reply repeats `position`, which the tenant may never have reached.
     return this.#sendChange("DELETE", `/snapshots/${position}`, { ignoresPosition: true });
+  }
+
+  /** Returns the tenant that records `requestId`, which for a copy is its target. */
+  #findRequestTenant(requestId: string): Tenant {
+    const target = this.#session.copyTargets?.get(requestId);
+    return target && !this.#session.pendingRequests.has(requestId) ? this.#client.getTenant(target) : this;
   }
 
   /** Sends a request that replaces the state of this tenant. That of a copy has the `path` of its source. */

@@ -120,3 +120,13 @@ for (const signal of ["SIGKILL", "SIGSTOP"]) {
     assert.equal((await tenant.describe()).row_count, 1001);
   });
 }
+
+test("the request id of a copy is resolved in its target", async (context) => {
+  const cluster = await startCluster(1);
+  context.after(() => cluster.stop());
+  const tenant = new Client(cluster.urls, { timeoutMs }).getTenant("notes");
+  await tenant.putSchema();
+  await tenant.copy("target", { requestId: "copy" });
+  assert.equal((await tenant.resolve("copy")).outcome, "committed");
+  assert.equal((await tenant.getRequestStatus("copy")).outcome, "committed");
+});

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_api::{ClockEcho, ClockSample, Epoch, Position};
+use lantern_api::{ClockEcho, ClockSample, Epoch, Position, TenantName};
 use reqwest::Url;
 use tokio::time::Instant;
 
@@ -27,6 +27,8 @@ pub(crate) struct TenantSession {
     /// The request ids that are in flight or have an unknown outcome, each with the incarnation
     /// that it was sent to.
     pub(crate) pending_requests: BTreeMap<String, Epoch>,
+    /// The targets of this tenant's copies, by request id.
+    pub(crate) copy_targets: BTreeMap<String, TenantName>,
     /// The ids of the pins that `pin_snapshot` has created.
     pub(crate) snapshot_pin_ids: BTreeMap<Position, Vec<String>>,
 }
@@ -44,6 +46,13 @@ impl TenantSession {
         if let Some(ids) = self.snapshot_pin_ids.get_mut(&position).filter(|ids| ids.len() > 1) {
             ids.retain(|id| id != pin_id);
         }
+    }
+
+    pub(crate) fn add_copy_target(&mut self, request_id: &str, target: TenantName) {
+        if self.copy_targets.len() >= MAX_PENDING_REQUEST_COUNT {
+            self.copy_targets.pop_first();
+        }
+        self.copy_targets.insert(request_id.to_owned(), target);
     }
 
     pub(crate) fn add_pending_request(&mut self, request_id: &str, incarnation: Epoch) {

@@ -155,18 +155,30 @@ impl TenantClient {
     /// Settles `request_id`: unless it has committed, it is aborted and can never commit.
     pub async fn resolve(&self, request_id: &str) -> Result<RequestStatus, Error> {
         let request = ResolveRequest { request_id: request_id.to_owned() };
-        Ok(self
-            .observe_status(self.send_request("resolve", request_id, encode_body(&request)).await?))
+        let tenant = self.find_request_tenant(request_id);
+        let status = tenant.send_request("resolve", request_id, encode_body(&request)).await?;
+        Ok(tenant.observe_status(status))
     }
 
     /// Looks up `request_id` without settling it.
     pub async fn get_request_status(&self, request_id: &str) -> Result<RequestStatus, Error> {
         check_path_segment("request_id", request_id)?;
-        let mut call = self.create_call(Method::GET, &["requests", request_id]);
+        let tenant = self.find_request_tenant(request_id);
+        let mut call = tenant.create_call(Method::GET, &["requests", request_id]);
         call.conditions.incarnation =
-            (self.session.lock().pending_requests.get(request_id).copied())
-                .or(self.commit_generation.map(|generation| generation.incarnation));
-        Ok(self.observe_status(self.client.send(call).await?))
+            (tenant.session.lock().pending_requests.get(request_id).copied())
+                .or(tenant.commit_generation.map(|generation| generation.incarnation));
+        Ok(tenant.observe_status(self.client.send(call).await?))
+    }
+
+    /// Returns the tenant that records `request_id`, which for a copy is its target.
+    fn find_request_tenant(&self, request_id: &str) -> Self {
+        let target = self.session.lock().copy_targets.get(request_id).cloned();
+        let is_pending = self.session.lock().pending_requests.contains_key(request_id);
+        match target {
+            Some(target) if !is_pending => self.client.get_tenant(target),
+            _ => self.clone(),
+        }
     }
 
     /// Runs `request` at this client's position or later, unless it has `at_position` or `at_time`.

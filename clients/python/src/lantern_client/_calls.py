@@ -206,6 +206,7 @@ class BaseTenant:
         call.session = BaseTenant(self._client, target)._session
         call.request_id, call.absent_incarnation_key = request_id, "next_incarnation"
         call.pending_requests = call.session.pending_requests
+        self._session.add_copy_target(request_id, target)
         return call
 
     @define_method
@@ -274,15 +275,17 @@ class BaseTenant:
     @define_method
     def resolve(self, request_id: str) -> Call[RequestStatus]:
         """Decides `request_id`: unless it has committed, it is aborted and can never commit."""
-        call = self._create_call("POST", "/resolve", encode_json({"request_id": request_id}))
-        call.kind, call.request_id, call.pending_requests = "request", request_id, self._session.pending_requests
+        tenant = self._find_request_tenant(request_id)
+        call = tenant._create_call("POST", "/resolve", encode_json({"request_id": request_id}))
+        call.kind, call.request_id, call.pending_requests = "request", request_id, tenant._session.pending_requests
         return call
 
     @define_method
     def get_request_status(self, request_id: str) -> Call[RequestStatus]:
         """Looks up `request_id` without deciding it."""
-        call = self._create_call("GET", f"/requests/{encode_path_segment('request_id', request_id)}")
-        call.request_id, call.pending_requests = request_id, self._session.pending_requests
+        tenant = self._find_request_tenant(request_id)
+        call = tenant._create_call("GET", f"/requests/{encode_path_segment('request_id', request_id)}")
+        call.request_id, call.pending_requests = request_id, tenant._session.pending_requests
         return call
 
     @define_method
@@ -364,6 +367,11 @@ class BaseTenant:
     @define_method
     def _look_up_incarnation(self) -> Call[dict[str, Any]]:
         return self._create_call("GET", "/incarnation")
+
+    def _find_request_tenant(self, request_id: str) -> "BaseTenant":
+        """Returns the tenant that records `request_id`, which for a copy is its target."""
+        target = self._session.copy_targets.get(request_id)
+        return BaseTenant(self._client, target) if target and request_id not in self._session.pending_requests else self
 
     def _add_min_position(self, options: QueryOptions) -> QueryOptions:
         if options.get("at_position") is not None or options.get("at_time") or options.get("linearizable"):

@@ -46,6 +46,8 @@ class TenantSession:
         self.incarnation: int | None = None
         self.vector_fields = VectorFields()
         self.pending_requests = PendingRequests()
+        # By request id, the names of the targets of this tenant's copies.
+        self.copy_targets: OrderedDict[str, str] = OrderedDict()
         # By position, the ids of the pins that `pin_snapshot` has created.
         self.snapshot_pin_ids: dict[int, list[str]] = {}
         self._lock = threading.Lock()
@@ -56,6 +58,11 @@ class TenantSession:
 
     def forget_incarnation(self) -> None:
         self.incarnation = None
+
+    def add_copy_target(self, request_id: str, target: str) -> None:
+        self.copy_targets[request_id] = target
+        if len(self.copy_targets) > MAX_PENDING_REQUEST_COUNT:
+            self.copy_targets.popitem(last=False)
 
     def add_snapshot_pin(self, position: int, pin_id: str) -> None:
         with self._lock:

@@ -46,6 +46,7 @@ impl TenantClient {
 
     /// Creates the independent tenant `request.target`, and returns its first position.
     pub async fn copy(&self, request: &CopyRequest) -> Result<Position, Error> {
+        self.session.lock().add_copy_target(&request.request_id, request.target.clone());
         let target = self.client.get_tenant(request.target.clone());
         let mut call = self.create_restore_call("copy", &request.request_id, request);
         (call.session, call.target) = (Some(&*target.session), Some(target.name.as_str()));

@@ -297,3 +297,26 @@ async fn all_requests_for_a_snapshot_pin_name_one_id() {
     let requests = requests.lock();
     assert!(requests[1] == requests[2] && requests[1] == requests[4], "{requests:?}");
 }
+
+#[tokio::test]
+async fn request_id_of_a_copy_is_resolved_in_its_target() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback(async |request: Parts, _body: String| {
+        let reply = match Vec::from_iter(request.uri.path().split('/'))[3..5] {
+            ["b", "resolve" | "requests"] => json!({"outcome": "committed", "position": 7}),
+            [_, "resolve" | "requests"] => json!({"outcome": "aborted"}),
+            [_, "copy"] => json!({"position": 7}),
+            _ => json!({"incarnation": 1, "drop_generation": 0}),
+        };
+        reply.to_string()
+    });
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let tenant = create_tenant(ClientOptions::new([url]));
+    let request = serde_json::from_value(json!({"request_id": "x", "target": "b"})).unwrap();
+    let position = tenant.copy(&request).await.unwrap();
+    let expected = lantern_api::RequestStatus::Committed { position };
+    assert_eq!(tenant.resolve("x").await.unwrap(), expected);
+    assert_eq!(tenant.get_request_status("x").await.unwrap(), expected);
+    assert_eq!(tenant.get_position().0, 0);
+}
