@@ -76,6 +76,7 @@ pub struct Client(Arc<ClientState>);
 
 struct ClientState {
     http_client: reqwest::Client,
+    headers: Mutex<header::HeaderMap>,
     request_permits: Semaphore,
     probes: Probes,
     options: ClientOptions,
@@ -131,15 +132,7 @@ impl Client {
         let pem = options.ca_certificates.as_deref().unwrap_or_default();
         let certificates = Certificate::from_pem_bundle(pem)
             .map_err(|error| Error::Configuration(format!("ca_certificates: {error}")))?;
-        let mut headers = header::HeaderMap::new();
-        if let Some(token) = &options.token {
-            let mut value = header::HeaderValue::try_from(format!("Bearer {}", token.trim()))
-                .map_err(|_| Error::Configuration("token has a control character".into()))?;
-            value.set_sensitive(true);
-            headers.insert(header::AUTHORIZATION, value);
-        }
         let http_client = reqwest::Client::builder()
-            .default_headers(headers)
             .tls_certs_merge(certificates)
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
@@ -150,8 +143,9 @@ impl Client {
             .http2_keep_alive_timeout(PROBE_TIMEOUT)
             .build()
             .map_err(|error| Error::Configuration(error.to_string()))?;
-        Ok(Self(Arc::new(ClientState {
+        let client = Self(Arc::new(ClientState {
             http_client,
+            headers: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             probes: Probes::default(),
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
@@ -160,7 +154,21 @@ impl Client {
             urls,
             options,
             sessions: Mutex::default(),
-        })))
+        }));
+        if let Some(token) = &client.0.options.token {
+            client.set_token(token)?;
+        }
+        Ok(client)
+    }
+
+    /// Replaces the bearer token, for example before it expires. Unlike a new client, this one still
+    /// knows which request ids have an unknown outcome.
+    pub fn set_token(&self, token: &str) -> Result<(), Error> {
+        let mut value = header::HeaderValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| Error::Configuration("token has a control character".into()))?;
+        value.set_sensitive(true);
+        self.0.headers.lock().insert(header::AUTHORIZATION, value);
+        Ok(())
     }
 
     /// Returns the handle of a tenant, without a request.
@@ -316,8 +324,8 @@ impl Client {
         for (name, value) in &call.parameters {
             url.query_pairs_mut().append_pair(name, value);
         }
-        let (request, send_time) =
-            (self.0.http_client.request(call.method.clone(), url), Instant::now());
+        let (headers, send_time) = (self.0.headers.lock().clone(), Instant::now());
+        let request = self.0.http_client.request(call.method.clone(), url).headers(headers);
         let response = (call.conditions.format_headers())
             .chain(database_id.map(|id| (DATABASE_HEADER, id.to_owned())))
             .fold(request, |request, (name, value)| request.header(name, value))

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use lantern_api::TenantName;
+use lantern_api::{Outcome, TenantName};
 use lantern_client::{Client, ClientOptions, TenantClient};
 
 #[derive(Args)]
@@ -44,6 +44,11 @@ impl ConnectionArguments {
             ..ClientOptions::new(self.url)
         })?)
     }
+}
+
+pub fn has_unknown_outcome(error: &anyhow::Error) -> bool {
+    (error.downcast_ref::<lantern_client::Error>())
+        .is_some_and(|error| error.get_outcome() == Outcome::Unknown)
 }
 
 /// The flags of a command that works on one tenant.

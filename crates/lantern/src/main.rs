@@ -103,6 +103,9 @@ fn main() -> ExitCode {
         Err(error) if output::is_closed_output(&error) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
+            if connection::has_unknown_outcome(&error) {
+                eprintln!("outcome unknown: the request may have taken effect, or may still do so");
+            }
             ExitCode::FAILURE
         }
     }

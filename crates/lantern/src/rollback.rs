@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::Args;
-use lantern_api::{CopyRequest, Position, RestoreRequest, TenantName};
+use lantern_api::{CopyRequest, Outcome, Position, RestoreRequest, TenantName};
 use lantern_client::{TenantClient, generate_request_id};
 
 #[derive(Args)]
@@ -42,7 +42,8 @@ pub async fn copy_tenant(
 ) -> Result<()> {
     let (request_id, position) = (generate_request_id(), position.map(Position));
     let request = CopyRequest { request_id, target, position, time };
-    tenant.copy(&request).await?;
+    (tenant.copy(&request).await)
+        .map_err(|error| add_request_id(error, &request.request_id, &request.target))?;
     Ok(writeln!(io::stdout(), "created tenant {}", request.target)?)
 }
 
@@ -79,11 +80,26 @@ pub async fn undelete_tenant(tenant: TenantClient, _: UndeleteArguments) -> Resu
 }
 
 async fn restore_tenant(tenant: &TenantClient, request: RestoreRequest) -> Result<Position> {
-    let position = tenant.restore(&request).await?;
+    let position = (tenant.restore(&request).await)
+        .map_err(|error| add_request_id(error, &request.request_id, tenant.get_name()))?;
     writeln!(
         io::stdout(),
         "restored tenant {}, at the new position {position}",
         tenant.get_name()
     )?;
     Ok(position)
+}
+
+/// Names what an operator needs to resolve a request whose outcome is unknown.
+fn add_request_id(
+    error: lantern_client::Error,
+    request_id: &str,
+    tenant: &TenantName,
+) -> anyhow::Error {
+    match error.get_outcome() {
+        Outcome::Unknown => {
+            anyhow::Error::new(error).context(format!("request_id {request_id} of tenant {tenant}"))
+        }
+        _ => error.into(),
+    }
 }

@@ -320,3 +320,24 @@ async fn request_id_of_a_copy_is_resolved_in_its_target() {
     assert_eq!(tenant.get_request_status("x").await.unwrap(), expected);
     assert_eq!(tenant.get_position().0, 0);
 }
+
+#[tokio::test]
+async fn outcome_stays_unknown_with_a_new_token() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = create_router().fallback(async |request: Parts, _body: String| {
+        match request.headers["authorization"] == "Bearer new" {
+            true => (StatusCode::FORBIDDEN, create_error_reply(ErrorCode::Forbidden).1),
+            false => (StatusCode::FORBIDDEN, b"<html>".to_vec()),
+        }
+    });
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let options = ClientOptions { token: Some("old".into()), ..ClientOptions::new([url]) };
+    let client = Client::new(options).unwrap();
+    let (tenant, commit) = (client.get_tenant("a".parse().unwrap()), Transaction::new().into());
+    for expected_code in [None, Some(ErrorCode::Forbidden)] {
+        let error = tenant.commit(&commit).await.unwrap_err();
+        assert_eq!((error.get_code(), error.get_outcome()), (expected_code, Outcome::Unknown));
+        client.set_token("new").unwrap();
+    }
+}
