@@ -201,3 +201,19 @@ def test_omitted_language_and_metric_are_the_declared_ones(tenant):
     assert tenant.describe()["schema"]["text"] == {"text": {"language": "french"}}
     LanternVectorStore(tenant, TableEmbeddings())
     assert tenant.describe()["schema"]["vectors"]["embedding"]["metric"] == "dot"
+
+
+def test_documents_without_ids_are_stored_once_if_they_are_added_again_after_an_unknown_outcome(cluster, tenant):
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        store, texts = LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()), list(VECTORS)
+        proxy.is_delayed = lambda body: b'"lease"' in body
+        for start in (0, 2):
+            with pytest.raises(UnknownOutcomeError, match=f"at index {2 - start}"):
+                store.add_texts(texts[start:], batch_size=2)
+            proxy.deliver_commits()
+        proxy.is_delayed = lambda body: False
+        row_ids = store.add_texts(texts[2:])
+        assert [document.page_content for document in store.get_by_ids(row_ids)] == texts[2:]
+        assert tenant.describe()["row_count"] == 4
+        store.add_texts(texts[2:])
+        assert tenant.describe()["row_count"] == 6

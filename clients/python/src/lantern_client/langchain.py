@@ -1,5 +1,7 @@
 """A LangChain vector store. It needs the extra `lantern-client[langchain]`."""
 
+import contextlib
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
@@ -21,6 +23,7 @@ T = TypeVar("T")
 
 MAX_ID_COUNT = 10_000
 DEFAULT_BATCH_SIZE = 500
+MAX_UNKNOWN_BATCH_COUNT = 256
 # The reciprocal rank fusion of a row that is first on both sides.
 MAX_FUSED_SCORE = 2 / 61
 
@@ -65,6 +68,8 @@ class LanternVectorStore(VectorStore):
         self._metadata_field = metadata_field
         self._expected_settings = {"dimensions": dimensions, "metric": metric, "language": language}
         self._schema: Schema | None = None
+        # The encoded documents and the row ids of each batch whose commit had an unknown outcome.
+        self._unknown_batches: deque[tuple[list[bytes], list[str]]] = deque(maxlen=MAX_UNKNOWN_BATCH_COUNT)
         if create_schema:
             dimensions = dimensions or len(embedding.embed_query("dimensions"))
             if metric is None or language is None:
@@ -127,7 +132,8 @@ class LanternVectorStore(VectorStore):
                 raise ValueError(f"{name} has {len(values)} elements, but texts has {len(texts)}")
         if batch_size < 1:
             raise ValueError(f"batch_size is {batch_size}, expected at least 1")
-        row_ids = [row_id or generate_request_id() for row_id in ids or [None] * len(texts)]
+        ids = ids or [None] * len(texts)
+        row_ids = [row_id or generate_request_id() for row_id in ids]
         metadata_fields = [self._encode_metadata(metadata) for metadata in metadatas or [{}] * len(texts)]
         rows = [{self._text_field: text, **fields} for text, fields in zip(texts, metadata_fields, strict=True)]
         # An invalid document fails the call before any is embedded or stored.
@@ -139,6 +145,9 @@ class LanternVectorStore(VectorStore):
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
+        documents = list(zip(ids, rows, strict=True))
+        if repeated_batch := self._find_unknown_batch(documents):
+            row_ids[: len(repeated_batch[1])] = repeated_batch[1]
         for start in range(0, len(texts), batch_size):
             batch = slice(start, start + batch_size)
             vectors = self._embedding.embed_documents(texts[batch])
@@ -148,11 +157,17 @@ class LanternVectorStore(VectorStore):
             try:
                 self._tenant.commit(commits.bind_transaction(transaction))
             except LanternError as error:
+                if error.outcome == "unknown" and not all(ids[batch]) and not (repeated_batch and start == 0):
+                    self._unknown_batches.append(([*map(encode_json, documents[batch])], row_ids[batch]))
+                    error.add_note("add them again from that index with this store object, or first resolve request_id")
                 status = "may have been removed" if is_generation_error(error) else "are saved"
                 error.add_note(f"operations[0] is the document at index {start}; those before it {status}")
                 raise
             finally:
                 commits.record_unknown_outcomes()
+            if repeated_batch:
+                with contextlib.suppress(ValueError):
+                    self._unknown_batches.remove(repeated_batch)
         return row_ids
 
     def delete(self, ids: Iterable[str] | None = None, **kwargs: Any) -> bool:
@@ -259,6 +274,14 @@ class LanternVectorStore(VectorStore):
         vectors: list[Any] = [decode_vector(row["fields"][self._vector_field]) for row in rows]
         indexes = maximal_marginal_relevance(np.asarray(vector), vectors, lambda_mult, k)
         return [self._create_document(rows[index]) for index in indexes]
+
+    def _find_unknown_batch(self, documents: Sequence[object]) -> tuple[list[bytes], list[str]] | None:
+        """Returns the batch with which `documents` start. It may be saved, so new row ids would duplicate it."""
+        for encodings, row_ids in list(self._unknown_batches):
+            pairs = zip(encodings, map(encode_json, documents), strict=False)
+            if len(documents) >= len(encodings) and all(expected == actual for expected, actual in pairs):
+                return encodings, row_ids
+        return None
 
     def _read_declarations(self) -> dict[str, Any]:
         """Returns the settings of both fields, also from a declaration that is still being indexed."""
