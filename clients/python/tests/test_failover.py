@@ -148,6 +148,18 @@ def test_reply_of_another_server_at_the_followed_url_is_ignored(create_client, r
     assert (len(owner_requests), tenant.position) == (1, 5)
 
 
+def test_owner_that_gave_no_reply_is_not_followed_while_it_is_excluded(create_client, monkeypatch):
+    monkeypatch.setattr("lantern_client._routing.URL_EXCLUSION_SECONDS", TIMEOUT_SECONDS)
+    with (
+        serve_replies(*[DISCONNECT] * 3) as (owner_url, owner_requests),
+        serve_replies(*[COMMITTED] * 3, owner_url=owner_url) as (url, _),
+    ):
+        tenant = create_client(url, follow_owner=True).get_tenant("notes")
+        for _ in range(3):
+            tenant.commit(Transaction().delete("a"))
+    assert len(owner_requests) == 1
+
+
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
 def test_commit_fails_over_from_the_owner(create_client, private_cluster, fault):
     tenant = create_client(private_cluster.urls, follow_owner=True).get_tenant("notes")

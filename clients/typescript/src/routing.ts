@@ -130,7 +130,8 @@ export class Router {
     let failure: AttemptFailure | undefined;
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const attemptBody = await prepareBody(call, hasUnknownAttempt);
-      const owner = session?.followedOwner;
+      let owner = session?.followedOwner;
+      if (owner && (this.#exclusionEnds.get(owner.url) ?? 0) > performance.now()) owner = undefined;
       const url = owner?.url ?? (this.#urls[this.#urlIndex] as string);
       const sendTime = performance.now();
       const timeoutMs = Math.max(1, deadline - sendTime);
@@ -163,7 +164,8 @@ export class Router {
   /** Moves on to the next URL that is not excluded, after an attempt on `url` has failed. */
   #leaveUrl(url: string, hasReplied: boolean): void {
     const [urls, now] = [this.#urls, performance.now()];
-    if (urls.includes(url)) this.#exclusionEnds.set(url, hasReplied ? 0 : now + URL_EXCLUSION_MS);
+    for (const [otherUrl, end] of this.#exclusionEnds) if (end <= now) this.#exclusionEnds.delete(otherUrl);
+    this.#exclusionEnds.set(url, hasReplied ? 0 : now + URL_EXCLUSION_MS);
     // Concurrent failures on one URL advance the index once.
     if (url !== urls[this.#urlIndex]) return;
     const getUsableTime = (index: number): number => Math.max(now, this.#exclusionEnds.get(urls[index] as string) ?? 0);

@@ -102,6 +102,15 @@ test("the reply of another server at the followed URL is ignored", async (contex
   }
 });
 
+test("an owner that gave no reply is not followed while it is excluded", async (context) => {
+  context.mock.method(performance, "now", () => 1);
+  const owner = await serveReplies(context, []);
+  const { url } = await serveReplies(context, Array(3).fill(COMMITTED), owner.url);
+  const tenant = new Client(url, { timeoutMs, followOwner: true }).getTenant("notes");
+  for (const id of "abc") await tenant.commit(new Transaction().delete(id));
+  assert.equal(owner.requestBodies.length, 1);
+});
+
 for (const signal of ["SIGKILL", "SIGSTOP"]) {
   test(`concurrent commits land exactly once when the owner gets ${signal}`, async (context) => {
     const cluster = await startCluster();

@@ -82,8 +82,8 @@ struct ClientState {
     options: ClientOptions,
     urls: Vec<Url>,
     url_index: AtomicUsize,
-    /// For each URL, when failover may choose it again.
-    exclusion_ends: Mutex<Vec<Instant>>,
+    /// For each configured or followed URL that has failed, when it may be chosen again.
+    exclusion_ends: Mutex<HashMap<Url, Instant>>,
     clock_samples: Mutex<ClockSamples>,
     sessions: Mutex<HashMap<TenantName, Arc<Mutex<TenantSession>>>>,
 }
@@ -149,7 +149,7 @@ impl Client {
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             probes: Probes::default(),
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
-            exclusion_ends: Mutex::new(vec![Instant::now(); urls.len()]),
+            exclusion_ends: Mutex::default(),
             clock_samples: Mutex::default(),
             urls,
             options,
@@ -224,6 +224,7 @@ impl Client {
         loop {
             let url_index = self.0.url_index.load(Relaxed);
             let owner = call.session.and_then(|session| session.lock().followed_owner.clone());
+            let owner = owner.filter(|owner| !self.is_excluded(&owner.url));
             let base_url = owner.as_ref().map_or(&self.0.urls[url_index], |owner| &owner.url);
             let database_id = owner.as_ref().map(|owner| owner.database_id.as_str());
             call.record_pending_request();
@@ -269,16 +270,21 @@ impl Client {
         }
     }
 
+    fn is_excluded(&self, url: &Url) -> bool {
+        self.0.exclusion_ends.lock().get(url).is_some_and(|end| *end > Instant::now())
+    }
+
     /// Moves on to the next URL that is not excluded, after an attempt on `url` has failed.
     fn leave_url(&self, url: &Url, has_replied: bool) {
-        let Some(url_index) = self.0.urls.iter().position(|other| other == url) else { return };
         let (mut ends, now) = (self.0.exclusion_ends.lock(), Instant::now());
-        ends[url_index] = if has_replied { now } else { now + URL_EXCLUSION_TIME };
+        ends.insert(url.clone(), if has_replied { now } else { now + URL_EXCLUSION_TIME });
+        ends.retain(|_, end| *end > now);
         let current_index = self.0.url_index.load(Relaxed);
         // Concurrent failures on one URL advance the index once.
         if self.0.urls[current_index] == *url {
-            let indexes = (1..=ends.len()).map(|offset| (current_index + offset) % ends.len());
-            let next_index = indexes.min_by_key(|&index| ends[index].max(now));
+            let urls = &self.0.urls;
+            let indexes = (1..=urls.len()).map(|offset| (current_index + offset) % urls.len());
+            let next_index = indexes.min_by_key(|&index| ends.get(&urls[index]));
             self.0.url_index.store(next_index.expect("urls is not empty"), Relaxed);
         }
     }

@@ -101,17 +101,22 @@ class Router:
         self.url_index = random.randrange(len(self.urls))
         self.follow_owner = follow_owner
         self.clock_samples = ClockSamples()
-        self._exclusion_ends = dict.fromkeys(self.urls, 0.0)
+        self._exclusion_ends: dict[str, float] = {}
+
+    def is_excluded(self, url: str) -> bool:
+        return self._exclusion_ends.get(url, 0.0) > time.monotonic()
 
     def leave_url(self, url: str, *, has_replied: bool) -> None:
         """Moves on to the next URL that is not excluded, after an attempt on `url` has failed."""
         now, url_index = time.monotonic(), self.url_index
-        if url in self._exclusion_ends:
-            self._exclusion_ends[url] = 0.0 if has_replied else now + URL_EXCLUSION_SECONDS
+        for other_url, end in self._exclusion_ends.copy().items():
+            if end <= now:
+                self._exclusion_ends.pop(other_url, None)
+        self._exclusion_ends[url] = now if has_replied else now + URL_EXCLUSION_SECONDS
         # Concurrent failures on one URL advance the index once.
         if self.urls[url_index] == url:
             indexes = [(url_index + 1 + offset) % len(self.urls) for offset in range(len(self.urls))]
-            self.url_index = min(indexes, key=lambda index: max(now, self._exclusion_ends[self.urls[index]]))
+            self.url_index = min(indexes, key=lambda index: max(now, self._exclusion_ends.get(self.urls[index], now)))
 
 
 class RetryState(Generic[T]):
@@ -178,9 +183,9 @@ class RetryState(Generic[T]):
             headers["Lantern-Drop-Generation"] = str(generation)
         if self._idempotency_key:
             headers["Idempotency-Key"] = self._idempotency_key
-        self._url, self._owner = self._router.urls[self._router.url_index], session.followed_owner if session else None
-        if self._owner:
-            self._url, headers["Lantern-Database"] = self._owner
+        self._url, self._owner = self._router.urls[self._router.url_index], None
+        if session and (owner := session.followed_owner) and not self._router.is_excluded(owner.url):
+            self._url, headers["Lantern-Database"] = self._owner = owner
         self._send_time = time.monotonic()
         if self._incarnation is not None:
             headers["Lantern-Incarnation"] = str(self._incarnation)

@@ -45,3 +45,14 @@ async fn reply_from_the_followed_url_counts_only_if_it_names_the_same_database()
         assert_eq!(*owner_ids.lock(), ["first"]);
     }
 }
+
+#[tokio::test]
+async fn owner_that_gave_no_valid_reply_is_tried_once_in_ten_seconds() {
+    let (owner_url, owner_ids) = start_node((502, Vec::new()), "", "first").await;
+    let (url, _) = start_node(create_commit_reply(), &owner_url, "first").await;
+    let (tenant, start_time) = (create_following_tenant(url), std::time::Instant::now());
+    for _ in 0..10 {
+        tenant.commit(&Transaction::new().into()).await.unwrap();
+    }
+    assert!(owner_ids.lock().len() as u64 <= 1 + start_time.elapsed().as_secs() / 10);
+}
