@@ -222,6 +222,8 @@ impl Client {
         let mut backoff = INITIAL_BACKOFF;
         let mut previous_error = None;
         loop {
+            // The URL is chosen afterwards, because the one in use can fail during this wait.
+            let permit = timeout_at(deadline, self.0.request_permits.acquire()).await;
             let url_index = self.0.url_index.load(Relaxed);
             let owner = call.session.and_then(|session| session.lock().followed_owner.clone());
             let owner = owner.filter(|owner| !self.is_excluded(&owner.url));
@@ -234,7 +236,15 @@ impl Client {
                     Some(self.0.clock_samples.lock().create_echoes(owner_id));
             }
             let send_time = Instant::now();
-            let mut failure = match self.send_attempt(call, base_url, database_id, deadline).await {
+            let result = match permit {
+                Ok(_) => self.send_attempt(call, base_url, database_id, deadline).await,
+                Err(_) => {
+                    let cause = "all connections were busy until the timeout".into();
+                    Err(AttemptFailure::from_transport(base_url, Outcome::Refused, cause))
+                }
+            };
+            drop(permit);
+            let mut failure = match result {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
@@ -298,10 +308,6 @@ impl Client {
     ) -> Result<T, AttemptFailure> {
         let create_failure =
             |outcome, cause: &str| AttemptFailure::from_transport(base_url, outcome, cause.into());
-        let _permit =
-            (timeout_at(deadline, self.0.request_permits.acquire()).await).map_err(|_| {
-                create_failure(Outcome::Refused, "all connections were busy until the timeout")
-            })?;
         let health_url = join_url(base_url, &["healthz"]);
         tokio::select! {
             biased;

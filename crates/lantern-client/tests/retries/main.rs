@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod connections;
 mod followed_owners;
 
 use std::{

@@ -1,0 +1,44 @@
+//! Calls that wait for a connection, and connections that cannot carry a request.
+
+use std::sync::atomic::AtomicUsize;
+
+use tokio::task::JoinSet;
+
+use super::*;
+
+const CONNECTION_COUNT: usize = 256;
+
+#[tokio::test]
+async fn call_that_waits_for_a_connection_avoids_a_url_that_failed_meanwhile() {
+    let first_index = Arc::new(std::sync::OnceLock::new());
+    let failure_count = Arc::new(AtomicUsize::new(0));
+    let mut urls = Vec::new();
+    for index in 0..2 {
+        let (url, socket) = reserve_closed_port();
+        let listener = socket.listen(1024).unwrap();
+        urls.push(url);
+        let (first_index, failure_count) = (first_index.clone(), failure_count.clone());
+        // The server that the client chooses first fails every commit.
+        let router = create_router().route("/healthz", axum::routing::get(async || ())).fallback(
+            async move |_body: String| {
+                let headers = [("connection", "close")];
+                if *first_index.get_or_init(|| index) != index {
+                    return (StatusCode::OK, headers, create_commit_reply().1);
+                }
+                failure_count.fetch_add(1, Relaxed);
+                (StatusCode::BAD_GATEWAY, headers, Vec::new())
+            },
+        );
+        tokio::spawn(axum::serve(listener, router).into_future());
+    }
+    let timeout = Duration::from_secs(120);
+    let tenant = create_tenant(ClientOptions { timeout, ..ClientOptions::new(urls) });
+    let commits = JoinSet::from_iter((0..2 * CONNECTION_COUNT).map(|_| {
+        let mut tenant = tenant.clone();
+        let generation = json!({"incarnation": 1, "drop_generation": 0});
+        tenant.set_commit_generation(serde_json::from_value(generation).unwrap());
+        async move { tenant.commit(&Transaction::new().into()).await.unwrap() }
+    }));
+    commits.join_all().await;
+    assert!(failure_count.load(Relaxed) < 2 * CONNECTION_COUNT, "{failure_count:?}");
+}
