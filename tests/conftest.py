@@ -1,5 +1,6 @@
-"""The fixture that puts nginx, with its default settings, in front of a node."""
+"""The fixtures that put nginx in front of a node."""
 
+import contextlib
 import getpass
 import socket
 import subprocess
@@ -16,20 +17,35 @@ http {
     access_log access.log;
     client_body_temp_path body; proxy_temp_path proxy;
     fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-    server { listen %s; location / { proxy_pass %s; } }
+    server { listen %s; %s location / { proxy_pass %s; } }
 }
 """
 
 
-@pytest.fixture
-def proxy_url(cluster, tmp_path):
+@contextlib.contextmanager
+def start_nginx(tmp_path, target_url, listen_options="", directives=""):
     command = [find_program("nginx"), "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.setblocking(False)
         address = f"127.0.0.1:{listener.getsockname()[1]}"
-        (tmp_path / "nginx.conf").write_text(CONFIGURATION % (getpass.getuser(), address, cluster.urls[0]))
+        values = getpass.getuser(), f"{address} {listen_options}", directives, target_url
+        (tmp_path / "nginx.conf").write_text(CONFIGURATION % values)
         # nginx inherits the listening sockets that this variable names.
         environment = {"NGINX": f"{listener.fileno()};"}
         with subprocess.Popen(command, env=environment, pass_fds=[listener.fileno()]) as process:
-            yield f"http://{address}"
-            process.terminate()
+            try:
+                yield address
+            finally:
+                process.terminate()
+
+
+@pytest.fixture
+def create_nginx(tmp_path):
+    """A function that starts nginx, and returns its address."""
+    with contextlib.ExitStack() as cleanup:
+        yield lambda *arguments: cleanup.enter_context(start_nginx(tmp_path, *arguments))
+
+
+@pytest.fixture
+def proxy_url(cluster, create_nginx):
+    return f"http://{create_nginx(cluster.urls[0])}"

@@ -1,11 +1,13 @@
-"""The command line, which uses the Rust client, and the Python clients behind nginx with its default settings."""
+"""The command line, which uses the Rust client, and the Python clients behind nginx."""
 
 import asyncio
 import json
 import subprocess
+import time
 
 import pytest
 
+from commit_proxy import start_commit_proxy
 from lantern_client import AsyncClient, Client, RefusedError, Transaction
 from local_cluster import EXECUTABLE, TIMEOUT_SECONDS, run_lantern
 
@@ -35,3 +37,22 @@ def test_request_above_the_body_limit_is_sent_once(proxy_url, tenant, tmp_path):
             asyncio.run(async_tenant.commit(Transaction().upsert("a", fields)))
         assert client.get_tenant(tenant.name).describe()["row_count"] == 0
     assert (tmp_path / "access.log").read_text().count("/commit ") <= 3
+
+
+def test_probe_needs_no_http2_stream_of_the_calls(cluster, create_nginx, tenant, tmp_path):
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=proxy"
+    command += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    tenant.put_schema()
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        forward_request = proxy.forward_request
+
+        def delay_request(method, path, *request):
+            time.sleep(0 if path == "/healthz" else 6)
+            return forward_request(method, path, *request)
+
+        proxy.forward_request = delay_request
+        directives = "http2_max_concurrent_streams 1; ssl_certificate certificate.pem; ssl_certificate_key key.pem;"
+        url = f"https://{create_nginx(proxy.url, 'ssl http2', directives)}"
+        flags = ["--url", url, "--tls-ca", tmp_path / "certificate.pem", "--timeout", "60s"]
+        assert "quotas" in run_lantern("settings", "--tenant", tenant.name, *flags)

@@ -76,6 +76,8 @@ pub struct Client(Arc<ClientState>);
 
 struct ClientState {
     http_client: reqwest::Client,
+    /// Has its own connections, because calls can occupy all HTTP/2 streams of theirs.
+    probe_client: reqwest::Client,
     headers: Mutex<header::HeaderMap>,
     request_permits: Semaphore,
     probes: Probes,
@@ -132,19 +134,22 @@ impl Client {
         let pem = options.ca_certificates.as_deref().unwrap_or_default();
         let certificates = Certificate::from_pem_bundle(pem)
             .map_err(|error| Error::Configuration(format!("ca_certificates: {error}")))?;
-        let http_client = reqwest::Client::builder()
-            .tls_certs_merge(certificates)
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            // HTTP/2 is used if TLS negotiates it. Its pings remove a dead connection from the pool.
-            .http2_initial_stream_window_size(4 << 20)
-            .http2_initial_connection_window_size(16 << 20)
-            .http2_keep_alive_interval(PROBE_INTERVAL)
-            .http2_keep_alive_timeout(PROBE_TIMEOUT)
-            .build()
-            .map_err(|error| Error::Configuration(error.to_string()))?;
+        let create_http_client = || {
+            reqwest::Client::builder()
+                .tls_certs_merge(certificates.clone())
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(CONNECT_TIMEOUT)
+                // HTTP/2 is used if TLS negotiates it. Its pings remove a dead connection from the pool.
+                .http2_initial_stream_window_size(4 << 20)
+                .http2_initial_connection_window_size(16 << 20)
+                .http2_keep_alive_interval(PROBE_INTERVAL)
+                .http2_keep_alive_timeout(PROBE_TIMEOUT)
+                .build()
+                .map_err(|error| Error::Configuration(error.to_string()))
+        };
         let client = Self(Arc::new(ClientState {
-            http_client,
+            http_client: create_http_client()?,
+            probe_client: create_http_client()?,
             headers: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             probes: Probes::default(),
@@ -312,7 +317,7 @@ impl Client {
         tokio::select! {
             biased;
             result = self.exchange_messages(call, base_url, database_id, deadline) => result,
-            () = self.0.probes.wait_for_failure(&self.0.http_client, health_url) => {
+            () = self.0.probes.wait_for_failure(&self.0.probe_client, health_url) => {
                 Err(create_failure(Outcome::Unknown, "the node does not answer /healthz"))
             }
         }
