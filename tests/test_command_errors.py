@@ -1,5 +1,6 @@
 """How commands end when their requests fail."""
 
+import socket
 import subprocess
 
 import pytest
@@ -29,3 +30,19 @@ def test_refusal_after_a_lost_reply_is_reported_as_unknown(cluster, tenant, argu
     assert "unauthenticated" in output
     assert ("outcome unknown" in output) == loses_reply
     assert ("request_id" in output) == (loses_reply and not arguments.startswith("settings"))
+
+
+@pytest.mark.parametrize("arguments", ["export", "rollback --position 0", "copy --as absent", "undelete"])
+def test_command_ends_by_its_timeout_without_a_node(arguments):
+    with socket.socket() as unlistening_socket:
+        unlistening_socket.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{unlistening_socket.getsockname()[1]}"
+        assert "no valid reply" in run_failing_command(f"{arguments} --timeout 200ms", url, "notes")
+
+
+def test_command_ends_by_its_timeout_if_the_node_fails_after_the_lookup(cluster, tenant):
+    tenant.put_schema()
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        forward_request = proxy.forward_request
+        proxy.forward_request = lambda *request: forward_request(*request) if request[0] == "GET" else (502, b"")
+        assert "no valid reply" in run_failing_command("rollback --position 0 --timeout 2s", proxy.url, tenant.name)

@@ -10,7 +10,15 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from lantern_client import AbortedError, AsyncClient, Client, RefusedError, Transaction, UnknownOutcomeError
+from lantern_client import (
+    AbortedError,
+    AsyncClient,
+    Client,
+    LanternError,
+    RefusedError,
+    Transaction,
+    UnknownOutcomeError,
+)
 from local_cluster import TIMEOUT_SECONDS
 
 COMMITTED = (200, {"position": 5, "epoch": 1, "replayed": False})
@@ -76,6 +84,19 @@ def test_connection_failure_is_refused(create_client):
         client = create_client(f"http://127.0.0.1:{unlistening_socket.getsockname()[1]}", timeout=0.2)
         with pytest.raises(RefusedError, match="transport"):
             client.get_tenant("notes").commit(Transaction().delete("a"))
+
+
+@pytest.mark.parametrize("method", ["checkpoint", "restore"])
+def test_maintenance_call_ends_if_no_node_is_reachable_for_the_timeout(create_client, method):
+    replies = [lambda path, body: time.sleep(1) or DISCONNECT] * 4
+    with serve_replies(*replies, COMMITTED) as (url, _), pytest.raises(LanternError, match="transport"):
+        getattr(create_client(url, timeout=2).get_tenant("notes"), method)()
+
+
+def test_maintenance_call_outlasts_the_timeout_while_a_node_replies(create_client):
+    replies = [lambda path, body: time.sleep(0.2) or create_error(429, "refused", retryable=True)] * 2
+    with serve_replies(*replies, COMMITTED) as (url, _):
+        assert create_client(url, timeout=0.1).get_tenant("notes").checkpoint() == COMMITTED[1]
 
 
 def test_timeout_is_unknown(create_client):

@@ -34,7 +34,7 @@ export class Client {
     this.timeoutMs = options.timeoutMs ?? 30_000;
     this.maintenanceTimeoutMs = options.maintenanceTimeoutMs ?? 3_600_000;
     const pool = new ConnectionPool(options.caCertificates);
-    this.#router = new Router(pool, [urls].flat(), options.followOwner ?? false);
+    this.#router = new Router(pool, [urls].flat(), options.followOwner ?? false, () => this.timeoutMs);
     if (options.token !== undefined) this.setToken(options.token);
   }
 

@@ -11,6 +11,8 @@ const INITIAL_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 /** Failover skips a URL for this long after it gave no reply, unless all the others gave none either. */
 const URL_EXCLUSION_MS = 10_000;
+/** An attempt that has lasted this long has had a probe answered. */
+const REACHABLE_ATTEMPT_MS = 10_000;
 export const MAX_REQUEST_BYTES = 32 << 20;
 const ERROR_CLASSES = { refused: RefusedError, aborted: AbortedError, unknown: UnknownOutcomeError };
 
@@ -108,6 +110,8 @@ export class Router {
     readonly pool: ConnectionPool,
     urls: readonly string[],
     readonly followsOwner: boolean,
+    /** Returns the limit for a lookup, and for the time without a reachable node, also if the call may take longer. */
+    readonly getClientTimeoutMs: () => number,
   ) {
     if (urls.length === 0) throw new TypeError("urls is empty");
     this.#urls = urls.map((text) => {
@@ -128,6 +132,7 @@ export class Router {
     const isRead = call.method === "GET" || call.isQuery;
     let hasUnknownAttempt = call.hasUnknownAttempt ?? false;
     let failure: AttemptFailure | undefined;
+    let unreachableDeadline = performance.now() + this.getClientTimeoutMs();
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const attemptBody = await prepareBody(call, hasUnknownAttempt);
       let owner = session?.followedOwner;
@@ -154,7 +159,11 @@ export class Router {
         this.#leaveUrl(url, attempt.details.code !== "transport");
       }
       const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
-      if (!details.retryable || wasInterrupted || performance.now() + delayMs >= deadline) {
+      const retryTime = performance.now() + delayMs;
+      if (attempt.details.code !== "transport" || durationMs >= REACHABLE_ATTEMPT_MS) {
+        unreachableDeadline = retryTime + this.getClientTimeoutMs();
+      }
+      if (!details.retryable || wasInterrupted || retryTime >= Math.min(deadline, unreachableDeadline)) {
         throw new ERROR_CLASSES[details.outcome](details, { ...failure, requestId });
       }
       await sleep(delayMs);

@@ -59,6 +59,15 @@ test("a rejection by a proxy is not retried", async (context) => {
   }
 });
 
+test("a maintenance call outlasts the timeout only while a node replies", async (context) => {
+  const runCheckpoint = async (failure) => {
+    const { url } = await serveReplies(context, [sleep(500, failure), failure, failure, COMMITTED]);
+    return new Client(url, { timeoutMs: 1 }).getTenant("notes").checkpoint();
+  };
+  await assert.rejects(runCheckpoint(DISCONNECT), { code: "transport" });
+  assert.deepEqual(await runCheckpoint(createError(429, "refused", true)), COMMITTED[1]);
+});
+
 test("a timeout is unknown", async (context) => {
   const { url } = await serveReplies(context, [new Promise(() => {})]);
   const tenant = new Client(url, { timeoutMs: 3000 }).getTenant("notes");

@@ -102,6 +102,7 @@ impl Client {
             vec!["v1", "tenants", call.target.unwrap_or(call.path_segments[2]), route];
         let mut lookup =
             Call { session: call.session, ..self.create_call(Method::GET, path_segments) };
+        let deadline = deadline.min(Instant::now() + lookup.timeout);
         self.send_attempts(&mut lookup, deadline).await
     }
 }

@@ -36,6 +36,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
+/// An attempt that has lasted this long has had a probe answered.
+const REACHABLE_ATTEMPT_TIME: Duration = Duration::from_secs(10);
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -46,7 +48,8 @@ pub struct ClientOptions {
     pub token: Option<String>,
     /// PEM certificates to trust in addition to the system's.
     pub ca_certificates: Option<Vec<u8>>,
-    /// The time for a call and its retries. Maintenance calls get `maintenance_timeout`.
+    /// The time for a call and its retries. Maintenance calls get `maintenance_timeout`, but only
+    /// this long for a lookup, and without a reachable node.
     pub timeout: Duration,
     /// The time for `checkpoint`, `compact` and `warm`, which grows with the tenant's size.
     pub maintenance_timeout: Duration,
@@ -226,6 +229,7 @@ impl Client {
     ) -> Result<T, Error> {
         let mut backoff = INITIAL_BACKOFF;
         let mut previous_error = None;
+        let mut unreachable_deadline = Instant::now() + self.0.options.timeout;
         loop {
             // The URL is chosen afterwards, because the one in use can fail during this wait.
             let permit = timeout_at(deadline, self.0.request_permits.acquire()).await;
@@ -276,7 +280,10 @@ impl Client {
             }
             self.leave_url(base_url, failure.error.get_code().is_some());
             let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
-            if Instant::now() + delay >= deadline {
+            if failure.error.get_code().is_some() || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
+                unreachable_deadline = Instant::now() + delay + self.0.options.timeout;
+            }
+            if Instant::now() + delay >= deadline.min(unreachable_deadline) {
                 return Err(failure.error);
             }
             previous_error = Some(failure.error);

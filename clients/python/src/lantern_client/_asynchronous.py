@@ -59,7 +59,7 @@ class AsyncClient(BaseClient, AsyncInterface):
         self._pool = AsyncConnectionPool(self._tls_context)
 
     async def _send(self, call: Call[T]) -> T:
-        state = RetryState(self._router, call)
+        state = RetryState(self._router, call, self.timeout)
         while True:
             if lookup := state.create_lookup():
                 try:

@@ -55,7 +55,7 @@ class Client(BaseClient, BlockingInterface):
         self._pool = ConnectionPool(self._tls_context)
 
     def _send(self, call: Call[T]) -> T:
-        state = RetryState(self._router, call)
+        state = RetryState(self._router, call, self.timeout)
         while True:
             if lookup := state.create_lookup():
                 try:

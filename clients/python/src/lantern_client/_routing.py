@@ -25,6 +25,8 @@ PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 2.0
 # Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 URL_EXCLUSION_SECONDS = 10.0
+# An attempt that has lasted this long has had a probe answered.
+REACHABLE_ATTEMPT_SECONDS = 10.0
 MAX_REQUEST_BYTES = 32 << 20
 # Like a retryable refusal, these can precede the check whether a copy of the request has taken effect.
 UNREADABLE_DATA_CODES = ("corruption", "newer_format")
@@ -125,8 +127,11 @@ class RetryState(Generic[T]):
     Each attempt first needs the reply to `create_lookup()`. That ties a change to one incarnation of the tenant.
     """
 
-    def __init__(self, router: Router, call: Call[T]) -> None:
+    def __init__(self, router: Router, call: Call[T], client_timeout: float) -> None:
+        """`client_timeout` limits the lookup, and the time without a reachable node, also if `call` may take longer."""
         self.deadline = time.monotonic() + call.timeout
+        self._client_timeout = client_timeout
+        self._unreachable_deadline = time.monotonic() + client_timeout
         self._router = router
         self._call = call
         self._url = ""
@@ -151,7 +156,8 @@ class RetryState(Generic[T]):
         if not call.session or call.generation or call.kind not in ("request", "change") or not self._needs_lookup:
             return None
         path = call.session.path + ("/incarnation" if call.kind == "request" else "/generation")
-        return Call("GET", path, self.deadline - time.monotonic(), b"", call.session, call.request_id)
+        timeout = min(self._client_timeout, self.deadline - time.monotonic())
+        return Call("GET", path, timeout, b"", call.session, call.request_id)
 
     def set_generation(self, generation: Mapping[str, Any]) -> None:
         incarnation, self._needs_lookup = generation.get("incarnation"), False
@@ -238,7 +244,9 @@ class RetryState(Generic[T]):
             retry_after = failure.retry_after if isinstance(failure, AttemptError) else 0
             delay = retry_after + self._backoff * random.random()
             self._backoff = min(MAX_BACKOFF_SECONDS, 2 * self._backoff)
-            if time.monotonic() + delay < self.deadline:
+            if isinstance(failure, AttemptError) or time.monotonic() - self._send_time >= REACHABLE_ATTEMPT_SECONDS:
+                self._unreachable_deadline = time.monotonic() + delay + self._client_timeout
+            if time.monotonic() + delay < min(self.deadline, self._unreachable_deadline):
                 self._previous_error = error
                 return delay
         self._set_pending(error.outcome == "unknown")
