@@ -1,6 +1,8 @@
 """The bulk loader."""
 
 import asyncio
+import contextlib
+import socket
 import subprocess
 import sys
 import time
@@ -10,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 from commit_proxy import start_commit_proxy
-from lantern_client import AsyncClient, LoadError, LoadProgress
+from lantern_client import AsyncClient, Client, LoadError, LoadProgress
 from local_cluster import TIMEOUT_SECONDS
 
 SCHEMA = {"vectors": {"embedding": {"dimensions": 2, "metric": "dot"}}}
@@ -121,6 +123,27 @@ def delaying_proxy(cluster, tenant):
     with start_commit_proxy(cluster.urls[0]) as proxy:
         proxy.is_delayed = lambda body: True
         yield proxy
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_commit_that_times_out_is_sent_once_more(cluster, tenant, monkeypatch, is_async, failure_count):
+    tenant.put_schema()
+    client_class, request_ids = AsyncClient if is_async else Client, []
+    handle = AsyncClient(cluster.urls, timeout=TIMEOUT_SECONDS).get_tenant(tenant.name) if is_async else tenant
+    commit = handle.commit
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        silent_client = client_class(f"http://127.0.0.1:{listener.getsockname()[1]}", timeout=0.05)
+
+        def commit_after_timeouts(transaction):
+            request_ids.append(transaction.request_id)
+            times_out = request_ids.count(transaction.request_id) <= failure_count
+            return (silent_client.get_tenant(tenant.name).commit if times_out else commit)(transaction)
+
+        monkeypatch.setattr(handle, "commit", commit_after_timeouts)
+        with contextlib.nullcontext() if failure_count == 1 else pytest.raises(LoadError, match="transport"):
+            result = handle.load({"id": index} for index in range(20_001))
+            assert (asyncio.run(result) if is_async else result).row_count == tenant.describe()["row_count"] == 20_001
 
 
 def fail_load(tenant):

@@ -31,6 +31,7 @@ export class LoadCommits {
     transaction.generation = this.generation;
     try {
       await this.tenant.commit(transaction);
+      unresolvedCommits.delete(transaction.requestId);
     } catch (error) {
       if (!(error instanceof LanternError) || error.outcome === "unknown") {
         const commit = { tenantName: this.tenant.name, urls: this.urls, resolvedUrls: [] };

@@ -11,6 +11,8 @@ import type { Fields } from "./types.js";
 const BATCH_BYTES = 2 << 20;
 const DEFAULT_CONCURRENCY = 8;
 const MAX_OPERATION_COUNT = 10_000;
+/** After reading a synchronous source for this long, the loader lets the sockets send and receive. */
+const YIELD_INTERVAL_MS = 10;
 
 export type Records = Iterable<Fields> | AsyncIterable<Fields>;
 
@@ -90,6 +92,7 @@ async function* iterateBatches(
   { edges = [], idField = "id" }: LoadOptions,
 ): AsyncGenerator<Batch> {
   let batch = new Batch();
+  let yieldTime = performance.now() + YIELD_INTERVAL_MS;
   for (const [kind, records] of Object.entries({ row: rows, edge: edges })) {
     let index = 0;
     for await (const record of records) {
@@ -100,6 +103,10 @@ async function* iterateBatches(
         throw new TypeError(`the ${kind} at index ${index} is invalid: ${String(cause)}`, { cause });
       }
       index += 1;
+      if (performance.now() >= yieldTime) {
+        await setImmediate();
+        yieldTime = performance.now() + YIELD_INTERVAL_MS;
+      }
       if (batch.transaction.byteCount >= BATCH_BYTES || batch.rowCount + batch.edgeCount === MAX_OPERATION_COUNT) {
         yield batch;
         batch = new Batch();
@@ -111,16 +118,22 @@ async function* iterateBatches(
 
 /** @internal Batches that share a key never overlap in time, so the last record of a key wins. */
 export async function runLoad(commits: LoadCommits, rows: Records, options: LoadOptions): Promise<LoadProgress> {
-  const { concurrency = DEFAULT_CONCURRENCY, onProgress } = options;
+  let { concurrency = DEFAULT_CONCURRENCY } = options;
   if (!(concurrency >= 1)) throw new RangeError(`concurrency is ${concurrency}; it must be at least 1`);
   const vectorFields = commits.generation.vector_fields ?? [];
   const window: { batch: Batch; commit: Promise<unknown> }[] = [];
   let progress: LoadProgress = { rowCount: 0, edgeCount: 0 };
   const finishOldest = async (): Promise<void> => {
     for (const { batch, commit } of window.splice(0, 1)) {
-      await commit;
+      await commit.catch(async (error: unknown) => {
+        // The other commits can saturate the link for a whole timeout, and the source can block the event loop.
+        if (!(error instanceof LanternError && error.code === "transport" && error.details.retryable)) throw error;
+        concurrency = Math.max(1, Math.floor(concurrency / 2));
+        await Promise.allSettled(window.map((sent) => sent.commit));
+        await commits.commitTransaction(batch.transaction);
+      });
       progress = { rowCount: progress.rowCount + batch.rowCount, edgeCount: progress.edgeCount + batch.edgeCount };
-      onProgress?.(progress);
+      options.onProgress?.(progress);
     }
   };
   try {

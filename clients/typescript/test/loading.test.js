@@ -93,6 +93,35 @@ test("a late commit of a failed load does not overwrite the next load", async (c
   assert.deepEqual(error.unresolvedRequestIds, [error.cause.requestId]);
 });
 
+function* generateRows(rowCount, createRow) {
+  for (let id = 0; id < rowCount; id++) yield createRow(id);
+}
+
+test("a load survives a source that blocks the event loop for longer than the timeout", async () => {
+  const client = new Client(cluster.urls, { timeoutMs });
+  const tenant = client.getTenant((await createTenant()).name);
+  const rows = generateRows(10_001, (id) => {
+    client.timeoutMs = id < 10_000 ? 100 : timeoutMs;
+    if (id === 10_000) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 200);
+    return { id };
+  });
+  assert.equal((await tenant.load(rows)).rowCount, 10_001);
+  assert.equal((await tenant.describe()).row_count, 10_001);
+});
+
+test("the event loop runs while a slow source fills one batch", async () => {
+  const [tenant, turns] = [await createTenant(), []];
+  let turnCount = 0;
+  const rows = generateRows(3, (id) => {
+    turns.push(turnCount);
+    setImmediate(() => turnCount++);
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 20);
+    return { id };
+  });
+  await tenant.load(rows);
+  assert.deepEqual(turns, [0, 1, 2]);
+});
+
 test("a load survives the death of the owner", async () => {
   const tenant = await createTenant();
   const { owner } = await tenant.describe();

@@ -6,7 +6,7 @@ import dataclasses
 import uuid
 from collections import deque
 from collections.abc import Callable, Collection, Generator, Hashable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 
@@ -15,12 +15,13 @@ import numpy as np
 from ._load_commits import LoadCommits, is_generation_error, resolve_failed_loads, resolve_failed_loads_async
 from ._tables import Records, iterate_records
 from ._transaction import Transaction
+from .errors import LanternError
 
 if TYPE_CHECKING:
     from ._asynchronous import AsyncTenant
     from ._blocking import Tenant
 
-PendingCommit = TypeVar("PendingCommit")
+PendingCommit = TypeVar("PendingCommit", bound=Future[Any] | asyncio.Task[Any])
 
 # A commit waits about 0.1 s for the bucket, so eight of this size in flight carry about 160 MB/s.
 BATCH_BYTES = 2 << 20
@@ -96,6 +97,13 @@ class Load:
         def finish_oldest() -> Generator[PendingCommit, None, None]:
             batch, commit = window.popleft()
             yield commit
+            error = commit.exception()
+            # The other commits can saturate the link for a whole timeout, and the source can block the event loop.
+            if isinstance(error, LanternError) and error.code == "transport" and error.details["retryable"]:
+                self.concurrency = max(1, self.concurrency // 2)
+                yield from (other_commit for _, other_commit in window)
+                yield (commit := start_commit(batch.transaction))
+            commit.result()
             row_count, edge_count = self.progress.row_count, self.progress.edge_count
             self.progress = LoadProgress(row_count + batch.row_count, edge_count + batch.edge_count)
             if on_progress := self._options.get("on_progress"):
@@ -159,7 +167,7 @@ def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> 
             for commit in load.schedule_commits(
                 lambda transaction: executor.submit(tenant.commit, commits.bind_transaction(transaction))
             ):
-                commit.result()
+                wait([commit])
     except Exception as error:
         raise _create_load_error(error, load, commits) from error
     finally:
@@ -170,7 +178,8 @@ def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> 
 async def run_async_load(tenant: "AsyncTenant", rows: Records, options: LoadOptions) -> LoadProgress:
     commits = LoadCommits(tenant, await tenant._look_up_incarnation())
     load = Load(rows, commits.generation.names, options)
-    tasks: deque[asyncio.Task[Any]] = deque(maxlen=load.concurrency)
+    # Each commit in flight may be sent a second time.
+    tasks: deque[asyncio.Task[Any]] = deque(maxlen=2 * load.concurrency)
 
     def start_commit(transaction: Transaction) -> asyncio.Task[Any]:
         tasks.append(asyncio.create_task(tenant.commit(commits.bind_transaction(transaction))))
@@ -179,7 +188,7 @@ async def run_async_load(tenant: "AsyncTenant", rows: Records, options: LoadOpti
     try:
         await resolve_failed_loads_async(tenant, commits)
         for commit in load.schedule_commits(start_commit):
-            await commit
+            await asyncio.wait([commit])
     except Exception as error:
         await asyncio.gather(*tasks, return_exceptions=True)
         raise _create_load_error(error, load, commits) from error
