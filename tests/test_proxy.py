@@ -3,6 +3,7 @@
 import asyncio
 import json
 import subprocess
+import threading
 import time
 
 import pytest
@@ -56,3 +57,21 @@ def test_probe_needs_no_http2_stream_of_the_calls(cluster, create_nginx, tenant,
         url = f"https://{create_nginx(proxy.url, 'ssl http2', directives)}"
         flags = ["--url", url, "--tls-ca", tmp_path / "certificate.pem", "--timeout", "60s"]
         assert "quotas" in run_lantern("settings", "--tenant", tenant.name, *flags)
+
+
+def test_import_sends_two_commits_before_it_knows_the_latency_of_the_link(cluster, tenant, tmp_path):
+    rows = ({"id": index, "body": "x" * 100_000} for index in range(80))
+    (tmp_path / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    early_bodies, has_replied = [], threading.Event()
+
+    def delay_first_commits(body):
+        if not has_replied.is_set():
+            early_bodies.append(body)
+            has_replied.wait(2)
+            has_replied.set()
+
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        proxy.is_delayed = delay_first_commits
+        run_lantern("import", "--url", proxy.url, "--tenant", tenant.name, "--timeout=2m", tmp_path / "rows.jsonl")
+    assert len(early_bodies) <= 2
+    assert tenant.describe()["row_count"] == 80

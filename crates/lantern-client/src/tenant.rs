@@ -69,6 +69,11 @@ impl TenantClient {
         self.client.list_urls()
     }
 
+    /// Returns the time for a call and its retries.
+    pub fn get_timeout(&self) -> Duration {
+        self.client.get_options().timeout
+    }
+
     /// Returns the tenant's name.
     pub fn get_name(&self) -> &TenantName {
         &self.name

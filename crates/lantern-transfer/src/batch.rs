@@ -69,6 +69,10 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.operations.len()
+    }
+
     pub(crate) fn accepts_record(&self, record: &EncodedRecord, file_name: &str) -> bool {
         self.file_name == file_name
             && self.locations.len() < MAX_CHUNK_RECORD_COUNT

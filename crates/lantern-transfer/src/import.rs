@@ -1,6 +1,10 @@
 //! The import pipeline: one reader, parsers on all cores, and parallel commits.
 
-use std::{collections::HashSet, sync::Arc, time::Instant};
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt};
@@ -12,6 +16,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use crate::{
     ImportArguments,
     batch::{Batch, EncodedChunk, encode_chunk},
+    commit_window::CommitWindow,
     declarations::check_declared_fields,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
@@ -132,7 +137,9 @@ struct Committer {
     skips_invalid_records: bool,
     /// While resuming: how many more batches may be absent before all later ones surely are.
     remaining_lookup_count: usize,
-    commits: JoinSet<Result<(Batch, bool)>>,
+    /// Each ends with its batch, whether that was sent, and its latency.
+    commits: JoinSet<Result<(Batch, bool, Duration)>>,
+    window: CommitWindow,
     key_hashes_in_flight: HashSet<u64>,
     progress_bar: ProgressBar,
     row_count: usize,
@@ -146,6 +153,7 @@ impl Committer {
     fn new(tenant: TenantClient, arguments: &ImportArguments, identity: &ImportIdentity) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {eta} left");
         Self {
+            window: CommitWindow::new(tenant.get_timeout()),
             tenant,
             import_id: identity.import_id.clone(),
             is_resumable: identity.is_resumable(),
@@ -202,6 +210,7 @@ impl Committer {
             return Ok(());
         }
         while self.commits.len() >= self.max_commit_count
+            || self.window.is_full()
             || batch.key_hashes.iter().any(|hash| self.key_hashes_in_flight.contains(hash))
         {
             self.wait_for_commit().await?;
@@ -209,12 +218,13 @@ impl Committer {
         self.key_hashes_in_flight.extend(&batch.key_hashes);
         let request = BatchRequest::new(&self.import_id, self.batch_index);
         self.batch_index += 1;
-        self.commits.spawn(commit_batch(
-            self.tenant.clone(),
-            request,
-            batch,
-            self.remaining_lookup_count > 0,
-        ));
+        self.window.start_commit(batch.get_byte_count());
+        let commit =
+            commit_batch(self.tenant.clone(), request, batch, self.remaining_lookup_count > 0);
+        self.commits.spawn(async move {
+            let start_time = Instant::now();
+            commit.await.map(|(batch, was_sent)| (batch, was_sent, start_time.elapsed()))
+        });
         Ok(())
     }
 
@@ -229,7 +239,8 @@ impl Committer {
                 _ => "run the same command again to import every record again",
             });
         }
-        let (batch, was_sent) = result?;
+        let (batch, was_sent, latency) = result?;
+        self.window.finish_commit(batch.get_byte_count(), was_sent.then_some(latency));
         for key_hash in &batch.key_hashes {
             self.key_hashes_in_flight.remove(key_hash);
         }

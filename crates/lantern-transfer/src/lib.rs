@@ -4,6 +4,7 @@
 
 mod arguments;
 mod batch;
+mod commit_window;
 mod declarations;
 mod export;
 mod export_file;
