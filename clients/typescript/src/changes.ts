@@ -66,7 +66,7 @@ export class ChangeSender {
     const getHeaders = (): Record<string, string> => ({
       "idempotency-key": idempotencyKey,
       "lantern-incarnation": `${generation.incarnation}`,
-      "lantern-drop-generation": `${generation.drop_generation ?? 0}`,
+      ...(!hasUnknownAttempt && { "lantern-drop-generation": `${generation.drop_generation ?? 0}` }),
     });
     // The tenant existed at the lookup, so a proxy's copy of the attempt may have reached it.
     const reviseError = (details: ErrorDetails): ErrorDetails =>

@@ -123,6 +123,20 @@ for (const name of ["restore", "copy"]) {
   });
 }
 
+test("an unknown restore can be repeated in a tenant that was restored earlier", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  const { position } = await other.pinSnapshot();
+  await other.restore({ position });
+  const options = { position: position + 2, requestId: "x" };
+  // The first attempt has no effect, because its position does not exist yet.
+  proxy.interrupt = () => (proxy.refuses = true);
+  await assert.rejects(tenant.restore(options), UnknownOutcomeError);
+  proxy.refuses = false;
+  await CHANGES.commit(other);
+  await other.pinSnapshot();
+  assert.deepEqual(await tenant.restore(options), { position: position + 3 });
+});
+
 test("each pinSnapshot call has one pin of its own", async (context) => {
   const { proxy, tenant, other } = await createHandles(context);
   const kept = await other.pinSnapshot();

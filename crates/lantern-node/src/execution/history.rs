@@ -59,7 +59,8 @@ impl Executor {
         request: &NodeRequest,
     ) -> Result<Position, TenantError> {
         let (restore, _reservation) = self.admission.parse_body(request)?;
-        let restore = match open.tenant.prepare_restore(restore).await? {
+        let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
+        let restore = match open.tenant.prepare_restore(restore, drop_generation).await? {
             RestorePlan::Replayed(position) => return Ok(position),
             RestorePlan::Pending(restore) => restore,
         };

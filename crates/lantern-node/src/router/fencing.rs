@@ -69,7 +69,9 @@ impl Router {
             };
             let Some(generation) = generation else { return reply };
             let is_operator = request.conditions.is_operator;
-            let conditions = RequestConditions { is_operator, ..generation.into() };
+            let mut conditions = RequestConditions { is_operator, ..generation.into() };
+            // Only a client's own lookup makes a restore conditional on other restores.
+            conditions.drop_generation.take_if(|_| request.operation == TenantOperation::Restore);
             let change = NodeRequest { conditions, ..request.clone() };
             let reply = self.deliver_request(change, arrival_time).await;
             // These report a missing source or history in the same way.

@@ -217,6 +217,7 @@ impl Engine {
     pub async fn prepare_restore(
         &self,
         request: RestoreRequest,
+        drop_generation: u64,
     ) -> Result<RestorePlan<PreparedRestore>> {
         self.log.wait_confirmed(self.log.get_last_position()).await?;
         let view = self.reads.read_linearizable_view().await?;
@@ -228,6 +229,15 @@ impl Engine {
                 "give position or time; the tenant is not deleted",
             )
             .into());
+        }
+        // Its sender may have abandoned it, and repeated it under another id. A restore ends the
+        // epoch, so no other one can follow this check.
+        if view.snapshot.get_schema().is_restored_after(drop_generation) {
+            let message = format!(
+                "the tenant was restored after the request's drop generation {drop_generation}; \
+                 check its state and make a new call"
+            );
+            return Err(ApiError::new(ErrorCode::SchemaConflict, message).into());
         }
         // This leaves less to flush while commits wait.
         self.maintenance.start_checkpoint();

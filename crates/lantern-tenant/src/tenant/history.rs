@@ -20,12 +20,14 @@ use crate::{
 
 impl Tenant {
     /// Returns the outcome of the request id, or else loads the state to restore. It changes nothing.
+    /// A new request is refused if the tenant was restored after `drop_generation`.
     pub async fn prepare_restore(
         &self,
         request: RestoreRequest,
+        drop_generation: u64,
     ) -> Result<RestorePlan<PreparedRestore>> {
-        verify_corruption(&self.engine.log, Box::pin(self.engine.prepare_restore(request)).await)
-            .await
+        let result = Box::pin(self.engine.prepare_restore(request, drop_generation)).await;
+        verify_corruption(&self.engine.log, result).await
     }
 
     /// Like [`Self::release`], but with the state of `restore` at the next position. The inner

@@ -209,3 +209,18 @@ async fn feed_returns_a_change_that_exceeds_the_memory_of_one_request() {
         Some(900_000)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_restore_does_not_undo_the_commits_after_its_rerun() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let position = tenant.upsert_row("a", "text").await;
+    let conditions = tenant.look_up_generation().await;
+    let [abandoned, rerun] =
+        ["abandoned", "rerun"].map(|id| (Restore, json!({"request_id": id, "position": position})));
+    let reply = tenant.send_change(&rerun, &conditions).await;
+    tenant.upsert_row("b", "text").await;
+    let error = tenant.send_change(&abandoned, &conditions).await["error"].take();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+    assert_eq!([&error["code"], &error["outcome"]], ["schema_conflict", "refused"]);
+    assert_eq!(tenant.send_change(&rerun, &conditions).await, reply);
+}
