@@ -54,8 +54,8 @@ pub(crate) struct Checkpoint {
     /// Those of `linked_objects` that the history may name. Only the orphan collection, which reads
     /// the history, deletes them.
     retained_keys: BTreeSet<String>,
-    /// A history that starts before this position has been purged.
-    pub min_history_position: Position,
+    /// Is set while the manifest state is built that finishes the purge at this position.
+    pub purge_position: Option<Position>,
     /// Whether the next manifest must add a root that no replay of a later position skips.
     pub needs_permanent_root: bool,
     /// The live rows of the last such root are in runs of at least this generation.
@@ -78,7 +78,7 @@ impl Checkpoint {
             is_published: true,
             new_objects: Vec::new(),
             retained_keys: BTreeSet::new(),
-            min_history_position: Position(0),
+            purge_position: None,
             needs_permanent_root: false,
             indexed_generation: 0,
         }

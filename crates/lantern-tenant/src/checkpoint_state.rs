@@ -63,6 +63,8 @@ pub(crate) struct StateTrailer {
     pub history_bytes: u64,
     /// `None` if the writer did not record them.
     pub field_changes: Option<FieldChanges>,
+    /// The position of the last purge that has finished; `None` if the writer did not record it.
+    pub finished_purge_position: Option<Position>,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,
@@ -71,7 +73,7 @@ pub(crate) struct StateTrailer {
 impl StateTrailer {
     fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
         // A zero byte stands for a missing trailer, or for each of its missing last fields.
-        let bytes = [bytes, &[0; 4]].concat();
+        let bytes = [bytes, &[0; 5]].concat();
         match postcard::take_from_bytes(&bytes)? {
             (Some(trailer), _) => Ok(Some(trailer)),
             (None, rest) => {

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use lantern_api::{ApiError, Position};
+use lantern_api::{ApiError, Position, SettingKey};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_run::Destination;
@@ -63,6 +63,7 @@ struct Progress {
     history: Option<Arc<History>>,
     predecessors: Vec<Predecessor>,
     inherited_deadline_ms: Option<u64>,
+    finished_purge_position: Position,
     ended_pin_hashes: Vec<u64>,
     pin_calls: Vec<(PinCall, Position)>,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
@@ -103,6 +104,10 @@ impl Checkpointer {
             head.lock_state().get_unarchived_records().advance_time(history.get_last_time_ms());
         }
         let (encoded_snapshot, objects) = checkpoint.get_encoding();
+        let last_purge =
+            checkpoint.get_view().snapshot.get_schema().get_setting(SettingKey::PurgePosition);
+        let finished_purge_position =
+            trailer.finished_purge_position.unwrap_or(Position(last_purge.unwrap_or(0)));
         let progress = Mutex::new(Progress {
             published: FeedCheckpoint {
                 number: 0,
@@ -116,6 +121,7 @@ impl Checkpointer {
             history: history.map(Arc::new),
             predecessors: trailer.predecessors,
             inherited_deadline_ms: trailer.inherited_deadline_ms,
+            finished_purge_position,
             ended_pin_hashes: trailer.ended_pin_hashes,
             pin_calls: trailer.pin_calls,
             failure: None,
@@ -384,6 +390,7 @@ impl Checkpointer {
         let vector_history = self.head.lock_state().get_vector_history().clone();
         let field_changes =
             self.head.lock_state().get_field_changes().truncate_after(checkpoint.get_position());
+        let finished_purge_position = Some(self.progress.lock().finished_purge_position);
         Ok(CheckpointState {
             snapshot,
             history,
@@ -394,6 +401,7 @@ impl Checkpointer {
                 ended_pin_hashes,
                 pin_calls: self.get_pin_calls(),
                 field_changes: Some(field_changes),
+                finished_purge_position,
                 ..Default::default()
             }),
             last_write_position: checkpoint.get_view().last_write_position,
@@ -414,7 +422,9 @@ impl Checkpointer {
         state: CheckpointState,
     ) {
         if let Some(trailer) = &state.trailer {
-            self.progress.lock().ended_pin_hashes.clone_from(&trailer.ended_pin_hashes);
+            let mut progress = self.progress.lock();
+            progress.ended_pin_hashes.clone_from(&trailer.ended_pin_hashes);
+            progress.finished_purge_position = trailer.finished_purge_position.unwrap_or_default();
         }
         self.record_history(checkpoint, state);
         checkpoint.mark_published(self.scope.get_objects(), &pins);

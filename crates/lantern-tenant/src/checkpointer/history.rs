@@ -58,8 +58,8 @@ impl Checkpointer {
         self.progress.lock().predecessors.iter().map(|other| other.erasure_time_ms).min()
     }
 
-    /// Erases the pins before `position`, the history if it starts before that, and the predecessors
-    /// if `scope` has them. One manifest write does all that, and no later one if this fails.
+    /// Finishes the purge at `position`: erases the earlier pins, the history, and the predecessors if
+    /// `scope` has them. One manifest write does all that, and no later one if this fails.
     pub async fn purge_before(
         self: &Arc<Self>,
         position: Position,
@@ -67,10 +67,18 @@ impl Checkpointer {
     ) -> Result<()> {
         let mut checkpoint = self.lock_checkpoint().await;
         let pins = self.get_unexpired_pins().split_off(&position);
-        let old_position = std::mem::replace(&mut checkpoint.min_history_position, position);
+        // Even a history that started after `position` has the runs from before the compaction. Only
+        // the late copy of a finished purge keeps it.
+        let is_finished = position <= self.progress.lock().finished_purge_position;
+        let has_earlier_root =
+            self.get_history().is_some_and(|history| history.get_start().0 < position);
+        checkpoint.purge_position = (!is_finished || has_earlier_root).then_some(position);
         let result = self.create_manifest_state(&mut checkpoint, &pins).await;
-        let mut state = result.inspect_err(|_| checkpoint.min_history_position = old_position)?;
-        if let (ErasureScope::Name, Some(trailer)) = (scope, &mut state.trailer) {
+        checkpoint.purge_position = None;
+        let mut state = result?;
+        let trailer = state.trailer.get_or_insert_default();
+        trailer.finished_purge_position = Some(position);
+        if scope == ErasureScope::Name {
             trailer.predecessors.clear();
         }
         self.publish_state(&mut checkpoint, pins, state).await
@@ -95,7 +103,7 @@ impl Checkpointer {
         if schema.get_retention_ms() == 0 {
             return Ok(None);
         }
-        let (history, purge_position) = (self.get_history(), checkpoint.min_history_position);
+        let (history, purge_position) = (self.get_history(), checkpoint.purge_position);
         // Records are missing if the retention was 0 in between, and a new history starts then.
         let continuation = history.and_then(|history| {
             let mut head = self.head.lock_state();
@@ -114,7 +122,7 @@ impl Checkpointer {
                 return Ok(History::start(&scope, &root).await?);
             };
             let mut history = Arc::unwrap_or_clone(history);
-            if history.get_start().0 < purge_position {
+            if let Some(purge_position) = purge_position {
                 history = history.purge_before(&scope, purge_position, records, root).await?;
             } else {
                 history.object_bytes += retained_bytes;

@@ -89,3 +89,39 @@ async fn purge_of_a_tombstone_erases_all_or_nothing_after_a_disconnect() {
     }
     assert!(purged_count > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_erases_a_history_that_started_during_it_and_its_late_copy_does_not() {
+    for delay_ms in (0..400).step_by(20) {
+        let mut tenant = TestTenant::start(0).await;
+        // As in a large tenant, only the merge after the first checkpoint rewrites the run.
+        tenant.cluster.options.tenant.max_inline_merge_bytes = 0;
+        tenant.crash_node().await;
+        tenant.upsert_row(OLD_ID, "purged").await;
+        tenant
+            .commit_operations(
+                (0..100).map(|id| json!({"op": "upsert", "id": id.to_string(), "fields": {}})),
+            )
+            .await;
+        tenant.call_operation(Compact, json!({})).await;
+        let filter = json!({"text": {"$eq": "purged"}});
+        tenant.commit_operations([json!({"op": "delete_where", "filter": filter})]).await;
+        let old_keys = tenant.cluster.store.inspect_keys("runs/");
+        let (purge, conditions) = ((Purge, json!({})), tenant.look_up_generation().await);
+        let (reply, _) = tokio::join!(tenant.send_change(&purge, &conditions), async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            tenant.call_operation(PutSettings, json!({"retention_seconds": DAY_SECONDS})).await
+        });
+        assert!(reply["error"].is_null(), "{reply}");
+        sleep_seconds(ERASURE_SECONDS).await;
+        for key in old_keys {
+            assert!(tenant.cluster.store.inspect_object(&key).is_none(), "after {delay_ms} ms");
+        }
+
+        let position = tenant.upsert_row("a", "text").await;
+        tenant.upsert_row("b", "text").await;
+        assert!(tenant.send_change(&purge, &conditions).await["error"].is_null());
+        assert!(tenant.list_ids(json!({"at_position": position})).await.is_array());
+        tenant.cluster.kill_node(0);
+    }
+}
