@@ -21,7 +21,7 @@ use crate::{
     failure_log::FailureLog,
     homes::{HomeClient, HomeServer},
     memory::MemoryLimit,
-    message::Message,
+    message::{AttemptResult, Message},
     ownership::Ownership,
     placement::Placement,
     replica_server::ReplicaServer,
@@ -205,6 +205,9 @@ impl Node {
         };
         match header {
             Message::Serve(header) => {
+                if let Err(error) = self.0.router.refuse_unscoped_purge(&header, &body).await {
+                    return AttemptResult::Reply(error.into()).encode(envelope);
+                }
                 self.0.router.serve_forwarded_request(header, body).await.encode(envelope)
             }
             Message::ServeExtended { mut header, is_operator, idempotency_key } => {

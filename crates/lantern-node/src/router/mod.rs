@@ -14,6 +14,7 @@ mod forwarding;
 mod pauses;
 mod routing;
 mod serving;
+mod unscoped_purges;
 
 use std::{
     sync::{Arc, Weak},

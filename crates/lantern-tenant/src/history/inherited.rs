@@ -7,6 +7,7 @@
 
 use lantern_api::Position;
 use lantern_bucket::Priority;
+use lantern_log::Manifest;
 use lantern_run::RunError;
 
 use super::{
@@ -26,6 +27,13 @@ impl TenantContext {
     /// Returns whether every node that can own a tenant keeps the predecessors of its manifest.
     pub fn supports_predecessors(&self) -> bool {
         self.get_write_version() >= PREDECESSOR_WRITE_VERSION
+    }
+
+    /// Returns whether `manifest` keeps the history of an earlier tenant of its name.
+    pub async fn has_earlier_tenants(&self, manifest: &Manifest) -> Result<bool, RunError> {
+        let state = CheckpointState::decode(&manifest.checkpoint_state)?;
+        let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
+        Ok(!state.get_predecessors().is_empty() || state.find_recreation(&scope).await?.is_some())
     }
 }
 

@@ -6,6 +6,7 @@ mod copy_cleaning;
 mod deletions;
 mod erasure;
 mod feed;
+mod forwarded_purges;
 mod indexing;
 mod inherited;
 mod leaks;

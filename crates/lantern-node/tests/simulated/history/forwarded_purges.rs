@@ -1,0 +1,50 @@
+//! A purge that a node of protocol version 2 forwards does not say whether an operator sent it.
+
+use std::time::Duration;
+
+use lantern_api::{
+    RequestConditions, TenantGeneration,
+    TenantOperation::{self, *},
+};
+use lantern_cluster::{Channel, Envelope, VersionRange};
+use serde_json::{Value, json};
+
+use super::{TestTenant, reused_names::OLD_ID};
+
+impl TestTenant {
+    /// Sends the `Serve` message of version 2 to node 0, and returns the body of the reply.
+    async fn forward_purge_in_version_2(&self, operation: TenantOperation) -> Value {
+        let generation = self.call_operation(GetGeneration, json!({})).await;
+        let conditions: RequestConditions =
+            serde_json::from_value::<TenantGeneration>(generation).unwrap().into();
+        let (variant_index, trace_id, routing) = (0u8, 0u128, ([0u8; 3], Duration::ZERO));
+        let header = (variant_index, self.name, operation, conditions, trace_id, routing);
+        let envelope = Envelope { version: 2, channel: Channel::Node };
+        let message = envelope.encode_message(&header, br#"{"purge": true}"#);
+        let reply = self.cluster.get_node(0).node.handle_peer_message(message).await;
+        type ReplyHeader = (u8, u16, Option<String>, Option<()>);
+        serde_json::from_slice(&envelope.decode_message::<ReplyHeader>(&reply).unwrap().1).unwrap()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_from_a_node_of_version_2_is_refused_only_for_a_reused_name() {
+    for operation in [Purge, Delete] {
+        let mut tenant = TestTenant::start_at_version(2).await;
+        tenant.reuse_name().await;
+        let error = tenant.forward_purge_in_version_2(operation.clone()).await["error"].take();
+        assert_eq!([&error["code"], &error["outcome"]], ["unavailable", "refused"]);
+
+        let other = tenant.with_name("other");
+        other.call_operation(PutSchema, json!({})).await;
+        assert!(other.forward_purge_in_version_2(operation.clone()).await["error"].is_null());
+
+        // A node of this release forwards the scope of every purge.
+        tenant.cluster.options.cluster.versions = VersionRange::CURRENT;
+        tenant.crash_node().await;
+        tenant.call_operation(Describe, json!({})).await;
+        tenant.cluster.start_nodes([1]).await;
+        assert!(tenant.send_as(false, operation, json!({"purge": true})).await["error"].is_null());
+        assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
+    }
+}
