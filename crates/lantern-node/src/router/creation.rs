@@ -10,7 +10,7 @@ use lantern_api::{
 };
 use lantern_log::{Manifest, StoredManifest};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
-use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history, is_retaining_tombstone};
+use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history};
 
 use super::{Router, absent_tenants::create_json_reply, fencing::parse_error};
 use crate::{NodeRequest, ownership::Creation};
@@ -80,9 +80,11 @@ impl Router {
         tombstone: Option<Arc<StoredManifest>>,
     ) -> Result<CreationPlan, TenantError> {
         let (copy, _reservation) = self.admission.parse_body::<CopyRequest>(request)?;
-        if let Some(tombstone) = tombstone.as_ref().filter(|old| is_retaining_tombstone(old)) {
-            let (context, request) = (&self.context.tenant_context, copy.into());
-            let position = context.replay_deleted_copy(tombstone, source, &request).await?;
+        let context = &self.context.tenant_context;
+        if let Some(tombstone) = &tombstone
+            && context.describe_deleted_tenant(tombstone).is_some()
+        {
+            let position = context.replay_deleted_copy(tombstone, source, &copy.into()).await?;
             return Ok(CreationPlan::Replayed(position));
         }
         let includes_predecessors =

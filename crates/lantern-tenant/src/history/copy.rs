@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position, RestoreRequest, TenantName};
 use lantern_bucket::Priority;
-use lantern_log::Manifest;
+use lantern_log::{Manifest, ManifestState};
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{PartStatistics, Snapshot};
 use lantern_threshold::Threshold;
@@ -158,7 +158,10 @@ impl TenantContext {
     }
 
     async fn load_source(&self, source: &CopySource, request: &RestoreRequest) -> Result<Snapshot> {
-        let state = CheckpointState::decode(&source.manifest.checkpoint_state)?;
+        let state = match source.manifest.state {
+            ManifestState::Deleted => self.decode_unexpired_state(&source.manifest)?,
+            _ => CheckpointState::decode(&source.manifest.checkpoint_state)?,
+        };
         let position =
             request.time.is_none().then(|| request.position.unwrap_or(source.pinned_position));
         if let Some((position, _, snapshot)) = state.pins.iter().find(|pin| Some(pin.0) == position)

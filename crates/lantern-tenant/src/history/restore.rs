@@ -309,7 +309,10 @@ impl TenantContext {
         let inherited_deadline_ms = state.get_inherited_deadline_ms();
         let trailer = state.trailer.get_or_insert_default();
         (trailer.age_ms, trailer.inherited_deadline_ms) = (0, inherited_deadline_ms);
-        let history = state.history.clone().ok_or_else(report_missing_history)?;
+        // A copy raises the tombstone's position once the retention has ended by its node's clock.
+        let history = (state.history.clone())
+            .filter(|history| history.get_last_position() == tombstone.checkpoint_position)
+            .ok_or_else(report_missing_history)?;
         let restore = if request.position.is_none() && request.time.is_none() {
             let source = View::from_snapshot(scope.get_objects(), snapshot);
             PreparedRestore::from_snapshot(request, source, state.snapshot.clone())

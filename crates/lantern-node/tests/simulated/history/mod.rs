@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod backups;
+mod copies;
 mod copy_cleaning;
 mod deletions;
 mod erasure;
