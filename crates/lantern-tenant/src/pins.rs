@@ -112,6 +112,10 @@ impl Pins {
             let message = format!("pin {id:?} has ended, and an id with a UUIDv7 cannot be reused");
             return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         }
+        if id.as_ref().is_some_and(|id| id.starts_with(COPY_PIN_PREFIX)) {
+            // The time that a copy selects may be after that of an unconfirmed record.
+            self.log.wait_confirmed(self.log.get_last_position()).await?;
+        }
         self.checkpointer.flush_memtable(&mut checkpoint).await?;
         let encoded_snapshot = checkpoint.encode_snapshot(&self.scope).await?;
         let position = checkpoint.get_position();

@@ -97,6 +97,8 @@ pub struct CopySource {
     pub manifest: Manifest,
     /// The position to copy if the request selects none.
     pub pinned_position: Position,
+    /// The Unix time before the pin was requested. The manifest has every earlier record.
+    pub start_time_ms: u64,
     /// Whether the request may select a state of a predecessor.
     pub includes_predecessors: bool,
 }
@@ -185,9 +187,7 @@ impl TenantContext {
             None => state.history.ok_or_else(report_missing_history)?,
         };
         let timeline = Timeline::new(&scope, history).hide_inherited(recreation);
-        Ok(PreparedRestore::load(&timeline, RestoreRequest { position, ..request.clone() })
-            .await?
-            .source
-            .snapshot)
+        let request = RestoreRequest { position, ..request.clone() };
+        Ok(PreparedRestore::load(&timeline, request, source.start_time_ms).await?.source.snapshot)
     }
 }

@@ -68,10 +68,14 @@ impl PreparedRestore {
         Self { request, source, base: RestoreBase::Snapshot(encoding) }
     }
 
-    pub(super) async fn load(timeline: &Timeline<'_>, request: RestoreRequest) -> Result<Self> {
+    pub(super) async fn load(
+        timeline: &Timeline<'_>,
+        request: RestoreRequest,
+        start_time_ms: u64,
+    ) -> Result<Self> {
         let position = match request.parse_time()? {
             Some(time_ms) => {
-                timeline.check_past_time(time_ms)?;
+                timeline.check_past_time(time_ms, start_time_ms)?;
                 timeline.find_position(time_ms).await?
             }
             None => request.position.unwrap_or(timeline.get_last_position()),
@@ -219,6 +223,7 @@ impl Engine {
         request: RestoreRequest,
         drop_generation: u64,
     ) -> Result<RestorePlan<PreparedRestore>> {
+        let start_time_ms = self.scope.get_unix_time_ms();
         self.log.wait_confirmed(self.log.get_last_position()).await?;
         let view = self.reads.read_linearizable_view().await?;
         if let Some(position) = find_earlier_restore(&view.snapshot, &request, None).await? {
@@ -246,8 +251,10 @@ impl Engine {
             let restore = PreparedRestore::from_snapshot(request, pin.view, pin.encoded_snapshot);
             return Ok(RestorePlan::Pending(restore));
         }
-        let load =
-            async { PreparedRestore::load(&self.retention.get_timeline().await?, request).await };
+        let load = async {
+            PreparedRestore::load(&self.retention.get_timeline().await?, request, start_time_ms)
+                .await
+        };
         self.retention.detect_expiry(load).await.map(RestorePlan::Pending)
     }
 
@@ -319,7 +326,7 @@ impl TenantContext {
         } else {
             let timeline =
                 Timeline::new(&scope, history).hide_inherited(state.find_recreation(&scope).await?);
-            PreparedRestore::load(&timeline, request).await?
+            PreparedRestore::load(&timeline, request, scope.get_unix_time_ms()).await?
         };
         Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
             RestorePlan::Replayed(position) => RestorePlan::Replayed(position),

@@ -299,3 +299,24 @@ async fn waiting_consumer_follows_a_restore() {
     let (page, position) = tokio::join!(poll, tenant.restore_position(0));
     assert_eq!(page["changes"][0]["position"], position);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_position() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let first_position = tenant.upsert_row("a", "text").await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    let position = tenant.commit_operations([json!({"op": "delete", "id": "a"})]).await;
+    let (purge, conditions) = ((Purge, json!({})), tenant.look_up_generation().await);
+    let originals = tenant.replace_objects("runs/", None);
+    tenant.crash_node().await;
+    assert_eq!(tenant.send_change(&purge, &conditions).await["error"]["code"], "corruption");
+    tenant.write_objects(originals);
+    tenant.restore_position(first_position).await;
+    let last_position = tenant.upsert_row("b", "text").await;
+    assert_eq!(tenant.send_change(&purge, &conditions).await["position"], last_position);
+
+    let reply = tenant.send_request(GetChanges, json!({"after": position})).await;
+    assert_eq!(reply["error"]["resume_position"], last_position, "{reply}");
+    assert_eq!(tenant.list_ids(json!({"at_position": last_position})).await, json!(["a", "b"]));
+    tenant.call_operation(GetChanges, json!({"after": last_position})).await;
+}

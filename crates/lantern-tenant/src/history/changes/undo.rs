@@ -81,6 +81,16 @@ impl Timeline<'_> {
         old_schema: &TenantSchema,
         cursor: Option<DiffCursor>,
     ) -> Result<(UndoEffects, Arc<TenantSchema>)> {
+        if position < self.get_start().0 {
+            // A purge that began before this restore has kept its record, but not its state.
+            let resume_position = self.get_start().0;
+            let message = format!(
+                "a purge has erased the state that was restored at position {position}; read the \
+                 tenant at position {resume_position} and continue after it"
+            );
+            let error = ApiError::new(ErrorCode::SnapshotExpired, message);
+            return Err(error.with_detail("resume_position", resume_position.0).into());
+        }
         let source_position = restoration.source_position.ok_or(report_discontinuity(position))?;
         let view = self.load_view(position).await?;
         let (snapshot, schema) = (&view.snapshot, view.snapshot.get_schema().clone());
