@@ -18,7 +18,10 @@ from the schema records, and the trailer of the checkpoint state stores it. An o
 since its lookup, and a drop then returns its own position. Otherwise it gets `schema_conflict`: `refused`, or `unknown` if the list does not reach back to the lookup.
 The same rule now covers a declaration that a drop or another declaration overtakes.
 
-**Tests.** The four tests of `history/schema_races.rs` failed before the fix.
+The first version also gave that error to requests without the conditional headers, whose generation the receiving node had looked up. The simulation
+failed on it. That node now looks up again and applies the change, up to three times, if the error has `stale_generation`.
+
+**Tests.** The first four tests of `history/schema_races.rs` failed before the fix.
 
 **Cost.** Up to 6 KB of a manifest. Earlier builds ignore and drop the list, so it needs no write version; after such an owner, the
 retry of an overtaken call gets `unknown`.

@@ -11,6 +11,9 @@ use lantern_run::{DeclaredField, TenantSchema};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+/// The key of a conflict which proves that no copy of the call had an effect, or can have one.
+pub const STALE_GENERATION_KEY: &str = "stale_generation";
+
 /// These take up to 6 KB of the manifest.
 const MAX_ENTRY_COUNT: usize = 256;
 
@@ -126,12 +129,11 @@ impl FieldChanges {
                 "field {name:?} was changed, or the tenant restored, after the request's drop \
                  generation {generation}; check the schema and make a new call"
             );
-            let outcome = if generation < self.horizon_generation {
-                Outcome::Unknown
-            } else {
-                Outcome::Refused
-            };
-            ApiError::new(ErrorCode::SchemaConflict, message).with_outcome(outcome)
+            let error = ApiError::new(ErrorCode::SchemaConflict, message);
+            match generation < self.horizon_generation {
+                true => error.with_outcome(Outcome::Unknown),
+                false => error.with_detail(STALE_GENERATION_KEY, generation),
+            }
         })
     }
 

@@ -70,6 +70,7 @@ pub use collection::format_object_prefix;
 pub use context::{TenantContext, TenantMetrics};
 pub use error::TenantError;
 pub use feed::Feed;
+pub use field_changes::STALE_GENERATION_KEY;
 pub use head::hash_record_key;
 pub use history::{
     CopySource, ErasureScope, PreparedRestore, REMINDER_PREFIX, RestorePlan, format_copied_key,

@@ -9,6 +9,7 @@ use lantern_api::{
     ApiError, DEFAULT_TIMEOUT_MS, ErrorCode, ErrorResponse, Outcome, RequestConditions,
     TenantGeneration, TenantOperation,
 };
+use lantern_tenant::STALE_GENERATION_KEY;
 use serde::Deserialize;
 
 use super::Router;
@@ -19,7 +20,7 @@ use crate::{
     operation::{Effect, classify_operation},
 };
 
-/// How often a change starts again because the tenant was deleted just after the lookup.
+/// How often a change starts again because a deletion or a conflicting change followed its lookup.
 const MAX_LOOKUP_COUNT: u32 = 3;
 
 impl Router {
@@ -79,12 +80,13 @@ impl Router {
                 request.operation,
                 TenantOperation::Restore | TenantOperation::CopyFrom { .. }
             ) || !parse_error(&reply).is_some_and(|error| {
-                error.code == ErrorCode::TenantNotFound && error.outcome == Outcome::Refused
+                (error.code == ErrorCode::TenantNotFound && error.outcome == Outcome::Refused)
+                    || error.details.contains_key(STALE_GENERATION_KEY)
             }) {
                 return reply;
             }
         }
-        create_unavailable_error(&request.tenant, "it keeps being deleted").into()
+        create_unavailable_error(&request.tenant, "it keeps being deleted or changed").into()
     }
 }
 

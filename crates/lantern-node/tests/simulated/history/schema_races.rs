@@ -116,3 +116,19 @@ async fn creating_put_that_loses_to_an_undelete_or_a_copy_declares_its_field() {
         assert_eq!(reply["schema"]["text"], json!({}), "{name}: {reply}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn overtaken_declaration_without_conditions_is_applied_after_another_lookup() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let (drop, declaration, conditions) = (create_drop(), create_declaration(), Default::default());
+    for _ in 0..20 {
+        let position = tenant.send_change(&drop, &conditions).await["position"].take();
+        let (_, reply) = tokio::join!(
+            tenant.send_change(&drop, &conditions),
+            tenant.send_change(&declaration, &conditions)
+        );
+        assert!(reply["error"].is_null(), "{reply}");
+        let page = tenant.call_operation(GetChanges, json!({"after": position})).await;
+        assert!(page.to_string().contains("put_schema"), "{page}");
+    }
+}
