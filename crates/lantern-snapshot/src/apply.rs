@@ -87,7 +87,8 @@ impl SnapshotState {
         // In id order, successive lookups touch the same directory entries and blocks.
         net.written_ids.sort_unstable();
         let patched_ids = net.patched_ids.iter().map(|(id, _)| *id);
-        let ids = IdBatch::new(net.written_ids.iter().copied().chain(patched_ids));
+        let ids = net.written_ids.iter().copied().chain(patched_ids);
+        let ids = IdBatch::new(ids.inspect(|id| self.key_lookups.add_id(id)));
         let mut lookups = Vec::with_capacity(self.parts.len());
         for part in &self.parts {
             lookups.push(part.data.find_ordinals(&ids, FilterUse::All, QUERY_READ_OPTIONS));
@@ -100,6 +101,7 @@ impl SnapshotState {
         }
         let edge_deletions = Arc::new(DeletionBatch::new(std::mem::take(&mut net.edge_deletions)));
         for (part, matches) in self.parts.iter_mut().zip(matches) {
+            self.key_lookups.add_matches(part, matches.iter().map(|(_, ordinal)| *ordinal));
             let written = matches.iter().filter(|(index, _)| *index < net.written_ids.len());
             part.mark_rows_dead(written.map(|(_, ordinal)| *ordinal));
             if !net.patched_ids.is_empty() {

@@ -14,6 +14,7 @@
 mod apply;
 mod change;
 mod edge_marks;
+mod key_lookups;
 mod merge;
 mod part;
 mod part_list;
@@ -25,6 +26,7 @@ mod stored_marks;
 mod usage;
 
 pub use change::{Change, Effect};
+pub use key_lookups::KeyLookups;
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::{NeighborScan, RowLocation};

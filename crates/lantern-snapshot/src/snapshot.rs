@@ -8,7 +8,7 @@ use lantern_bucket::Priority;
 use lantern_run::{PartData, RunError, RunStore, TenantSchema};
 
 use crate::part_list::PartList;
-use crate::{Part, PartId, PartStatistics};
+use crate::{KeyLookups, Part, PartId, PartStatistics};
 
 /// A tenant's data at one position. Clones are cheap.
 #[derive(Clone)]
@@ -20,6 +20,7 @@ pub(crate) struct SnapshotState<Parts = Vec<Part>> {
     pub position: Position,
     pub schema: Arc<TenantSchema>,
     pub request_horizon_ms: Option<u64>,
+    pub key_lookups: KeyLookups,
     pub parts: Parts,
 }
 
@@ -59,6 +60,7 @@ impl SnapshotState {
             position,
             schema: Arc::default(),
             request_horizon_ms: None,
+            key_lookups: KeyLookups::default(),
             parts: Vec::new(),
         }
     }
@@ -76,6 +78,7 @@ impl<Parts> SnapshotState<Parts> {
             position: self.position,
             schema: self.schema.clone(),
             request_horizon_ms: self.request_horizon_ms,
+            key_lookups: self.key_lookups,
             parts,
         }
     }

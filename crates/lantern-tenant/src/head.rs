@@ -25,6 +25,7 @@ use crate::{
     recent::RecentRecords,
     record::{RecordHeader, decode_header, measure_expanded_record},
     record_queue::RecordQueue,
+    replay_cost::TailCost,
     replica::RecordSource,
     request_meter::RequestMeter,
     view::View,
@@ -58,6 +59,7 @@ pub(crate) struct HeadState {
     record_count: u64,
     record_bytes: u64,
     memtable: MemtableSize,
+    tail_cost: TailCost,
     unarchived: UnarchivedRecords,
     feeds: Option<FeedState>,
     /// Exists while a task waits for the next record.
@@ -92,6 +94,7 @@ impl HeadState {
             record_count: 0,
             record_bytes: 0,
             memtable: MemtableSize::new(ledger),
+            tail_cost: TailCost::default(),
             feeds: None,
             append_event: None,
             deferred: None,
@@ -146,6 +149,16 @@ impl HeadState {
         self.memtable.get_bytes()
     }
 
+    /// Returns the size of a memtable of large rows that takes as much memory or as long to replay.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.get_memtable_bytes().max(self.tail_cost.get_newest_cost(u64::MAX))
+    }
+
+    /// Returns an upper bound on the rows that the records after `position` write.
+    pub fn get_max_row_count_after(&self, position: Position) -> u64 {
+        self.tail_cost.get_max_row_count(self.get_position().0 - position.0)
+    }
+
     pub fn charge_rate_quota(&mut self, class: Class, runtime: &Runtime) -> Result<(), ApiError> {
         self.meter.charge_rate_quota(class, &self.schema, runtime)
     }
@@ -161,7 +174,9 @@ impl HeadState {
     /// Call when the manifest has a checkpoint at `position`.
     pub fn record_checkpoint(&mut self, position: Position) {
         self.unarchived.remove_until(position);
-        self.memtable.retain_newest_records(self.get_position().0 - position.0);
+        let record_count = self.get_position().0 - position.0;
+        self.memtable.retain_newest_records(record_count);
+        self.tail_cost.retain_newest_records(record_count);
         if let Some(feeds) = &mut self.feeds {
             feeds.records.remove_until(position);
         }
@@ -195,6 +210,7 @@ impl HeadState {
         self.record_count += 1;
         self.record_bytes += measure_expanded_record(&record);
         self.memtable.add_record(&record);
+        self.tail_cost.add_record(&record);
         if let Some(feeds) = &mut self.feeds {
             feeds.records.push_record(record.clone());
         }

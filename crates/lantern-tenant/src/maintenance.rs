@@ -14,7 +14,8 @@ use lantern_api::{ApiError, Gate, Position};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_scheduler::Class;
-use lantern_snapshot::PartId;
+use lantern_snapshot::{KeyLookups, PartId};
+use parking_lot::Mutex;
 
 use crate::{
     TenantError,
@@ -26,6 +27,7 @@ use crate::{
     job::Job,
     merges::{MergeSize, PendingMerges},
     policy::RunSize,
+    replay_cost::KeyDownloadEstimate,
     replica::Replica,
     scope::TenantScope,
     view::View,
@@ -41,6 +43,9 @@ pub(crate) struct Maintenance {
     checkpointer: Arc<Checkpointer>,
     checkpoint_job: Job,
     word_section_job: Job,
+    apply_job: Job,
+    /// Those of the last checkpoint that [`Self::publish_checkpoint`] has written.
+    covered_key_lookups: Mutex<KeyLookups>,
     /// Shared by each background merge; exclusive for whoever needs that none is running. It is
     /// taken before the checkpoint's lock.
     merge_gate: Arc<tokio::sync::RwLock<()>>,
@@ -59,6 +64,8 @@ impl Maintenance {
     ) -> Arc<Self> {
         Arc::new(Self {
             checkpoint_job: Job::new("Checkpoint", &scope),
+            apply_job: Job::new("Apply", &scope),
+            covered_key_lookups: Mutex::default(),
             word_section_job: Job::new("Indexing", &scope),
             scope,
             log,
@@ -88,6 +95,32 @@ impl Maintenance {
             Ok(_) => return Ok(()),
         };
         Err(if self.log.is_deposed() { TenantError::NotOwner } else { error.into() })
+    }
+
+    pub fn estimate_key_download(&self) -> KeyDownloadEstimate {
+        if self.head.lock_state().get_memtable_bytes() == 0 {
+            return KeyDownloadEstimate::default();
+        }
+        let start = *self.covered_key_lookups.lock();
+        let snapshot = self.replica.get_view().snapshot;
+        let row_count = self.head.lock_state().get_max_row_count_after(snapshot.get_position());
+        KeyDownloadEstimate {
+            applied_bytes: snapshot.estimate_key_download_bytes(start, 0),
+            max_bytes: snapshot.estimate_key_download_bytes(start, row_count),
+        }
+    }
+
+    /// Applies the confirmed records in the background, unless a checkpoint is running.
+    pub fn start_apply(self: &Arc<Self>) {
+        if !self.checkpoint_job.is_running() {
+            self.apply_job.start_if_idle(self, |maintenance| async move {
+                // The checkpoint reports the error, and retries with a backoff.
+                if maintenance.replica.apply_confirmed().await.is_err() {
+                    maintenance.start_checkpoint();
+                }
+                Ok(())
+            });
+        }
     }
 
     /// Starts a checkpoint that is retried until it succeeds, unless one is running.
@@ -297,7 +330,9 @@ impl Maintenance {
     async fn publish_checkpoint(&self, checkpoint: &mut Checkpoint) -> Result<()> {
         self.checkpointer
             .publish_checkpoint(checkpoint, self.checkpointer.get_unexpired_pins())
-            .await
+            .await?;
+        *self.covered_key_lookups.lock() = checkpoint.get_view().snapshot.get_key_lookups();
+        Ok(())
     }
 
     /// Returns the number of merges and checkpoints in progress.

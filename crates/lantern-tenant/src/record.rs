@@ -420,7 +420,31 @@ pub(crate) fn measure_expanded_record(record: &[u8]) -> u64 {
 /// `expanded_bytes` of its bulk patches. It allocates nothing.
 pub(crate) fn visit_effect_fields(
     record: &[u8],
+    visit: impl FnMut(Option<&[u8]>),
+) -> Result<u64, DecodeError> {
+    visit_effects(record, visit, |_| Ok(()))
+}
+
+/// Returns the number of effects of `record`, plus that of the ids of its bulk patches.
+pub(crate) fn count_entry_writes(record: &[u8]) -> Result<u64, DecodeError> {
+    let (mut effect_count, mut id_count) = (0, 0);
+    let count_ids = |reader: &mut Reader| {
+        RowPatch::decode(reader)?;
+        while !reader.is_empty() {
+            reader.read_bytes()?;
+            id_count += 1;
+        }
+        Ok(())
+    };
+    visit_effects(record, |_| effect_count += 1, count_ids)?;
+    Ok(effect_count + id_count)
+}
+
+/// Like [`visit_effect_fields`], and calls `visit_patch` with the blob of each bulk patch.
+fn visit_effects(
+    record: &[u8],
     mut visit: impl FnMut(Option<&[u8]>),
+    mut visit_patch: impl FnMut(&mut Reader) -> Result<(), DecodeError>,
 ) -> Result<u64, DecodeError> {
     let mut expanded_bytes = 0;
     let reader = &mut Reader::new(split_timestamp(record).1);
@@ -437,7 +461,7 @@ pub(crate) fn visit_effect_fields(
             DELETE_EDGES => reader.read_u8()?.count_ones(),
             PATCH_ROWS => {
                 expanded_bytes += u64::from(reader.read_varint_u32()?);
-                read_blob_slice(reader)?;
+                visit_patch(&mut Reader::new(read_blob_slice(reader)?))?;
                 0
             }
             _ => return Ok(expanded_bytes),

@@ -520,7 +520,7 @@ impl Sequencer {
         mut record: Bytes,
         request_key: Option<RequestKey>,
     ) -> Result<Position> {
-        self.maintenance.check_backlog(state.get_memtable_bytes())?;
+        self.maintenance.check_backlog(state.get_backlog_bytes())?;
         if state.get_schema().get_retention_ms() > 0 {
             let time_ms =
                 state.get_unarchived_records().advance_time(self.scope.get_unix_time_ms());
@@ -530,7 +530,7 @@ impl Sequencer {
         state.advance_head(record, request_key).expect("this process has encoded the record");
 
         let options = self.scope.get_options();
-        if state.get_memtable_bytes() >= options.checkpoint_bytes
+        if state.get_backlog_bytes() >= options.checkpoint_bytes
             || state.get_unarchived_records().needs_checkpoint()
         {
             self.maintenance.start_checkpoint();

@@ -445,6 +445,15 @@ impl Tenant {
         }
     }
 
+    /// Starts to apply the confirmed records, which narrows [`Self::estimate_key_download`].
+    pub fn request_apply(&self) {
+        self.engine.maintenance.start_apply();
+    }
+
+    pub fn estimate_key_download(&self) -> crate::KeyDownloadEstimate {
+        self.engine.maintenance.estimate_key_download()
+    }
+
     pub fn get_statistics(&self) -> TenantStatistics {
         let (engine, view) = (&self.engine, self.engine.replica.get_view());
         let (has_pins, has_cursors) = (engine.checkpointer.has_pins(), !engine.cursors.is_empty());

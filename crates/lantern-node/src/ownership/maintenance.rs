@@ -37,6 +37,7 @@ impl Ownership {
             let tenants = self.table.list_open();
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
             self.bound_tails(&tenants, &mut bandwidth);
+            self.bound_key_downloads(&tenants);
             if self.has_leased_read.swap(false, Relaxed) {
                 last_renewal_tick = tick + LEASE_RENEWAL_TICK_COUNT;
             }

@@ -6,6 +6,7 @@
 mod acquisition;
 mod activity;
 mod damaged_tenants;
+mod key_downloads;
 mod maintenance;
 mod request_budget;
 mod streams;

@@ -83,10 +83,12 @@ impl HeadState {
             self.recent.replace_record(*position, record.clone(), RequestKey::new(id));
         }
         self.memtable.retain_newest_records(0);
+        self.tail_cost.retain_newest_records(0);
         let start_position = self.recent.get_applied_position();
         let min_time_ms = std::mem::take(&mut self.unarchived).advance_time(0);
         for (position, record) in self.recent.get_records(start_position, self.get_position()) {
             self.memtable.add_record(&record);
+            self.tail_cost.add_record(&record);
             self.unarchived.push_record(position, &record);
         }
         self.unarchived.advance_time(min_time_ms);

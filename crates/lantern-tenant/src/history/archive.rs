@@ -18,9 +18,7 @@ use crate::record::{
 /// A decoded row or edge, and its entries in a memory part.
 pub(super) const DECODED_EFFECT_BYTES: usize = size_of::<Row>() + 128;
 
-/// However small it is, an effect is sorted, looked up in every run, and built into a new one.
-const EFFECT_REPLAY_COST: u64 = 256;
-/// A bulk patch takes round trips of its own, and may rewrite every row since the root.
+/// A bulk patch may rewrite every row since the root, of which its record tells nothing.
 const BULK_PATCHES_PER_ROOT: usize = 8;
 
 /// The record type of a [`Restoration`]. No record of the log has it.
@@ -49,17 +47,11 @@ pub(super) fn get_record_time_ms(record: &[u8]) -> u64 {
     split_timestamp(record).0.unwrap_or(0)
 }
 
-/// Returns the size of a record of large rows whose replay takes as long as that of `record`.
+/// Returns the cost of `record` in a replay from a root, which may lie before the last checkpoint.
 pub(super) fn estimate_replay_cost(record: &[u8]) -> u64 {
-    let (byte_count, mut effect_cost) = (record.len() as u64, 0);
-    match visit_effect_fields(record, |_| effect_cost += EFFECT_REPLAY_COST) {
-        // Each id of a bulk patch costs as much as an effect, and has about 16 bytes.
-        Ok(1..) => {
-            (ROOT_REPLAY_COST.get_value() / BULK_PATCHES_PER_ROOT) as u64
-                + byte_count * (EFFECT_REPLAY_COST / 16)
-        }
-        _ => byte_count.max(effect_cost),
-    }
+    let has_bulk_patch = matches!(visit_effect_fields(record, |_| ()), Ok(1..));
+    let rewrite_cost = (ROOT_REPLAY_COST.get_value() / BULK_PATCHES_PER_ROOT) as u64;
+    crate::replay_cost::estimate_replay_cost(record) + u64::from(has_bulk_patch) * rewrite_cost
 }
 
 /// Decodes `record` with memory of the current request.

@@ -217,3 +217,18 @@ async fn orphan_collection_that_is_requested_during_a_pass_follows_it() {
     sleep_seconds(300).await;
     assert!(!owner.list_run_keys().contains(&orphan_key));
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_records_with_many_writes_are_bounded_by_their_replay_cost() {
+    let (checkpoint_bytes, max_memtable_bytes) = (500_000, 1_000_000);
+    let options = TenantOptions { checkpoint_bytes, max_memtable_bytes, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let delete_edges = |index: usize| json!({"op": "delete_edges", "source": index.to_string()});
+    owner.commit((0..5000).map(delete_edges).collect()).await;
+    assert!((1..checkpoint_bytes).contains(&owner.tenant.get_memtable_bytes()));
+    let error = get_api_error(owner.send(json!({"operations": [upsert("a", json!({}))]})).await);
+    assert_eq!(error.code, lantern_api::ErrorCode::Overloaded);
+    sleep_seconds(2).await;
+    assert_eq!(owner.tenant.get_memtable_bytes(), 0);
+    owner.commit(json!([upsert("a", json!({}))])).await;
+}

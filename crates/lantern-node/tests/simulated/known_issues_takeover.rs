@@ -1,0 +1,125 @@
+//! Failures and moves that still stop commits for too long. Each test is expected to fail.
+
+use lantern_api::TenantOperation::*;
+use serde_json::json;
+
+use crate::harness::sleep_seconds;
+use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_blind_write, create_reading_write};
+use crate::tail_bound::create_large_key_table;
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn takeover_right_after_a_burst_of_scattered_overwrites_meets_the_bound() {
+    let (fixture, upserts) = create_large_key_table().await;
+    fixture.commit_operations(upserts).await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn takeover_near_the_storage_quota_reads_no_patched_rows() {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    let create_upsert = |index: usize| {
+        let fields = json!({"note": fixture.create_random_text(3000), "readers": "a".repeat(200), "group": 1});
+        json!({"op": "upsert", "id": index.to_string(), "fields": fields})
+    };
+    fixture.commit_operations((0..5000).map(create_upsert)).await;
+    fixture.call_each_tenant(Compact, json!({})).await;
+    let usage = fixture.call_each_tenant(GetUsage, json!({})).await;
+    let quotas = json!({"logical_bytes": usage["logical_bytes"].as_u64().unwrap() * 100 / 97});
+    fixture.call_each_tenant(PutSettings, json!({"quotas": quotas})).await;
+    let set = json!({"readers": "b".repeat(200)});
+    let patch = json!({"op": "patch_where", "filter": {"group": 1}, "set": set, "max_rows": 5000});
+    fixture.commit_operations([patch]).await;
+    fixture.call_each_tenant(Checkpoint, json!({})).await;
+    fixture.limit_links(3).await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_blind_write()).await;
+    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn drain_with_many_memtables_fails_no_commit() {
+    let fixture = SlowLinkCluster::start(8, 3600).await;
+    fixture.limit_links(8).await;
+    fixture.write_tail(1_000_000).await;
+    let errors = fixture.list_commit_errors(fixture.cluster.drain_and_stop_node(0)).await;
+    assert!(errors.is_empty(), "known issue: commits failed with {errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn drain_with_uncached_edge_tables_fails_no_commit() {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    let create_edge = |_| json!({"op": "upsert_edge", "source": fixture.create_random_text(200), "label": "x", "target": "y"});
+    let edges = Vec::from_iter((0..40_000).map(create_edge));
+    fixture.commit_operations(edges.clone()).await;
+    fixture.call_each_tenant(Compact, json!({})).await;
+    fixture.limit_links(3).await;
+    fixture.commit_operations(edges[..1000].to_vec()).await;
+    let errors = fixture.list_commit_errors(fixture.cluster.drain_and_stop_node(0)).await;
+    assert!(errors.is_empty(), "known issue: commits failed with {errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn restore_of_a_long_replay_fails_no_commit() {
+    let fixture = SlowLinkCluster::start(1, 3600).await;
+    fixture.write_tail(8_000_000).await;
+    let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
+    fixture.commit_operations([create_blind_write()]).await;
+    fixture.call_each_tenant(Checkpoint, json!({})).await;
+    fixture.limit_links(3).await;
+    let restore = async {
+        let request = json!({"request_id": "restore", "position": position});
+        let reply = fixture.cluster.send_request(0, "tenant0", Restore, &request).await.unwrap();
+        assert_eq!(reply.status, 200, "{reply:?}");
+    };
+    let errors = fixture.list_commit_errors(restore).await;
+    assert!(errors.is_empty(), "known issue: commits failed with {errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn tail_is_short_enough_for_a_single_successor() {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    fixture.limit_links(6).await;
+    fixture.write_tail(6_800_000).await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn tail_is_short_enough_for_a_restart_of_all_nodes() {
+    let fixture = SlowLinkCluster::start(20, 0).await;
+    fixture.limit_links(6).await;
+    fixture.write_tail(340_000).await;
+    (0..6).for_each(|index| fixture.cluster.kill_node(index));
+    let start_time = tokio::time::Instant::now();
+    fixture.cluster.start_nodes(0..6).await;
+    let outage = start_time.elapsed() + fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn blind_write_passes_retained_blobs_with_large_patches() {
+    let mut fixture = SlowLinkCluster::start(1, 3600).await;
+    // The link is slower than the tail bound assumes.
+    fixture.cluster.options.min_link_bytes_per_second *= 25.0;
+    fixture.limit_links(3).await;
+    for index in 0..10 {
+        let set = json!({"note": fixture.create_random_text(400_000)});
+        let patch = json!({"op": "patch", "id": index.to_string(), "set": set, "create": true});
+        fixture.commit_operations([patch]).await;
+        sleep_seconds(1).await;
+    }
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_blind_write()).await;
+    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
+}

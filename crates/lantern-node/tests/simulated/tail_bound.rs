@@ -1,0 +1,32 @@
+//! Checkpoints keep the replay of a tail within the takeover bound on the slowest supported link.
+
+use lantern_api::TenantOperation::Compact;
+use serde_json::{Value, json};
+
+use crate::harness::sleep_seconds;
+use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_reading_write};
+
+/// Returns a tenant whose key table takes 24 s to download, and upserts of scattered rows of it.
+pub async fn create_large_key_table() -> (SlowLinkCluster, Vec<Value>) {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    let create_upsert =
+        |_| json!({"op": "upsert", "id": fixture.create_random_text(200), "fields": {}});
+    let mut upserts = Vec::from_iter((0..60_000).map(create_upsert));
+    fixture.commit_operations(upserts.clone()).await;
+    fixture.call_each_tenant(Compact, json!({})).await;
+    fixture.limit_links(3).await;
+    upserts.truncate(1000);
+    (fixture, upserts)
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_after_scattered_overwrites_downloads_few_key_blocks() {
+    let (fixture, upserts) = create_large_key_table().await;
+    for chunk in upserts.chunks(10) {
+        fixture.commit_operations(chunk.to_vec()).await;
+        sleep_seconds(1).await;
+    }
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
