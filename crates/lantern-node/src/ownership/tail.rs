@@ -34,7 +34,7 @@ const MIN_DEDICATED_SHARE: f64 = 1.0 / 32.0;
 const MAX_CONCURRENT_CHECKPOINT_COUNT: usize = 64;
 
 /// The part of the 10 s of refused writes that is left for downloading the tail. The detection of
-/// a failure takes seconds, one successor gets more than the mean, and ranges include gaps.
+/// a failure takes seconds, key tables follow the tail, and ranges include gaps.
 const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(3);
 
 /// Estimates the successors' bandwidth from the highest rate at which this node has uploaded.
@@ -110,14 +110,12 @@ impl Ownership {
         self.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
     }
 
-    /// Returns what all successors together can download in [`MAX_DOWNLOAD_TIME`], at most
-    /// `max_tail_bytes`.
+    /// Returns what one successor can download in [`MAX_DOWNLOAD_TIME`], at most `max_tail_bytes`.
+    /// One gets the whole tail if that has few tenants, or if it is this node after a restart.
     fn compute_max_uncovered_bytes(&self, bandwidth: &mut BandwidthEstimate) -> u64 {
-        let NodeContext { options, runtime, cluster, cache, .. } = &*self.context;
+        let NodeContext { options, runtime, cache, .. } = &*self.context;
         bandwidth.record_total(cache.get_bucket().get_metrics().uploaded_bytes, runtime.now());
-        let successor_count = cluster.get_view().list_successors(cluster.get_local()).len().max(1);
-        let bytes_per_second = bandwidth.bytes_per_second.max(options.min_link_bytes_per_second)
-            * successor_count as f64;
+        let bytes_per_second = bandwidth.bytes_per_second.max(options.min_link_bytes_per_second);
         options.max_tail_bytes.min((bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64)
     }
 

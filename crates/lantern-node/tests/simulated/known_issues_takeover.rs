@@ -84,30 +84,6 @@ async fn restore_of_a_long_replay_fails_no_commit() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: ")]
-async fn tail_is_short_enough_for_a_single_successor() {
-    let fixture = SlowLinkCluster::start(1, 0).await;
-    fixture.limit_links(6).await;
-    fixture.write_tail(6_800_000).await;
-    fixture.cluster.kill_node(0);
-    let outage = fixture.measure_outage(create_reading_write()).await;
-    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
-async fn tail_is_short_enough_for_a_restart_of_all_nodes() {
-    let fixture = SlowLinkCluster::start(20, 0).await;
-    fixture.limit_links(6).await;
-    fixture.write_tail(340_000).await;
-    (0..6).for_each(|index| fixture.cluster.kill_node(index));
-    let start_time = tokio::time::Instant::now();
-    fixture.cluster.start_nodes(0..6).await;
-    let outage = start_time.elapsed() + fixture.measure_outage(create_reading_write()).await;
-    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn blind_write_passes_retained_blobs_with_large_patches() {
     let mut fixture = SlowLinkCluster::start(1, 3600).await;
     // The link is slower than the tail bound assumes.

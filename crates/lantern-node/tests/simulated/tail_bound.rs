@@ -1,7 +1,10 @@
 //! Checkpoints keep the replay of a tail within the takeover bound on the slowest supported link.
 
+use std::time::Duration;
+
 use lantern_api::TenantOperation::Compact;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::harness::sleep_seconds;
 use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_reading_write};
@@ -28,5 +31,36 @@ async fn takeover_after_scattered_overwrites_downloads_few_key_blocks() {
     }
     fixture.cluster.kill_node(0);
     let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+/// Writes `byte_count` bytes to one row of each tenant, so that only the tail is large, and no run.
+async fn overwrite_row(fixture: &SlowLinkCluster, byte_count: usize) {
+    let upsert = json!({"op": "upsert", "id": "row", "fields": {"note": "x".repeat(20_000)}});
+    for _ in 0..byte_count / 20_000 {
+        fixture.commit_operations([upsert.clone()]).await;
+        sleep(Duration::from_millis(100) * fixture.tenants.len() as u32).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_is_short_enough_for_a_single_successor() {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    fixture.limit_links(6).await;
+    overwrite_row(&fixture, 6_800_000).await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_is_short_enough_for_a_restart_of_all_nodes() {
+    let fixture = SlowLinkCluster::start(20, 0).await;
+    fixture.limit_links(6).await;
+    overwrite_row(&fixture, 340_000).await;
+    (0..6).for_each(|index| fixture.cluster.kill_node(index));
+    let start_time = tokio::time::Instant::now();
+    fixture.cluster.start_nodes(0..6).await;
+    let outage = start_time.elapsed() + fixture.measure_outage(create_reading_write()).await;
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
