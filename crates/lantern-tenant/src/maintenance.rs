@@ -4,6 +4,7 @@
 //! at the checkpoint position, so it can be published at once, and at every later position.
 
 mod indexing;
+mod release;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},

@@ -55,6 +55,11 @@ impl MergeSchedule {
         self.is_closing = true;
     }
 
+    /// Undoes [`Self::defer_merges`].
+    pub fn resume_merges(&mut self) {
+        self.is_closing = false;
+    }
+
     /// The tenant counts as idle for as long as it has `record_count` records.
     pub fn mark_idle(&mut self, record_count: u64) {
         self.idle_record_count = Some(record_count);

@@ -431,6 +431,11 @@ impl Tenant {
             .await
     }
 
+    /// Completes when [`Self::release`] has little left to transfer. It has no timeout.
+    pub async fn prepare_release(&self) -> Result<()> {
+        self.engine.maintenance.prepare_release().await
+    }
+
     /// Closes admission, checkpoints and gives the tenant up. This epoch is never served again,
     /// whatever the result.
     pub async fn release(&self) -> Result<()> {

@@ -30,6 +30,9 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// A target keeps what it has downloaded for a move for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A move is abandoned if its release is not prepared in this time, which is below [`ARRIVAL_TIMEOUT`].
+const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// With a smaller fraction of idle cores, the planner regards a node as overloaded.
 const MIN_IDLE_FRACTION: f64 = 1.0 - lantern_cluster::MIN_OVERLOAD_UTILIZATION;
 
@@ -74,13 +77,14 @@ impl Placement {
             MoveReadiness::Warm => true,
             MoveReadiness::Declined => false,
             // The plan spreads data that exceeds all caches, and misses are better than refusals.
-            _ => {
-                self.get_excess_bytes() > 0
-                    || self.load_meter.get_idle_cores()
-                        < MIN_IDLE_FRACTION * self.context.runtime.get_core_count() as f64
-            }
+            _ => self.get_excess_bytes() > 0 || self.is_short_of_cpu(),
         };
         let _permit = self.handover_permits.acquire().await;
+        // The release reports an error. Without CPU time, checkpoints stay slow until a tenant leaves.
+        let is_prepared = is_prepared
+            && is_planned()
+            && (timeout(RELEASE_PREPARATION_TIMEOUT, open.tenant.prepare_release()).await.is_ok()
+                || self.is_short_of_cpu());
         let is_planned = is_planned();
         let has_moved =
             is_prepared && is_planned && self.move_tenant(open.clone(), Some(target.clone())).await;
@@ -93,6 +97,11 @@ impl Placement {
             true => self.moves.lock().remove(&open.name),
             false => self.moves.lock().insert(open.name.clone(), MoveState::Failed { retry_time }),
         };
+    }
+
+    fn is_short_of_cpu(&self) -> bool {
+        self.load_meter.get_idle_cores()
+            < MIN_IDLE_FRACTION * self.context.runtime.get_core_count() as f64
     }
 
     /// Has `target` warm its cache, for about `max_wait` at most: first with the present

@@ -42,30 +42,6 @@ async fn takeover_near_the_storage_quota_reads_no_patched_rows() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: ")]
-async fn drain_with_many_memtables_fails_no_commit() {
-    let fixture = SlowLinkCluster::start(8, 3600).await;
-    fixture.limit_links(8).await;
-    fixture.write_tail(1_000_000).await;
-    let errors = fixture.list_commit_errors(fixture.cluster.drain_and_stop_node(0)).await;
-    assert!(errors.is_empty(), "known issue: commits failed with {errors:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
-async fn drain_with_uncached_edge_tables_fails_no_commit() {
-    let fixture = SlowLinkCluster::start(1, 0).await;
-    let create_edge = |_| json!({"op": "upsert_edge", "source": fixture.create_random_text(200), "label": "x", "target": "y"});
-    let edges = Vec::from_iter((0..40_000).map(create_edge));
-    fixture.commit_operations(edges.clone()).await;
-    fixture.call_each_tenant(Compact, json!({})).await;
-    fixture.limit_links(3).await;
-    fixture.commit_operations(edges[..1000].to_vec()).await;
-    let errors = fixture.list_commit_errors(fixture.cluster.drain_and_stop_node(0)).await;
-    assert!(errors.is_empty(), "known issue: commits failed with {errors:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn restore_of_a_long_replay_fails_no_commit() {
     let fixture = SlowLinkCluster::start(1, 3600).await;
     fixture.write_tail(8_000_000).await;

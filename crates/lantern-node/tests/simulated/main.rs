@@ -4,6 +4,7 @@ mod admission;
 mod caches;
 mod erasure;
 mod failures;
+mod handovers;
 mod harness;
 mod held_requests;
 mod history;
