@@ -14,13 +14,13 @@ was a listing of `tenants/`, written four times. MinIO stores directory objects 
 
 **Fix.** `lantern-log/src/tenant_listing.rs` answers both questions for nodes, collectors, `verify` and backups. A name has objects if a listing that
 follows its tokens shows one and a read finds it. The tenants are the names with a manifest, a run or a blob. Every lookup that finds no manifest
-now asks, and concurrent requests for one name share the lookup.
+now asks, and concurrent requests for one name share the lookup. A new database and a first backup test their prefix in the same way.
 
 A name with MinIO's suffix gets the empty object `names/<name>.name` before its manifest is created or claimed. Refusing new names of that kind was the first
 idea. It would have left the existing ones out of backups, and broken programs on other stores. Direct requests showed that no prefix or delimiter
 makes MinIO list such a directory from its parent, so a tenant from an earlier release is listed only once it has been opened.
 
-**Tests.** `simulated/tenants/lost_manifests.rs`; all three failed before the fix.
+**Tests.** `simulated/tenants/lost_manifests.rs`; the first three failed before the fix, and the last was written after it.
 
 **Cost.** A request for a name without a manifest takes one more round trip, with two LISTs; a creation looks up twice. A page of tenants takes four concurrent LISTs
 instead of one. Older releases ignore `names/`.

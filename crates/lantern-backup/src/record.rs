@@ -8,7 +8,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lantern_api::format_time_ms;
-use lantern_bucket::{Bucket, BucketError, Etag, ListRequest};
+use lantern_bucket::{Bucket, BucketError, Etag};
 use lantern_cluster::{MEMBER_LIST_KEY, read_database_id, refuse_incomplete_restore};
 use serde::{Deserialize, Serialize};
 
@@ -47,10 +47,9 @@ impl BackupRecord {
         target: &Database,
         options: &BackupOptions,
     ) -> Result<(Self, Etag)> {
-        let request = ListRequest { max_keys: 1, ..ListRequest::new("") };
         ensure!(
             (target.contains_key(CATALOG_KEY).await?
-                || target.bucket.list_page(&request, PRIORITY).await?.objects.is_empty())
+                || target.bucket.find_first_object("", PRIORITY).await?.is_none())
                 && !target.contains_key(MEMBER_LIST_KEY).await?,
             "the target is neither empty nor a backup, or a node has started on it"
         );

@@ -1,7 +1,7 @@
 //! The id of a database, which tells it from another one that later takes its prefix.
 
 use futures::future::try_join_all;
-use lantern_bucket::{Bucket, BucketError, CreateOutcome, ListRequest, Priority};
+use lantern_bucket::{Bucket, BucketError, CreateOutcome, Priority};
 use lantern_runtime::Runtime;
 
 use crate::{Cluster, ClusterError, MEMBER_LIST_KEY};
@@ -48,23 +48,18 @@ pub fn refuse_incomplete_restore(database_id: &str) -> Result<(), ClusterError> 
 /// Fails if `bucket` has objects of tenants, but no database. A node writes such objects between the
 /// deletion of its database and its next poll, and a new database must not take them for its own.
 pub async fn refuse_leftover_objects(bucket: &Bucket) -> Result<(), ClusterError> {
-    let requests = ["tenants/", "runs/", "blobs/", "versions/"]
-        .map(|prefix| ListRequest { max_keys: 1, ..ListRequest::new(prefix) });
-    let listings = requests.each_ref().map(|request| bucket.list_page(request, Priority::Log));
-    for mut page in try_join_all(listings).await? {
-        let Some(object) = page.objects.pop() else { continue };
-        // A node and a restore write one of these before any object of a tenant.
-        for key in [DATABASE_ID_KEY, MEMBER_LIST_KEY, RESTORED_KEY] {
-            if bucket.get(key, Priority::Log).await?.is_some() {
-                return Ok(());
-            }
-        }
-        // A stale listing has deleted objects.
-        if bucket.get_range(&object.key, 0..1, Priority::Log).await?.is_some() {
-            return Err(ClusterError::LeftoverObject { key: object.key });
+    let searches = ["tenants/", "runs/", "blobs/", "versions/"]
+        .map(|prefix| bucket.find_first_object(prefix, Priority::Log));
+    let Some(key) = try_join_all(searches).await?.into_iter().flatten().next() else {
+        return Ok(());
+    };
+    // A node and a restore write one of these before any object of a tenant.
+    for key in [DATABASE_ID_KEY, MEMBER_LIST_KEY, RESTORED_KEY] {
+        if bucket.get(key, Priority::Log).await?.is_some() {
+            return Ok(());
         }
     }
-    Ok(())
+    Err(ClusterError::LeftoverObject { key })
 }
 
 fn append_checksum(digits: &str) -> String {

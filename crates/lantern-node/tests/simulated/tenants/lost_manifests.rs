@@ -120,3 +120,19 @@ async fn tenant_whose_directories_the_store_hides_is_listed_and_backed_up() {
     assert_eq!(page.tenants, [names[1].parse().unwrap()]);
     assert_eq!(page.next_cursor.as_deref(), Some(names[1]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn empty_page_does_not_make_a_used_prefix_look_empty() {
+    let (cluster, used_store) = (write_database(&["lab"]).await, MemoryBucket::default());
+    used_store.overwrite_object("runs/old/1-0", Some("run".into()));
+    used_store.set_listing_fault(empty_first_page);
+    let bucket = used_store.open_bucket(&cluster.runtime);
+    let error = lantern_cluster::refuse_leftover_objects(&bucket).await.unwrap_err();
+    assert!(error.to_string().contains("runs/old/1-0"), "{error}");
+
+    let [source, target] = [cluster.store.open_bucket(&cluster.runtime), bucket]
+        .map(|bucket| Database::new(bucket, &cluster.runtime));
+    let (options, progress) = (BackupOptions::default(), ProgressBar::hidden());
+    let error = back_up_database(&source, &target, &options, &progress).await.unwrap_err();
+    assert!(error.to_string().contains("neither empty nor a backup"), "{error}");
+}
