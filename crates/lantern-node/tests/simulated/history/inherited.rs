@@ -61,7 +61,7 @@ impl TestTenant {
 
     /// Restarts the node with `max_version`, and meanwhile removes the trailer as an owner of f51facf
     /// does. A state without its trailer is its shortest decodable prefix.
-    async fn restart_without_trailer(&mut self, max_version: u8) {
+    pub(super) async fn restart_without_trailer(&mut self, max_version: u8) {
         self.cluster.drain_and_stop_node(0).await;
         let mut manifest = self.inspect_manifest();
         let mut length = 1;

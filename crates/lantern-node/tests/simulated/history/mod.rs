@@ -10,6 +10,7 @@ mod feed;
 mod forwarded_purges;
 mod indexing;
 mod inherited;
+mod known_issues_history;
 mod leaks;
 mod long_requests;
 mod replay;
