@@ -17,11 +17,10 @@ all its manifests at the log's priority, 64 at a time, with no bound on listings
 `NAME/manifest` gave 22, 22 and 14 wrong pages. Starting after `NAME0` or `NAME`, and continuation tokens, gave none. A page of tenants now uses the first and the
 shared listing the second. Putting the store's token in the cursor was rejected: cursors are names today, and nodes of two releases must understand each other's.
 
-A token with names reads exactly those manifests. Listings read at the priority of queries, and keep no manifest.
+A token with names reads exactly those manifests. All listings of a node share 64 reads at the priority of queries, and keep no manifest. Eight listings of one
+selection of tenants run at once; another gets `overloaded` if it cannot start within 5 s.
 
-**Open.** Nothing bounds the number of concurrent listings, so a flood from a token with a prefix still delays other reads. Its test is expected to fail.
-
-**Tests.** `simulated/tenants/listings.rs`. Before the fix, the paging test listed 1 of 7 tenants.
+**Tests.** `simulated/tenants/listings.rs`. Before the fix, the paging test listed 1 of 7 tenants, and the flood drew about 140,000 throttled requests.
 The test of named tenants uses a new function, so only the tester's script showed that case failing. `no_prefix_is_answered_from_a_page_that_omits_its_keys` covers the shared listing.
 
-**Cost.** None beyond the further LISTs in `lost-manifests.md`.
+**Cost.** Concurrent listings of many tenants share one budget, so each is slower.

@@ -19,7 +19,10 @@ use lantern_runtime::Runtime;
 use lantern_tenant::TenantContext;
 use serde::de::DeserializeOwned;
 
-use crate::{NodeOptions, failure_log::FailureLog, memory::MemoryLimit, message::Message};
+use crate::{
+    NodeOptions, failure_log::FailureLog, listing::ListingLimiter, memory::MemoryLimit,
+    message::Message,
+};
 
 /// A node that has been unable to use the bucket for this long is not ready.
 const MAX_READY_BUCKET_STALL: Duration = Duration::from_secs(5);
@@ -35,6 +38,7 @@ pub(crate) struct NodeContext {
     pub cache: Cache,
     pub tenant_context: TenantContext,
     pub counters: Counters,
+    pub listing_limiter: ListingLimiter,
     pub failures: Arc<FailureLog>,
     pub start_time: Duration,
 }

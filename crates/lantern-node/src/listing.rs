@@ -1,11 +1,22 @@
 //! Answers the requests for the list of tenants.
 
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
 use futures::{StreamExt, TryStreamExt, stream};
-use lantern_api::{ApiError, DeletedTenant, TenantList, TenantName};
+use lantern_api::{ApiError, DeletedTenant, Gate, TenantList, TenantName};
 use lantern_bucket::{BucketError, MAX_KEYS_PER_REQUEST, Priority};
 use lantern_log::{
     ManifestState, StoredManifest, format::decode_manifest, get_manifest_key, has_tenant_objects,
     list_tenant_page,
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
 };
 
 use crate::{
@@ -13,13 +24,53 @@ use crate::{
     errors::{convert_log_error, create_retryable_error},
 };
 
-/// A full page takes 16 round trips, at about a quarter of the bucket's read limit.
+/// Shared by all listings of a node. A full page takes 16 round trips, at about a quarter of the
+/// bucket's read limit.
 const LIST_READ_CONCURRENCY: usize = 64;
 
-impl crate::Node {
-    /// Returns those of `names` that exist or can be restored.
-    pub async fn list_named_tenants(&self, names: Vec<TenantName>) -> Result<TenantList, ApiError> {
-        self.0.context.list_named_tenants(names).await
+/// This many listings of one selection of tenants run at once.
+const SELECTION_CONCURRENCY: usize = 8;
+
+/// A listing that has not started after this time is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Bounds the bucket requests and the memory of listings. Each selection of tenants has its own
+/// queue, so one token's listings get no other token's refused.
+pub(crate) struct ListingLimiter {
+    selection_permits: Mutex<BTreeMap<Selection, Weak<Semaphore>>>,
+    read_permits: Semaphore,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Selection {
+    Prefix(String),
+    FirstName(Option<TenantName>),
+}
+
+impl Default for ListingLimiter {
+    fn default() -> Self {
+        let read_permits = Semaphore::new(LIST_READ_CONCURRENCY);
+        Self { selection_permits: Mutex::default(), read_permits }
+    }
+}
+
+impl ListingLimiter {
+    async fn admit_listing(&self, selection: Selection) -> Result<OwnedSemaphorePermit, ApiError> {
+        let permits = {
+            let mut selection_permits = self.selection_permits.lock();
+            selection_permits.retain(|_, permits| permits.strong_count() > 0);
+            let permits = (selection_permits.get(&selection).and_then(Weak::upgrade))
+                .unwrap_or_else(|| Arc::new(Semaphore::new(SELECTION_CONCURRENCY)));
+            selection_permits.insert(selection, Arc::downgrade(&permits));
+            permits
+        };
+        match timeout(QUEUE_TIMEOUT, permits.acquire_owned()).await {
+            Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
+            Err(_elapsed) => Err(ApiError::overloaded(
+                Gate::BucketReads,
+                format!("{SELECTION_CONCURRENCY} listings of these tenants are already running"),
+            )),
+        }
     }
 }
 
@@ -42,6 +93,7 @@ impl NodeContext {
         if !prefix.is_empty() && TenantName::new(prefix).is_err() {
             return Ok(TenantList::default());
         }
+        let _permit = self.listing_limiter.admit_listing(Selection::Prefix(prefix.into())).await?;
         let page = Box::pin(self.list_names(prefix, cursor, limit, Priority::Query)).await;
         let TenantList { tenants, next_cursor, .. } = page.map_err(create_retryable_error)?;
         Ok(TenantList { next_cursor, ..self.read_list_entries(tenants).await? })
@@ -49,6 +101,8 @@ impl NodeContext {
 
     /// Returns those of `names` that exist, with the restorable ones apart.
     pub async fn list_named_tenants(&self, names: Vec<TenantName>) -> Result<TenantList, ApiError> {
+        let selection = Selection::FirstName(names.first().cloned());
+        let _permit = self.listing_limiter.admit_listing(selection).await?;
         self.read_list_entries(names).await
     }
 
@@ -69,6 +123,7 @@ impl NodeContext {
 
     /// A tenant whose manifest is damaged or lost is listed, and its requests report the damage.
     async fn read_list_entry(&self, name: TenantName) -> Result<Option<ListEntry>, BucketError> {
+        let _permit = self.listing_limiter.read_permits.acquire().await;
         let bucket = self.cache.get_bucket();
         let Some(object) = bucket.get(&get_manifest_key(&name), Priority::Query).await? else {
             let is_damaged = Box::pin(has_tenant_objects(bucket, &name, Priority::Query)).await?;

@@ -91,6 +91,7 @@ impl Node {
             cache,
             memory,
             counters: Counters::default(),
+            listing_limiter: Default::default(),
             failures: FailureLog::new(runtime.clone()),
             start_time: runtime.now(),
             runtime: runtime.clone(),
@@ -171,6 +172,11 @@ impl Node {
         limit: usize,
     ) -> Result<TenantList, ApiError> {
         self.0.context.list_tenants(prefix, cursor, limit).await
+    }
+
+    /// Returns those of `names` that exist or can be restored.
+    pub async fn list_named_tenants(&self, names: Vec<TenantName>) -> Result<TenantList, ApiError> {
+        self.0.context.list_named_tenants(names).await
     }
 
     /// Returns the URL of the tenant's standby in this node's plan, if it has an available one.

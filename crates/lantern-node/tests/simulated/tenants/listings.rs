@@ -42,7 +42,6 @@ async fn pages_have_every_tenant_although_the_store_ends_listings_early() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: listings are unbounded")]
 async fn flood_of_listings_is_refused_and_leaves_the_read_limit_to_others() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let names = Vec::from_iter((0..200).map(|index| format!("lab-{index}")));
@@ -58,14 +57,13 @@ async fn flood_of_listings_is_refused_and_leaves_the_read_limit_to_others() {
         tokio::time::timeout(Duration::from_secs(2), node.list_tenants("other", None, 1000)).await
     };
     let (results, other_result) = tokio::join!(flood, other_listing);
+    assert_eq!(cluster.store.get_statistics().throttled, throttled_count);
+    assert_eq!(other_result.unwrap().unwrap().tenants.len(), 1);
     assert!(results.iter().any(Result::is_ok));
     for result in results {
         let result = result.map(|list| list.tenants.len()).map_err(|error| error.code);
         assert!([Ok(names.len()), Err(ErrorCode::Overloaded)].contains(&result), "{result:?}");
     }
-    let other_count = other_result.ok().map(|result| result.unwrap().tenants.len());
-    let actual = (cluster.store.get_statistics().throttled, other_count);
-    assert_eq!(actual, (throttled_count, Some(1)), "known issue: listings are unbounded");
 }
 
 #[tokio::test(start_paused = true)]
