@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema};
 
-use crate::{Fields, NodeSet, TraversalStep, Verbatim};
+use crate::{
+    Fields, NodeSet, TraversalStep, Verbatim, check_limit, limits::MAX_REPEATED_PATH_BYTES,
+};
 
 /// The field name that stands for the row id.
 pub const ID_FIELD: &str = "$id";
@@ -253,9 +255,19 @@ pub(crate) fn check_operand(path: &str, value: &Value) -> Result<(), String> {
     })
 }
 
+/// Each of `operators`, and of those under their `$not`, gets a copy of `path` before any validation.
+fn check_path_copies(path: &str, operators: &Fields) -> Result<(), String> {
+    let levels = std::iter::successors(Some(operators), |level| level.get("$not")?.as_object());
+    let operator_count @ 2.. = levels.map(Fields::len).sum::<usize>() else { return Ok(()) };
+    let subject = "the length in bytes of a path times its operator count";
+    check_limit(subject, path.len() * operator_count, MAX_REPEATED_PATH_BYTES)
+        .map_err(|error| error.message)
+}
+
 fn parse_field(path: &str, value: Value) -> Result<Filter, String> {
     match value {
         Value::Object(entries) if has_operator_key(&entries) => {
+            check_path_copies(path, &entries)?;
             parse_conjunction(entries, |operator, operand| parse_operator(path, &operator, operand))
         }
         value => {

@@ -12,6 +12,10 @@ pub const MAX_EFFECT_BYTES: usize = 64 << 20;
 pub const MAX_ROW_BYTES: usize = 1 << 20;
 /// A row id, an edge label or a declared field name.
 pub const MAX_ID_BYTES: usize = 512;
+/// A field name or dotted path in a filter or a query.
+pub const MAX_PATH_BYTES: usize = 1024;
+/// The length of a path in a filter times the number of its operators, if it has several.
+pub const MAX_REPEATED_PATH_BYTES: usize = 16 * MAX_PATH_BYTES;
 /// A request id.
 pub const MAX_REQUEST_ID_BYTES: usize = 128;
 /// The dimensions of a vector.

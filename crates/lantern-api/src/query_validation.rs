@@ -5,8 +5,8 @@ use crate::{
     TraversalStep, VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit,
     check_operand, is_valid_path,
     limits::{
-        MAX_HOP_COUNT, MAX_MATCH_BYTES, MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TEXT_QUERY_BYTES,
-        MAX_TIMEOUT_MS, MAX_VALUE_FILTER_OPERATOR_COUNT,
+        MAX_HOP_COUNT, MAX_MATCH_BYTES, MAX_PATH_BYTES, MAX_QUERY_COUNT, MAX_RESULT_COUNT,
+        MAX_TEXT_QUERY_BYTES, MAX_TIMEOUT_MS, MAX_VALUE_FILTER_OPERATOR_COUNT,
     },
 };
 
@@ -66,6 +66,11 @@ fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError>
     }
 }
 
+pub(crate) fn check_path_length(key: &str, path: &str) -> Result<(), ApiError> {
+    check_limit("the length in bytes of a path", path.len(), MAX_PATH_BYTES)
+        .map_err(|error| error.with_location(key))
+}
+
 /// Checks the field names of `query` outside its filters.
 fn check_paths(query: &Query) -> Result<(), ApiError> {
     let (select, path) = match query {
@@ -81,6 +86,7 @@ fn check_paths(query: &Query) -> Result<(), ApiError> {
         Query::Traverse(traverse) => (&traverse.select, None),
     };
     let mut paths = select.iter().flatten().map(|path| ("select", path)).chain(path);
+    paths.clone().try_for_each(|(key, path)| check_path_length(key, path))?;
     match paths.find(|(_, path)| !is_valid_path(path)) {
         Some((key, path)) => Err(ApiError::invalid_request(format!(
             "{key}: unknown name {:?}; only $id and $version start with `$`",
@@ -192,7 +198,8 @@ pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result
         }
         Filter::Not(negated) => check_filter(negated, earlier_queries),
         Filter::Field { path, condition } => check_condition(path, condition),
-        Filter::TextMatch { query, .. } => {
+        Filter::TextMatch { path, query } => {
+            check_path_length("filter", path)?;
             check_limit("the size in bytes of $match", query.len(), MAX_MATCH_BYTES)
         }
         Filter::ElementMatch { .. } => check_value_filter("$elemMatch", filter),
@@ -204,6 +211,7 @@ pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result
 }
 
 fn check_condition(path: &str, condition: &Condition) -> Result<(), ApiError> {
+    check_path_length("filter", path)?;
     let Condition::In(values) = condition else { return Ok(()) };
     (values.iter().try_for_each(|value| check_operand(path, value)))
         .map_err(|message| ApiError::invalid_request(abbreviate_text(&message)))
@@ -224,7 +232,11 @@ fn check_value_filter(key: &str, filter: &Filter) -> Result<(), ApiError> {
             Filter::TextMatch { .. } => return reject("$match"),
             Filter::Reachable(_) => return reject("$reachable"),
             Filter::And(members) | Filter::Or(members) => pending.extend(members),
-            Filter::Not(filter) | Filter::ElementMatch { filter, .. } => pending.push(filter),
+            Filter::Not(filter) => pending.push(filter),
+            Filter::ElementMatch { path, filter } => {
+                check_path_length("filter", path)?;
+                pending.push(filter);
+            }
             Filter::Field { path, condition } => check_condition(path, condition)?,
         }
     }

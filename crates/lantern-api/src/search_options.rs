@@ -5,7 +5,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::limits::{MAX_DECLARED_FIELD_COUNT, MAX_SNIPPET_LENGTH};
-use crate::query_validation::check_count;
+use crate::query_validation::{check_count, check_path_length};
 use crate::{ApiError, Validate, abbreviate_text};
 
 /// The default `length` of a snippet.
@@ -44,6 +44,7 @@ pub struct Snippet {
 
 impl Validate for Boost {
     fn validate(&self) -> Result<(), ApiError> {
+        check_path_length("boost.field", &self.field)?;
         let message = if self.field.starts_with('$') {
             format!("boost.field is {:?}; it cannot start with `$`", abbreviate_text(&self.field))
         } else if self.half_life <= 0.0 || !self.half_life.is_finite() {

@@ -5,6 +5,7 @@ use lantern_api::limits::MAX_RESULT_COUNT;
 use lantern_api::{ApiError, Filter};
 use tokio::sync::OnceCell;
 
+use crate::budget::MemoryBudget;
 use crate::element_match::{create_candidate_filter, select_element_matches};
 use crate::execution::Execution;
 use crate::row_set::RowSet;
@@ -23,25 +24,26 @@ pub(crate) struct DeferredFilter<'a> {
 
 impl<'a> DeferredFilter<'a> {
     /// Returns `None` unless `filter` is an `$elemMatch`, or a conjunction with one.
-    pub fn new(filter: &'a Filter) -> Option<Self> {
+    pub fn new(filter: &'a Filter, budget: &MemoryBudget) -> Result<Option<Self>, ApiError> {
         let (mut element_matches, mut members) = (Vec::new(), Vec::new());
         visit_conjuncts(filter, &mut |member| {
+            members.push(member);
             if let Filter::ElementMatch { path, filter } = member {
                 element_matches.push((path.as_str(), &**filter));
             }
         });
-        element_matches.first()?;
-        visit_conjuncts(filter, &mut |member| {
-            members.push(match member {
-                Filter::ElementMatch { path, filter } => create_candidate_filter(path, filter),
-                _ => member.clone(),
-            });
+        if element_matches.is_empty() {
+            return Ok(None);
+        }
+        let members = members.into_iter().map(|member| match member {
+            Filter::ElementMatch { path, filter } => create_candidate_filter(path, filter, budget),
+            _ => Ok(member.clone()),
         });
-        Some(Self {
-            candidate_filter: Filter::And(members),
+        Ok(Some(Self {
+            candidate_filter: Filter::And(members.collect::<Result<_, _>>()?),
             element_matches,
             matching_rows: OnceCell::new(),
-        })
+        }))
     }
 
     /// Like [`SideQuery::find_hits`], among those of `candidates` that pass.

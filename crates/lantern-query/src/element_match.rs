@@ -7,6 +7,7 @@ use fixedbitset::FixedBitSet;
 use lantern_api::{ApiError, Condition, ELEMENT_PATH, Filter};
 use lantern_scheduler::yield_if_due;
 
+use crate::budget::MemoryBudget;
 use crate::execution::Execution;
 use crate::filter::{Visibility, evaluate_filter};
 use crate::projection::parse_path_fields;
@@ -22,7 +23,7 @@ pub(crate) async fn find_element_matches<'a>(
     scope: Option<RowSet<'a>>,
     visibility: Visibility,
 ) -> Result<RowSet<'a>, ApiError> {
-    let candidate_filter = create_candidate_filter(path, filter);
+    let candidate_filter = create_candidate_filter(path, filter, &execution.budget)?;
     let mut candidates = match visibility {
         Visibility::AllRows => evaluate_filter(execution, &candidate_filter, visibility).await?,
         Visibility::Permitted => execution.find_allowed_rows(Some(&candidate_filter)).await?,
@@ -56,21 +57,29 @@ pub(crate) async fn select_element_matches<'a>(
 }
 
 /// Returns a filter that holds at least for the rows with an element at `array_path` that satisfies `filter`.
-pub(crate) fn create_candidate_filter(array_path: &str, filter: &Filter) -> Filter {
+/// Each condition gets a copy of `array_path`, which is charged to `budget`.
+pub(crate) fn create_candidate_filter(
+    array_path: &str,
+    filter: &Filter,
+    budget: &MemoryBudget,
+) -> Result<Filter, ApiError> {
+    budget.consume(array_path.len())?;
     let join_path = |path: &str| match path {
         ELEMENT_PATH => array_path.to_owned(),
-        _ => format!("{array_path}.{path}"),
+        _ => [array_path, path].join("."),
     };
-    let convert_members = |members: &[Filter]| {
-        members.iter().map(|member| create_candidate_filter(array_path, member)).collect()
+    let convert_members = |members: &[Filter]| -> Result<Vec<_>, _> {
+        members.iter().map(|member| create_candidate_filter(array_path, member, budget)).collect()
     };
-    match filter {
-        Filter::And(members) if !members.is_empty() => Filter::And(convert_members(members)),
-        Filter::Or(members) => Filter::Or(convert_members(members)),
+    Ok(match filter {
+        Filter::And(members) if !members.is_empty() => Filter::And(convert_members(members)?),
+        Filter::Or(members) => Filter::Or(convert_members(members)?),
         Filter::Field { path, condition } => {
             Filter::Field { path: join_path(path), condition: condition.clone() }
         }
-        Filter::ElementMatch { path, filter } => create_candidate_filter(&join_path(path), filter),
+        Filter::ElementMatch { path, filter } => {
+            create_candidate_filter(&join_path(path), filter, budget)?
+        }
         _ => Filter::Field { path: array_path.to_owned(), condition: Condition::Exists },
-    }
+    })
 }

@@ -1,17 +1,22 @@
 //! Locates the matches of a text query in result rows.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lantern_api::{ApiError, Snippet, TextQuery, check_limit, limits::MAX_PATTERN_WORD_COUNT};
-use lantern_index::text::SpanFinder;
+use lantern_index::text::{Analyzer, SpanFinder, Term};
 use lantern_run::{Row, TenantSchema, TextField};
 
+use crate::budget::MemoryBudget;
 use crate::page::ItemSize;
 use crate::snippets::create_snippet;
 use crate::text_search::get_text_field;
 
+/// The memory of a finder for each byte of its query, which has at most one term for each byte.
+const FINDER_MEMORY_FACTOR: usize = 2 * size_of::<Term>();
+
 pub(crate) struct Highlighter {
-    finders: BTreeMap<String, (TextField, SpanFinder)>,
+    finders: BTreeMap<String, (TextField, Arc<SpanFinder>)>,
 }
 
 impl Highlighter {
@@ -20,15 +25,25 @@ impl Highlighter {
         schema: &TenantSchema,
         query: &TextQuery,
         fields: &[String],
+        budget: &MemoryBudget,
     ) -> Result<Self, ApiError> {
         let mut finders = BTreeMap::new();
+        let mut shared_finders: Vec<(Analyzer, Arc<SpanFinder>)> = Vec::new();
         for name in fields {
             let field = *get_text_field(schema, name)?;
-            let (_, finder) = finders
-                .entry(name.clone())
-                .or_insert_with(|| (field, SpanFinder::from_query(field.get_analyzer(), query)));
-            let description = "with prefix or fuzzy, the word count of text.query";
-            check_limit(description, finder.count_pattern_words(), MAX_PATTERN_WORD_COUNT)?;
+            let analyzer = field.get_analyzer();
+            let finder = match shared_finders.iter().find(|(other, _)| *other == analyzer) {
+                Some((_, finder)) => finder.clone(),
+                None => {
+                    budget.consume(FINDER_MEMORY_FACTOR * query.query.len())?;
+                    let finder = Arc::new(SpanFinder::from_query(analyzer, query));
+                    let description = "with prefix or fuzzy, the word count of text.query";
+                    check_limit(description, finder.count_pattern_words(), MAX_PATTERN_WORD_COUNT)?;
+                    shared_finders.push((analyzer, finder.clone()));
+                    finder
+                }
+            };
+            finders.insert(name.clone(), (field, finder));
         }
         Ok(Self { finders })
     }
@@ -67,7 +82,7 @@ impl Highlighter {
         row: &Row,
         mut convert: impl FnMut(&str, &str, Vec<[usize; 2]>) -> T,
     ) -> BTreeMap<String, T> {
-        let convert_field = |(name, (field, finder)): (&String, &(TextField, SpanFinder))| {
+        let convert_field = |(name, (field, finder)): (&String, &(TextField, Arc<SpanFinder>))| {
             let text = row.map_texts(name, field, |texts| texts.join("\n"));
             let text = text.ok().flatten().unwrap_or_default();
             (name.clone(), convert(name, &text, finder.find_spans(&text)))

@@ -128,14 +128,22 @@ fn has_path_below(paths: &BTreeSet<&str>, path: &str) -> bool {
 
 /// Returns what `paths` select of the `value` at `path`, or `None` if that is nothing.
 fn select_value(value: Value, path: &str, paths: &BTreeSet<&str>) -> Option<Value> {
+    match paths.contains(path) {
+        true => Some(value),
+        false if has_path_below(paths, path) => select_members(value, path, paths),
+        false => None,
+    }
+}
+
+/// Like [`select_value`], for a `path` that only leads to selected ones.
+fn select_members(value: Value, path: &str, paths: &BTreeSet<&str>) -> Option<Value> {
     match value {
-        _ if paths.contains(path) => Some(value),
         Value::Array(elements) => {
-            let select = |element| select_value(element, path, paths);
+            let select = |element| select_members(element, path, paths);
             let elements: Vec<_> = elements.into_iter().filter_map(select).collect();
             (!elements.is_empty()).then(|| elements.into())
         }
-        Value::Object(members) if has_path_below(paths, path) => {
+        Value::Object(members) => {
             let select = |(name, member)| {
                 let selected = select_value(member, &format!("{path}.{name}"), paths)?;
                 Some((name, selected))

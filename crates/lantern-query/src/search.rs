@@ -76,7 +76,7 @@ async fn find_page_rows(
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
     let offset = query.offset.unwrap_or(0);
-    let (mut ranking, depth) = (SearchRanking::new(query), offset + limit);
+    let (mut ranking, depth) = (SearchRanking::new(query, &execution.budget)?, offset + limit);
     let prefetch = || ranking.prefetch_indexes(execution.snapshot, depth);
     let mut allowed =
         overlap_prefetch(execution.find_allowed_rows(ranking.get_row_filter()), prefetch).await?;
@@ -108,7 +108,12 @@ pub(crate) async fn run_search(
 ) -> Result<QueryResult, ApiError> {
     let schema = execution.snapshot.get_schema();
     let create_highlighter = |fields| {
-        Highlighter::new(schema, query.text.as_ref().unwrap_or(&TextQuery::default()), fields)
+        Highlighter::new(
+            schema,
+            query.text.as_ref().unwrap_or(&TextQuery::default()),
+            fields,
+            &execution.budget,
+        )
     };
     let highlighter = create_highlighter(&query.highlight[..])?;
     let snippet_highlighter =

@@ -8,6 +8,7 @@ use lantern_snapshot::Snapshot;
 use tokio::sync::SetOnce;
 
 use crate::boost::rank_with_boost;
+use crate::budget::MemoryBudget;
 use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
 use crate::fusion::{RERANKED_ROW_COUNT, RerankSelector, Side, fuse_sides};
@@ -27,11 +28,14 @@ pub(crate) struct SearchRanking<'a> {
 }
 
 impl<'a> SearchRanking<'a> {
-    pub fn new(query: &'a SearchQuery) -> Self {
+    pub fn new(query: &'a SearchQuery, budget: &MemoryBudget) -> Result<Self, ApiError> {
         let is_fused = query.vector.is_some() && query.text.is_some();
         let vector = query.vector.iter().map(|side| (SideQuery::Vector(side), side.candidates));
         let text = query.text.iter().map(|side| (SideQuery::Text(side), side.candidates));
-        let deferred_filter = query.filter.as_ref().and_then(DeferredFilter::new).map(Arc::new);
+        let deferred_filter = match &query.filter {
+            Some(filter) => DeferredFilter::new(filter, budget)?.map(Arc::new),
+            None => None,
+        };
         let create_side = |(side, candidates): (_, Option<usize>)| {
             let candidate_count = candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT);
             SideRanking::new(
@@ -41,7 +45,7 @@ impl<'a> SearchRanking<'a> {
             )
         };
         let sides = vector.chain(text).map(create_side).collect();
-        Self { query, deferred_filter, sides, rerank_selector: SetOnce::new() }
+        Ok(Self { query, deferred_filter, sides, rerank_selector: SetOnce::new() })
     }
 
     /// Returns the filter of the `allowed` rows that the other methods take.

@@ -7,6 +7,7 @@ mod corruption;
 mod explain;
 mod field_updates;
 mod graph;
+mod heap;
 mod indexing;
 mod maintenance;
 mod merge_schedule;

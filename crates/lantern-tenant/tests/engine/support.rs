@@ -200,3 +200,8 @@ pub fn remove_nulls(mut object: Value) -> Value {
     object.as_object_mut().unwrap().retain(|_, value| !value.is_null());
     object
 }
+
+/// Returns an object in which each of `field_count` names, starting with `0`, has `value`.
+pub fn repeat_field(field_count: usize, value: Value) -> Value {
+    Fields::from_iter((0..field_count).map(|index| (index.to_string(), value.clone()))).into()
+}

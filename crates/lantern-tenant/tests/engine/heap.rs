@@ -1,0 +1,52 @@
+//! Measures the heap of one thread, on which a test runs all of its simulated processes.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+
+/// Changes of the heap since the start of a measurement.
+#[derive(Clone, Copy, Debug)]
+pub struct HeapUsage {
+    pub retained_bytes: isize,
+    pub peak_bytes: isize,
+    /// The sum of all allocations, freed or not.
+    pub allocated_bytes: isize,
+}
+
+const ZERO_USAGE: HeapUsage = HeapUsage { retained_bytes: 0, peak_bytes: 0, allocated_bytes: 0 };
+
+thread_local! {
+    static USAGE: Cell<HeapUsage> = const { Cell::new(ZERO_USAGE) };
+}
+
+fn record_change(byte_count: isize) {
+    let mut usage = USAGE.get();
+    usage.retained_bytes += byte_count;
+    usage.peak_bytes = usage.peak_bytes.max(usage.retained_bytes);
+    usage.allocated_bytes += byte_count.max(0);
+    USAGE.set(usage);
+}
+
+struct MeasuringAllocator;
+
+#[global_allocator]
+static ALLOCATOR: MeasuringAllocator = MeasuringAllocator;
+
+// SAFETY: Both methods pass their arguments to `System` and return its result.
+unsafe impl GlobalAlloc for MeasuringAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        record_change(layout.size() as isize);
+        // SAFETY: The caller upholds the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        record_change(-(layout.size() as isize));
+        // SAFETY: The caller upholds the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+pub async fn measure_heap<T>(future: impl Future<Output = T>) -> (T, HeapUsage) {
+    USAGE.set(ZERO_USAGE);
+    (future.await, USAGE.get())
+}
