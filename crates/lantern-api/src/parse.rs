@@ -45,10 +45,29 @@ fn parse_with_path<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
 /// A parsed object takes a B-tree node and a parsed element a `Value`, so a body of tiny objects
 /// grows about 90-fold. A caller reserves this amount before it parses.
 pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
-    2 * body.len()
-        + 704 * count_bytes(body, |byte| byte == b'{')
-        + 128 * count_bytes(body, |byte| byte == b'[')
-        + 64 * count_bytes(body, |byte| (byte == b',') | (byte == b':'))
+    let (mut byte_count, mut rest) = (2 * body.len(), body);
+    while !rest.is_empty() {
+        let (syntax, string) = rest.split_at(memchr::memchr(b'"', rest).unwrap_or(rest.len()));
+        let nonempty_objects =
+            memchr::memchr_iter(b'{', syntax).filter(|index| syntax.get(index + 1) != Some(&b'}'));
+        byte_count += 704 * nonempty_objects.count()
+            + 128 * count_bytes(syntax, |byte| byte == b'[')
+            + 64 * count_bytes(syntax, |byte| (byte == b',') | (byte == b':'));
+        rest = skip_string(string);
+    }
+    byte_count
+}
+
+/// Returns what follows the string at the start of `json`; nothing if that is not closed.
+fn skip_string(json: &[u8]) -> &[u8] {
+    let mut rest = json.get(1..).unwrap_or_default();
+    while let Some(index) = memchr::memchr2(b'"', b'\\', rest) {
+        if rest[index] == b'"' {
+            return &rest[index + 1..];
+        }
+        rest = rest.get(index + 2..).unwrap_or_default();
+    }
+    &[]
 }
 
 /// Counts the bytes that satisfy `predicate`, in 8-bit lanes, which the compiler vectorizes.

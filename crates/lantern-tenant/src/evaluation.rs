@@ -340,7 +340,7 @@ impl Evaluation<'_, '_> {
                 writer.finish_row_with_json(&merge_fields(old_row, &new_fields, unset)?)
             }
         };
-        check_row_size(id, size)?;
+        check_row_size(id, size, old_row)?;
 
         if let Some(row) = self.reads.rows.get_mut(id) {
             let range = start..writer.get_effect_bytes();

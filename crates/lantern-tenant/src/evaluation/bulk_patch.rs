@@ -156,12 +156,17 @@ fn convert_patch(set: &Fields, unset: &[String]) -> RowPatch {
 }
 
 fn check_patched_size(row: &Row, patch: &RowPatch) -> Result<(), ApiError> {
-    let row = row.apply_patches([patch], row.version).map_err(RunError::from_memory_corruption)?;
-    check_row_size(&row.id, row.get_byte_count() - row.id.len())
+    let new_row =
+        row.apply_patches([patch], row.version).map_err(RunError::from_memory_corruption)?;
+    check_row_size(&row.id, new_row.get_byte_count() - row.id.len(), Some(row))
 }
 
-/// `size` is that of the fields and the vectors.
-pub(crate) fn check_row_size(id: &str, size: usize) -> Result<(), ApiError> {
+/// `size` is that of the fields and the vectors. The activation of a vector field can take a row past
+/// the limit, so a patch that does not enlarge `old_row` always passes.
+pub(crate) fn check_row_size(id: &str, size: usize, old_row: Option<&Row>) -> Result<(), ApiError> {
+    if old_row.is_some_and(|row| id.len() + size <= row.get_byte_count()) {
+        return Ok(());
+    }
     check_limit("the size in bytes of the row", size, MAX_ROW_BYTES)
         .map_err(|error| error.with_location(format_args!("row {id:?}")))
 }

@@ -9,6 +9,7 @@ mod field_updates;
 mod graph;
 mod heap;
 mod indexing;
+mod large_rows;
 mod maintenance;
 mod merge_schedule;
 mod model;

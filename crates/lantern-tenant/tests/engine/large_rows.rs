@@ -1,0 +1,45 @@
+//! Every acknowledged row can be read and changed.
+
+use lantern_api::ErrorCode;
+use lantern_tenant::TenantOptions;
+use serde_json::json;
+
+use crate::support::{Owner, get_api_error, parse, sleep_seconds, upsert};
+
+#[tokio::test(start_paused = true)]
+async fn rows_full_of_brackets_can_be_read() {
+    for value in [
+        json!("{".repeat(1_000_000)),
+        json!("\"{{".repeat(250_000)),
+        json!(vec![json!({}); 349_000]),
+    ] {
+        let (owner, fields) = (Owner::create().await, json!({"value": value}));
+        owner.commit(json!([upsert("a", fields.clone())])).await;
+        assert!(owner.read_rows().await == json!({"a": fields}));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_that_an_activation_took_past_the_limit_accepts_patches_that_add_nothing() {
+    let options = TenantOptions { min_bulk_patch_row_count: 1, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let fields =
+        json!({"readers": [1, 2, 3], "vector": vec![1; 4096], "text": "x".repeat(1_036_000)});
+    owner.commit(json!([upsert("a", fields)])).await;
+    let schema = json!({"vectors": {"vector": {"dimensions": 4096}}});
+    owner.tenant.update_schema(parse(schema)).await.unwrap();
+    sleep_seconds(10).await;
+    assert!(owner.tenant.describe("").await.unwrap().schema.vectors.contains_key("vector"));
+
+    for patch in [
+        json!({"op": "patch_where", "filter": {"$id": "a"}, "set": {"readers": [1, 2]}}),
+        json!({"op": "patch", "id": "a", "remove": {"readers": [2]}}),
+        json!({"op": "patch", "id": "a", "set": {"readers": []}}),
+    ] {
+        owner.commit(json!([patch])).await;
+    }
+    assert_eq!(owner.count_rows(json!({"readers": 1})).await, 0);
+    let growth = json!({"op": "patch", "id": "a", "set": {"title": "x"}});
+    let error = get_api_error(owner.send(json!({"operations": [growth]})).await);
+    assert_eq!(error.code, ErrorCode::LimitExceeded);
+}
