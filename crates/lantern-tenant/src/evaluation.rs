@@ -205,7 +205,8 @@ struct Evaluation<'a, 'b> {
     /// Kept up to date with the transaction's own writes; the view only when a filter runs.
     reads: &'a mut ReadSet<'b>,
     writer: &'a mut RecordWriter,
-    /// What the bulk patches in `writer` add to their encoded size when they are applied.
+    /// What the bulk patches in `writer` add to their encoded size when they are applied, and the
+    /// rows that deferred increments have read.
     expanded_bytes: usize,
     /// Covers the effects in `writer`, and their copy when its buffer grows or the record is finished.
     memory: Reservation,
@@ -285,7 +286,7 @@ impl Evaluation<'_, '_> {
         if old_row.is_none() && combined.is_none() && !patch.create {
             return Err(report_version_mismatch(&patch.id, None, "present"));
         }
-        if !patch.get_updates().is_empty() {
+        if combined.is_none() && !is_deferrable && !patch.get_updates().is_empty() {
             let updates = UpdateList::new(patch.get_updates(), &self.reads.schema)?;
             let mut set = updates.compute_values(old_row.as_deref())?;
             set.extend(patch.set.clone());
@@ -297,6 +298,14 @@ impl Evaluation<'_, '_> {
         // An invalid value fails the transaction even if a later patch replaces it.
         check_declared_values(&self.reads.schema, &patch.set)?;
         let mut combined = combined.unwrap_or_default();
+        if !patch.get_updates().is_empty() {
+            let updates = UpdateList::new(patch.get_updates(), &self.reads.schema)?;
+            let (values, read_bytes) =
+                updates.compute_patched_values(old_row.as_deref(), &combined)?;
+            check_text_values(&self.reads.schema, &values)?;
+            self.expanded_bytes += if is_deferrable { read_bytes } else { 0 };
+            combined.set_values(&values);
+        }
         combined.add_patch(patch);
         if is_deferrable {
             self.deferred_patches.insert(patch.id.clone(), combined);

@@ -13,11 +13,19 @@ pub(crate) struct CombinedPatch {
 }
 
 impl CombinedPatch {
-    pub fn add_patch(&mut self, patch: &Patch) {
-        for (name, value) in &patch.set {
+    pub fn contains_field(&self, name: &str) -> bool {
+        self.set.contains_key(name) || self.unset.contains(name)
+    }
+
+    pub fn set_values(&mut self, values: &Fields) {
+        for (name, value) in values {
             self.unset.remove(name);
             self.set.insert(name.clone(), value.clone());
         }
+    }
+
+    pub fn add_patch(&mut self, patch: &Patch) {
+        self.set_values(&patch.set);
         for name in &patch.unset {
             self.set.remove(name);
             self.unset.insert(name.clone());
@@ -26,11 +34,12 @@ impl CombinedPatch {
 }
 
 /// Returns the indexes of the patches whose row is patched again before anything else can use it.
+/// `add` and `remove` process a whole array each, which only the limit on effects bounds.
 pub(crate) fn find_deferrable_patches(operations: &[Operation]) -> HashSet<usize> {
     let (mut indexes, mut last_patch_indexes) = (HashSet::default(), HashMap::default());
     for (index, operation) in operations.iter().enumerate() {
         match operation {
-            Operation::Patch(patch) if !patch.get_updates().is_empty() => {
+            Operation::Patch(patch) if !patch.add.is_empty() || !patch.remove.is_empty() => {
                 last_patch_indexes.remove(&patch.id);
             }
             Operation::Patch(patch) => indexes.extend(last_patch_indexes.insert(&patch.id, index)),

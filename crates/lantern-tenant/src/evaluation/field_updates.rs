@@ -6,6 +6,8 @@ use lantern_index::attribute::encode_composite;
 use lantern_run::{DecodeError, Row, RunError, TenantSchema, split_fields};
 use serde_json::{Number, Value};
 
+use crate::patches::CombinedPatch;
+
 /// The key of an error that has the field's index in [`FieldUpdates::iterate_names`]. Its message
 /// ends with [`FIELD_SEPARATOR`] and the name, which the stored outcome omits.
 pub(crate) const FIELD_INDEX_KEY: &str = "field_index";
@@ -48,8 +50,28 @@ impl<'a> UpdateList<'a> {
         Ok(Self(updates.iterate_names().zip(increments.chain(removals).chain(additions)).collect()))
     }
 
+    /// Like [`Self::compute_values`], for `row` after `earlier_patch`. It also returns the bytes of
+    /// `row` that it had to read.
+    pub fn compute_patched_values(
+        &self,
+        row: Option<&Row>,
+        earlier_patch: &CombinedPatch,
+    ) -> Result<(Fields, usize), ApiError> {
+        let row =
+            row.filter(|_| !self.0.iter().all(|(name, _)| earlier_patch.contains_field(name)));
+        Ok((self.apply_updates(row, earlier_patch)?, row.map_or(0, |row| row.fields.len())))
+    }
+
     /// Returns the new values of the updated fields of `row`, which is `None` for a new row.
     pub fn compute_values(&self, row: Option<&Row>) -> Result<Fields, ApiError> {
+        self.apply_updates(row, &CombinedPatch::default())
+    }
+
+    fn apply_updates(
+        &self,
+        row: Option<&Row>,
+        earlier_patch: &CombinedPatch,
+    ) -> Result<Fields, ApiError> {
         let report_corruption =
             |_| RunError::from_memory_corruption(DecodeError("row is not a JSON object"));
         let stored = split_fields(row.map_or(b"{}", |row| &row.fields[..]))
@@ -57,6 +79,9 @@ impl<'a> UpdateList<'a> {
         let mut values = Fields::new();
         for (index, (name, update)) in self.0.iter().enumerate() {
             let value = match (values.remove(*name), stored.get(name.as_str())) {
+                (None, _) if earlier_patch.contains_field(name) => {
+                    earlier_patch.set.get(*name).cloned().unwrap_or_default()
+                }
                 (None, Some(json)) => parse_json(json.as_bytes()).map_err(report_corruption)?,
                 (value, _) => value.unwrap_or_default(),
             };

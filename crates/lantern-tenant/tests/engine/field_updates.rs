@@ -78,3 +78,30 @@ async fn oversized_update_is_aborted_before_it_reads_all_rows() {
     let error = get_api_error(owner.send(json!({"request_id": "r", "operations": [patch]})).await);
     assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Aborted));
 }
+
+#[tokio::test(start_paused = true)]
+async fn increments_of_one_row_in_one_commit_write_it_once() {
+    let (owner, text) = (Owner::create().await, "x".repeat(20_000));
+    owner.commit(json!([upsert("a", json!({"n": 5, "m": 7, "k": 1, "text": text}))])).await;
+    let patch = |key: &str, value| json!({"op": "patch", "id": "a", key: value});
+    owner.commit(vec![patch("increment", json!({"n": 1})); 10_000].into()).await;
+    let operations = [
+        patch("unset", json!(["m"])),
+        patch("increment", json!({"m": 2, "n": 1})),
+        patch("set", json!({"k": 10, "tags": [1]})),
+        patch("increment", json!({"k": 1})),
+        patch("add", json!({"tags": [2]})),
+        patch("increment", json!({"m": 1})),
+    ];
+    owner.commit(json!(operations)).await;
+    let expected = json!({"n": 10_006, "m": 3, "k": 11, "tags": [1, 2], "text": text});
+    assert_eq!(owner.read_rows().await["a"], expected);
+
+    let operations = [
+        patch("set", json!({"n": "x"})),
+        patch("increment", json!({"n": 1})),
+        patch("set", json!({"n": 0})),
+    ];
+    let error = get_api_error(owner.send(json!({"operations": operations})).await);
+    assert_eq!((error.code, error.outcome), (ErrorCode::InvalidRequest, Outcome::Aborted));
+}
