@@ -1,5 +1,7 @@
 //! The accept loop, for HTTP/1.1 and HTTP/2 with or without TLS.
 
+mod head_timeout;
+
 use std::{
     convert::Infallible,
     io,
@@ -13,7 +15,7 @@ use std::{
 
 use axum::{body::Body, response::Response};
 use futures::{FutureExt, future::BoxFuture};
-use hyper::{Request, body::Incoming, service::Service};
+use hyper::{Request, Version, body::Incoming, service::Service};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::{
@@ -26,12 +28,13 @@ use lantern_scheduler::{MemoryUse, TenantKey};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::oneshot,
+    sync::{Semaphore, oneshot},
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
+use self::head_timeout::{ConnectionPhase, HeadTimeoutStream};
 use crate::{
     ServerState, body::STALL_TIMEOUT, connection::StreamExecutor, peer::PEER_PATH,
     routes::dispatch_request, tls,
@@ -49,6 +52,8 @@ const CONNECTION_BYTES: usize = 3 * READ_BUFFER_BYTES;
 const CONNECTION_ACCOUNT_NAME: &str = "/connections";
 /// An HTTP/2 connection beyond that share accepts requests for this long.
 const UNRESERVED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
+/// Of the connections beyond that share, this many may wait that long for the rest of a request head.
+const MAX_UNRESERVED_HEAD_COUNT: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
@@ -106,13 +111,17 @@ async fn accept_connections(
     acceptor: Option<TlsAcceptor>,
     shutdown: &GracefulShutdown,
 ) {
+    let head_permits = Arc::new(Semaphore::new(MAX_UNRESERVED_HEAD_COUNT));
     loop {
         match socket.accept().await {
             Ok((stream, _)) => {
                 let (state, acceptor, watcher) =
                     (state.clone(), acceptor.clone(), shutdown.watcher());
+                let head_permits = head_permits.clone();
                 tokio::spawn(async move {
-                    if let Err(error) = serve_socket(stream, acceptor, state, watcher).await {
+                    if let Err(error) =
+                        serve_socket(stream, acceptor, state, watcher, head_permits).await
+                    {
                         tracing::debug!(%error, "connection failed");
                     }
                 });
@@ -131,16 +140,17 @@ async fn serve_socket(
     acceptor: Option<TlsAcceptor>,
     state: Arc<ServerState>,
     watcher: Watcher,
+    head_permits: Arc<Semaphore>,
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     match acceptor {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            Box::pin(serve_connection(stream, state, watcher)).await
+            Box::pin(serve_connection(stream, state, watcher, head_permits)).await
         }
         None => {
             timeout(IDLE_TIMEOUT, stream.readable()).await??;
-            Box::pin(serve_connection(stream, state, watcher)).await
+            Box::pin(serve_connection(stream, state, watcher, head_permits)).await
         }
     }
 }
@@ -149,6 +159,7 @@ struct RequestService {
     state: Arc<ServerState>,
     /// Whether the connection has carried a peer message.
     is_peer: Arc<AtomicBool>,
+    phase: ConnectionPhase,
 }
 
 impl Service<Request<Incoming>> for RequestService {
@@ -160,9 +171,12 @@ impl Service<Request<Incoming>> for RequestService {
         if request.uri().path() == PEER_PATH {
             self.is_peer.store(true, Relaxed);
         }
+        self.phase.finish_head();
+        let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
         let database_id = self.state.database_id.clone();
         dispatch_request(self.state.clone(), request.map(Body::new))
-            .map(|mut response| {
+            .map(move |mut response| {
+                phase.iter().for_each(ConnectionPhase::await_head);
                 response.headers_mut().insert(lantern_api::DATABASE_HEADER, database_id);
                 Ok(response)
             })
@@ -174,6 +188,7 @@ async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     state: Arc<ServerState>,
     watcher: Watcher,
+    head_permits: Arc<Semaphore>,
 ) -> Result<(), axum::BoxError> {
     let key = TenantKey::from_name(CONNECTION_ACCOUNT_NAME);
     let account = state.node.get_ledger().open_account(key, MemoryUse::Connection);
@@ -197,10 +212,15 @@ async fn serve_connection(
         .max_frame_size(256 << 10)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    let stream = match reservation.is_ok() {
+        true => HeadTimeoutStream::new(stream, STALL_TIMEOUT, None),
+        false => HeadTimeoutStream::new(stream, UNRESERVED_CONNECTION_LIFETIME, Some(head_permits)),
+    };
+    let phase = stream.get_phase();
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));
     let (is_reserved, is_peer) = (reservation.is_ok(), Arc::new(AtomicBool::new(false)));
-    let service = RequestService { state: state.clone(), is_peer: is_peer.clone() };
+    let service = RequestService { state: state.clone(), is_peer: is_peer.clone(), phase };
     let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
     let expiry = GracefulShutdown::new();
     let watcher = if is_reserved { watcher } else { expiry.watcher() };

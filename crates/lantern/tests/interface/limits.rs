@@ -126,3 +126,19 @@ async fn errors_have_the_documented_shape_and_headers() {
     let response = cluster.create_request(0, "PUT /v1/tenants/t", &json!({})).send().await.unwrap();
     assert_eq!(response.headers()["lantern-owner"], cluster.processes.get_node_url(0));
 }
+
+#[tokio::test]
+async fn connection_beyond_the_memory_share_is_closed_if_its_request_head_stalls() {
+    let flags = vec!["--memory-limit=128MiB".into()];
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 1, flags).await;
+    let address = cluster.processes.get_node_url(0).replace("http://", "");
+    let mut closures = Vec::new();
+    for _ in 0..500 {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(b"GET /healthz HTTP/1.1\r\nhost: localhost\r\nx-padding: ").await.unwrap();
+        closures.push(Box::pin(async move { drop(socket.read_to_end(&mut Vec::new()).await) }));
+    }
+    let first_closure = futures::future::select_all(closures);
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), first_closure).await;
+    assert!(result.is_ok(), "every stalled connection is still open");
+}

@@ -1,0 +1,182 @@
+//! Limits the time from the first byte of a request head to its last.
+//!
+//! Hyper's own timeout starts when a connection becomes idle, so it has to be the idle timeout.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, Sleep, sleep_until},
+};
+
+const AWAITING_HEAD: u8 = 0;
+const READING_HEAD: u8 = 1;
+const SERVING: u8 = 2;
+
+/// What the next bytes of a connection are. With HTTP/2, only the preface counts as a head.
+#[derive(Clone, Default)]
+pub(crate) struct ConnectionPhase(Arc<AtomicU8>);
+
+impl ConnectionPhase {
+    pub(crate) fn finish_head(&self) {
+        self.0.store(SERVING, Relaxed);
+    }
+
+    pub(crate) fn await_head(&self) {
+        self.0.store(AWAITING_HEAD, Relaxed);
+    }
+
+    fn change_phase(&self, old_phase: u8, new_phase: u8) -> bool {
+        self.0.compare_exchange(old_phase, new_phase, Relaxed, Relaxed).is_ok()
+    }
+}
+
+pub(crate) struct HeadTimeoutStream<S> {
+    stream: S,
+    phase: ConnectionPhase,
+    timeout: Duration,
+    deadline: Instant,
+    /// If set, the stream waits for the rest of a head only while it has one of these.
+    permits: Option<Arc<Semaphore>>,
+    pending_head: Option<(Pin<Box<Sleep>>, Option<OwnedSemaphorePermit>)>,
+}
+
+impl<S> HeadTimeoutStream<S> {
+    pub(crate) fn new(stream: S, timeout: Duration, permits: Option<Arc<Semaphore>>) -> Self {
+        let (phase, deadline) = (ConnectionPhase::default(), Instant::now());
+        Self { stream, phase, timeout, deadline, permits, pending_head: None }
+    }
+
+    pub(crate) fn get_phase(&self) -> ConnectionPhase {
+        self.phase.clone()
+    }
+
+    fn poll_timeout(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let (timer, _) = match &mut self.pending_head {
+            Some(pending_head) => pending_head,
+            pending_head => {
+                let permit = self.permits.clone().map(Semaphore::try_acquire_owned).transpose();
+                let permit = permit
+                    .map_err(|_| io::Error::other("too many request heads are incomplete"))?;
+                pending_head.insert((Box::pin(sleep_until(self.deadline)), permit))
+            }
+        };
+        timer.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    /// The server answers the HTTP/2 preface, or is still sending the previous response.
+    fn record_write(&mut self) {
+        self.phase.change_phase(READING_HEAD, SERVING);
+        self.pending_head = None;
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for HeadTimeoutStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if result.is_pending() && self.phase.0.load(Relaxed) == READING_HEAD {
+            return self.poll_timeout(context);
+        }
+        if result.is_ready() && self.phase.change_phase(AWAITING_HEAD, READING_HEAD) {
+            (self.deadline, self.pending_head) = (Instant::now() + self.timeout, None);
+        }
+        result
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for HeadTimeoutStream<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.record_write();
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.record_write();
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// Returns the time after which a read fails, or `None` if it is pending after an hour.
+    async fn measure_failure_time(
+        server: &mut HeadTimeoutStream<DuplexStream>,
+    ) -> Option<Duration> {
+        let (start_time, mut bytes) = (Instant::now(), Vec::new());
+        let read = tokio::time::timeout(Duration::from_secs(3600), server.read_to_end(&mut bytes));
+        read.await.ok()?.unwrap_err();
+        Some(start_time.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_incomplete_head_times_out() {
+        let (mut client, server) = duplex(64);
+        let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
+        assert_eq!(measure_failure_time(&mut server).await, None);
+        server.get_phase().finish_head();
+        client.write_all(b"body").await.unwrap();
+        assert_eq!(measure_failure_time(&mut server).await, None);
+        server.get_phase().await_head();
+        client.write_all(b"GET").await.unwrap();
+        assert_eq!(measure_failure_time(&mut server).await, Some(TIMEOUT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frames_after_an_answered_preface_are_not_a_head() {
+        let (mut client, server) = duplex(64);
+        let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
+        client.write_all(b"PRI").await.unwrap();
+        server.read_exact(&mut [0; 3]).await.unwrap();
+        server.write_all(b"settings").await.unwrap();
+        client.write_all(b"ping").await.unwrap();
+        assert_eq!(measure_failure_time(&mut server).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn incomplete_head_without_a_permit_fails_at_once() {
+        let (mut client, server) = duplex(64);
+        let mut server = HeadTimeoutStream::new(server, TIMEOUT, Some(Semaphore::new(0).into()));
+        client.write_all(b"GET").await.unwrap();
+        assert_eq!(measure_failure_time(&mut server).await, Some(Duration::ZERO));
+    }
+}
