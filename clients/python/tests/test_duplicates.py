@@ -6,6 +6,7 @@ import http.client
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -161,8 +162,22 @@ def test_each_pin_snapshot_call_has_one_pin_of_its_own(cluster, proxy, tenant, o
     for _ in range(2):
         tenant.unpin_snapshot(kept["position"])
         assert other.list_snapshots()["snapshots"] == [kept]
-    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as client, pytest.raises(ValueError, match="delete_pin"):
         client.get_tenant(other.name).unpin_snapshot(kept["position"])
+    assert other.list_snapshots()["snapshots"] == [kept]
+
+
+def test_each_unpin_at_one_position_removes_a_pin(proxy, tenant, other):
+    for _ in range(2):
+        position = tenant.pin_snapshot()["position"]
+        proxy.refuses = True
+        with pytest.raises(RefusedError):
+            tenant.unpin_snapshot(position)
+        proxy.refuses = False
+        assert tenant.unpin_snapshot(position) == {"position": position}
+        assert other.list_snapshots()["snapshots"] == []
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(other.unpin_snapshot, [other.pin_snapshot()["position"] for _ in range(4)]))
     assert other.list_snapshots()["snapshots"] == []
 
 

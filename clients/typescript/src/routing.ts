@@ -26,8 +26,6 @@ export interface Call {
   requestId?: string;
   /** Whether a `POST` writes nothing, so that its outcome is never unknown. */
   isQuery?: boolean;
-  /** Whether the reply's `position` may be one that the tenant has not reached. */
-  ignoresPosition?: boolean;
   /** Whether an earlier call with this request id may have taken effect. */
   hasUnknownAttempt?: boolean;
   /** Precedes each attempt. Returns its body, unless that is `body`. */
@@ -183,7 +181,7 @@ export class Router {
   }
 
   async #sendAttempt(
-    { method, path, session, ignoresPosition, getHeaders }: Call,
+    { method, path, session, getHeaders }: Call,
     body: Buffer,
     url: string,
     timeoutMs: number,
@@ -204,7 +202,7 @@ export class Router {
         const retryAfterMs = 1000 * (Number(reply.headers["retry-after"]) || 0);
         return { details: result.error, traceId: reply.headers["lantern-trace-id"]?.toString(), retryAfterMs };
       }
-      if (session && !ignoresPosition) session.position = Math.max(session.position, result.position ?? 0);
+      if (session) session.position = Math.max(session.position, result.position ?? 0);
       const clockHeader = reply.headers["lantern-clock"]?.toString();
       if (session && clockHeader) session.ownerId = this.clockSamples.recordHeader(clockHeader, sendTime);
       if (session && this.followsOwner) {

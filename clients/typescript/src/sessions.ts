@@ -31,7 +31,7 @@ export interface TenantSession {
   pendingRequests: PendingRequests;
   /** By request id, the names of the targets of this tenant's copies. */
   copyTargets?: Map<string, string>;
-  /** By position, the ids of the pins that `pinSnapshot` has created. */
+  /** By position, the ids of the pins of `pinSnapshot` that no `unpinSnapshot` has taken. An empty list stays. */
   snapshotPinIds?: Map<number, string[]>;
 }
 
@@ -50,8 +50,12 @@ export function addCopyTarget(session: TenantSession, requestId: string, target:
 }
 
 export function addSnapshotPin(session: TenantSession, position: number, pinId: string): void {
-  const pinIds = (session.snapshotPinIds ??= new Map<number, string[]>());
-  insertBounded(pinIds, position, [...(pinIds.get(position) ?? []), pinId], MAX_PINNED_POSITION_COUNT);
+  const pins = (session.snapshotPinIds ??= new Map<number, string[]>());
+  const pinIds = pins.get(position) ?? [];
+  pinIds.push(pinId);
+  const unpinnedEntry = pins.size >= MAX_PINNED_POSITION_COUNT && [...pins].find(([, ids]) => ids.length === 0);
+  if (unpinnedEntry) pins.delete(unpinnedEntry[0]);
+  insertBounded(pins, position, pinIds, MAX_PINNED_POSITION_COUNT);
 }
 
 /** Readings of the nodes' clocks. A query echoes them, so that an owner notices if its own clock has stopped. */

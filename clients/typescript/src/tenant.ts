@@ -240,17 +240,17 @@ export class Tenant {
     return this.#sendCall("GET", "/snapshots");
   }
 
-  /** Undoes this client's oldest `pinSnapshot` at `position`. If it has made none, it undoes all others'. */
+  /** Undoes this client's oldest remaining `pinSnapshot` at `position`, which it must have pinned. */
   async unpinSnapshot(position: number): Promise<api.PositionResponse> {
     const pinIds = this.#session.snapshotPinIds?.get(position);
-    if (pinIds?.[0]) {
-      const { id } = await this.deletePin(pinIds[0]);
-      // The last id stays, so that a repeated unpin removes no pin of another client.
-      if (pinIds.length > 1 && pinIds[0] === id) pinIds.shift();
-      return { position };
-    }
-    // The reply repeats `position`, which the tenant may never have reached.
-    return this.#sendChange("DELETE", `/snapshots/${position}`, { ignoresPosition: true });
+    if (!pinIds) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
+    const pinId = pinIds.shift();
+    if (pinId === undefined) return { position };
+    await this.deletePin(pinId).catch((error: unknown) => {
+      pinIds.unshift(pinId);
+      throw error;
+    });
+    return { position };
   }
 
   /** Returns the tenant that records `requestId`, which for a copy is its target. */

@@ -145,7 +145,20 @@ test("each pinSnapshot call has one pin of its own", async (context) => {
   await tenant.unpinSnapshot(kept.position);
   await tenant.unpinSnapshot(kept.position);
   assert.deepEqual((await other.listSnapshots()).snapshots, [kept]);
-  await new Client(cluster.urls, { timeoutMs }).getTenant(other.name).unpinSnapshot(kept.position);
+  const unrelated = new Client(cluster.urls, { timeoutMs }).getTenant(other.name);
+  await assert.rejects(unrelated.unpinSnapshot(kept.position), /deletePin/);
+  assert.deepEqual((await other.listSnapshots()).snapshots, [kept]);
+});
+
+test("each unpin at one position removes a pin", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  const { position } = await tenant.pinSnapshot();
+  proxy.refuses = true;
+  await assert.rejects(tenant.unpinSnapshot(position), RefusedError);
+  proxy.refuses = false;
+  await tenant.unpinSnapshot(position);
+  const pins = [await tenant.pinSnapshot(), await tenant.pinSnapshot()];
+  await Promise.all(pins.map((pin) => tenant.unpinSnapshot(pin.position)));
   assert.deepEqual((await other.listSnapshots()).snapshots, []);
 });
 

@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 
 use lantern_api::{ClockEcho, ClockSample, Epoch, Position, TenantName};
+use parking_lot::Mutex;
 use reqwest::Url;
 use tokio::time::Instant;
+
+use crate::Error;
 
 const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
 const MAX_PINNED_POSITION_COUNT: usize = 1024;
@@ -29,7 +32,7 @@ pub(crate) struct TenantSession {
     pub(crate) pending_requests: BTreeMap<String, Epoch>,
     /// The targets of this tenant's copies, by request id.
     pub(crate) copy_targets: BTreeMap<String, TenantName>,
-    /// The ids of the pins that `pin_snapshot` has created.
+    /// The ids of the pins of `pin_snapshot` that no `unpin_snapshot` has taken. An empty list stays.
     pub(crate) snapshot_pin_ids: BTreeMap<Position, Vec<String>>,
 }
 
@@ -37,14 +40,9 @@ impl TenantSession {
     pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin_id: String) {
         self.snapshot_pin_ids.entry(position).or_default().push(pin_id);
         if self.snapshot_pin_ids.len() > MAX_PINNED_POSITION_COUNT {
-            self.snapshot_pin_ids.pop_first();
-        }
-    }
-
-    /// The last id of `position` stays, so that a repeated unpin removes no pin of another client.
-    pub(crate) fn remove_snapshot_pin(&mut self, position: Position, pin_id: &str) {
-        if let Some(ids) = self.snapshot_pin_ids.get_mut(&position).filter(|ids| ids.len() > 1) {
-            ids.retain(|id| id != pin_id);
+            let entry = self.snapshot_pin_ids.iter().min_by_key(|(_, ids)| !ids.is_empty());
+            let evicted_position = *entry.expect("the map is not empty").0;
+            self.snapshot_pin_ids.remove(&evicted_position);
         }
     }
 
@@ -61,6 +59,41 @@ impl TenantSession {
             self.pending_requests.pop_first();
         }
         self.pending_requests.insert(request_id.to_owned(), incarnation);
+    }
+}
+
+/// Keeps a pin from concurrent unpins. Dropping it returns `pin_id` to the session.
+pub(crate) struct PinRemoval<'a> {
+    session: &'a Mutex<TenantSession>,
+    position: Position,
+    pub(crate) pin_id: Option<String>,
+}
+
+impl<'a> PinRemoval<'a> {
+    pub(crate) fn take_oldest_pin(
+        session: &'a Mutex<TenantSession>,
+        position: Position,
+    ) -> Result<Self, Error> {
+        let mut locked_session = session.lock();
+        let ids = locked_session.snapshot_pin_ids.get_mut(&position).ok_or_else(|| {
+            Error::Configuration(format!(
+                "this client has not pinned position {position}; pass the pin's id to delete_pin"
+            ))
+        })?;
+        Ok(Self { session, position, pin_id: (!ids.is_empty()).then(|| ids.remove(0)) })
+    }
+}
+
+impl Drop for PinRemoval<'_> {
+    fn drop(&mut self) {
+        if let Some(pin_id) = self.pin_id.take() {
+            self.session
+                .lock()
+                .snapshot_pin_ids
+                .entry(self.position)
+                .or_default()
+                .insert(0, pin_id);
+        }
     }
 }
 

@@ -16,8 +16,11 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Client, Error, QueryPages, changes::CallKind, client::Call, generate_request_id,
-    session::TenantSession,
+    Client, Error, QueryPages,
+    changes::CallKind,
+    client::Call,
+    generate_request_id,
+    session::{PinRemoval, TenantSession},
 };
 
 /// A query's own `timeout_ms` must expire before the call does, so that the error names it.
@@ -279,17 +282,15 @@ impl TenantClient {
         Ok(self.send::<SnapshotList>(Method::GET, &["snapshots"]).await?.snapshots)
     }
 
-    /// Undoes this client's oldest [`Self::pin_snapshot`] at `position`. If it has made none, it undoes
-    /// those of all other clients.
+    /// Undoes this client's oldest remaining [`Self::pin_snapshot`] at `position`, which it must have
+    /// pinned.
     pub async fn unpin_snapshot(&self, position: Position) -> Result<(), Error> {
-        let pin_id = self.session.lock().snapshot_pin_ids.get(&position).map(|ids| ids[0].clone());
-        if let Some(pin_id) = pin_id {
-            self.delete_pin(&pin_id).await?;
-            self.session.lock().remove_snapshot_pin(position, &pin_id);
-            return Ok(());
+        let mut removal = PinRemoval::take_oldest_pin(&self.session, position)?;
+        if let Some(pin_id) = &removal.pin_id {
+            self.delete_pin(pin_id).await?;
         }
-        let path_segments = ["snapshots", &position.to_string()];
-        self.send::<PositionResponse>(Method::DELETE, &path_segments).await.map(drop)
+        removal.pin_id = None;
+        Ok(())
     }
 
     fn create_maintenance_call<'a>(&'a self, route: &'a str) -> Call<'a> {

@@ -59,16 +59,16 @@ class AsyncClient(BaseClient, AsyncInterface):
         self._pool = AsyncConnectionPool(self._tls_context)
 
     async def _send(self, call: Call[T]) -> T:
-        state = RetryState(self._router, call, self.timeout)
-        while True:
-            if lookup := state.create_lookup():
+        with RetryState(self._router, call, self.timeout) as state:
+            while True:
+                if lookup := state.create_lookup():
+                    try:
+                        state.set_generation(await self._send(lookup))
+                    except LanternError as error:
+                        state.handle_lookup_error(error)
+                url, headers = state.prepare_attempt(self._headers)
                 try:
-                    state.set_generation(await self._send(lookup))
-                except LanternError as error:
-                    state.handle_lookup_error(error)
-            url, headers = state.prepare_attempt(self._headers)
-            try:
-                reply = await self._pool.send_request(url, call, headers, state.deadline)
-                return state.decode_reply(reply)
-            except (AttemptError, TransportError) as failure:
-                await asyncio.sleep(state.get_retry_delay(failure))
+                    reply = await self._pool.send_request(url, call, headers, state.deadline)
+                    return state.decode_reply(reply)
+                except (AttemptError, TransportError) as failure:
+                    await asyncio.sleep(state.get_retry_delay(failure))

@@ -55,16 +55,16 @@ class Client(BaseClient, BlockingInterface):
         self._pool = ConnectionPool(self._tls_context)
 
     def _send(self, call: Call[T]) -> T:
-        state = RetryState(self._router, call, self.timeout)
-        while True:
-            if lookup := state.create_lookup():
+        with RetryState(self._router, call, self.timeout) as state:
+            while True:
+                if lookup := state.create_lookup():
+                    try:
+                        state.set_generation(self._send(lookup))
+                    except LanternError as error:
+                        state.handle_lookup_error(error)
+                url, headers = state.prepare_attempt(self._headers)
                 try:
-                    state.set_generation(self._send(lookup))
-                except LanternError as error:
-                    state.handle_lookup_error(error)
-            url, headers = state.prepare_attempt(self._headers)
-            try:
-                reply = self._pool.send_request(url, call, headers, state.deadline)
-                return state.decode_reply(reply)
-            except (AttemptError, TransportError) as failure:
-                time.sleep(state.get_retry_delay(failure))
+                    reply = self._pool.send_request(url, call, headers, state.deadline)
+                    return state.decode_reply(reply)
+                except (AttemptError, TransportError) as failure:
+                    time.sleep(state.get_retry_delay(failure))

@@ -349,19 +349,18 @@ class BaseTenant:
 
     @define_method
     def unpin_snapshot(self, position: int) -> Call[PositionResponse]:
-        """Undoes this client's oldest `pin_snapshot` at `position`. If it has made none, it undoes all others'."""
-        if pin_ids := self._session.snapshot_pin_ids.get(position):
+        """Undoes this client's oldest remaining `pin_snapshot` at `position`, which it must have pinned."""
+        pin_id = self._session.take_snapshot_pin(position)
 
-            def record_reply(reply: dict[str, Any]) -> None:
-                self._session.remove_snapshot_pin(position, reply.pop("id"))
-                reply["position"] = position
+        def record_reply(reply: dict[str, Any]) -> None:
+            del reply["id"]
+            reply["position"] = position
 
-            call = self._create_call("DELETE", format_pin_path(pin_ids[0]))
-            call.record_reply = record_reply
-            return call
-        call = self._create_call("DELETE", f"/snapshots/{position:d}")
-        # The reply repeats `position`, which the tenant may never have reached.
-        call.observes_position = False
+        # A repeated unpin names a new id, which no pin has.
+        call = self._create_call("DELETE", format_pin_path(pin_id or generate_request_id()))
+        call.record_reply = record_reply
+        if pin_id:
+            call.record_failure = lambda: self._session.restore_snapshot_pin(position, pin_id)
         return call
 
     @define_method

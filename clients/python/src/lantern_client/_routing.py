@@ -5,7 +5,7 @@ import time
 import uuid
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, Literal, TypeVar, cast
+from typing import Any, Generic, Literal, Self, TypeVar, cast
 from urllib.parse import urlsplit
 
 import orjson
@@ -50,11 +50,12 @@ class Call(Generic[T]):
     request_id: str | None = None
     kind: CallKind = "read"
     pending_requests: PendingRequests | None = None
-    observes_position: bool = True
     # The key that names the incarnation if the lookup finds the tenant absent. Without it, the call fails then.
     absent_incarnation_key: str | None = None
     # Receives the body of the successful reply.
     record_reply: Callable[[dict[str, Any]], None] | None = None
+    # Runs if the call fails or is cancelled.
+    record_failure: Callable[[], None] | None = None
     # The fields whose arrays `body` has as base64. Unless all are vector fields, `encode_for_schema` replaces `body`.
     array_fields: frozenset[str] = frozenset()
     encode_for_schema: Callable[[Collection[str]], bytes] | None = None
@@ -149,6 +150,13 @@ class RetryState(Generic[T]):
         if call.generation:
             _, self._drop_generation, self._incarnation = self._vector_fields = call.generation
         self._needs_lookup = self._incarnation is None or not call.array_fields <= self._get_vector_fields().names
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        if error_type and self._call.record_failure:
+            self._call.record_failure()
 
     def create_lookup(self) -> Call[dict[str, Any]] | None:
         """Returns the call whose reply `set_generation` needs before the next attempt, if there is one."""
@@ -300,8 +308,7 @@ class RetryState(Generic[T]):
     def _update_session(self, session: TenantSession, body: dict[str, Any], headers: Mapping[str, str]) -> None:
         if self._call.kind == "change":
             session.vector_fields = VectorFields()
-        if self._call.observes_position:
-            session.observe_position(body.get("position", 0))
+        session.observe_position(body.get("position", 0))
         if clock := headers.get("lantern-clock"):
             session.owner_id = self._router.clock_samples.record_header(clock, self._send_time)
         owner = FollowedOwner(headers.get("lantern-owner", "").rstrip("/"), headers.get("lantern-database", ""))

@@ -48,7 +48,7 @@ class TenantSession:
         self.pending_requests = PendingRequests()
         # By request id, the names of the targets of this tenant's copies.
         self.copy_targets: OrderedDict[str, str] = OrderedDict()
-        # By position, the ids of the pins that `pin_snapshot` has created.
+        # By position, the ids of the pins of `pin_snapshot` that no `unpin_snapshot` has taken. An empty list stays.
         self.snapshot_pin_ids: dict[int, list[str]] = {}
         self._lock = threading.Lock()
 
@@ -68,13 +68,19 @@ class TenantSession:
         with self._lock:
             self.snapshot_pin_ids.setdefault(position, []).append(pin_id)
             if len(self.snapshot_pin_ids) > MAX_PINNED_POSITION_COUNT:
-                del self.snapshot_pin_ids[min(self.snapshot_pin_ids)]
+                _, evicted_position = min((bool(ids), other) for other, ids in self.snapshot_pin_ids.items())
+                del self.snapshot_pin_ids[evicted_position]
 
-    def remove_snapshot_pin(self, position: int, pin_id: str) -> None:
-        """The last id of `position` stays, so that a repeated unpin removes no pin of another client."""
+    def take_snapshot_pin(self, position: int) -> str | None:
+        """Returns the oldest id at `position`, or `None` if all have been taken."""
         with self._lock:
-            if pin_id in (pin_ids := self.snapshot_pin_ids.get(position, []))[:-1]:
-                pin_ids.remove(pin_id)
+            if (pin_ids := self.snapshot_pin_ids.get(position)) is None:
+                raise ValueError(f"this client has not pinned position {position}; pass the pin's id to delete_pin")
+            return pin_ids.pop(0) if pin_ids else None
+
+    def restore_snapshot_pin(self, position: int, pin_id: str) -> None:
+        with self._lock:
+            self.snapshot_pin_ids.setdefault(position, []).insert(0, pin_id)
 
 
 class ClockSamples:

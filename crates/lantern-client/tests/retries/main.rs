@@ -342,3 +342,22 @@ async fn outcome_stays_unknown_with_a_new_token() {
         client.set_token("new").unwrap();
     }
 }
+
+#[tokio::test]
+async fn each_unpin_at_one_position_names_its_own_pin() {
+    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
+    let pin = create_json_reply(json!({"id": "", "position": 7, "expires_at": 0}));
+    let replies = [pin.clone(), create_error_reply(ErrorCode::Forbidden), pin];
+    let replies = replies.map(|reply| [lookup.clone(), reply]).concat();
+    let (tenant, requests) = start_recording_server([replies.clone(), replies].concat()).await;
+    for start_index in [0, 6] {
+        let position = tenant.pin_snapshot(60).await.unwrap().position;
+        tenant.unpin_snapshot(position).await.unwrap_err();
+        tenant.unpin_snapshot(position).await.unwrap();
+        let requests = &requests.lock()[start_index..];
+        assert!(requests[1] == requests[3] && requests[1] == requests[5], "{requests:?}");
+    }
+    tenant.unpin_snapshot(lantern_api::Position(7)).await.unwrap();
+    let error = tenant.unpin_snapshot(lantern_api::Position(8)).await.unwrap_err();
+    assert!(error.to_string().contains("delete_pin"), "{error}");
+}
