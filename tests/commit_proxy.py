@@ -60,8 +60,9 @@ class CommitHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(content)))
         for header in self.server.reply_headers.items():
             self.send_header(*header)
-        self.end_headers()
-        self.wfile.write(content)
+        with contextlib.suppress(ConnectionError):
+            self.end_headers()
+            self.wfile.write(content)
 
     def __getattr__(self, name):
         if name.startswith("do_"):

@@ -132,6 +132,15 @@ def test_slow_reply_of_healthy_node_is_awaited(create_client):
     assert len(request_bodies) == 1
 
 
+def test_attempt_is_repeated_once_a_healthy_node_would_have_answered(create_client, monkeypatch):
+    monkeypatch.setattr("lantern_client._calls.NODE_TIMEOUT_SECONDS", 0, raising=False)
+    call_ended = threading.Event()
+    replies = [lambda path, body: call_ended.wait(2 * TIMEOUT_SECONDS) and DISCONNECT, *[COMMITTED] * 5]
+    with serve_replies(*replies) as (url, _), contextlib.ExitStack() as cleanup:
+        cleanup.callback(call_ended.set)
+        assert create_client(url).get_tenant("notes").commit(Transaction().delete("a")) == COMMITTED[1]
+
+
 def test_lost_reply_is_replayed(create_client, cluster, notes):
     def forward_request(path, body):
         with urllib.request.urlopen(cluster.urls[0] + path, body) as response:

@@ -11,12 +11,16 @@ const PROBE_INTERVAL_MS = 1000;
 const PROBE_TIMEOUT_MS = 2000;
 /** Further requests to a node wait for a connection. */
 const MAX_CONNECTION_COUNT = 256;
+/** A NAT or a firewall can forget an idle connection, and then drop its packets. */
+const MAX_IDLE_MS = 10_000;
 
 export interface Request {
   method: string;
   path: string;
   headers: Record<string, string>;
   body?: Buffer;
+  /** The time from getting a connection to the head of the reply. */
+  replyTimeoutMs?: number;
 }
 
 export interface Reply {
@@ -47,7 +51,7 @@ export class ConnectionPool {
   constructor(caCertificates: string | undefined) {
     const ca = caCertificates && [...tls.rootCertificates, caCertificates];
     this.#tlsOptions = ca ? { secureContext: tls.createSecureContext({ ca }) } : {};
-    const options = { keepAlive: true, noDelay: true, maxSockets: MAX_CONNECTION_COUNT };
+    const options = { keepAlive: true, noDelay: true, maxSockets: MAX_CONNECTION_COUNT, timeout: MAX_IDLE_MS };
     this.#httpAgent = new http.Agent(options);
     this.#httpsAgent = new https.Agent({ ...options, ...this.#tlsOptions });
   }
@@ -82,7 +86,7 @@ export class ConnectionPool {
 
 function exchangeMessages(
   url: string,
-  { method, path, headers, body }: Request,
+  { method, path, headers, body, replyTimeoutMs = Infinity }: Request,
   options: https.RequestOptions,
   timeoutMs: number,
   probeNode?: () => Promise<boolean>,
@@ -93,6 +97,7 @@ function exchangeMessages(
     const timers: NodeJS.Timeout[] = [];
     let wasSent = false;
     let isSettled = false;
+    let replyTimer: NodeJS.Timeout | undefined;
     const stopTimers = (): void => {
       isSettled = true;
       timers.forEach(clearTimeout);
@@ -115,6 +120,10 @@ function exchangeMessages(
       timers.push(probeTimer);
     }
     request.on("socket", (socket) => {
+      if (!isSettled && replyTimeoutMs < timeoutMs) {
+        replyTimer = setTimeout(failWithMessage, replyTimeoutMs, "the node has not replied within its own timeout");
+        timers.push(replyTimer);
+      }
       // A connection that passes directly from one request to a queued one does not set `reusedSocket`.
       wasSent = !socket.connecting;
       if (wasSent) return;
@@ -127,6 +136,7 @@ function exchangeMessages(
     });
     request.on("error", failAttempt);
     request.on("response", (response) => {
+      clearTimeout(replyTimer);
       const chunks: Buffer[] = [];
       response.on("data", (chunk: Buffer) => chunks.push(chunk));
       response.on("error", failAttempt);

@@ -13,6 +13,13 @@ const MAX_BACKOFF_MS = 1000;
 const URL_EXCLUSION_MS = 10_000;
 /** An attempt that has lasted this long has had a probe answered. */
 const REACHABLE_ATTEMPT_MS = 10_000;
+/**
+ * A node answers a query within its `timeout_ms`, and any other call but maintenance within this time. An attempt that
+ * also exceeds the margin and the time for its upload is lost, even if probes on other connections are answered.
+ */
+export const NODE_TIMEOUT_MS = 20_000;
+const REPLY_MARGIN_MS = 3000;
+const MIN_UPLOAD_BYTES_PER_MS = 16;
 export const MAX_REQUEST_BYTES = 32 << 20;
 const ERROR_CLASSES = { refused: RefusedError, aborted: AbortedError, unknown: UnknownOutcomeError };
 
@@ -21,6 +28,8 @@ export interface Call {
   method: "GET" | "PUT" | "POST" | "DELETE";
   path: string;
   timeoutMs: number;
+  /** The time within which a healthy node starts its reply. */
+  nodeTimeoutMs?: number;
   body?: string | Buffer;
   session?: TenantSession;
   requestId?: string;
@@ -130,6 +139,7 @@ export class Router {
     const isRead = call.method === "GET" || call.isQuery;
     let hasUnknownAttempt = call.hasUnknownAttempt ?? false;
     let failure: AttemptFailure | undefined;
+    let durationMs = 0;
     let unreachableDeadline = performance.now() + this.getClientTimeoutMs();
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const attemptBody = await prepareBody(call, hasUnknownAttempt);
@@ -138,10 +148,12 @@ export class Router {
       const url = owner?.url ?? (this.#urls[this.#urlIndex] as string);
       const sendTime = performance.now();
       const timeoutMs = Math.max(1, deadline - sendTime);
-      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, owner?.databaseId);
+      const uploadMs = attemptBody.length / MIN_UPLOAD_BYTES_PER_MS;
+      const replyTimeoutMs = Math.max((call.nodeTimeoutMs ?? Infinity) + REPLY_MARGIN_MS + uploadMs, 2 * durationMs);
+      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, replyTimeoutMs, owner?.databaseId);
       if ("result" in attempt) return attempt.result as T;
 
-      const durationMs = performance.now() - sendTime;
+      durationMs = performance.now() - sendTime;
       attempt.details = call.reviseError?.(attempt.details, durationMs, hasUnknownAttempt) ?? attempt.details;
       // `request_expired` reports on the commit that was looked up.
       if (isRead && attempt.details.code !== "request_expired") attempt.details.outcome = "refused";
@@ -185,12 +197,13 @@ export class Router {
     body: Buffer,
     url: string,
     timeoutMs: number,
+    replyTimeoutMs: number,
     expectedDatabaseId: string | undefined,
   ): Promise<{ result: unknown } | AttemptFailure> {
     try {
       const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
       if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
-      const reply = await this.pool.sendRequest(url, { method, path, body, headers }, timeoutMs);
+      const reply = await this.pool.sendRequest(url, { method, path, body, headers, replyTimeoutMs }, timeoutMs);
       const databaseId = reply.headers["lantern-database"]?.toString();
       if (expectedDatabaseId && databaseId !== expectedDatabaseId) {
         throw new TransportError(new Error(`the server is not a node of database ${expectedDatabaseId}`), true);

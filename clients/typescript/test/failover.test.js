@@ -91,6 +91,11 @@ test("a slow reply of a healthy node is awaited", async (context) => {
   assert.deepEqual(await tenant.commit(new Transaction().delete("a")), COMMITTED[1]);
 });
 
+test("an attempt is repeated once a healthy node would have answered", async (context) => {
+  const { url } = await serveReplies(context, [new Promise(() => {}), ...Array(5).fill(COMMITTED)]);
+  assert.equal((await new Client(url, { timeoutMs }).getTenant("notes").query([], { timeout_ms: 1 })).position, 5);
+});
+
 test("the owner is followed only on request and with the same scheme", async (context) => {
   for (const [followOwner, scheme, expectedCount] of [[true, "http", 1], [false, "http", 0], [true, "https", 0]]) {
     const owner = await serveReplies(context, [COMMITTED]);

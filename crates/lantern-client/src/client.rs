@@ -19,13 +19,13 @@ use reqwest::{Certificate, Method, StatusCode, Url, header};
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::{
     Error, TenantClient,
     changes::CallKind,
-    probes::{PROBE_INTERVAL, PROBE_TIMEOUT, Probes},
+    probes::{PROBE_INTERVAL, PROBE_TIMEOUT, Probes, get_reply_timeout},
     session::{ClockSamples, FollowedOwner, TenantSession},
 };
 
@@ -38,6 +38,8 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
 /// An attempt that has lasted this long has had a probe answered.
 const REACHABLE_ATTEMPT_TIME: Duration = Duration::from_secs(10);
+/// A NAT or a firewall can forget an idle connection, and then drop its packets.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -102,6 +104,8 @@ pub(crate) struct Call<'a> {
     pub(crate) target: Option<&'a str>,
     pub(crate) body: Bytes,
     pub(crate) timeout: Duration,
+    /// The time within which a healthy node starts its reply.
+    pub(crate) node_timeout: Duration,
     pub(crate) session: Option<&'a Mutex<TenantSession>>,
     pub(crate) kind: CallKind<'a>,
     pub(crate) conditions: RequestConditions,
@@ -142,6 +146,7 @@ impl Client {
                 .tls_certs_merge(certificates.clone())
                 .redirect(reqwest::redirect::Policy::none())
                 .connect_timeout(CONNECT_TIMEOUT)
+                .pool_idle_timeout(MAX_IDLE_TIME)
                 // HTTP/2 is used if TLS negotiates it. Its pings remove a dead connection from the pool.
                 .http2_initial_stream_window_size(4 << 20)
                 .http2_initial_connection_window_size(16 << 20)
@@ -214,6 +219,7 @@ impl Client {
             target: None,
             body: Bytes::new(),
             timeout,
+            node_timeout: Duration::MAX,
             session: None,
             kind,
             conditions: RequestConditions::default(),
@@ -257,6 +263,7 @@ impl Client {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
+            call.node_timeout = call.node_timeout.max(2 * send_time.elapsed());
             call.revise_error(&mut failure.error, send_time);
             if matches!(call.kind, CallKind::Read | CallKind::Query) {
                 failure.error.mark_as_read();
@@ -280,10 +287,11 @@ impl Client {
             }
             self.leave_url(base_url, failure.error.get_code().is_some());
             let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
+            let retry_time = Instant::now() + delay;
             if failure.error.get_code().is_some() || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
-                unreachable_deadline = Instant::now() + delay + self.0.options.timeout;
+                unreachable_deadline = retry_time + self.0.options.timeout;
             }
-            if Instant::now() + delay >= deadline.min(unreachable_deadline) {
+            if retry_time >= deadline.min(unreachable_deadline) {
                 return Err(failure.error);
             }
             previous_error = Some(failure.error);
@@ -356,8 +364,10 @@ impl Client {
             .header(header::CONTENT_TYPE, "application/json")
             .body(call.body.clone())
             .timeout(deadline.saturating_duration_since(Instant::now()))
-            .send()
+            .send();
+        let response = timeout(get_reply_timeout(call.node_timeout, call.body.len()), response)
             .await
+            .map_err(|error| create_failure(Outcome::Unknown, error.into()))?
             .map_err(convert_error)?;
         let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         if let Some(id) = database_id.filter(|id| get_header(DATABASE_HEADER) != Some(id)) {

@@ -9,6 +9,16 @@ use tokio::time::Instant;
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node answers a query within its `timeout_ms`, and any other call but maintenance within this.
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(20);
+const REPLY_MARGIN: Duration = Duration::from_secs(3);
+const MIN_UPLOAD_BYTES_PER_MS: u64 = 16;
+
+/// Returns the time after which an attempt is lost, even if probes on other connections are answered.
+pub(crate) fn get_reply_timeout(node_timeout: Duration, body_bytes: usize) -> Duration {
+    let upload_time = Duration::from_millis(body_bytes as u64 / MIN_UPLOAD_BYTES_PER_MS);
+    node_timeout.saturating_add(REPLY_MARGIN + upload_time)
+}
 
 #[derive(Clone, Copy)]
 struct ProbeResult {

@@ -20,6 +20,7 @@ use crate::{
     changes::CallKind,
     client::Call,
     generate_request_id,
+    probes::NODE_TIMEOUT,
     session::{PinRemoval, TenantSession},
 };
 
@@ -203,7 +204,7 @@ impl TenantClient {
         let mut call = self.create_call(Method::POST, &["query"]);
         call.body = encode_body(request);
         call.timeout = call.timeout.max(request.get_timeout() + QUERY_TIMEOUT_MARGIN);
-        call.kind = CallKind::Query;
+        (call.kind, call.node_timeout) = (CallKind::Query, request.get_timeout());
         let response: QueryResponse = self.client.send(call).await?;
         self.observe_position(response.position);
         Ok(response)
@@ -253,6 +254,7 @@ impl TenantClient {
         let mut call = self.create_call(Method::PUT, &["pins", pin_id]);
         call.body = encode_body(&PinRequest { ttl_seconds });
         call.timeout = self.client.get_options().maintenance_timeout;
+        call.node_timeout = Duration::MAX;
         self.client.send(call).await
     }
 
@@ -295,7 +297,8 @@ impl TenantClient {
 
     fn create_maintenance_call<'a>(&'a self, route: &'a str) -> Call<'a> {
         let timeout = self.client.get_options().maintenance_timeout;
-        Call { timeout, kind: CallKind::Maintenance, ..self.create_call(Method::POST, &[route]) }
+        let call = self.create_call(Method::POST, &[route]);
+        Call { timeout, node_timeout: Duration::MAX, kind: CallKind::Maintenance, ..call }
     }
 
     fn observe_status(&self, status: RequestStatus) -> RequestStatus {
@@ -307,7 +310,8 @@ impl TenantClient {
 
     fn create_call<'a>(&'a self, method: Method, path_segments: &[&'a str]) -> Call<'a> {
         let path_segments = [&["v1", "tenants", self.name.as_str()], path_segments].concat();
-        Call { session: Some(&self.session), ..self.client.create_call(method, path_segments) }
+        let call = self.client.create_call(method, path_segments);
+        Call { session: Some(&self.session), node_timeout: NODE_TIMEOUT, ..call }
     }
 
     async fn send<T: DeserializeOwned>(

@@ -13,6 +13,7 @@ import aiohttp
 
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
+    MAX_IDLE_SECONDS,
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
     Call,
@@ -44,7 +45,9 @@ class AsyncConnectionPool:
         self._tls_context = tls_context
         self._pools: dict[asyncio.AbstractEventLoop, tuple[EventLoopPool, AsyncGenerator[None, None]]] = {}
 
-    async def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
+    async def send_request(
+        self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
+    ) -> Reply:
         """Makes one attempt. Raises `TransportError` if it gets no reply."""
         loop = asyncio.get_running_loop()
         if loop not in self._pools:
@@ -55,7 +58,7 @@ class AsyncConnectionPool:
             finalizer = pool.create_finalizer()
             self._pools[loop] = pool, finalizer
             await anext(finalizer)
-        return await self._pools[loop][0].send_request(url, call, headers, deadline)
+        return await self._pools[loop][0].send_request(url, call, headers, deadline, reply_timeout)
 
     async def close(self) -> None:
         """Closes the connections of the running loop. Every other loop closes its own when it shuts down."""
@@ -73,7 +76,9 @@ class EventLoopPool:
         self._attempts: defaultdict[str, set[asyncio.Timeout]] = defaultdict(set)
         self._monitors: dict[str, asyncio.Task[None]] = {}
 
-    async def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
+    async def send_request(
+        self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
+    ) -> Reply:
         if url not in self._monitors:
             self._monitors[url] = asyncio.create_task(self._monitor_node(url))
         body = call.body if len(call.body) <= MAX_UNCHUNKED_BYTES else io.BytesIO(call.body)
@@ -84,10 +89,13 @@ class EventLoopPool:
                 self._attempts[url].add(timeout)
                 async with (
                     self._semaphore,
+                    asyncio.timeout(reply_timeout if reply_timeout < call.timeout else None) as head_timeout,
                     self._get_session().request(
                         call.method, url + call.path, data=body, headers=headers, allow_redirects=False
                     ) as response,
                 ):
+                    if not head_timeout.expired():
+                        head_timeout.reschedule(None)
                     return Reply(response.status, response.headers, await response.read())
         except (aiohttp.ClientError, OSError) as error:
             raise TransportError(error, was_sent=not _is_connecting.get()) from error
@@ -113,7 +121,7 @@ class EventLoopPool:
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=TrackingConnector(limit=0, ssl=self._tls_context or True),
+                connector=TrackingConnector(limit=0, keepalive_timeout=MAX_IDLE_SECONDS, ssl=self._tls_context or True),
                 timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_SECONDS),
                 cookie_jar=aiohttp.DummyCookieJar(),
             )

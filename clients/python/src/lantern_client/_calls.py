@@ -1,6 +1,7 @@
 """Every API call, defined once for the blocking and the asyncio client."""
 
 import functools
+import math
 import os
 import ssl
 from abc import ABC, abstractmethod
@@ -10,7 +11,7 @@ from typing import Any, Concatenate, Literal, ParamSpec, Protocol, TypeVar, Unpa
 from urllib.parse import quote, urlencode
 
 from ._encoding import encode_json, encode_query_vector, reject_missing_restrictions
-from ._routing import Call, CallKind, Router
+from ._routing import NODE_TIMEOUT_SECONDS, Call, CallKind, Router
 from ._sessions import TenantSession
 from ._transaction import Transaction, generate_request_id
 from .types import (
@@ -41,6 +42,7 @@ T_co = TypeVar("T_co", covariant=True)
 
 # A query's own `timeout_ms` must expire before the call does, so that the error names it.
 QUERY_TIMEOUT_MARGIN_SECONDS = 1.0
+DEFAULT_QUERY_TIMEOUT_MS = 10_000
 
 
 class BlockingInterface:
@@ -230,6 +232,7 @@ class BaseTenant:
             path += f"&{urlencode({'vector_encoding': vector_encoding})}"
         call = self._create_call("GET", path)
         call.timeout += wait_ms / 1000
+        call.node_timeout += wait_ms / 1000
         return call
 
     @define_method
@@ -295,7 +298,7 @@ class BaseTenant:
         request.pop("linearizable", None)
         reject_missing_restrictions(request)
         call = self._create_call("POST", "/query", encode_json(request))
-        call.kind = "query"
+        call.kind, call.node_timeout = "query", (options.get("timeout_ms") or DEFAULT_QUERY_TIMEOUT_MS) / 1000
         if timeout_ms := options.get("timeout_ms"):
             call.timeout = max(call.timeout, timeout_ms / 1000 + QUERY_TIMEOUT_MARGIN_SECONDS)
         return call
@@ -379,11 +382,13 @@ class BaseTenant:
 
     def _create_call(self, method: Literal["GET", "PUT", "POST", "DELETE"], path: str, body: bytes = b"") -> Call[Any]:
         kind: CallKind = "read" if method == "GET" else "change"
-        return Call(method, self._path + path, self._client.timeout, body, self._session, kind=kind)
+        call: Call[Any] = Call(method, self._path + path, self._client.timeout, body, self._session, kind=kind)
+        call.node_timeout = NODE_TIMEOUT_SECONDS
+        return call
 
     def _create_pin_call(self, pin_id: str, ttl_seconds: int) -> Call[Any]:
         call = self._create_call("PUT", format_pin_path(pin_id), encode_json({"ttl_seconds": ttl_seconds}))
-        call.timeout = self._client.maintenance_timeout
+        call.timeout, call.node_timeout = self._client.maintenance_timeout, math.inf
         return call
 
     def _create_maintenance_call(self, path: str, body: bytes = b"", kind: CallKind = "maintenance") -> Call[Any]:

@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
+    MAX_IDLE_SECONDS,
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
     Call,
@@ -31,7 +32,7 @@ class MonitoredSocket(io.RawIOBase):
 
     def __init__(self, connection: socket.socket, deadline: float, probe_node: Callable[[], None]) -> None:
         self._connection = connection
-        self._deadline = deadline
+        self.deadline = deadline
         self._probe_node = probe_node
 
     def sendall(self, data: bytes) -> None:
@@ -49,7 +50,7 @@ class MonitoredSocket(io.RawIOBase):
         return io.BufferedReader(self)
 
     def _transfer_bytes(self, operation: Callable[[Any], int], buffer: Any) -> int:
-        while (remaining_seconds := self._deadline - time.monotonic()) > 0:
+        while (remaining_seconds := self.deadline - time.monotonic()) > 0:
             self._connection.settimeout(min(PROBE_INTERVAL_SECONDS, remaining_seconds))
             try:
                 return operation(buffer)
@@ -64,26 +65,39 @@ class ConnectionPool:
 
     def __init__(self, tls_context: ssl.SSLContext | None) -> None:
         self._tls_context = tls_context
-        self._idle_connections: defaultdict[tuple[int, str], list[socket.socket]] = defaultdict(list)
+        # Each has the time at which it became idle.
+        self._idle_connections: defaultdict[tuple[int, str], list[tuple[socket.socket, float]]] = defaultdict(list)
 
-    def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
+    def send_request(
+        self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
+    ) -> Reply:
         """Makes one attempt. Raises `TransportError` if it gets no reply."""
-        return self._exchange_messages(url, call, headers, deadline, lambda: self._probe_node(url, deadline))
+        return self._exchange_messages(
+            url, call, headers, deadline, reply_timeout, lambda: self._probe_node(url, deadline)
+        )
 
     def close(self) -> None:
         while self._idle_connections:
-            for connection in self._idle_connections.popitem()[1]:
+            for connection, _ in self._idle_connections.popitem()[1]:
                 connection.close()
 
     def _probe_node(self, url: str, deadline: float) -> None:
         probe: Call[Any] = Call("GET", "/healthz", PROBE_TIMEOUT_SECONDS)
         try:
-            self._exchange_messages(url, probe, {}, min(deadline, time.monotonic() + probe.timeout), lambda: None)
+            self._exchange_messages(
+                url, probe, {}, min(deadline, time.monotonic() + probe.timeout), probe.timeout, lambda: None
+            )
         except TransportError as error:
             raise TimeoutError("the node does not answer /healthz") from error
 
     def _exchange_messages(
-        self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, probe_node: Callable[[], None]
+        self,
+        url: str,
+        call: Call[Any],
+        headers: Mapping[str, str],
+        deadline: float,
+        reply_timeout: float,
+        probe_node: Callable[[], None],
     ) -> Reply:
         idle_connections = self._idle_connections[os.getpid(), url]
         try:
@@ -94,7 +108,7 @@ class ConnectionPool:
         try:
             parts = urlsplit(url)
             protocol = http.client.HTTPConnection(parts.netloc)
-            protocol.sock = MonitoredSocket(connection, deadline, probe_node)
+            protocol.sock = MonitoredSocket(connection, min(deadline, time.monotonic() + reply_timeout), probe_node)
             was_fully_sent = False
             # A node can refuse a large request and close the connection before it has read the body.
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
@@ -102,6 +116,7 @@ class ConnectionPool:
                 was_fully_sent = True
             response = http.client.HTTPResponse(cast(socket.socket, protocol.sock), method=call.method)
             response.begin()
+            protocol.sock.deadline = deadline
             reply_headers = {name.lower(): value for name, value in response.getheaders()}
             reply = Reply(response.status, reply_headers, response.read())
             is_reusable = was_fully_sent and not response.will_close
@@ -110,7 +125,7 @@ class ConnectionPool:
             raise TransportError(error, was_sent=True) from error
         finally:
             if is_reusable:
-                idle_connections.append(connection)
+                idle_connections.append((connection, time.monotonic()))
             else:
                 connection.close()
 
@@ -126,15 +141,15 @@ class ConnectionPool:
         return self._tls_context.wrap_socket(connection, server_hostname=parts.hostname)
 
 
-def _take_open_connection(idle_connections: list[socket.socket]) -> socket.socket | None:
-    """Skips connections that the peer has closed, on which a request would get an unknown outcome."""
+def _take_open_connection(idle_connections: list[tuple[socket.socket, float]]) -> socket.socket | None:
+    """Skips connections that are closed or may be forgotten, on which a request would get an unknown outcome."""
     while True:
         try:
-            connection = idle_connections.pop()
+            connection, idle_start = idle_connections.pop()
         except IndexError:
             return None
         with _Selector() as selector:
             selector.register(connection, selectors.EVENT_READ)
-            if not selector.select(0):
+            if time.monotonic() - idle_start < MAX_IDLE_SECONDS and not selector.select(0):
                 return connection
         connection.close()

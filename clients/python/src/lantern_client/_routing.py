@@ -1,5 +1,6 @@
 """Routing, retries and error classification, without I/O. The blocking and the asyncio client both run this code."""
 
+import math
 import random
 import time
 import uuid
@@ -27,6 +28,13 @@ PROBE_TIMEOUT_SECONDS = 2.0
 URL_EXCLUSION_SECONDS = 10.0
 # An attempt that has lasted this long has had a probe answered.
 REACHABLE_ATTEMPT_SECONDS = 10.0
+# A NAT or a firewall can forget an idle connection, and then drop its packets.
+MAX_IDLE_SECONDS = 10.0
+# A node answers a query within its `timeout_ms`, and any other call but maintenance within this time. An attempt
+# that also exceeds the margin and the time for its upload is lost, even if probes on other connections are answered.
+NODE_TIMEOUT_SECONDS = 20.0
+REPLY_MARGIN_SECONDS = 3.0
+MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10
 MAX_REQUEST_BYTES = 32 << 20
 # Like a retryable refusal, these can precede the check whether a copy of the request has taken effect.
 UNREADABLE_DATA_CODES = ("corruption", "newer_format")
@@ -50,6 +58,8 @@ class Call(Generic[T]):
     request_id: str | None = None
     kind: CallKind = "read"
     pending_requests: PendingRequests | None = None
+    # The seconds within which a healthy node starts its reply.
+    node_timeout: float = math.inf
     # The key that names the incarnation if the lookup finds the tenant absent. Without it, the call fails then.
     absent_incarnation_key: str | None = None
     # Receives the body of the successful reply.
@@ -139,6 +149,7 @@ class RetryState(Generic[T]):
         self._owner: FollowedOwner | None = None
         self._backoff = INITIAL_BACKOFF_SECONDS
         self._send_time = 0.0
+        self._attempt_seconds = 0.0
         self._drop_generation: int | None = None
         self._incarnation = call.pending_requests.get(call.request_id or "") if call.pending_requests else None
         self._has_unknown_attempt = self._incarnation is not None and call.kind != "read"
@@ -211,6 +222,11 @@ class RetryState(Generic[T]):
         self._set_pending(True)
         return self._url, headers
 
+    def get_reply_timeout(self) -> float:
+        """Returns the seconds for which the next attempt waits for the head of its reply."""
+        upload_seconds = len(self._call.body) / MIN_UPLOAD_BYTES_PER_SECOND
+        return max(self._call.node_timeout + REPLY_MARGIN_SECONDS + upload_seconds, 2 * self._attempt_seconds)
+
     def decode_reply(self, reply: Reply) -> T:
         """Returns the body of a successful reply. Raises `AttemptError` for any other."""
         if self._owner and reply.headers.get("lantern-database") != self._owner.database_id:
@@ -244,7 +260,7 @@ class RetryState(Generic[T]):
 
     def get_retry_delay(self, failure: "AttemptError | TransportError") -> float:
         """Returns the seconds until the next attempt. Raises the call's error if there is to be none."""
-        error = self._convert_failure(failure)
+        error, self._attempt_seconds = self._convert_failure(failure), time.monotonic() - self._send_time
         if error.details.get("retryable"):
             if self._call.session:
                 self._call.session.followed_owner = None
@@ -252,9 +268,10 @@ class RetryState(Generic[T]):
             retry_after = failure.retry_after if isinstance(failure, AttemptError) else 0
             delay = retry_after + self._backoff * random.random()
             self._backoff = min(MAX_BACKOFF_SECONDS, 2 * self._backoff)
-            if isinstance(failure, AttemptError) or time.monotonic() - self._send_time >= REACHABLE_ATTEMPT_SECONDS:
-                self._unreachable_deadline = time.monotonic() + delay + self._client_timeout
-            if time.monotonic() + delay < min(self.deadline, self._unreachable_deadline):
+            retry_time = time.monotonic() + delay
+            if isinstance(failure, AttemptError) or self._attempt_seconds >= REACHABLE_ATTEMPT_SECONDS:
+                self._unreachable_deadline = retry_time + self._client_timeout
+            if retry_time < min(self.deadline, self._unreachable_deadline):
                 self._previous_error = error
                 return delay
         self._set_pending(error.outcome == "unknown")

@@ -42,3 +42,19 @@ async fn call_that_waits_for_a_connection_avoids_a_url_that_failed_meanwhile() {
     commits.join_all().await;
     assert!(failure_count.load(Relaxed) < 2 * CONNECTION_COUNT, "{failure_count:?}");
 }
+
+#[tokio::test]
+async fn attempt_is_repeated_once_a_healthy_node_would_have_answered() {
+    let (url, socket) = reserve_closed_port();
+    let has_received = Arc::new(AtomicBool::new(false));
+    let answer_query = axum::routing::post(async move |_body: String| {
+        if !has_received.swap(true, Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        json!({"position": 9, "results": []}).to_string()
+    });
+    let router = create_router().route("/v1/tenants/a/query", answer_query);
+    tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
+    let request = QueryRequest { timeout_ms: Some(1), ..Default::default() };
+    create_tenant(ClientOptions::new([url])).query(request).await.unwrap();
+}

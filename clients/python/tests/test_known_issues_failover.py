@@ -1,0 +1,32 @@
+"""Faults from which a client does not fail over in time."""
+
+import threading
+
+import pytest
+
+from commit_proxy import start_commit_proxy
+from lantern_client import Client, Transaction, UnknownOutcomeError
+from local_cluster import TIMEOUT_SECONDS
+
+
+@pytest.mark.xfail(strict=True, raises=UnknownOutcomeError, reason="the probe takes another path than the request")
+@pytest.mark.parametrize("route", ["commit", "checkpoint"])
+def test_call_leaves_a_paused_node_behind_a_load_balancer_within_seconds(cluster, tenant, route):
+    tenant.put_schema()
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxied_tenant, forward_request = client.get_tenant(tenant.name), proxy.forward_request
+        proxied_tenant.put_schema()
+        call_ended = threading.Event()
+
+        def block_first_attempt(method, path, *request):
+            if path.endswith(route):
+                proxy.forward_request = forward_request
+                call_ended.wait(TIMEOUT_SECONDS)
+            return forward_request(method, path, *request)
+
+        proxy.forward_request = block_first_attempt
+        client.timeout = client.maintenance_timeout = 6
+        try:
+            proxied_tenant.commit(Transaction().delete("a")) if route == "commit" else proxied_tenant.checkpoint()
+        finally:
+            call_ended.set()

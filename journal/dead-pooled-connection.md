@@ -1,0 +1,14 @@
+# One dead connection used up a call's timeout
+
+A model tester of the clients let a relay drop the packets of established connections, as a NAT does once it has forgotten them. A commit
+failed after 30 s beside two healthy nodes, in all SDKs. A model tester of deployments saw the same behind nginx with one paused node.
+
+The probe takes another connection, which works, and nothing else limited an attempt. Blocking Python also reused connections of any age.
+
+Connections now expire after 10 idle seconds, which costs a handshake after such a pause. An attempt ends when the node's own timeout,
+a margin and the time for a slow upload have passed without the head of a reply. The next attempt gets at least twice as long.
+Test: `test_attempt_is_repeated_once_a_healthy_node_would_have_answered`, and its counterparts in TypeScript and Rust.
+
+Such a commit still takes 23 s, and a maintenance call its whole timeout: `test_call_leaves_a_paused_node_behind_a_load_balancer_within_seconds`
+is expected to fail. A limit of a few seconds was rejected without a trial, since it would cancel slow calls on healthy nodes, and resend every
+commit of an overloaded cluster. A second attempt beside the first would avoid the former, but not the latter.
