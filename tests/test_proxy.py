@@ -40,10 +40,17 @@ def test_request_above_the_body_limit_is_sent_once(proxy_url, tenant, tmp_path):
     assert (tmp_path / "access.log").read_text().count("/commit ") <= 3
 
 
-def test_probe_needs_no_http2_stream_of_the_calls(cluster, create_nginx, tenant, tmp_path):
+def start_http2_proxy(create_nginx, directory, target_url, stream_count):
+    """Returns the flags with which a command uses the proxy."""
     command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=proxy"
     command += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
-    subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
+    directives = f"http2_max_concurrent_streams {stream_count}; ssl_certificate certificate.pem;"
+    address = create_nginx(target_url, "ssl http2", f"{directives} ssl_certificate_key key.pem;")
+    return ["--url", f"https://{address}", "--tls-ca", directory / "certificate.pem", "--timeout", "2m"]
+
+
+def test_probe_needs_no_http2_stream_of_the_calls(cluster, create_nginx, tenant, tmp_path):
     tenant.put_schema()
     with start_commit_proxy(cluster.urls[0]) as proxy:
         forward_request = proxy.forward_request
@@ -53,10 +60,28 @@ def test_probe_needs_no_http2_stream_of_the_calls(cluster, create_nginx, tenant,
             return forward_request(method, path, *request)
 
         proxy.forward_request = delay_request
-        directives = "http2_max_concurrent_streams 1; ssl_certificate certificate.pem; ssl_certificate_key key.pem;"
-        url = f"https://{create_nginx(proxy.url, 'ssl http2', directives)}"
-        flags = ["--url", url, "--tls-ca", tmp_path / "certificate.pem", "--timeout", "60s"]
+        flags = start_http2_proxy(create_nginx, tmp_path, proxy.url, 1)
         assert "quotas" in run_lantern("settings", "--tenant", tenant.name, *flags)
+
+
+def test_calls_beyond_the_http2_stream_limit_do_not_wait(cluster, create_nginx, tenant, tmp_path):
+    # Each file is one commit.
+    paths = [tmp_path / f"{index}.jsonl" for index in range(110)]
+    for path in paths:
+        path.write_text(json.dumps({"id": path.stem}))
+    bodies, has_all_bodies, wait_results = set(), threading.Event(), []
+
+    def wait_for_all_commits(body):
+        bodies.add(body)
+        if len(bodies) < len(paths):
+            wait_results.append(has_all_bodies.wait(20))
+        has_all_bodies.set()
+
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        proxy.is_delayed = wait_for_all_commits
+        flags = start_http2_proxy(create_nginx, tmp_path, proxy.url, 100)
+        run_lantern("import", "--tenant", tenant.name, "--concurrency=110", *flags, *paths)
+    assert wait_results and all(wait_results)
 
 
 def test_import_sends_two_commits_before_it_knows_the_latency_of_the_link(cluster, tenant, tmp_path):

@@ -25,21 +25,17 @@ use tokio::{
 use crate::{
     Error, TenantClient,
     changes::CallKind,
-    probes::{PROBE_INTERVAL, PROBE_TIMEOUT, Probes, get_reply_timeout},
+    connections::{ConnectionPools, MAX_CONCURRENT_REQUEST_COUNT},
+    probes::{Probes, get_reply_timeout},
     session::{ClockSamples, FollowedOwner, TenantSession},
 };
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Further requests wait. Over HTTP/1.1 each has a connection, and the usual limit is 1,024 files.
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
 /// An attempt that has lasted this long has had a probe answered.
 const REACHABLE_ATTEMPT_TIME: Duration = Duration::from_secs(10);
-/// A NAT or a firewall can forget an idle connection, and then drop its packets.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -80,9 +76,7 @@ impl ClientOptions {
 pub struct Client(Arc<ClientState>);
 
 struct ClientState {
-    http_client: reqwest::Client,
-    /// Has its own connections, because calls can occupy all HTTP/2 streams of theirs.
-    probe_client: reqwest::Client,
+    pools: ConnectionPools,
     headers: Mutex<header::HeaderMap>,
     request_permits: Semaphore,
     probes: Probes,
@@ -141,23 +135,9 @@ impl Client {
         let pem = options.ca_certificates.as_deref().unwrap_or_default();
         let certificates = Certificate::from_pem_bundle(pem)
             .map_err(|error| Error::Configuration(format!("ca_certificates: {error}")))?;
-        let create_http_client = || {
-            reqwest::Client::builder()
-                .tls_certs_merge(certificates.clone())
-                .redirect(reqwest::redirect::Policy::none())
-                .connect_timeout(CONNECT_TIMEOUT)
-                .pool_idle_timeout(MAX_IDLE_TIME)
-                // HTTP/2 is used if TLS negotiates it. Its pings remove a dead connection from the pool.
-                .http2_initial_stream_window_size(4 << 20)
-                .http2_initial_connection_window_size(16 << 20)
-                .http2_keep_alive_interval(PROBE_INTERVAL)
-                .http2_keep_alive_timeout(PROBE_TIMEOUT)
-                .build()
-                .map_err(|error| Error::Configuration(error.to_string()))
-        };
         let client = Self(Arc::new(ClientState {
-            http_client: create_http_client()?,
-            probe_client: create_http_client()?,
+            pools: ConnectionPools::new(certificates)
+                .map_err(|error| Error::Configuration(error.to_string()))?,
             headers: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             probes: Probes::default(),
@@ -332,7 +312,7 @@ impl Client {
         tokio::select! {
             biased;
             result = self.exchange_messages(call, base_url, database_id, deadline) => result,
-            () = self.0.probes.wait_for_failure(&self.0.probe_client, health_url) => {
+            () = self.0.probes.wait_for_failure(self.0.pools.get_probe_pool(), health_url) => {
                 Err(create_failure(Outcome::Unknown, "the node does not answer /healthz"))
             }
         }
@@ -357,7 +337,8 @@ impl Client {
             url.query_pairs_mut().append_pair(name, value);
         }
         let (headers, send_time) = (self.0.headers.lock().clone(), Instant::now());
-        let request = self.0.http_client.request(call.method.clone(), url).headers(headers);
+        let (pool, _stream) = self.0.pools.reserve_stream().await.map_err(convert_error)?;
+        let request = pool.request(call.method.clone(), url).headers(headers);
         let response = (call.conditions.format_headers())
             .chain(database_id.map(|id| (DATABASE_HEADER, id.to_owned())))
             .fold(request, |request, (name, value)| request.header(name, value))

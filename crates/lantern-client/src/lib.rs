@@ -22,6 +22,7 @@
 
 mod changes;
 mod client;
+mod connections;
 mod error;
 mod pages;
 mod probes;
