@@ -3,7 +3,7 @@
 use std::{
     panic::AssertUnwindSafe,
     sync::{Arc, atomic::Ordering},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -35,6 +35,9 @@ pub(crate) const MAX_TENANT_PAGE_SIZE: usize = 1000;
 
 /// Settings are parsed on an I/O thread.
 const MAX_SETTINGS_BYTES: usize = 4 << 10;
+
+/// A request whose body arrives within this time is not authenticated a second time.
+const MAX_AUTHENTICATION_AGE: Duration = Duration::from_millis(10);
 
 const TRACE_ID_HEADER: HeaderName = HeaderName::from_static("lantern-trace-id");
 
@@ -133,17 +136,26 @@ async fn execute_route(
             let account = state.node.open_request_account(&tenant);
             let body_bytes = body.size_hint().lower() as usize;
             let reservation = state.node.admit_headers(&account, &operation, body_bytes)?;
+            let start_time = Instant::now();
             let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
             drop(reservation);
+            // The token can expire or be revoked while the body arrives, or while a long poll waits.
+            if start_time.elapsed() > MAX_AUTHENTICATION_AGE {
+                authenticate(state, request)?;
+            }
+            let is_long_poll = operation == TenantOperation::GetChanges;
             let execution_account = state.node.reserve_request(&tenant, body.len())?;
             if operation == TenantOperation::PutSettings {
                 authorize_settings(&claims, &body)?;
             }
-            let uri = &request.uri;
+            let head = &*request;
             let mut request = NodeRequest { tenant, operation, body, conditions, trace_id };
-            crate::history::adapt_request(&mut request, uri, &claims)?;
+            crate::history::adapt_request(&mut request, &head.uri, &claims)?;
             let tenant = request.tenant.clone();
             let mut reply = execution_account.attach_to(state.node.handle_request(request)).await;
+            if is_long_poll {
+                authenticate(state, head)?;
+            }
             if let Some(timer) = timer {
                 timer.record_quota_refusal(tenant, &reply);
             }
