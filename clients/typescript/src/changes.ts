@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 
 import { type ErrorDetails, LanternError } from "./errors.js";
-import { type Call, MAX_REQUEST_BYTES, type Router } from "./routing.js";
+import { type Call, MAX_REQUEST_BYTES, NODE_TIMEOUT_MS, type Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
 import type { Transaction } from "./transaction.js";
 
@@ -134,7 +134,9 @@ export class ChangeSender {
     return recordOutcome(reply, pendingRequests, requestId, () => incarnation);
   }
 
-  #lookUp(path: string, call: Call, deadline: number): Promise<Generation> {
-    return this.router.sendCall({ ...call, method: "GET", path: this.tenantPath + path, body: undefined }, deadline);
+  #lookUp(path: string, call: Call, callDeadline: number): Promise<Generation> {
+    const deadline = Math.min(callDeadline, performance.now() + this.router.getClientTimeoutMs());
+    const lookup = { ...call, path: this.tenantPath + path, body: undefined, nodeTimeoutMs: NODE_TIMEOUT_MS };
+    return this.router.sendCall({ ...lookup, method: "GET" }, deadline);
   }
 }

@@ -68,6 +68,19 @@ test("a maintenance call outlasts the timeout only while a node replies", async 
   assert.deepEqual(await runCheckpoint(createError(429, "refused", true)), COMMITTED[1]);
 });
 
+test("the lookup of a maintenance call ends by the timeout", async (context) => {
+  let requestCount = 0;
+  const server = createServer((_, response) => {
+    const [status, body] = createError(503, "refused", ++requestCount < 3);
+    response.writeHead(status, { "retry-after": "1" }).end(JSON.stringify(body));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const client = new Client(`http://127.0.0.1:${server.address().port}`, { timeoutMs: 500 });
+  await assert.rejects(client.getTenant("notes").restore(), RefusedError);
+  assert.ok(requestCount <= 1);
+});
+
 test("a timeout is unknown", async (context) => {
   const { url } = await serveReplies(context, [new Promise(() => {})]);
   const tenant = new Client(url, { timeoutMs: 3000 }).getTenant("notes");

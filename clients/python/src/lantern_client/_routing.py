@@ -176,7 +176,7 @@ class RetryState(Generic[T]):
             return None
         path = call.session.path + ("/incarnation" if call.kind == "request" else "/generation")
         timeout = min(self._client_timeout, self.deadline - time.monotonic())
-        return Call("GET", path, timeout, b"", call.session, call.request_id)
+        return Call("GET", path, timeout, b"", call.session, call.request_id, node_timeout=NODE_TIMEOUT_SECONDS)
 
     def set_generation(self, generation: Mapping[str, Any]) -> None:
         incarnation, self._needs_lookup = generation.get("incarnation"), False
