@@ -181,6 +181,11 @@ def test_each_unpin_at_one_position_removes_a_pin(proxy, tenant, other):
     assert other.list_snapshots()["snapshots"] == []
 
 
+def test_idempotency_key_is_a_uuidv7(proxy, tenant):
+    tenant.delete_pin("nightly")
+    assert proxy.requests[-1][1]["Idempotency-Key"][13:15] == "-7"
+
+
 def test_retries_do_not_undo_later_changes_of_a_named_pin(proxy, tenant, other):
     proxy.interrupt = lambda: other.delete_pin("nightly")
     with pytest.raises(UnknownOutcomeError, match="snapshot_expired"):

@@ -1,11 +1,9 @@
 /** Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most once. */
 
-import { randomUUID } from "node:crypto";
-
 import { type ErrorDetails, LanternError } from "./errors.js";
 import { type Call, MAX_REQUEST_BYTES, NODE_TIMEOUT_MS, type Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
-import type { Transaction } from "./transaction.js";
+import { generateRequestId, type Transaction } from "./transaction.js";
 
 interface Generation extends TenantGeneration {
   drop_generation?: number;
@@ -62,7 +60,7 @@ export class ChangeSender {
           return { incarnation };
         });
     if (!hasUnknownAttempt) this.session.incarnation = generation.incarnation;
-    const idempotencyKey = randomUUID();
+    const idempotencyKey = generateRequestId();
     const getHeaders = (): Record<string, string> => ({
       "idempotency-key": idempotencyKey,
       "lantern-incarnation": `${generation.incarnation}`,

@@ -162,6 +162,12 @@ test("each unpin at one position removes a pin", async (context) => {
   assert.deepEqual((await other.listSnapshots()).snapshots, []);
 });
 
+test("an idempotency key is a UUIDv7", async (context) => {
+  const { proxy, tenant } = await createHandles(context);
+  await tenant.deletePin("nightly");
+  assert.equal(proxy.requests.at(-1).headers["idempotency-key"].slice(13, 15), "-7");
+});
+
 test("a retried deletePin keeps a later pin of that name", async (context) => {
   const { proxy, tenant, other } = await createHandles(context);
   proxy.interrupt = () => other.createPin(3600, "nightly");

@@ -15,7 +15,7 @@ use crate::{
     field_changes::FieldChanges,
     fingerprint::VectorFieldHistory,
     history::{History, Predecessor, ValueReader},
-    pins::PinCall,
+    pins::RecordTimes,
 };
 
 /// Version 3 has the layout of version 2, and marks a state with a history. A history embeds schemas
@@ -57,14 +57,16 @@ pub(crate) struct StateTrailer {
     pub age_ms: u64,
     /// The hashes of the last single-use pin ids that have ended, the oldest first.
     pub ended_pin_hashes: Vec<u64>,
-    /// The last calls that have changed a pin, the oldest first, each with its pin's position.
-    pub pin_calls: Vec<(PinCall, Position)>,
+    /// The hashes of the last pin calls, the oldest first, each with its pin's position.
+    pub pin_calls: Vec<(u64, Position)>,
     /// [`History::object_bytes`], as of the last encoding.
     pub history_bytes: u64,
     /// `None` if the writer did not record them.
     pub field_changes: Option<FieldChanges>,
     /// The position of the last purge that has finished; `None` if the writer did not record it.
     pub finished_purge_position: Option<Position>,
+    pub ended_pin_times: RecordTimes,
+    pub pin_call_times: RecordTimes,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,
@@ -73,7 +75,7 @@ pub(crate) struct StateTrailer {
 impl StateTrailer {
     fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
         // A zero byte stands for a missing trailer, or for each of its missing last fields.
-        let bytes = [bytes, &[0; 5]].concat();
+        let bytes = [bytes, &[0; 9]].concat();
         match postcard::take_from_bytes(&bytes)? {
             (Some(trailer), _) => Ok(Some(trailer)),
             (None, rest) => {

@@ -32,7 +32,7 @@ use crate::{
     history::{History, Predecessor},
     job::Job,
     objects::ObjectSet,
-    pins::{PinCall, add_ended_pins},
+    pins::{PinRecords, add_ended_pins},
     replica::Replica,
     replication::FeedCheckpoint,
     scope::TenantScope,
@@ -64,8 +64,8 @@ struct Progress {
     predecessors: Vec<Predecessor>,
     inherited_deadline_ms: Option<u64>,
     finished_purge_position: Position,
-    ended_pin_hashes: Vec<u64>,
-    pin_calls: Vec<(PinCall, Position)>,
+    ended_pin_hashes: PinRecords<u64>,
+    pin_calls: PinRecords<(u64, Position)>,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
     has_had_history: bool,
     /// The corruption that keeps checkpoints from finishing.
@@ -122,8 +122,8 @@ impl Checkpointer {
             predecessors: trailer.predecessors,
             inherited_deadline_ms: trailer.inherited_deadline_ms,
             finished_purge_position,
-            ended_pin_hashes: trailer.ended_pin_hashes,
-            pin_calls: trailer.pin_calls,
+            ended_pin_hashes: PinRecords::new(trailer.ended_pin_hashes, trailer.ended_pin_times),
+            pin_calls: PinRecords::new(trailer.pin_calls, trailer.pin_call_times),
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
@@ -172,16 +172,16 @@ impl Checkpointer {
         pins
     }
 
-    pub fn get_ended_pin_hashes(&self) -> Vec<u64> {
+    pub fn get_ended_pin_hashes(&self) -> PinRecords<u64> {
         self.progress.lock().ended_pin_hashes.clone()
     }
 
-    pub fn get_pin_calls(&self) -> Vec<(PinCall, Position)> {
+    pub fn get_pin_calls(&self) -> PinRecords<(u64, Position)> {
         self.progress.lock().pin_calls.clone()
     }
 
     /// Sets the calls of the next manifest. The caller holds the checkpoint until that is written.
-    pub fn set_pin_calls(&self, pin_calls: Vec<(PinCall, Position)>) {
+    pub fn set_pin_calls(&self, pin_calls: PinRecords<(u64, Position)>) {
         self.progress.lock().pin_calls = pin_calls;
     }
 
@@ -382,8 +382,10 @@ impl Checkpointer {
     ) -> Result<CheckpointState> {
         let snapshot = checkpoint.encode_snapshot(&self.scope).await?;
         let history = self.advance_history(checkpoint, snapshot.clone()).await?;
+        let now_ms = self.scope.get_runtime().get_unix_time().as_millis() as u64;
+        let pin_calls = self.get_pin_calls();
         let ended_pin_hashes =
-            add_ended_pins(self.get_ended_pin_hashes(), &self.get_published_pins(), pins);
+            add_ended_pins(self.get_ended_pin_hashes(), &self.get_published_pins(), pins, now_ms);
         let pins = pins
             .iter()
             .map(|(&position, pin)| (position, pin.holders.clone(), pin.encoded_snapshot.clone()));
@@ -398,8 +400,10 @@ impl Checkpointer {
                 predecessors: self.list_unexpired_predecessors(),
                 inherited_deadline_ms: self.get_inherited_deadline_ms(),
                 age_ms: self.get_age().as_millis() as u64,
-                ended_pin_hashes,
-                pin_calls: self.get_pin_calls(),
+                ended_pin_hashes: ended_pin_hashes.records,
+                ended_pin_times: ended_pin_hashes.times,
+                pin_calls: pin_calls.records,
+                pin_call_times: pin_calls.times,
                 field_changes: Some(field_changes),
                 finished_purge_position,
                 ..Default::default()
@@ -423,7 +427,8 @@ impl Checkpointer {
     ) {
         if let Some(trailer) = &state.trailer {
             let mut progress = self.progress.lock();
-            progress.ended_pin_hashes.clone_from(&trailer.ended_pin_hashes);
+            progress.ended_pin_hashes =
+                PinRecords::new(trailer.ended_pin_hashes.clone(), trailer.ended_pin_times.clone());
             progress.finished_purge_position = trailer.finished_purge_position.unwrap_or_default();
         }
         self.record_history(checkpoint, state);

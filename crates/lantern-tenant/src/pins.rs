@@ -1,6 +1,8 @@
 //! Pinned snapshots. The manifest holds each one's encoded state, so it survives a takeover and
 //! its objects stay referenced. A snapshot has one pin for each holder, and ends with the last.
 
+mod records;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{
@@ -8,7 +10,7 @@ use lantern_api::{
     check_limit, get_request_id_timestamp,
 };
 use lantern_log::TenantLog;
-use serde::{Deserialize, Serialize};
+pub(crate) use records::{PinRecords, RecordTimes};
 
 use crate::{
     checkpoint::{Checkpoint, Pin},
@@ -26,41 +28,47 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 /// A pin takes up to 75 bytes of the manifest, so all of them take less than 20 KB.
 const MAX_HOLDER_COUNT: usize = 256;
 
-/// These take 600 bytes of the manifest.
-const MAX_ENDED_PIN_COUNT: usize = 64;
-
-/// These take up to 5 KB of the manifest.
-const MAX_PIN_CALL_COUNT: usize = MAX_HOLDER_COUNT;
+/// This many are remembered at any age.
+const MIN_ENDED_PIN_COUNT: usize = 64;
+const MIN_PIN_CALL_COUNT: usize = MAX_HOLDER_COUNT;
 const UUID_LENGTH: usize = 36;
 
-/// Returns `None` unless `id` ends with a UUIDv7, as those that the SDKs generate do.
-fn hash_single_use_id(id: &str) -> Option<u64> {
-    get_request_id_timestamp(id.get(id.len().checked_sub(UUID_LENGTH)?..)?)?;
-    Some(twox_hash::XxHash3_64::oneshot(id.as_bytes()))
+/// Returns the hash and the time of an `id` that ends with a UUIDv7, as those of the SDKs do.
+fn parse_single_use_id(id: &str) -> Option<(u64, u64)> {
+    let time_ms = get_request_id_timestamp(id.get(id.len().checked_sub(UUID_LENGTH)?..)?)?;
+    Some((twox_hash::XxHash3_64::oneshot(id.as_bytes()), time_ms))
 }
 
 /// Identifies a call that changes pins, so that its later copies change nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct PinCall(u64);
+#[derive(Clone, Copy)]
+pub(crate) struct PinCall {
+    hash: u64,
+    /// The time in a key that is a UUIDv7.
+    time_ms: Option<u64>,
+}
 
 impl PinCall {
-    /// Returns `None` without an idempotency `key`, and for a single-use `id`, which needs none.
+    /// Returns `None` without an idempotency `key`.
     pub fn new(key: Option<&str>, route: &str, id: &str) -> Option<Self> {
-        let key = key.filter(|_| hash_single_use_id(id).is_none())?;
-        Some(Self(twox_hash::XxHash3_64::oneshot(format!("{route}/{id}/{key}").as_bytes())))
+        let key = key?;
+        let hash = twox_hash::XxHash3_64::oneshot(format!("{route}/{id}/{key}").as_bytes());
+        Some(Self { hash, time_ms: get_request_id_timestamp(key) })
     }
 }
 
 /// Appends to `hashes` the single-use ids of `old_pins` that `new_pins` lacks.
 pub(crate) fn add_ended_pins(
-    mut hashes: Vec<u64>,
+    mut hashes: PinRecords<u64>,
     old_pins: &BTreeMap<Position, Pin>,
     new_pins: &BTreeMap<Position, Pin>,
-) -> Vec<u64> {
+    now_ms: u64,
+) -> PinRecords<u64> {
     let old_ids = old_pins.values().flat_map(|pin| pin.holders.keys()).flatten();
     let ended_ids = old_ids.filter(|id| find_position(new_pins, id).is_none());
-    hashes.extend(ended_ids.filter_map(|id| hash_single_use_id(id)));
-    hashes.split_off(hashes.len().saturating_sub(MAX_ENDED_PIN_COUNT))
+    for (hash, time_ms) in ended_ids.filter_map(|id| parse_single_use_id(id)) {
+        hashes.add_record(hash, time_ms, now_ms, MIN_ENDED_PIN_COUNT);
+    }
+    hashes
 }
 
 fn count_holders(pins: &BTreeMap<Position, Pin>) -> usize {
@@ -96,7 +104,7 @@ impl Pins {
         call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        if let Some(position) = self.find_call_position(call) {
+        if let Some(position) = self.find_call_position(call)? {
             return self.replay_call(position, id).await;
         }
         let mut pins = self.checkpointer.get_unexpired_pins();
@@ -106,10 +114,11 @@ impl Pins {
                 .await;
         }
         if let Some(id) = &id
-            && let Some(hash) = hash_single_use_id(id)
-            && self.checkpointer.get_ended_pin_hashes().contains(&hash)
+            && self.is_ended_single_use_id(id)
         {
-            let message = format!("pin {id:?} has ended, and an id with a UUIDv7 cannot be reused");
+            let message = format!(
+                "pin {id:?} has ended, or is older than a forgotten pin; an id with a UUIDv7 cannot be reused"
+            );
             return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         }
         if id.as_ref().is_some_and(|id| id.starts_with(COPY_PIN_PREFIX)) {
@@ -137,7 +146,7 @@ impl Pins {
         call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        if let Some(position) = self.find_call_position(call) {
+        if let Some(position) = self.find_call_position(call)? {
             return self.replay_call(position, Some(id)).await;
         }
         let pins = self.checkpointer.get_unexpired_pins();
@@ -149,9 +158,26 @@ impl Pins {
         self.publish_holder(&mut checkpoint, pins, position, Some(id), ttl_seconds, call).await
     }
 
-    fn find_call_position(&self, call: Option<PinCall>) -> Option<Position> {
-        let mut calls = self.checkpointer.get_pin_calls().into_iter();
-        calls.find_map(|(other, position)| (Some(other) == call).then_some(position))
+    /// No unexpired pin may have `id`. An expired one stays published until the next manifest write.
+    fn is_ended_single_use_id(&self, id: &str) -> bool {
+        let Some((hash, time_ms)) = parse_single_use_id(id) else { return false };
+        let hashes = self.checkpointer.get_ended_pin_hashes();
+        hashes.records.contains(&hash)
+            || hashes.may_have_forgotten(time_ms)
+            || find_position(&self.checkpointer.get_published_pins(), id).is_some()
+    }
+
+    /// Returns `None` if `call` is new, and fails if that cannot be told.
+    fn find_call_position(&self, call: Option<PinCall>) -> Result<Option<Position>, ApiError> {
+        let Some(call) = call else { return Ok(None) };
+        let calls = self.checkpointer.get_pin_calls();
+        let record = calls.records.iter().find(|(hash, _)| *hash == call.hash);
+        if record.is_none() && call.time_ms.is_some_and(|time_ms| calls.may_have_forgotten(time_ms))
+        {
+            let message = "Idempotency-Key is older than the pin calls that the tenant remembers";
+            return Err(ApiError::new(ErrorCode::RequestExpired, message));
+        }
+        Ok(record.map(|(_, position)| *position))
     }
 
     /// Returns the pin `id` that an earlier copy of a call has created or renewed at `position`.
@@ -173,8 +199,15 @@ impl Pins {
     ) -> Result<()> {
         let old_calls = self.checkpointer.get_pin_calls();
         let mut calls = old_calls.clone();
-        calls.extend(call.map(|call| (call, position)));
-        calls.drain(..calls.len().saturating_sub(MAX_PIN_CALL_COUNT));
+        if let Some(PinCall { hash, time_ms }) = call {
+            let now_ms = self.scope.get_runtime().get_unix_time().as_millis() as u64;
+            calls.add_record(
+                (hash, position),
+                time_ms.unwrap_or(now_ms),
+                now_ms,
+                MIN_PIN_CALL_COUNT,
+            );
+        }
         self.checkpointer.set_pin_calls(calls);
         let result = self.checkpointer.publish_checkpoint(checkpoint, pins).await;
         result.inspect_err(|_| self.checkpointer.set_pin_calls(old_calls))
@@ -228,7 +261,7 @@ impl Pins {
         call: Option<PinCall>,
     ) -> Result<()> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        if self.find_call_position(call).is_some() {
+        if self.find_call_position(call)?.is_some() {
             return Ok(self.log.take_barrier().await?);
         }
         let mut pins = self.checkpointer.get_unexpired_pins();

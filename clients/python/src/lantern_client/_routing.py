@@ -3,7 +3,6 @@
 import math
 import random
 import time
-import uuid
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, Self, TypeVar, cast
@@ -13,6 +12,7 @@ import orjson
 
 from ._encoding import describe_failed_operation
 from ._sessions import ClockSamples, FollowedOwner, PendingRequests, TenantSession, VectorFields
+from ._transaction import generate_request_id
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
 T = TypeVar("T")
@@ -157,7 +157,7 @@ class RetryState(Generic[T]):
             self._incarnation = call.session.incarnation
         self._previous_error: LanternError | None = None
         self._vector_fields = call.session.vector_fields if call.session else VectorFields()
-        self._idempotency_key = uuid.uuid4().hex if call.kind == "change" else None
+        self._idempotency_key = generate_request_id() if call.kind == "change" else None
         if call.generation:
             _, self._drop_generation, self._incarnation = self._vector_fields = call.generation
         self._needs_lookup = self._incarnation is None or not call.array_fields <= self._get_vector_fields().names

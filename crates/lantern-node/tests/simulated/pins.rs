@@ -1,5 +1,7 @@
 //! Each holder has its own pin, and a compaction names the holders of replaced data.
 
+mod known_issues_pins;
+
 use lantern_api::{Position, RequestConditions, TenantOperation, TenantOperation::*};
 use lantern_node::Layout;
 use serde_json::{Value, json};
@@ -170,5 +172,78 @@ async fn pin_call_with_an_idempotency_key_takes_effect_once() {
             assert_eq!(send_with_key(&cluster, &removal, key).await["error"], Value::Null);
         }
         assert_eq!(list_pins(&cluster).await, json!([pin]));
+    }
+}
+
+fn create_uuid(time_seconds: u64, index: u64) -> String {
+    let time_ms = 1000 * time_seconds;
+    format!("{:08x}-{:04x}-7000-8000-{index:012x}", time_ms >> 16, time_ms & 0xffff)
+}
+
+async fn read_unix_seconds(cluster: &TestCluster) -> u64 {
+    let expires_at = create_pin(cluster, "clock", 1).await["expires_at"].as_u64().unwrap();
+    cluster.call_operation(0, "lab", DeletePin { id: "clock".into() }).await;
+    expires_at - 2
+}
+
+#[tokio::test(start_paused = true)]
+async fn resent_creation_neither_extends_nor_recreates_a_single_use_pin() {
+    let cluster = start_cluster().await;
+    cluster.start_nodes([1]).await;
+    let creation = CreatePin { id: create_uuid(1, 0) };
+    let pin = send_with_key(&cluster, &creation, "key").await;
+    create_pin(&cluster, &create_uuid(1, 1), 1).await;
+    sleep_seconds(3).await;
+    let code = create_pin(&cluster, &create_uuid(1, 1), 1).await["error"]["code"].clone();
+    assert_eq!(
+        (code, send_with_key(&cluster, &creation, "key").await),
+        (json!("snapshot_expired"), pin)
+    );
+}
+
+/// Repeats a removal once the tenant has forgotten it. Returns whether the later pin of its id remains.
+async fn send_forgotten_removal(create_key: impl Fn(u64, u64) -> String) -> bool {
+    let cluster = start_cluster().await;
+    cluster.start_nodes([1]).await;
+    let (removal, start_seconds) =
+        (DeletePin { id: "nightly".into() }, read_unix_seconds(&cluster).await);
+    send_with_key(&cluster, &removal, &create_key(start_seconds, 0)).await;
+    create_pin(&cluster, "nightly", 3600).await;
+    sleep_seconds(1000).await;
+    for index in 1..300 {
+        let key = create_key(start_seconds + 1000, index);
+        let reply = send_with_key(&cluster, &RenewPin { id: "nightly".into() }, &key).await;
+        assert_eq!(reply["id"], "nightly");
+    }
+    let owner = cluster.commit_row(0, "lab", "second").await.owner.unwrap();
+    cluster.kill_node(owner);
+    cluster.start_nodes([owner]).await;
+    sleep_seconds(10).await;
+    send_with_key(&cluster, &removal, &create_key(start_seconds, 0)).await;
+    let has_pin = list_pins(&cluster).await != json!([]);
+    send_with_key(&cluster, &removal, &create_key(start_seconds + 1000, 300)).await;
+    assert_eq!(list_pins(&cluster).await, json!([]));
+    has_pin
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_pin_call_with_a_uuidv7_key_does_not_run_again() {
+    assert!(send_forgotten_removal(create_uuid).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_single_use_pin_is_not_recreated_and_a_wrong_clock_blocks_no_new_one() {
+    let cluster = start_cluster().await;
+    let start_seconds = read_unix_seconds(&cluster).await;
+    let ids = (0..1100)
+        .map(|index| create_uuid(start_seconds - 2000 + index + index % 2 * 86_400, index));
+    for id in ids.clone().chain([create_uuid(start_seconds, 0)]) {
+        assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
+        cluster.call_operation(0, "lab", DeletePin { id }).await;
+    }
+    cluster.kill_node(0);
+    cluster.start_nodes([0]).await;
+    for id in ids.step_by(100) {
+        assert_eq!(create_pin(&cluster, &id, 3600).await["error"]["code"], "snapshot_expired");
     }
 }
