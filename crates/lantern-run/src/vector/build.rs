@@ -230,10 +230,18 @@ impl<'a> VectorInputs<'a> {
         mut visit: impl FnMut(u32, Option<Bytes>),
     ) -> Result<(), RunError> {
         let (data, options) = (&self.context.inputs[input_index].data, self.context.read_options);
+        // Once the field is active, a read converts its JSON, and returns the vector only on request.
+        let is_active = self.context.schema.vectors.get(self.name) == Some(self.field);
+        let active_field = is_active.then_some(*self.field);
         for batch in data.split_into_batches(ordinals, options).await? {
-            let rows = data.get_rows(self.context.schema, batch, &[], options).await?;
+            let rows =
+                data.get_rows(self.context.schema, batch, active_field.as_slice(), options).await?;
             for (&ordinal, row) in batch.iter().zip(rows) {
-                visit(ordinal, row.derive_vector(self.name, self.field));
+                let vector = match is_active {
+                    true => row.get_vector(self.field.id).cloned(),
+                    false => row.derive_vector(self.name, self.field),
+                };
+                visit(ordinal, vector);
                 yield_if_due().await;
             }
         }

@@ -10,12 +10,16 @@ use lantern_log::Manifest;
 use lantern_run::RunReference;
 use lantern_snapshot::{Change, Effect, Snapshot, rename_state_objects};
 
-use super::{CLEANING_PIN_ID, History, RootCandidate, restore::store_snapshot};
+use super::{
+    CLEANING_PIN_ID, History, RootCandidate,
+    restore::{rewrite_parts, store_snapshot},
+};
 use crate::{
     TenantContext,
     checkpoint_state::CheckpointState,
     error::Result,
     record::{RecordHeader, decode_header},
+    scope::TenantScope,
     view::View,
 };
 
@@ -26,6 +30,22 @@ fn keep_cleaning_pin(state: &mut CheckpointState, position: Position) {
     if std::mem::take(&mut state.pins).iter().any(|(_, holders, _)| holders.contains_key(&id)) {
         state.pins.push((position, [(id, u64::MAX)].into(), state.snapshot.clone()));
     }
+}
+
+/// Rewrites the runs that lack the index of an active field, one at a time to bound the memory. A
+/// backup has such runs if its records include an activation, and no query can read them.
+async fn rewrite_unindexed_runs(scope: &TenantScope, mut snapshot: Snapshot) -> Result<Snapshot> {
+    let generation = snapshot.get_schema().get_active_index_generation();
+    for part in snapshot.clone().load_parts().await? {
+        let run = part.get_data().get_run().filter(|_| part.get_live_row_count() > 0);
+        if run.is_some_and(|run| run.get_reference().drop_generation < generation) {
+            let part_id = part.get_id();
+            snapshot =
+                rewrite_parts(scope, snapshot, Priority::Checkpoint, |other| other.id == part_id)
+                    .await?;
+        }
+    }
+    Ok(snapshot)
 }
 
 impl TenantContext {
@@ -128,6 +148,7 @@ impl TenantContext {
         let change =
             Change { position, effects: vec![Effect::SetSchema(schema.clone())], request: None };
         let snapshot = snapshot.rename_objects(get_new_key).apply(&[change]).await?;
+        let snapshot = rewrite_unindexed_runs(&scope, snapshot).await?;
         state.snapshot = store_snapshot(&scope, snapshot).await?;
         (state.last_write_position, state.history) = (position, None);
         keep_cleaning_pin(&mut state, position);

@@ -4,7 +4,9 @@ mod adoption;
 mod completeness;
 mod generations;
 mod identity;
+mod indexing;
 mod positions;
+mod read_faults;
 
 use std::{cell::Cell, time::Duration};
 
