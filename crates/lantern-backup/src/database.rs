@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, Etag, Priority};
-use lantern_cache::{Cache, CacheOptions};
+use lantern_cache::{Cache, CacheOptions, verify_block};
 use lantern_cluster::{BACKUP_TIME_KEY, read_database_id};
 use lantern_log::{Log, LogOptions, Manifest, ManifestState, NodeIdentity, list_all_tenants};
 use lantern_runtime::Runtime;
@@ -140,8 +140,13 @@ impl Database {
             let _permit = self.copy_permits.acquire().await?;
             let object = source.bucket.get(&key, PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
-            if let Some((run, object_index)) = run_objects.get(&key) {
-                run.verify_object(*object_index, &bytes)?;
+            match run_objects.get(&key) {
+                Some((run, object_index)) => run.verify_object(*object_index, &bytes)?,
+                // The dead marks are one block.
+                None => ensure!(
+                    verify_block(bytes.clone()).is_some(),
+                    "object {key} has a wrong checksum"
+                ),
             }
             let new_key = get_new_key(&key);
             self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;

@@ -8,7 +8,11 @@ mod indexing;
 mod positions;
 mod read_faults;
 
-use std::{cell::Cell, time::Duration};
+use std::{
+    cell::Cell,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use indicatif::ProgressBar;
@@ -312,5 +316,55 @@ async fn deleted_name_keeps_its_quotas_through_a_restore() {
         tenant.lose_bucket(&backup).await;
         tenant.call_operation(PutSchema, json!({})).await;
         assert_eq!(tenant.call_operation(GetSettings, json!({})).await["quotas"], quotas);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_download_of_dead_marks_is_not_stored_in_the_backup() {
+    let mut tenant = TestTenant::start(0).await;
+    let create_upsert =
+        |index| json!({"op": "upsert", "id": format!("{index}"), "fields": {"group": index % 20}});
+    for start in (0..60_000).step_by(10_000) {
+        tenant.commit_operations((start..start + 10_000).map(create_upsert)).await;
+    }
+    tenant.call_operation(Compact, json!({})).await;
+    // These overlays are too large for the manifest.
+    for group in 0..20 {
+        let (filter, set) = (json!({"group": group}), json!({"text": format!("overlay-{group}")}));
+        tenant
+            .commit_operations([
+                json!({"op": "patch_where", "filter": filter, "set": set, "max_rows": 3000}),
+            ])
+            .await;
+    }
+    tenant.call_operation(Checkpoint, json!({})).await;
+    let backups = [(); 2].map(|()| MemoryBucket::default());
+    for (damaged_index, backup) in backups.iter().enumerate() {
+        let read_count: &AtomicUsize = Box::leak(Box::default());
+        let fault = read_faults::ReadFault::Change(Box::new(move |object| {
+            if object.bytes.len() > 64 << 10
+                && object.bytes.windows(10).any(|window| window == b"overlay-19")
+                && read_count.fetch_add(1, Relaxed) == damaged_index
+            {
+                let mut bytes = object.bytes.to_vec();
+                bytes[1000] ^= 1;
+                object.bytes = bytes.into();
+            }
+        }));
+        // A copy of the bucket, in which no merge replaces the overlays.
+        let store = MemoryBucket::default();
+        for (key, bytes) in read_objects(&tenant.cluster.store, "") {
+            store.overwrite_object(&key, bytes);
+        }
+        let (source, [_, target]) =
+            (tenant.open_with_fault(&store, fault), tenant.open_databases(backup));
+        back_up_database(&source, &target, &Default::default(), &ProgressBar::hidden())
+            .await
+            .unwrap();
+        assert!(read_count.load(Relaxed) > damaged_index);
+    }
+    for backup in &backups {
+        assert_eq!(tenant.list_damaged_keys(backup).await, [""; 0]);
+        tenant.lose_bucket(backup).await;
     }
 }
