@@ -352,6 +352,9 @@ impl Backup<'_> {
             {
                 return Ok(None);
             }
+            if is_deleted && old.state != ManifestState::Deleted {
+                self.source.refuse_pending_restore(source).await?;
+            }
         }
         let checkpoint_state = match tombstone_state {
             Some(state) => state,

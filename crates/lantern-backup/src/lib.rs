@@ -11,6 +11,7 @@ mod generations;
 mod keys;
 mod lineage;
 mod origin;
+mod pending_restores;
 mod record;
 mod restore;
 mod tail;

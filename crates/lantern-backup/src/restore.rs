@@ -7,21 +7,25 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use lantern_api::{Epoch, Position, TenantName, format_time_ms};
 use lantern_bucket::BucketError;
 use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
-use lantern_log::{Manifest, ManifestState};
+use lantern_log::{Manifest, ManifestState, format::decode_manifest, get_manifest_key};
 use lantern_tenant::{format_copied_key, has_history};
 
 use crate::{
     CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
-    database::list_object_keys,
+    database::{PRIORITY, list_object_keys},
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
+    pending_restores::PendingRestore,
     record::BackupRecord,
 };
+
+const EXISTING_TENANT_MESSAGE: &str =
+    "the target has this tenant or its history; to replace it, delete it with purge=true first";
 
 /// The parameters of [`restore_database`].
 #[derive(Default)]
@@ -108,17 +112,52 @@ pub async fn restore_database(
             "the target holds a database; restore into an empty prefix, or name a tenant with --tenant"
         );
     }
+    let compute_origin = |source: &Manifest| {
+        let [origin, new_origin] = [&source.tenant, new_name.as_ref().unwrap_or(&source.tenant)]
+            .map(|name| offsets.compute_origin(&target.log, name));
+        let (position, epoch) = origin.max(new_origin);
+        (position.max(source.checkpoint_position), epoch.max(source.epoch))
+    };
+    let mut plans = BTreeMap::new();
+    if claim.is_none() {
+        let (old_restores, _) = target.read_pending_restores().await?;
+        let reads = stream::iter(names.clone()).map(async |name| {
+            let restore = PendingRestore {
+                command_hash: command_hash.clone(),
+                name: new_name.as_ref().unwrap_or(&name).clone(),
+                position: compute_origin(&manifests.decode_manifest(&name)?).0,
+                source_name: name.clone(),
+                tombstone_positions: Vec::new(),
+            };
+            anyhow::Ok((
+                name,
+                plan_restore(target, restore, &old_restores, generation.is_some()).await?,
+            ))
+        });
+        plans = reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?;
+        let restores = Vec::from_iter(plans.values().filter_map(|plan| match plan {
+            TenantPlan::Pending(restore) => Some(restore.clone()),
+            _ => None,
+        }));
+        let is_replaced = |old: &PendingRestore| restores.iter().any(|new| new.name == old.name);
+        target.replace_pending_restores(is_replaced, &restores).await?;
+    }
     progress.set_length(names.len() as u64);
     let restores = stream::iter(names.clone()).map(async |name| {
         let restore = async {
             let (source, new_name) =
                 (manifests.decode_manifest(&name)?, new_name.as_ref().unwrap_or(&name));
-            let [origin, new_origin] =
-                [&name, new_name].map(|name| offsets.compute_origin(&target.log, name));
-            restore_tenant(backup, target, source, new_name, origin.max(new_origin), claim.as_ref())
-                .await
+            let mut origin = compute_origin(&source);
+            match plans.get(&name) {
+                Some(TenantPlan::Finished) => return Ok(false),
+                Some(TenantPlan::Refused) => bail!(EXISTING_TENANT_MESSAGE),
+                Some(TenantPlan::Pending(restore)) => origin.0 = restore.position,
+                None => {}
+            }
+            restore_tenant(backup, target, source, new_name, origin, claim.as_ref()).await?;
+            Ok(true)
         };
-        let result = restore.await.map(|()| true);
+        let result = restore.await;
         progress.inc(1);
         (name, result)
     });
@@ -142,8 +181,59 @@ pub async fn restore_database(
             }
         }
         claim.publish_database(&content_hash).await?;
+    } else {
+        target.replace_pending_restores(|old| old.command_hash == command_hash, &[]).await?;
     }
     Ok(summary)
+}
+
+/// What a restore into an existing database does with one tenant.
+enum TenantPlan {
+    Pending(PendingRestore),
+    /// An interrupted run of the same command has restored it.
+    Finished,
+    Refused,
+}
+
+fn is_name_in_use(manifest: &Manifest) -> bool {
+    manifest.state != ManifestState::Deleted || has_history(manifest)
+}
+
+/// Completes the positions of `restore` from the manifests of `target`.
+async fn plan_restore(
+    target: &Database,
+    mut restore: PendingRestore,
+    old_restores: &[PendingRestore],
+    reads_generation: bool,
+) -> Result<TenantPlan> {
+    if let Some(current) = target.log.read_manifest(&restore.name).await? {
+        let is_earlier_run = |old: &&PendingRestore| {
+            old.command_hash == restore.command_hash && old.name == restore.name
+        };
+        if current.state != ManifestState::Deleted
+            && let Some(old) = old_restores.iter().find(is_earlier_run)
+            && target.context.is_recovered_after(&current, old.position)
+        {
+            return Ok(TenantPlan::Finished);
+        }
+        if is_name_in_use(&current) {
+            return Ok(TenantPlan::Refused);
+        }
+        restore.position = restore.position.max(current.checkpoint_position);
+    }
+    // A generation keeps its objects after a deletion.
+    if !reads_generation {
+        // With `--as`, this manifest may be damaged, and no backup then copies it.
+        let object = target.bucket.get(&get_manifest_key(&restore.source_name), PRIORITY).await?;
+        let manifest =
+            object.and_then(|object| decode_manifest(&restore.source_name, &object.bytes).ok());
+        let tombstone = manifest.filter(|manifest| manifest.state == ManifestState::Deleted);
+        restore.tombstone_positions.extend(tombstone.map(|old| old.checkpoint_position));
+        if restore.name == restore.source_name {
+            restore.tombstone_positions.push(restore.position);
+        }
+    }
+    Ok(TenantPlan::Pending(restore))
 }
 
 async fn restore_tenant(
@@ -169,12 +259,9 @@ async fn restore_tenant(
             };
             current = Some(target.log.write_unowned_manifest(Some(old), tombstone).await?);
         }
-        (Some(old), None) if old.state != ManifestState::Deleted || has_history(old) => {
-            bail!("the target has this tenant or its history; delete it with purge=true first")
-        }
+        (Some(old), None) if is_name_in_use(old) => bail!(EXISTING_TENANT_MESSAGE),
         _ => {}
     }
-    let (position, epoch) = (position.max(source.checkpoint_position), epoch.max(source.epoch));
     let tombstone = target.log.reserve_name(name, current.as_ref(), position, epoch).await?;
     if source.state == ManifestState::Deleted {
         if current.is_some() {

@@ -131,6 +131,15 @@ impl TenantContext {
         Ok(state.encode())
     }
 
+    /// Returns whether the last restore of the tenant of `manifest` was from a backup, in place of a
+    /// tombstone at `position`.
+    pub fn is_recovered_after(&self, manifest: &Manifest, position: Position) -> bool {
+        self.open_manifest(manifest).is_ok_and(|snapshot| {
+            let schema = snapshot.get_schema();
+            schema.is_restored_after(position.0) && !schema.is_restored_after(position.next().0)
+        })
+    }
+
     /// Returns the state of `backup` as the one that replaces `tombstone`. Its objects must have
     /// been copied to the keys from `get_new_key`.
     pub async fn encode_recovered_state(

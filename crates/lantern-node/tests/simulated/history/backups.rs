@@ -7,6 +7,7 @@ mod identity;
 mod indexing;
 mod positions;
 mod read_faults;
+mod tenant_restores;
 
 use std::{
     cell::Cell,

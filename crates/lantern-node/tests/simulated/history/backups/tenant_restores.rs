@@ -1,0 +1,105 @@
+//! Interrupted and overlapped restores of single tenants into a running cluster.
+
+use std::time::Duration;
+
+use indicatif::ProgressBar;
+use lantern_api::TenantOperation::*;
+use lantern_backup::{RestoreOptions, restore_database};
+use lantern_bucket::MemoryBucket;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::{TestTenant, read_faults::ReadFault};
+use crate::harness::sleep_seconds;
+
+const NAMES: [&str; 2] = ["other", "tenant"];
+const KILL_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns a backup that has the only copy of the tenants `NAMES`.
+async fn back_up_and_purge() -> (TestTenant, MemoryBucket) {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    for name in NAMES {
+        tenant.create_with_row(name, "a").await;
+    }
+    tenant.write_backup(&backup).await.unwrap();
+    for name in NAMES {
+        tenant.with_name(name).call_operation(Delete, json!({"purge": true})).await;
+    }
+    (tenant, backup)
+}
+
+fn create_options(names: &[&str], new_name: Option<&str>) -> RestoreOptions {
+    RestoreOptions {
+        tenants: names.iter().map(|name| name.parse().unwrap()).collect(),
+        new_name: new_name.map(|name| name.parse().unwrap()),
+        time_ms: None,
+    }
+}
+
+/// Returns whether a restore succeeds whose downloads of the tenant `tenant` are delayed.
+async fn restore_with_delay(
+    tenant: &TestTenant,
+    backup: &MemoryBucket,
+    options: &RestoreOptions,
+) -> bool {
+    let source = tenant.open_with_fault(backup, ReadFault::delay_prefix("runs/tenant/", 15));
+    let [target, _] = tenant.open_databases(backup);
+    restore_database(&source, &target, options, &ProgressBar::hidden()).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_keeps_a_deleted_tenant_until_its_restore_has_finished() {
+    for (new_name, is_killed) in
+        [(None, false), (None, true), (Some("copy"), false), (Some("copy"), true)]
+    {
+        let (tenant, backup) = back_up_and_purge().await;
+        let options = create_options(&["tenant"], new_name);
+        let kill_delay = if is_killed { KILL_DELAY } else { Duration::from_hours(1) };
+        let restore = timeout(kill_delay, restore_with_delay(&tenant, &backup, &options));
+        let (restore_result, backup_result) = tokio::join!(restore, async {
+            // Within an hour, a node replaces the tombstone of a killed restore.
+            sleep_seconds(if is_killed { 3600 } else { 3 }).await;
+            tenant.write_backup(&backup).await
+        });
+        assert_eq!(restore_result.ok(), (!is_killed).then_some(true));
+        if is_killed {
+            tenant.restore_backup_with(&backup, &options).await.unwrap();
+        }
+        assert!(backup_result.unwrap_err().contains("tenant: its restore is incomplete"));
+        assert_eq!(backup.inspect_keys("runs/other/"), [""; 0]);
+        let restored = tenant.with_name(new_name.unwrap_or("tenant"));
+        assert_eq!(restored.list_ids(json!({})).await, json!(["a"]));
+        restored.call_operation(Delete, json!({})).await;
+        tenant.write_backup(&backup).await.unwrap();
+        assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rerun_keeps_the_tenants_that_a_killed_restore_has_finished() {
+    let (tenant, backup) = back_up_and_purge().await;
+    let (other, options) = (tenant.with_name("other"), create_options(&NAMES, None));
+    for id in ["b", "c"] {
+        timeout(KILL_DELAY, restore_with_delay(&tenant, &backup, &options)).await.unwrap_err();
+        other.upsert_row(id, "x").await;
+        other.call_operation(Compact, json!({})).await;
+    }
+    let summary = tenant.restore_backup(&backup, &NAMES).await.unwrap();
+    assert_eq!((summary.written_tenant_count, summary.unchanged_tenant_count), (1, 1));
+    assert_eq!(other.list_ids(json!({})).await, json!(["a", "b", "c"]));
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    assert!(tenant.restore_backup(&backup, &NAMES).await.unwrap_err().contains("2 of 2 tenants"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rerun_refuses_a_tenant_that_a_client_has_created_meanwhile() {
+    let (tenant, backup) = back_up_and_purge().await;
+    let options = create_options(&["tenant"], None);
+    timeout(KILL_DELAY, restore_with_delay(&tenant, &backup, &options)).await.unwrap_err();
+    tenant.create_with_row("tenant", "b").await;
+    let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
+    assert!(message.contains("the target has this tenant"), "{message}");
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
+}
