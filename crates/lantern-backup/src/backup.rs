@@ -24,6 +24,7 @@ use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 use crate::{
     Database, TENANT_CONCURRENCY, TransferSummary,
     database::{PRIORITY, list_object_keys},
+    generations::raise_manifest_format,
     keys::{format_backup_key, format_source_key},
     record::{ADOPTION_ADVICE, BackupRecord},
     tail::Tails,
@@ -368,7 +369,7 @@ impl Backup<'_> {
     async fn write_tenant(&self, tenant: &mut TenantBackup) -> Result<()> {
         let new_manifest = self.build_manifest(tenant).await?;
         let (is_changed, old_manifest) = (new_manifest.is_some(), tenant.old_manifest.as_ref());
-        let Some(manifest) = new_manifest.or(tenant.old_manifest.as_deref().cloned()) else {
+        let Some(mut manifest) = new_manifest.or(tenant.old_manifest.as_deref().cloned()) else {
             return Ok(());
         };
         let (keys, prefix) = (list_object_keys(&manifest)?, format_object_prefix(&tenant.name));
@@ -378,6 +379,9 @@ impl Backup<'_> {
         let unused_keys = Vec::from_iter(&(&stored_keys - &keys) - &self.retained_keys);
         if !is_changed && unused_keys.is_empty() {
             return Ok(());
+        }
+        if self.record.retention_ms > 0 {
+            manifest = raise_manifest_format(manifest)?;
         }
         // Even an unchanged manifest is written, which fails a concurrent run that has copied those objects.
         let manifest = self.target.log.write_unowned_manifest(old_manifest, manifest).await?;

@@ -22,7 +22,7 @@ use crate::snapshot::SnapshotState;
 use crate::stored_marks;
 use crate::{PartId, Snapshot};
 
-/// A state has version 2 unless its schema has the extended encoding.
+/// A state has version 2 unless its schema has the extended encoding, or its backup has generations.
 const FORMAT_VERSION: u8 = 3;
 /// What errors name in place of an object key.
 const STATE_KEY: &str = "(checkpoint state)";
@@ -134,6 +134,14 @@ pub struct EncodedState {
 }
 
 impl Snapshot {
+    /// Returns the encoded `state` in version 3 or later, which a reader of version 2 refuses.
+    pub fn raise_state_version(state: &[u8]) -> Result<Bytes, RunError> {
+        let Some(stored) = decode_state(state)? else { return Ok(Bytes::new()) };
+        let mut bytes = Vec::from(stored.encode());
+        bytes[0] = bytes[0].max(3);
+        Ok(bytes.into())
+    }
+
     /// Resolves the pending edge deletions of `part_id`, which [`Self::encode_state`] would do
     /// otherwise. Every snapshot that derives from this one shares the result.
     pub async fn resolve_edge_deletions(

@@ -71,6 +71,16 @@ impl TenantContext {
         Ok(Manifest { checkpoint_state: state.encode(), ..manifest.clone() })
     }
 
+    /// Returns `checkpoint_state` with [`Snapshot::raise_state_version`] applied to its snapshot.
+    pub fn raise_snapshot_version(checkpoint_state: &Bytes) -> Result<Bytes> {
+        let state = CheckpointState::decode(checkpoint_state)?;
+        let snapshot = Snapshot::raise_state_version(&state.snapshot)?;
+        Ok(match snapshot.first() == state.snapshot.first() {
+            true => checkpoint_state.clone(),
+            false => CheckpointState { snapshot, ..state }.encode(),
+        })
+    }
+
     /// Returns whether `manifest` or its `records` have the last request of `backup`, with the same
     /// content and position.
     pub async fn contains_last_request(

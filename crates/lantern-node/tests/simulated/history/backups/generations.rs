@@ -110,3 +110,29 @@ async fn verify_reports_each_damaged_object_of_an_older_generation() {
         backup.overwrite_object(&key, object);
     }
 }
+
+/// The `backup` of build `f51facf` deletes the replaced objects of each manifest that it can decode.
+#[tokio::test(start_paused = true)]
+async fn manifest_that_shares_objects_with_a_generation_has_snapshot_version_3() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    let read_version = |store: &MemoryBucket, name: &str| {
+        let object = store.inspect_object(&format!("tenants/{name}/manifest")).unwrap();
+        let manifest =
+            lantern_log::format::decode_manifest(&name.parse().unwrap(), &object).unwrap();
+        postcard::from_bytes::<(u8, &[u8])>(&manifest.checkpoint_state).unwrap().1[0]
+    };
+    let names = ["tenant", "unselected"];
+    for name in names {
+        tenant.create_with_row(name, "a").await;
+    }
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(names.map(|name| read_version(&backup, name)), [2, 2]);
+    for id in ["b", "c"] {
+        tenant.upsert_row(id, "x").await;
+        tenant.write_generation(&backup, Some(3600)).await.unwrap();
+        assert_eq!(names.map(|name| read_version(&backup, name)), [3, 3]);
+    }
+    assert_eq!(tenant.write_backup(&backup).await.unwrap().unchanged_tenant_count, 2);
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(names.map(|name| read_version(&tenant.cluster.store, name)), [2, 2]);
+}
