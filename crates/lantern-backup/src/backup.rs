@@ -173,6 +173,8 @@ async fn back_up_tenants(
             }
         }
     }
+    let successes = results.iter().filter(|(_, result)| result.is_ok());
+    backup.target.mark_finished(successes.map(|(name, _)| name.clone()).collect()).await?;
     Ok(results)
 }
 

@@ -13,8 +13,6 @@ use lantern_runtime::Runtime;
 use lantern_tenant::{TenantContext, TenantOptions};
 use tokio::sync::Semaphore;
 
-use crate::CATALOG_KEY;
-
 /// The lowest priority backs off first on a 503, which leaves the request limit to the cluster.
 pub(crate) const PRIORITY: Priority = Priority::Background;
 
@@ -85,24 +83,6 @@ impl Database {
 
     pub(crate) async fn list_tenants(&self) -> Result<BTreeSet<TenantName>> {
         Ok(list_all_tenants(&self.bucket, PRIORITY).await?)
-    }
-
-    /// Returns the tenants of this backup, or `None` if it is no backup.
-    pub(crate) async fn read_catalog(&self) -> Result<Option<(BTreeSet<TenantName>, Etag)>> {
-        let Some(object) = self.bucket.get(CATALOG_KEY, PRIORITY).await? else { return Ok(None) };
-        let names = decode_catalog(&object.bytes);
-        Ok(Some((names.with_context(|| format!("object {CATALOG_KEY} is damaged"))?, object.etag)))
-    }
-
-    /// Adds `new_names` to the tenants of this backup.
-    pub(crate) async fn extend_catalog(&self, new_names: BTreeSet<TenantName>) -> Result<()> {
-        let (old_names, etag) = self.read_catalog().await?.unzip();
-        let names = &old_names.clone().unwrap_or_default() | &new_names;
-        if Some(&names) != old_names.as_ref() {
-            let text = String::from_iter(names.iter().map(|name| format!("{name}\n")));
-            self.replace_object(CATALOG_KEY, etag.as_ref(), text.into()).await?;
-        }
-        Ok(())
     }
 
     pub(crate) async fn contains_key(&self, key: &str) -> Result<bool> {
@@ -183,13 +163,6 @@ impl Database {
         }
         Ok(summary)
     }
-}
-
-/// Returns the names in the object [`CATALOG_KEY`], without a truncated last one.
-pub fn decode_catalog(bytes: &[u8]) -> Result<BTreeSet<TenantName>> {
-    let text = String::from_utf8_lossy(bytes);
-    let lines = text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
-    Ok(lines.map(TenantName::new).collect::<Result<_, _>>()?)
 }
 
 /// Returns the objects of the tenant's present state.

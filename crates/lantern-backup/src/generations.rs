@@ -49,8 +49,9 @@ impl ManifestObjects {
     }
 
     pub(crate) fn decode_manifest(&self, name: &TenantName) -> Result<Manifest> {
-        let object = self.0.get(name).and_then(Option::as_ref);
-        let object = object.context("the backup has no such tenant")?;
+        let object = self.0.get(name).context("the backup has no such tenant")?.as_ref();
+        let object =
+            object.context("no backup run has finished this tenant, or its manifest is lost")?;
         decode_manifest(name, object).with_context(|| get_manifest_key(name))
     }
 }

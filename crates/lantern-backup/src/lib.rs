@@ -5,6 +5,7 @@
 //! every tenant at its old state or at its new one.
 
 mod backup;
+mod catalog;
 mod claim;
 mod database;
 mod generations;
@@ -17,7 +18,8 @@ mod restore;
 mod tail;
 
 pub use backup::{BackupOptions, back_up_database};
-pub use database::{Database, TransferSummary, decode_catalog};
+pub use catalog::{decode_catalog, decode_unfinished_tenants};
+pub use database::{Database, TransferSummary};
 pub use generations::{Generation, ManifestObjects};
 pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
 pub use record::{RECORD_KEY, decode_generations, is_record_lost};

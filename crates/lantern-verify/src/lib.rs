@@ -88,7 +88,8 @@ pub async fn run_command(bucket: &Bucket, arguments: Arguments) -> Result<(), Ve
         false => report.to_string(),
     };
     writeln!(std::io::stdout(), "{text}")?;
-    match (report.damaged_objects.len(), report.unchecked_tenants.len()) {
+    let unchecked_count = report.unchecked_tenants.len() + report.unfinished_tenants.len();
+    match (report.damaged_objects.len(), unchecked_count) {
         (0, 0) if report.newer_objects.is_empty() => Ok(()),
         (0, 0) => Err(VerifyError::NewerFormat { object_count: report.newer_objects.len() }),
         (damaged_count, unchecked_count) => {
@@ -110,11 +111,14 @@ pub async fn verify_bucket(
         suspects: tenants.into_iter().map(|tenant| (tenant, Vec::new())).collect(),
         verified_keys: BTreeMap::new(),
         cataloged_tenants: BTreeSet::new(),
+        unfinished_tenants: BTreeSet::new(),
         checks_whole_bucket: false,
     };
     let start_bytes = bucket.get_metrics().downloaded_bytes;
     if verifier.suspects.is_empty() {
         verifier.list_tenants().await?;
+    } else if let Some(catalog) = bucket.get(lantern_backup::CATALOG_KEY, PRIORITY).await? {
+        verifier.unfinished_tenants = lantern_backup::decode_unfinished_tenants(&catalog.bytes);
     }
     progress.set_length(verifier.suspects.len() as u64);
     verifier.verified_keys.extend(verifier.suspects.keys().map(|name| (name.clone(), [].into())));
@@ -138,6 +142,8 @@ struct Verifier<'a> {
     verified_keys: BTreeMap<TenantName, BTreeSet<String>>,
     /// The tenants that a backup's catalog names.
     cataloged_tenants: BTreeSet<TenantName>,
+    /// The tenants that a backup marked as unfinished before their manifests were read.
+    unfinished_tenants: BTreeSet<TenantName>,
     checks_whole_bucket: bool,
 }
 
@@ -147,6 +153,7 @@ impl Verifier<'_> {
         self.suspects = tenants.into_iter().map(|tenant| (tenant, Vec::new())).collect();
         // A backup names its tenants, which a listing may not show yet.
         if let Some(catalog) = self.bucket.get(lantern_backup::CATALOG_KEY, PRIORITY).await? {
+            self.unfinished_tenants = lantern_backup::decode_unfinished_tenants(&catalog.bytes);
             let names = String::from_utf8_lossy(&catalog.bytes);
             for name in names.lines() {
                 match TenantName::new(name) {
@@ -228,6 +235,11 @@ impl Verifier<'_> {
         });
         let (mut reads, mut manifests) = (reads.buffered(CONCURRENCY), Vec::new());
         while let Some((tenant, mut result)) = reads.try_next().await? {
+            if result.is_none() && self.unfinished_tenants.contains(&tenant) {
+                self.report.unfinished_tenants.push(tenant);
+                self.progress.inc(1);
+                continue;
+            }
             if result.is_none() && !self.cataloged_tenants.contains(&tenant) {
                 if has_tenant_objects(bucket, &tenant, PRIORITY).await? {
                     // The tenant may have been created since the first read.

@@ -82,6 +82,8 @@ pub struct Report {
     pub newer_objects: BTreeMap<String, Damage>,
     /// Tenants whose objects were replaced faster than they could be read.
     pub unchecked_tenants: Vec<TenantName>,
+    /// Tenants of a backup whose first copy is running or was interrupted.
+    pub unfinished_tenants: Vec<TenantName>,
 }
 
 impl Report {
@@ -106,6 +108,9 @@ impl fmt::Display for Report {
         }
         for tenant in &self.unchecked_tenants {
             writeln!(formatter, "UNCHECKED {tenant}: it changed during every attempt")?;
+        }
+        for tenant in &self.unfinished_tenants {
+            writeln!(formatter, "UNFINISHED {tenant}: no backup run has finished it yet")?;
         }
         if self.generation_count > 0 {
             write!(formatter, "Generations: {}. ", self.generation_count)?;

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::*;
-use lantern_backup::{BackupOptions, RestoreOptions};
+use lantern_backup::{BackupOptions, RestoreOptions, back_up_database};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_node::Node;
 use lantern_runtime::SimulatedProcess;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use super::{TestTenant, read_objects};
+use super::{TestTenant, read_faults::ReadFault, read_objects};
 use crate::harness::sleep_seconds;
 
 impl TestTenant {
@@ -204,4 +204,29 @@ async fn missing_record_is_reported_and_costs_no_generation() {
     assert!(tenant.write_backup(&backup).await.unwrap_err().contains("backup.json is missing"));
     assert_eq!(backup.inspect_keys("generations/").len(), 1);
     assert_eq!(tenant.list_damaged_keys(&backup).await, ["backup.json"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_tells_a_tenant_that_no_run_has_finished_from_a_lost_manifest() {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.create_with_row("new", "a").await;
+    tenant.with_name("new").call_operation(Checkpoint, json!({})).await;
+    let source =
+        tenant.open_with_fault(&tenant.cluster.store, ReadFault::delay_prefix("streams/", 60));
+    let ([_, target], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
+    let options = BackupOptions { tenants: vec!["new".parse().unwrap()], ..Default::default() };
+    timeout(Duration::from_secs(5), back_up_database(&source, &target, &options, &progress))
+        .await
+        .unwrap_err();
+    assert!(!backup.inspect_keys("runs/new/").is_empty());
+    let bucket = backup.open_bucket(&tenant.cluster.runtime);
+    for names in [Vec::new(), vec!["new".parse().unwrap()]] {
+        let report = lantern_verify::verify_bucket(&bucket, names, &progress).await.unwrap();
+        assert!(report.damaged_objects.is_empty(), "{report}");
+        assert!(report.to_string().contains("UNFINISHED new"), "{report}");
+    }
+    tenant.write_backup(&backup).await.unwrap();
+    backup.overwrite_object("tenants/new/manifest", None);
+    assert_eq!(tenant.list_damaged_keys(&backup).await, ["tenants/new/manifest"]);
 }
