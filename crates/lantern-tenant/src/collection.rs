@@ -20,6 +20,7 @@ use crate::{
     TenantContext,
     checkpoint_state::CheckpointState,
     history::{History, Predecessor, ValueReader},
+    objects::DeletionRequest,
     scope::TenantScope,
 };
 
@@ -115,7 +116,7 @@ impl TenantContext {
                     tokio::time::sleep(LISTING_RETRY_DELAY).await;
                 };
                 for key in keys {
-                    let _ = context.deletion_queue.send(key);
+                    let _ = context.deletion_queue.send(DeletionRequest::Key(key));
                 }
             }
         });

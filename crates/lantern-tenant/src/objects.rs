@@ -21,21 +21,28 @@ use tokio::sync::{mpsc, oneshot};
 use crate::counters::Counters;
 
 /// Takes the keys that any tenant of a node wants deleted.
-pub(crate) type DeletionQueue = mpsc::UnboundedSender<String>;
+pub(crate) type DeletionQueue = mpsc::UnboundedSender<DeletionRequest>;
+
+pub(crate) enum DeletionRequest {
+    Key(String),
+    /// Is dropped once all earlier keys have been deleted.
+    Barrier(oneshot::Sender<()>),
+}
 
 /// Deletes queued keys in bulk, `interval` after the first of them arrives, until the queue closes.
 /// A flush request ends the wait, and is dropped after the attempt.
 pub(crate) async fn delete_queued_objects(
-    mut queue: mpsc::UnboundedReceiver<String>,
+    mut queue: mpsc::UnboundedReceiver<DeletionRequest>,
     mut flush_requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
     cache: Cache,
     interval: Duration,
     counters: Arc<Counters>,
 ) {
-    let mut keys = Vec::new();
+    let (mut keys, mut barriers) = (Vec::new(), Vec::new());
     loop {
+        let mut requests = Vec::new();
         let wait_for_keys = async {
-            let is_open = !keys.is_empty() || queue.recv_many(&mut keys, usize::MAX).await > 0;
+            let is_open = !keys.is_empty() || queue.recv_many(&mut requests, usize::MAX).await > 0;
             tokio::time::sleep(interval).await;
             is_open
         };
@@ -44,7 +51,12 @@ pub(crate) async fn delete_queued_objects(
             Some(request) = flush_requests.recv() => Some(request),
             is_open = wait_for_keys => if is_open { None } else { return },
         };
-        keys.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        for request in requests.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok())) {
+            match request {
+                DeletionRequest::Key(key) => keys.push(key),
+                DeletionRequest::Barrier(barrier) => barriers.push(barrier),
+            }
+        }
         for key in &keys {
             cache.remove_object(key).await;
         }
@@ -52,6 +64,7 @@ pub(crate) async fn delete_queued_objects(
             Ok(()) => {
                 counters.deleted_object_count.fetch_add(keys.len() as u64, Relaxed);
                 keys = Vec::new();
+                barriers.clear();
             }
             Err(_) if queue.is_closed() => return,
             Err(error) => {
@@ -71,7 +84,7 @@ impl Drop for TrackedObject {
     fn drop(&mut self) {
         if *self.is_unlinked.get_mut() {
             // The queue is closed only when the process ends; the object is then an orphan.
-            let _ = self.deletion_queue.send(std::mem::take(&mut self.key));
+            let _ = self.deletion_queue.send(DeletionRequest::Key(std::mem::take(&mut self.key)));
         }
     }
 }
@@ -107,6 +120,13 @@ pub(crate) struct ObjectRegistry {
 impl ObjectRegistry {
     pub fn new(deletion_queue: DeletionQueue) -> Self {
         Self { objects: Mutex::default(), deletion_queue }
+    }
+
+    /// Completes once the objects that are queued now have been deleted.
+    pub async fn wait_for_deletions(&self) {
+        let (barrier, completion) = oneshot::channel();
+        drop(self.deletion_queue.send(DeletionRequest::Barrier(barrier)));
+        let _ = completion.await;
     }
 
     pub fn list_keys(&self) -> Vec<String> {
@@ -161,11 +181,13 @@ mod tests {
         let new_manifest = registry.hold_objects(["kept"]);
         old_manifest.unlink_except(&new_manifest);
         drop(old_manifest);
-        assert_eq!(deleted_keys.try_recv().as_deref(), Ok("unread"));
+        assert!(
+            matches!(deleted_keys.try_recv(), Ok(DeletionRequest::Key(key)) if key == "unread")
+        );
         assert!(deleted_keys.is_empty());
 
         drop((reader, new_manifest));
-        assert_eq!(deleted_keys.try_recv().as_deref(), Ok("read"));
+        assert!(matches!(deleted_keys.try_recv(), Ok(DeletionRequest::Key(key)) if key == "read"));
         assert!(deleted_keys.is_empty());
     }
 }

@@ -222,7 +222,12 @@ impl Checkpointer {
                 retained_names.extend(history_names);
                 let is_orphan = |key: &String| !retained_names.contains(get_object_name(key));
                 keys.retain(is_orphan);
-                self.scope.get_objects().hold_objects(keys).unlink_except(&ObjectSet::default());
+                if !keys.is_empty() {
+                    let objects = self.scope.get_objects();
+                    objects.hold_objects(keys).unlink_except(&ObjectSet::default());
+                    // A crash loses the queue, and a release stores a reminder only while this runs.
+                    objects.wait_for_deletions().await;
+                }
                 // Only another pass deletes an object of the expired history that a reader still holds.
                 candidates = held_keys.into_iter().filter(is_orphan).collect();
                 if candidates.is_empty() || !self.progress.lock().has_had_history {

@@ -176,3 +176,30 @@ async fn usage_has_the_bytes_of_the_history_until_that_expires() {
     sleep_seconds(8000).await;
     assert!(read_history_bytes().await < 1000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn purged_row_is_erased_after_a_crash_at_the_release_of_its_idle_tenant() {
+    let mut tenant = TestTenant::start(0).await;
+    tenant.commit_operations([json!({"op": "upsert", "id": SECRET_ID})]).await;
+    // Unlike a restore, this makes a root without a reminder that opens the tenant again.
+    tenant.call_operation(PutSettings, json!({"retention_seconds": DAY_SECONDS})).await;
+    tenant.commit_operations([json!({"op": "delete", "id": SECRET_ID})]).await;
+    tenant.call_operation(Purge, json!({})).await;
+    // The release must not precede the DELETE, however long that is queued.
+    tenant.cluster.options.tenant.deletion_interval = std::time::Duration::from_secs(60);
+    tenant.crash_node().await;
+    tenant.call_operation(Describe, json!({})).await;
+    assert!(tenant.is_stored(SECRET_ID));
+    let is_released = || {
+        let object = tenant.cluster.store.inspect_object("tenants/tenant/manifest").unwrap();
+        let manifest = lantern_log::format::decode_manifest(&tenant.name.parse().unwrap(), &object);
+        manifest.unwrap().state == lantern_log::ManifestState::Released
+    };
+    for _ in (0..ERASURE_SECONDS).take_while(|_| !is_released()) {
+        sleep_seconds(1).await;
+    }
+    assert!(is_released());
+    tenant.crash_node().await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(!tenant.is_stored(SECRET_ID));
+}
