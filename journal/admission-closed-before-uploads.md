@@ -14,5 +14,10 @@ short of CPU time and could otherwise never shed a tenant.
 
 **Cost.** At least one more manifest write for each moved tenant with a memtable, and one more run if it is being written. It was not measured under load.
 
-**Still open.** A restore uploads its replayed source with admission closed. The shorter tail brought the tester's script from 20 s to 7.1 s (one run, debug build, load
-average 103), but a longer replay still fails commits: `restore_of_a_long_replay_fails_no_commit` is expected to fail. A deletion and the release of an idle tenant also close admission first.
+**Restores.** A restore now stores its replayed source and checkpoints in the same way before it closes admission, for at most 60 s of checkpoints.
+`restore_of_a_long_replay_fails_no_commit` got `unavailable` before.
+
+**Measured** with the tester's scripts (one run each, debug build, load average above 100): 0.7 s with the memtables. With the edges, the drain ran out of time and
+the takeover took 1.8 s. Another model tester's script, in which the move back to a restarted owner had blocked commits for up to 13 s, passed too.
+
+**Still open.** A deletion and the release of an idle tenant also close admission first.

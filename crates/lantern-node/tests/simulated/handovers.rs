@@ -3,7 +3,7 @@
 use lantern_api::TenantOperation::*;
 use serde_json::json;
 
-use crate::slow_link::SlowLinkCluster;
+use crate::slow_link::{SlowLinkCluster, create_blind_write};
 
 #[tokio::test(start_paused = true)]
 async fn drain_with_many_memtables_fails_no_commit() {
@@ -26,5 +26,22 @@ async fn drain_with_uncached_edge_tables_fails_no_commit() {
     fixture.limit_links(3).await;
     fixture.commit_operations(edges[..1000].to_vec()).await;
     let errors = fixture.list_commit_errors(fixture.cluster.drain_and_stop_node(0)).await;
+    assert!(errors.is_empty(), "commits failed with {errors:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_of_a_long_replay_fails_no_commit() {
+    let fixture = SlowLinkCluster::start(1, 3600).await;
+    fixture.write_tail(8_000_000).await;
+    let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
+    fixture.commit_operations([create_blind_write()]).await;
+    fixture.call_each_tenant(Checkpoint, json!({})).await;
+    fixture.limit_links(3).await;
+    let restore = async {
+        let request = json!({"request_id": "restore", "position": position});
+        let reply = fixture.cluster.send_request(0, "tenant0", Restore, &request).await.unwrap();
+        assert_eq!(reply.status, 200, "{reply:?}");
+    };
+    let errors = fixture.list_commit_errors(restore).await;
     assert!(errors.is_empty(), "commits failed with {errors:?}");
 }

@@ -42,24 +42,6 @@ async fn takeover_near_the_storage_quota_reads_no_patched_rows() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: ")]
-async fn restore_of_a_long_replay_fails_no_commit() {
-    let fixture = SlowLinkCluster::start(1, 3600).await;
-    fixture.write_tail(8_000_000).await;
-    let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
-    fixture.commit_operations([create_blind_write()]).await;
-    fixture.call_each_tenant(Checkpoint, json!({})).await;
-    fixture.limit_links(3).await;
-    let restore = async {
-        let request = json!({"request_id": "restore", "position": position});
-        let reply = fixture.cluster.send_request(0, "tenant0", Restore, &request).await.unwrap();
-        assert_eq!(reply.status, 200, "{reply:?}");
-    };
-    let errors = fixture.list_commit_errors(restore).await;
-    assert!(errors.is_empty(), "known issue: commits failed with {errors:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn blind_write_passes_retained_blobs_with_large_patches() {
     let mut fixture = SlowLinkCluster::start(1, 3600).await;
     // The link is slower than the tail bound assumes.

@@ -17,6 +17,7 @@ mod predecessors;
 mod purge;
 mod reminders;
 mod restore;
+mod restore_source;
 mod retention;
 mod store;
 mod thinning;

@@ -19,15 +19,24 @@ use crate::{
 };
 
 impl Tenant {
-    /// Returns the outcome of the request id, or else loads the state to restore. It changes nothing.
+    /// Returns the outcome of the request id, or else stores the state to restore. It changes no data.
     /// A new request is refused if the tenant was restored after `drop_generation`.
     pub async fn prepare_restore(
         &self,
         request: RestoreRequest,
         drop_generation: u64,
     ) -> Result<RestorePlan<PreparedRestore>> {
-        let result = Box::pin(self.engine.prepare_restore(request, drop_generation)).await;
-        verify_corruption(&self.engine.log, result).await
+        let plan = Box::pin(self.engine.prepare_restore(request, drop_generation)).await;
+        match verify_corruption(&self.engine.log, plan).await? {
+            RestorePlan::Pending(mut restore) => {
+                self.run_task(|engine| async move {
+                    engine.store_restore_source(&mut restore).await?;
+                    Ok(RestorePlan::Pending(restore))
+                })
+                .await
+            }
+            replayed => Ok(replayed),
+        }
     }
 
     /// Like [`Self::release`], but with the state of `restore` at the next position. The inner

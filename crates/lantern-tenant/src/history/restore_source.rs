@@ -1,0 +1,43 @@
+//! Does the transfers of a restore while the tenant still accepts commits.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use lantern_bucket::Priority;
+use lantern_snapshot::PartKind;
+
+use super::PreparedRestore;
+use crate::{
+    checkpointer::group_parts, collection::create_object_key, engine::Engine, error::Result,
+};
+
+/// A tenant whose checkpoints stay slow for this long is restored all the same.
+const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Engine {
+    /// Stores the replayed records of `restore` as runs, and checkpoints the tenant.
+    pub async fn store_restore_source(&self, restore: &mut PreparedRestore) -> Result<()> {
+        let (source, objects) = (&restore.source, self.scope.get_objects());
+        let parts = source.snapshot.get_part_statistics();
+        let (runs, memory_parts): (Vec<_>, _) =
+            parts.iter().partition(|part| part.kind == PartKind::Stored);
+        let groups = group_parts(memory_parts, self.scope.get_options().checkpoint_run_bytes);
+        let keys = Vec::from_iter(groups.iter().map(|_| create_object_key(&self.scope)));
+        // This keeps the orphan collection away from the outputs.
+        let _outputs = objects.hold_objects(&keys);
+        let (mut resolutions, mut builds) = (Vec::new(), Vec::new());
+        for run in runs {
+            resolutions.push(source.snapshot.resolve_edge_deletions(run.id, Priority::Checkpoint));
+        }
+        try_join_all(resolutions).await?;
+        for (part_ids, key) in groups.into_iter().zip(keys) {
+            builds.push(self.checkpointer.write_run(source, part_ids, key, Priority::Checkpoint));
+        }
+        let merges = try_join_all(builds).await?;
+        restore.source = source.clone().replace_parts(objects, &merges)?;
+        // The release reports an error.
+        let preparation = self.maintenance.prepare_release();
+        let _ = tokio::time::timeout(RELEASE_PREPARATION_TIMEOUT, preparation).await;
+        Ok(())
+    }
+}
