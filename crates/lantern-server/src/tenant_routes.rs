@@ -102,7 +102,7 @@ define_routes! {
         (PinRequest) -> PinnedSnapshot, |_| Ok(TenantOperation::PinSnapshot);
     "list_snapshots": GET "/snapshots", Read, "List the pins",
         () -> SnapshotList, |_| Ok(TenantOperation::ListSnapshots);
-    "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Remove the pins of `pin_snapshot`",
+    "unpin_snapshot": DELETE "/snapshots/{position}", Admin, "Remove the pin without an id",
         () -> PositionResponse,
         |text| Ok(TenantOperation::UnpinSnapshot { position: parse_position(text)? });
 }

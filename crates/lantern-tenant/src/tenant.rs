@@ -6,9 +6,9 @@ use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest,
-    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, SNAPSHOT_PIN_PREFIX,
-    Schema, SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantIncarnation,
-    TenantSettings, TenantUsage, check_limit, limits::MAX_ID_BYTES,
+    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema, SettingsUpdate,
+    SnapshotList, TenantDescription, TenantGeneration, TenantIncarnation, TenantSettings,
+    TenantUsage, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
@@ -409,7 +409,7 @@ impl Tenant {
         self.engine.pins.list_snapshots().await
     }
 
-    /// Removes the pins at `position` that have no id, or one with [`SNAPSHOT_PIN_PREFIX`].
+    /// Removes the pin at `position` that has no id.
     pub async fn unpin_snapshot(&self, position: Position) -> Result<Position> {
         self.unpin_snapshot_once(position, None).await
     }
@@ -420,9 +420,8 @@ impl Tenant {
         key: Option<&str>,
     ) -> Result<Position> {
         let call = PinCall::new(key, "unpin_snapshot", &position.to_string());
-        let is_removed = move |pin_position, id: Option<&str>| {
-            pin_position == position && id.is_none_or(|id| id.starts_with(SNAPSHOT_PIN_PREFIX))
-        };
+        let is_removed =
+            move |pin_position, id: Option<&str>| pin_position == position && id.is_none();
         self.engine
             .run_change(|engine| async move {
                 engine.pins.remove_pins(is_removed, call).await?;

@@ -122,7 +122,7 @@ async fn compaction_names_the_pins_and_cursors_that_hold_erased_data() {
 #[tokio::test(start_paused = true)]
 async fn late_creation_does_not_recreate_a_pin_with_a_generated_id() {
     let id = "_snapshot_01a2f4e8-33dd-7137-b0b7-295495a43e9a";
-    for removal in [DeletePin { id: id.into() }, UnpinSnapshot { position: Position(1) }, Purge] {
+    for removal in [DeletePin { id: id.into() }, Purge] {
         let cluster = start_cluster().await;
         create_pin(&cluster, id, 3600).await;
         send_body(&cluster, removal, json!({})).await;
@@ -246,4 +246,13 @@ async fn forgotten_single_use_pin_is_not_recreated_and_a_wrong_clock_blocks_no_n
     for id in ids.step_by(100) {
         assert_eq!(create_pin(&cluster, &id, 3600).await["error"]["code"], "snapshot_expired");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unpin_by_position_keeps_the_pins_that_have_an_id() {
+    let cluster = start_cluster().await;
+    let kept = create_pin(&cluster, &format!("_snapshot_{}", create_uuid(1, 0)), 3600).await;
+    send_body(&cluster, PinSnapshot, json!({})).await;
+    cluster.call_operation(0, "lab", UnpinSnapshot { position: Position(1) }).await;
+    assert_eq!(list_pins(&cluster).await, json!([kept]));
 }
