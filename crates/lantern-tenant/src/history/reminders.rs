@@ -12,7 +12,7 @@ use lantern_log::Manifest;
 use lantern_run::RunError;
 
 use super::History;
-use crate::{TenantContext, scope::TenantScope};
+use crate::{TenantContext, objects::DeletionRequest, scope::TenantScope};
 
 /// The prefix of every reminder's key.
 pub const REMINDER_PREFIX: &str = "expiry/";
@@ -25,9 +25,13 @@ pub fn parse_reminder_key(key: &str) -> Option<(u64, TenantName)> {
     Some((time_ms.parse().ok()?, tenant.parse().ok()?))
 }
 
+fn format_reminder_key(scope: &TenantScope, time_ms: u64) -> String {
+    format!("{REMINDER_PREFIX}{time_ms:016}/{}", scope.get_tenant())
+}
+
 /// Makes some node look at the scope's tenant at `time_ms`.
 pub(crate) async fn store_reminder(scope: &TenantScope, time_ms: u64) -> Result<(), RunError> {
-    let key = format!("{REMINDER_PREFIX}{time_ms:016}/{}", scope.get_tenant());
+    let key = format_reminder_key(scope, time_ms);
     let bucket = scope.get_context().store.cache.get_bucket();
     bucket.create(&key, Bytes::new(), Priority::Checkpoint).await?;
     Ok(())
@@ -73,10 +77,14 @@ impl History {
         scope: &TenantScope,
         time_ms: u64,
     ) -> Result<(), RunError> {
-        let now_ms = scope.get_unix_time_ms();
-        if !(now_ms + 1..=time_ms).contains(&self.reminder_time_ms) {
-            self.write_reminder(scope, time_ms.max(now_ms)).await?;
+        let (now_ms, old_time_ms) = (scope.get_unix_time_ms(), self.reminder_time_ms);
+        if !(now_ms + 1..=time_ms).contains(&old_time_ms) {
+            return self.write_reminder(scope, time_ms.max(now_ms)).await;
         }
+        // A node whose clock is ahead may have deleted the old reminder, or be about to.
+        self.write_reminder(scope, old_time_ms - 1).await?;
+        let deletion = DeletionRequest::Key(format_reminder_key(scope, old_time_ms));
+        let _ = scope.get_context().deletion_queue.send(deletion);
         Ok(())
     }
 

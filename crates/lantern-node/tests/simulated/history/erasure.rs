@@ -1,5 +1,7 @@
 //! History leaves the bucket when it expires or is purged.
 
+use std::time::Duration;
+
 use lantern_api::{TenantGeneration, TenantOperation::*};
 use lantern_bucket::FaultProfile;
 use serde_json::json;
@@ -48,6 +50,26 @@ async fn history_expires_without_requests_for_idle_and_for_deleted_tenants() {
         sleep_seconds(ERASURE_SECONDS).await;
         assert_eq!(tenant.cluster.store.inspect_keys("expiry/"), Vec::<String>::new());
         assert_eq!(tenant.list_ids(json!({})).await, expected_ids);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_expires_although_a_node_with_a_fast_clock_handles_its_reminder() {
+    const RETENTION_SECONDS: u64 = 480;
+    // The names decide which node owns the tenant, and which one handles the reminders.
+    for (name, fast_node_index) in [("a", 0), ("a", 1), ("b", 0), ("b", 1), ("c", 0), ("c", 1)] {
+        let tenant = TestTenant::start(RETENTION_SECONDS).await.with_name(name);
+        tenant.cluster.start_nodes([1]).await;
+        let fast_time = tenant.cluster.runtime.get_unix_time() + Duration::from_secs(600);
+        tenant.cluster.get_node(fast_node_index).process.set_unix_time(fast_time);
+        tenant.call_operation(PutSchema, json!({})).await;
+        for operation in ["upsert", "delete"] {
+            tenant.commit_operations([json!({"op": operation, "id": SECRET_ID})]).await;
+        }
+        tenant.call_operation(Compact, json!({})).await;
+        assert!(tenant.is_stored(SECRET_ID));
+        sleep_seconds(600 + RETENTION_SECONDS + RETENTION_SECONDS / 4 + ERASURE_SECONDS).await;
+        assert!(!tenant.is_stored(SECRET_ID), "tenant {name}, node{fast_node_index}");
     }
 }
 
