@@ -24,9 +24,10 @@ use crate::{
     scope::TenantScope,
 };
 
-/// The time between the last two listings of a deleted tenant. No other pass follows, so it is not
-/// an option: it must exceed the lag of listings plus the lifetime of an abandoned PUT.
-const FINAL_LISTING_DELAY: Duration = Duration::from_secs(480);
+/// The delays of a deleted tenant's last listings. No other pass follows, so they are not options:
+/// their sum must exceed the lag of listings plus the 15 minutes for which S3 accepts a signed PUT.
+const FINAL_LISTING_DELAYS: [Duration; 3] =
+    [Duration::from_secs(480), Duration::from_secs(240), Duration::from_secs(240)];
 const LISTING_RETRY_DELAY: Duration = Duration::from_secs(30);
 const PREDECESSOR_READ_CONCURRENCY: usize = 16;
 
@@ -102,7 +103,7 @@ impl TenantContext {
             context.store.cache.remove_prefix(&format_object_prefix(&tenant)).await;
             // Later passes find what a stale listing has missed and what was still being uploaded.
             let delay = context.options.orphan_collection_delay;
-            for delay in [Duration::ZERO, delay, FINAL_LISTING_DELAY] {
+            for delay in [Duration::ZERO, delay].into_iter().chain(FINAL_LISTING_DELAYS) {
                 tokio::time::sleep(delay).await;
                 let keys = loop {
                     match context.list_erased_objects(&tenant, epoch, &state).await {

@@ -9,7 +9,7 @@ use lantern_log::{LogError, StoredManifest};
 use super::Ownership;
 
 /// The last pass over a deleted tenant's objects has finished after this long.
-const TOMBSTONE_COLLECTION_TIME: Duration = Duration::from_secs(900);
+const TOMBSTONE_COLLECTION_TIME: Duration = Duration::from_secs(1380);
 
 impl Ownership {
     /// Deletes what the owner of a deleted tenant may have left, once for each tombstone.
