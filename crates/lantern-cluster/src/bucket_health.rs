@@ -126,7 +126,7 @@ impl Cluster {
             *test_task = None;
             result.transpose()
         };
-        let (read_result, test_result) = tokio::join!(self.read_list(), finish_test);
+        let (read_result, test_result) = tokio::join!(self.update_list(|_| {}), finish_test);
         test_result?;
         read_result.map(drop)
     }

@@ -104,6 +104,8 @@ pub struct Cluster(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub local: Peer,
     pub database_id: String,
+    /// Whether the database had no id when this node started.
+    pub is_new_database: bool,
     pub options: ClusterOptions,
     pub runtime: Runtime,
     pub bucket: Bucket,
@@ -170,12 +172,13 @@ impl Cluster {
         bucket: Bucket,
         transport: Arc<dyn PeerTransport>,
     ) -> Result<Self, ClusterError> {
-        let database_id = load_or_create_database_id(&bucket, &runtime).await?;
+        let (database_id, is_new_database) = load_or_create_database_id(&bucket, &runtime).await?;
         let mut state = State::default();
         state.bucket.last_trouble_time = runtime.now();
         let cluster = Self(Arc::new(Shared {
             local,
             database_id,
+            is_new_database,
             options,
             runtime,
             bucket,

@@ -75,23 +75,26 @@ fn is_intact(id: &str) -> bool {
     id.get(..32).is_some_and(|digits| append_checksum(digits) == id)
 }
 
+/// Also returns whether the database had no id when this call started.
 pub(crate) async fn load_or_create_database_id(
     bucket: &Bucket,
     runtime: &Runtime,
-) -> Result<String, ClusterError> {
+) -> Result<(String, bool), ClusterError> {
+    let mut is_new = false;
     loop {
         let (refusal, stored_id) = futures::join!(refuse_backup(bucket), read_database_id(bucket));
         refusal?;
         if let Some(id) = stored_id? {
             refuse_incomplete_restore(&id)?;
-            return Ok(id);
+            return Ok((id, is_new));
         }
+        is_new = true;
         refuse_leftover_objects(bucket).await?;
         let id = create_database_id("", runtime);
         let outcome =
             bucket.create(DATABASE_ID_KEY, id.clone().into_bytes(), Priority::Log).await?;
         if outcome != CreateOutcome::Exists {
-            return Ok(id);
+            return Ok((id, is_new));
         }
     }
 }

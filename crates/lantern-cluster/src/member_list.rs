@@ -105,6 +105,13 @@ impl MemberList {
         self.members.iter().find(|member| member.peer.id == id)
     }
 
+    /// Requests a sweep for the members and streams that only a lost list named.
+    pub fn add_lost_members(&mut self) {
+        if !self.evicted_nodes.contains(&NodeId::LOST_MEMBERS) {
+            self.evicted_nodes.push(NodeId::LOST_MEMBERS);
+        }
+    }
+
     pub fn find_member_mut(&mut self, id: NodeId) -> Option<&mut Member> {
         self.members.iter_mut().find(|member| member.peer.id == id)
     }

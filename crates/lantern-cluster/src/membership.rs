@@ -112,12 +112,22 @@ impl Cluster {
         Ok(())
     }
 
-    /// The last known list stands in for a missing or corrupt object.
+    /// Returns the last known list, which stands in for a missing or corrupt object. That may have
+    /// named other members and streams, so the result requests a sweep.
+    fn create_substitute_list(&self) -> MemberList {
+        let mut list = self.0.state.lock().list.clone();
+        list.add_lost_members();
+        list
+    }
+
     pub(crate) async fn read_list(&self) -> Result<(MemberList, Option<Etag>), ClusterError> {
         let start_times_ms = self.read_clocks_ms();
         let (list, etag) = match self.0.bucket.get(MEMBER_LIST_KEY, Priority::Log).await? {
             Some(object) => (self.load_list(&object.bytes)?, Some(object.etag)),
-            None => (self.0.state.lock().list.clone(), None),
+            None if self.0.is_new_database && self.0.state.lock().list.version == 0 => {
+                (MemberList::default(), None)
+            }
+            None => (self.create_substitute_list(), None),
         };
         let is_member = list.find_member(self.0.local.id).is_some();
         // Only the list of this node's database can name it, so a member needs no other request.
@@ -146,11 +156,7 @@ impl Cluster {
             Ok(list) if self.0.state.lock().list.version == 0 => return Ok(list),
             Ok(_) | Err(MemberListError::Corrupt) => {
                 tracing::warn!(key = MEMBER_LIST_KEY, "corrupt object; the next write replaces it");
-                let mut list = self.0.state.lock().list.clone();
-                if !list.evicted_nodes.contains(&NodeId::LOST_MEMBERS) {
-                    list.evicted_nodes.push(NodeId::LOST_MEMBERS);
-                }
-                return Ok(list);
+                return Ok(self.create_substitute_list());
             }
         };
         self.discard_list();
@@ -164,10 +170,17 @@ impl Cluster {
     ) -> Result<MemberList, ClusterError> {
         let runtime = &self.0.runtime;
         for attempt in 0..MAX_UPDATE_ATTEMPT_COUNT {
+            let (previous_version, previous_nonce) = {
+                let state = self.0.state.lock();
+                (state.list.version, state.list.nonce)
+            };
             let (stored, etag) = self.read_list().await?;
             let mut list = stored.clone();
             edit(&mut list);
-            if list == stored {
+            // Members install only higher versions, so the replacement of a lost list must get one.
+            if stored.version <= previous_version && stored.nonce != previous_nonce {
+                list.add_lost_members();
+            } else if list == stored {
                 return Ok(list);
             }
             // The wall clock keeps versions rising after the object was lost or corrupt.

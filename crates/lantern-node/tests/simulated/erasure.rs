@@ -177,6 +177,37 @@ async fn streams_that_only_a_damaged_member_list_named_are_erased() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn erasure_that_was_pending_outlasts_the_loss_of_the_member_list() {
+    for layout in LAYOUTS {
+        let cluster = start_cluster(layout).await;
+        assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
+        cluster.kill_node(0);
+        assert_ne!(list_keys_with_secret(&cluster, ""), [""; 0]);
+        cluster.store.overwrite_object("cluster/members", None);
+        cluster.start_nodes([0]).await;
+        sleep_seconds(890).await;
+        assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0], "{layout:?}");
+        cluster.kill_node(0);
+    }
+}
+
+/// S3 accepts a request for 15 minutes after it was signed.
+#[tokio::test(start_paused = true)]
+async fn run_that_lands_while_its_signature_is_valid_is_erased() {
+    for (landing_seconds, erasure_seconds) in [(780, 900), (900, 1140)] {
+        let cluster = start_cluster(Layout::Shared).await;
+        let key = list_keys_with_secret(&cluster, "runs/").remove(0);
+        let content = cluster.store.inspect_object(&key);
+        assert_eq!(cluster.call_operation(0, "lab", Delete).await.status, 200);
+        sleep_seconds(landing_seconds).await;
+        cluster.store.overwrite_object(&key, content);
+        sleep_seconds(erasure_seconds - landing_seconds).await;
+        assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0], "after {landing_seconds} s");
+        cluster.kill_node(0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_owner_stops_when_its_damaged_manifest_is_erased() {
     for layout in LAYOUTS {
         for node_index in 0..2 {

@@ -1,6 +1,7 @@
 //! Crashes, pauses, partitions and bucket outages under load. Times are virtual.
 
 mod detection;
+mod member_list;
 
 use std::{collections::BTreeSet, time::Duration};
 
