@@ -18,10 +18,13 @@ pub(super) struct PatternState {
     lengths: [u128; 3],
     /// The lengths that entry `k + 1` gets if the next character completes a transposition.
     transpositions: [u128; 2],
+    /// The same for entry 2 and a transposition across one removed character of the text.
+    gap_transpositions: u128,
 }
 
 impl PatternState {
-    pub const START: Self = Self { lengths: [0b1, 0b11, 0b111], transpositions: [0; 2] };
+    pub const START: Self =
+        Self { lengths: [0b1, 0b11, 0b111], transpositions: [0; 2], gap_transpositions: 0 };
 }
 
 impl WordPattern {
@@ -49,6 +52,12 @@ impl WordPattern {
             next.lengths[k + 1] =
                 (old[k + 1] << 1 & mask | edited) & ((2 << self.character_count) - 1);
             next.transpositions[k] = old[k] << 2 & mask;
+        }
+        if self.max_edit_count == 2 {
+            // The second edit inserts or removes a character between the two transposed ones.
+            next.transpositions[1] |= state.transpositions[0];
+            next.lengths[2] |= state.gap_transpositions & mask << 2;
+            next.gap_transpositions = old[0] << 3 & mask;
         }
         (next.lengths[self.max_edit_count] != 0).then_some(next)
     }

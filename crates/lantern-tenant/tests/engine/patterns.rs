@@ -98,3 +98,27 @@ async fn word_limit_precedes_the_patterns_of_highlighted_fields() {
     request["queries"][0]["highlight"] = json!(["body", "undeclared"]);
     assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
 }
+
+#[tokio::test(start_paused = true)]
+async fn fuzzy_allows_an_edit_between_two_transposed_characters() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({"body": "lumberjack"}))])).await;
+    // The last three need a third edit.
+    let cases = [
+        ("lumexbrjack", 1),
+        ("lumrbjack", 1),
+        ("lumexxbrjack", 0),
+        ("lumrxbjacc", 0),
+        ("xumrbjack", 0),
+    ];
+    for _ in 0..2 {
+        for (query, expected_count) in cases {
+            assert_eq!(
+                search_rows(&owner, query, &["fuzzy"]).await.len(),
+                expected_count,
+                "{query}"
+            );
+        }
+        owner.tenant.checkpoint().await.unwrap();
+    }
+}

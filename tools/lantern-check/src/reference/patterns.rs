@@ -54,7 +54,7 @@ impl<'a> Patterns<'a> {
         Some(
             prefixes
                 .chain([&*form])
-                .any(|form| strsim::osa_distance(&typed, form) <= max_edit_count),
+                .any(|form| strsim::damerau_levenshtein(&typed, form) <= max_edit_count),
         )
     }
 
