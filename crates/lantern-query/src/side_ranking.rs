@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use lantern_api::limits::MAX_RESULT_COUNT;
-use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, TextQuery, VectorQuery};
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, MatchMode, TextQuery, VectorQuery};
 use lantern_scheduler::StageTimer;
 
 use crate::deferred_filter::DeferredFilter;
@@ -32,6 +32,11 @@ pub(crate) enum SideQuery<'a> {
 }
 
 impl SideQuery<'_> {
+    /// Returns whether [`Self::find_hits`] omits the ties of its last row, since each costs a read.
+    fn omits_ties(self) -> bool {
+        matches!(self, Self::Text(text) if text.has_patterns() && text.match_mode == MatchMode::Phrase)
+    }
+
     /// Returns the best `limit` rows in `allowed` and their ties, at most `limit` from each part.
     pub async fn find_hits(
         self,
@@ -65,7 +70,7 @@ pub(crate) struct SideRanking<'a> {
     /// Whether `rows` is in rank order. A single batch stays unordered and keeps the ties of its last
     /// row, because ordering ties may have to read ids.
     pub is_ordered: bool,
-    /// Rows that score above an earlier batch, which missed them. Inserting them would change that
+    /// Rows that rank within an earlier batch, which missed them. Inserting them would change that
     /// batch, so a vector search returns them only if it would otherwise not be full.
     missed_rows: RankedRows,
     /// The sum of the batch sizes.
@@ -111,6 +116,10 @@ impl<'a> SideRanking<'a> {
     ) -> Result<(), ApiError> {
         if self.requested_count == 0 {
             self.rows = self.search_batch(execution, allowed, depth, hit_use).await?;
+            // In the order of their locations, the first rows of a partial tie would depend on `depth`.
+            if self.query.omits_ties() {
+                Box::pin(self.order_rows(execution)).await?;
+            }
         }
         while !self.is_exhausted && self.requested_count - self.missed_rows.len() < depth {
             Box::pin(self.append_batch(execution, allowed, depth, hit_use)).await?;
@@ -133,6 +142,14 @@ impl<'a> SideRanking<'a> {
         rows
     }
 
+    async fn order_rows(&mut self, execution: &Execution<'_>) -> Result<(), ApiError> {
+        if !std::mem::replace(&mut self.is_ordered, true) {
+            keep_first_by_id(execution, &mut self.rows, self.requested_count, compare_scores)
+                .await?;
+        }
+        Ok(())
+    }
+
     async fn append_batch(
         &mut self,
         execution: &Execution<'_>,
@@ -140,18 +157,19 @@ impl<'a> SideRanking<'a> {
         depth: usize,
         hit_use: HitUse<'_>,
     ) -> Result<(), ApiError> {
-        if !std::mem::replace(&mut self.is_ordered, true) {
-            keep_first_by_id(execution, &mut self.rows, self.requested_count, compare_scores)
-                .await?;
-        }
+        self.order_rows(execution).await?;
         let mut unranked = RowSet::new(allowed.parts.clone(), &execution.budget)?;
         self.rows.iter().chain(&self.missed_rows).for_each(|row| unranked.set(row.1, false));
         let batch_size = self.get_batch_size(depth);
         let mut batch = self.search_batch(execution, &unranked, depth, hit_use).await?;
         keep_first_by_id(execution, &mut batch, batch_size, compare_scores).await?;
         execution.budget.consume(size_of_val(batch.as_slice()))?;
-        if let (HitUse::Results, Some((last_score, _))) = (hit_use, self.rows.last()) {
-            let missed_count = batch.partition_point(|(score, _)| score > last_score);
+        if let (HitUse::Results, Some(&last_row)) = (hit_use, self.rows.last()) {
+            let mut tie = vec![last_row];
+            tie.extend(batch.iter().filter(|row| row.0 == last_row.0));
+            keep_first_by_id(execution, &mut tie, usize::MAX, compare_scores).await?;
+            let missed_count = batch.partition_point(|row| row.0 > last_row.0)
+                + tie.iter().take_while(|row| row.1 != last_row.1).count();
             self.missed_rows.extend(batch.drain(..missed_count));
         }
         self.rows.append(&mut batch);

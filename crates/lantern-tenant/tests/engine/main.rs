@@ -27,6 +27,7 @@ mod resources;
 mod schema;
 mod storage_quota;
 mod support;
+mod tied_scores;
 mod transactions;
 mod values;
 mod vector_data;
