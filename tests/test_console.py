@@ -288,6 +288,97 @@ def test_deletion_is_found_and_undone_behind_a_proxy(open_console, proxy_url, pa
     expect(get_statistic(page, "History size").locator("data")).to_have_text(POSITIVE_NUMBER)
 
 
+def get_change_rows(page):
+    return get_section(page, "Changes").locator("tbody tr")
+
+
+def test_changes_count_only_rows_that_existed(open_console, cluster, papers):
+    papers.put_settings({"retention_seconds": 3600})
+    papers.commit(Transaction().delete_where({"$id": "a"}).delete("a").delete("b").delete("b").delete("x"))
+    papers.commit(Transaction().delete("a"))
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/changes?deletions=1")
+    expected_texts = ["may have deleted edges", "2 rows deletedmay have deleted edges"]
+    expect(get_change_rows(page).locator("td:nth-child(3)")).to_have_text(expected_texts)
+
+
+def test_changes_include_the_oldest_position_after_an_expiry(open_console, cluster, papers):
+    papers.put_settings({"retention_seconds": 3600})
+    expired_position = papers.get_history()["earliest_position"]
+    papers.commit(Transaction().upsert("e", {}))
+    papers.compact(purge=True)
+    papers.commit(Transaction().delete("a"))
+    stale_history = papers.get_history() | {"earliest_position": expired_position}
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/rows")
+    page.route("**/history", lambda route: route.fulfill(json=stale_history))
+    page.get_by_role("tab", name="Changes").click()
+    expect(get_change_rows(page)).to_contain_text(["1 row deleted"])
+    expect(page.get_by_role("button", name="Show earlier changes")).to_have_count(0)
+
+
+def test_undo_shows_the_commits_since_the_list_was_loaded(open_console, cluster, papers):
+    papers.put_settings({"retention_seconds": 3600})
+    papers.commit(Transaction().delete("a"))
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/changes")
+    rows = get_change_rows(page)
+    expect(rows).to_have_count(1)
+    papers.commit(Transaction().upsert("e", {}))
+    rows.get_by_role("link", name="Undo").click()
+    expect(rows).to_have_count(2)
+    position = papers.commit(Transaction().upsert("f", {}))["position"]
+    expect(page.get_by_role("region", name="Undo the change")).to_contain_text(f"now at position {position}")
+
+
+def test_undo_names_the_scopes_of_a_copy(open_console, cluster, papers):
+    papers.put_settings({"retention_seconds": 3600})
+    position = papers.commit(Transaction().delete("a"))["position"]
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/changes?undo={position}")
+    undo = page.get_by_role("region", name="Undo the change")
+    expect(undo).to_contain_text("read on this tenant and admin on the new one")
+
+
+def test_until_includes_the_changes_of_its_second(open_console, cluster, papers):
+    papers.put_settings({"retention_seconds": 3600})
+    position = papers.commit(Transaction().delete("a"))["position"]
+    time.sleep(1.1)
+    papers.commit(Transaction().upsert("e", {}))
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/changes")
+    expect(get_change_rows(page)).to_have_count(2)
+    change_time = papers.get_changes(position - 1)["changes"][0]["time"]
+    local_time = page.evaluate("(time) => new Date(time).toLocaleString('sv').replace(' ', 'T')", change_time)
+    page.get_by_label("Until").fill(local_time.removesuffix(":00"))
+    expect(get_change_rows(page)).to_have_text([re.compile("1 row deleted")])
+
+
+def test_tenant_list_follows_creations_and_deletions(open_console, cluster, tenant):
+    page = open_console(cluster.urls[0], f"#/tenants?search={tenant.name}")
+    expect(page.get_by_text("No tenant matches")).to_be_visible()
+    tenant.put_schema()
+    expect(page.get_by_role("link", name=tenant.name)).to_be_visible()
+    tenant.put_settings({"retention_seconds": 3600})
+    tenant.delete()
+    expect(get_section(page, "Deleted tenants")).to_contain_text(tenant.name)
+    expect(page.get_by_text("No tenant matches")).to_be_visible()
+
+
+def test_filter_value_beyond_the_float_range_is_text(open_console, cluster, tenant):
+    tenant.put_schema()
+    tenant.commit(Transaction().upsert("a", {"hash": "1234e567"}).upsert("b", {"hash": None}))
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/rows?field=hash&value=1234e567")
+    expect(page.locator(".row-id")).to_have_text(["a"])
+
+
+def test_large_float_is_found_by_its_displayed_value(open_console, cluster, tenant):
+    tenant.put_schema()
+    tenant.commit(Transaction().upsert("a", {"time": 1.7672256001234568e18}).upsert("b", {}))
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/rows")
+    displayed_value = page.locator("dd").inner_text()
+    page.get_by_role("button", name="Add filter").click()
+    page.get_by_placeholder("Field, or $id").fill("time")
+    page.get_by_label("Filter value").fill(displayed_value)
+    page.keyboard.press("Enter")
+    expect(page.locator(".row-id")).to_have_text(["a"])
+
+
 def test_overview_follows_the_tenant_or_is_marked_stale(open_console, cluster, papers):
     page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
     history, notice = get_section(page, "History"), page.get_by_text("These figures are stale")

@@ -38,8 +38,12 @@ export function submitLink(tenant: string, link: string): void {
   else openLink(link);
 }
 
-export function useTenantList(): UseQueryResult<CompleteTenantList> {
-  return useQuery({ queryKey: ["tenants"], queryFn: ({ signal }) => fetchTenantList(signal) });
+export function useTenantList(isPolled = false): UseQueryResult<CompleteTenantList> {
+  return useQuery({
+    queryKey: ["tenants"],
+    queryFn: ({ signal }) => fetchTenantList(signal),
+    refetchInterval: isPolled && TENANT_POLL_INTERVAL_MS,
+  });
 }
 
 async function fetchTenantList(signal: AbortSignal): Promise<CompleteTenantList> {

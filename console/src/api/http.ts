@@ -68,9 +68,9 @@ export function runQueries(
   tenant: string,
   queries: object[],
   signal: AbortSignal,
-  at_time?: string,
+  snapshot: { at_time?: string; at_position?: number } = {},
 ): Promise<QueryResponse> {
-  return fetchJson(getTenantPath(tenant, "/query"), signal, stringifyJson({ queries, at_time }));
+  return fetchJson(getTenantPath(tenant, "/query"), signal, stringifyJson({ queries, ...snapshot }));
 }
 
 export function isForbidden(error: unknown): boolean {

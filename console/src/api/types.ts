@@ -165,5 +165,6 @@ export interface Change {
   position: number;
   time: string;
   request_id?: string;
-  operations: { op: string }[];
+  operations: { op: string; id?: string }[];
+  resolutions?: { operation: { op: string }; start: number; end: number }[];
 }

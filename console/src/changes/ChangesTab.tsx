@@ -3,7 +3,7 @@ import { useInfiniteQuery } from "@tanstack/react-query";
 import type { ReactNode } from "react";
 
 import { useTenantResource } from "../api/hooks";
-import type { Tenant } from "../api/types";
+import type { HistoryRange, Tenant } from "../api/types";
 import { Command } from "../components/Command";
 import { DataTable, type Column } from "../components/DataTable";
 import { Identifier } from "../components/Identifier";
@@ -25,7 +25,8 @@ const DELETION_OPTIONS = [
 const OPERATION_LABELS = [
   { name: "delete", noun: "row", verb: "deleted", color: "red" },
   { name: "drop_field", noun: "field", verb: "dropped", color: "red" },
-  { name: "delete_edges", noun: "edge deletion", verb: "", color: "orange" },
+  // The feed does not record how many edges a deletion matched.
+  { name: "delete_edges", verb: "may have deleted edges", color: "orange" },
   { name: "upsert", noun: "row", verb: "upserted", color: "blue" },
   { name: "patch", noun: "row", verb: "patched", color: "blue" },
   { name: "upsert_edge", noun: "edge", verb: "upserted", color: "teal" },
@@ -38,9 +39,9 @@ function renderOperations({ time, counts }: ChangeSummary): ReactNode {
     <Group gap={4}>
       {OPERATION_LABELS.map(
         ({ name, noun, verb, color }) =>
-          counts[name] && (
+          !!counts[name] && (
             <Badge key={name} variant="light" color={color} miw="max-content">
-              {formatCount(counts[name], noun)} {verb}
+              {noun ? `${formatCount(counts[name], noun)} ${verb}` : verb}
             </Badge>
           ),
       )}
@@ -48,14 +49,21 @@ function renderOperations({ time, counts }: ChangeSummary): ReactNode {
   );
 }
 
+/** Returns the last millisecond of the second `localTime`, or undefined if that is empty or not yet past. */
+function getEndOfSecond(localTime: string): string | undefined {
+  const timeMs = new Date(localTime).setMilliseconds(999);
+  return timeMs < Date.now() ? new Date(timeMs).toISOString() : undefined;
+}
+
 export function ChangesTab({ tenant: { name }, parameters }: TabProps): ReactNode {
   const { deletions = "0", until = "", undo } = Object.fromEntries(parameters);
   const createLink = (change: Record<string, string>): string =>
     createTenantLink(name, "changes", { deletions, until, ...change });
   const query = useInfiniteQuery({
-    queryKey: ["tenant", name, "changes", deletions, until],
+    // A rollback also undoes the commits since the list was loaded, so `undo` reloads the list.
+    queryKey: ["tenant", name, "changes", deletions, until, undo],
     queryFn: ({ pageParam, signal }) =>
-      scanChanges(name, pageParam ?? (until ? new Date(until).toISOString() : undefined), Number(deletions), signal),
+      scanChanges(name, pageParam ?? getEndOfSecond(until), Number(deletions), signal),
     initialPageParam: undefined as number | undefined,
     getNextPageParam: ({ start, history }) => (start > history.earliest_position ? start : undefined),
   });
@@ -130,6 +138,7 @@ export function ChangesTab({ tenant: { name }, parameters }: TabProps): ReactNod
 
 function UndoCommands({ name, position }: { name: string; position: number }): ReactNode {
   const earlierState = useTenantResource<Tenant>(name, `/history/${position - 1}`, false);
+  const history = useTenantResource<HistoryRange>(name, "/history");
   const command = `rollback --tenant ${name} --position ${position - 1}`;
   return (
     <Section
@@ -142,9 +151,13 @@ function UndoCommands({ name, position }: { name: string; position: number }): R
             <Text size="sm">
               This returns the tenant to its {formatCount(row_count, "row")} at position {position - 1}.{" "}
               <strong>It also undoes every later change</strong>, and can be undone itself.
+              {history.isSuccess && ` The tenant is now at position ${history.data.position}.`}
             </Text>
             <Command text={command} />
-            <Text size="sm">This puts that state into a new tenant instead, and leaves this one as it is:</Text>
+            <Text size="sm">
+              This puts that state into a new tenant instead, and leaves this one as it is. It needs the scope read on
+              this tenant and admin on the new one:
+            </Text>
             <Command text={`${command} --as ${name.slice(0, 100)}-at-${position - 1}`} />
           </Stack>
         )}

@@ -7,6 +7,7 @@ const PAGE_SIZE = 20;
 const MAX_WINDOW_SIZE = 1000;
 /** The feed holds whole rows, so one scan ends after this many positions. */
 const MAX_SCAN_LENGTH = 10_000;
+const ID_BATCH_SIZE = 1000;
 
 export interface ChangeSummary {
   position: number;
@@ -15,6 +16,8 @@ export interface ChangeSummary {
   requestId?: string;
   /** By the name of the operation. */
   counts: Partial<Record<string, number>>;
+  /** The ids among `counts.delete` that may have had no row. */
+  unverifiedIds: string[];
 }
 
 export interface ScanResult {
@@ -28,13 +31,40 @@ export interface ScanResult {
 
 /** Deleted edges, a dropped field and a replaced state have no row count, and count as one. */
 function countDeletions({ time, counts }: ChangeSummary): number {
-  return counts.delete ?? Number(Boolean(!time || counts.delete_edges || counts.drop_field));
+  return counts.delete || Number(Boolean(!time || counts.delete_edges || counts.drop_field));
 }
 
-function summarizeChange({ position, time, request_id, operations }: Change): ChangeSummary {
+function collectDeletedIds(operations: Change["operations"]): Set<string> {
+  return new Set(operations.flatMap(({ op, id }) => (op === "delete" && id !== undefined ? [id] : [])));
+}
+
+function summarizeChange({ position, time, request_id, operations, resolutions = [] }: Change): ChangeSummary {
   const counts: ChangeSummary["counts"] = {};
   for (const { op } of operations) counts[op] = (counts[op] ?? 0) + 1;
-  return { position, time, requestId: request_id, counts };
+  const deletedIds = collectDeletedIds(operations);
+  const matchedIds = collectDeletedIds(
+    resolutions.flatMap(({ operation, start, end }) =>
+      operation.op === "delete_where" ? operations.slice(start, end) : [],
+    ),
+  );
+  counts.delete = deletedIds.size;
+  return {
+    position,
+    time,
+    requestId: request_id,
+    counts,
+    unverifiedIds: [...deletedIds].filter((id) => !matchedIds.has(id)),
+  };
+}
+
+/** Subtracts the ids that had no row before `change` from its count of deleted rows. */
+async function verifyDeletedRows(tenant: string, change: ChangeSummary, signal: AbortSignal): Promise<void> {
+  while (change.unverifiedIds.length > 0) {
+    const ids = change.unverifiedIds.splice(-ID_BATCH_SIZE);
+    const query = { type: "count", filter: { $id: { $in: ids } } };
+    const { results } = await runQueries(tenant, [query], signal, { at_position: change.position - 1 });
+    change.counts.delete = (change.counts.delete ?? 0) - ids.length + (results[0]?.count ?? 0);
+  }
 }
 
 async function readWindow(tenant: string, after: number, end: number, signal: AbortSignal): Promise<ChangeSummary[]> {
@@ -48,7 +78,7 @@ async function readWindow(tenant: string, after: number, end: number, signal: Ab
     } catch (error) {
       const position = error instanceof ApiError && error.details.resume_position;
       if (typeof position !== "number") throw error;
-      changes.push({ position, counts: {} });
+      changes.push({ position, counts: {}, unverifiedIds: [] });
       after = position;
     }
   }
@@ -65,22 +95,35 @@ export async function scanChanges(
   const history = await fetchJson<HistoryRange>(getTenantPath(tenant, "/history"), signal);
   const end =
     typeof until === "string"
-      ? (await runQueries(tenant, [{ type: "count" }], signal, until)).position
+      ? (await runQueries(tenant, [{ type: "count" }], signal, { at_time: until })).position
       : (until ?? history.position);
-  const minStart = Math.max(history.earliest_position, end - MAX_SCAN_LENGTH);
+  let minStart = Math.max(history.earliest_position, end - MAX_SCAN_LENGTH);
   const changes: ChangeSummary[] = [];
   let start = end;
-  for (let size = PAGE_SIZE; start > minStart && changes.length < PAGE_SIZE; size = MAX_WINDOW_SIZE) {
+  let size = PAGE_SIZE;
+  while (start > minStart) {
     const after = Math.max(minStart, start - size);
     try {
-      const summaries = await readWindow(tenant, after, start, signal);
-      changes.push(...summaries.filter((change) => countDeletions(change) >= minDeletionCount).reverse());
+      for (const change of (await readWindow(tenant, after, start, signal)).reverse()) {
+        if (countDeletions(change) < minDeletionCount) continue;
+        if (changes.length === PAGE_SIZE) return { changes, start: change.position, end, history };
+        await verifyDeletedRows(tenant, change, signal);
+        if (countDeletions(change) >= minDeletionCount) changes.push(change);
+        start = change.position - 1;
+      }
+      [start, size] = [after, MAX_WINDOW_SIZE];
+      if (changes.length === PAGE_SIZE) break;
     } catch (error) {
-      // The oldest positions may have expired meanwhile, or a quota may refuse the next page.
+      if (error instanceof ApiError && error.details.code === "snapshot_expired") {
+        // `after` has expired during the scan, but later positions of its window may be retained.
+        history.earliest_position = minStart = after + 1;
+        size = Math.ceil((start - after) / 2);
+        continue;
+      }
+      // A quota may refuse the next page.
       if (start < end) break;
       throw error;
     }
-    start = after;
   }
-  return { changes: changes.slice(0, PAGE_SIZE), start: changes[PAGE_SIZE]?.position ?? start, end, history };
+  return { changes, start, end, history };
 }

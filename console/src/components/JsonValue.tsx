@@ -1,6 +1,6 @@
 import { Fragment, type ReactNode } from "react";
 
-import type { Json } from "../api/json";
+import { formatJsonNumber, type Json } from "../api/json";
 import type { HighlightRange } from "../api/types";
 
 /** A whole value. Strings have quotes, and each type has its own colour. */
@@ -36,7 +36,7 @@ function isContainer(value: Json): value is Extract<Json, object> {
 function renderJson(value: Json, indent: string): ReactNode {
   if (typeof value === "string") return <span className="json-string">{JSON.stringify(value)}</span>;
   if (typeof value === "number" || typeof value === "bigint")
-    return <span className="json-number">{String(value)}</span>;
+    return <span className="json-number">{formatJsonNumber(value)}</span>;
   if (!isContainer(value)) return <span className="json-keyword">{String(value)}</span>;
   const isArray = Array.isArray(value);
   const isMultiline = Object.values(value).some(isContainer);

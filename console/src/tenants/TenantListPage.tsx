@@ -10,7 +10,7 @@ import { Command } from "../components/Command";
 import { DataTable, type Column } from "../components/DataTable";
 import { Identifier } from "../components/Identifier";
 import { PolledContent } from "../components/PolledContent";
-import { QueryView } from "../components/QueryView";
+import { PendingResult } from "../components/QueryView";
 import { Section } from "../components/Section";
 import { TenantLink } from "../components/TenantLink";
 import { formatBytes, formatCount, formatHost, formatNumber, formatTime, NO_VALUE } from "../format";
@@ -75,7 +75,7 @@ export const TenantListPage = memo(function TenantListPage({
 }: {
   opensOnlyTenant: boolean;
 }): ReactNode {
-  const list = useTenantList();
+  const list = useTenantList(true);
   const names = list.data?.names ?? [];
   const { parameters } = useRoute();
   const search = parameters.get("search") ?? "";
@@ -104,26 +104,25 @@ export const TenantListPage = memo(function TenantListPage({
         value={search}
         onChange={(event) => showPage(event.target.value, 1)}
       />
-      <QueryView query={list}>
-        {() => (
-          <Paper withBorder p="md">
-            <TenantTable names={matches.slice((page - 1) * PAGE_SIZE, page * PAGE_SIZE)} />
-            <Group justify="space-between" mt="sm">
-              <Text size="sm" c="dimmed">
-                {formatCount(matches.length, "tenant")}
-              </Text>
-              <Pagination
-                size="sm"
-                hideWithOnePage
-                withControls={false}
-                total={pageCount}
-                value={page}
-                onChange={(next) => showPage(search, next)}
-              />
-            </Group>
-          </Paper>
-        )}
-      </QueryView>
+      {!list.isSuccess && <PendingResult error={list.error} />}
+      {list.data && (
+        <Paper withBorder p="md">
+          <TenantTable names={matches.slice((page - 1) * PAGE_SIZE, page * PAGE_SIZE)} />
+          <Group justify="space-between" mt="sm">
+            <Text size="sm" c="dimmed">
+              {formatCount(matches.length, "tenant")}
+            </Text>
+            <Pagination
+              size="sm"
+              hideWithOnePage
+              withControls={false}
+              total={pageCount}
+              value={page}
+              onChange={(next) => showPage(search, next)}
+            />
+          </Group>
+        </Paper>
+      )}
       {deletedMatches.length > 0 && (
         <Section title="Deleted tenants" note="Open one for the command that restores it">
           <DataTable columns={DELETED_COLUMNS} items={deletedMatches} maxHeight={400} />

@@ -1,6 +1,7 @@
 //! `lantern changes`: reads the change feed backwards, in windows of positions, and prints counts.
 
 use std::{
+    collections::BTreeSet,
     io::{self, Write},
     time::SystemTime,
 };
@@ -9,8 +10,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use lantern_api::{
-    ChangeOperation, ChangesRequest, CommittedChange, CountQuery, ErrorCode, Operation, Position,
-    Query, QueryRequest, SchemaOperation, VectorEncoding, format_time_ms, parse_time_ms,
+    ChangeOperation, ChangesRequest, CommittedChange, Condition, CountQuery, ErrorCode, Filter,
+    ID_FIELD, Operation, Position, Query, QueryRequest, SchemaOperation, VectorEncoding,
+    format_time_ms, parse_time_ms,
 };
 use lantern_client::{Error, TenantClient};
 use serde::Serialize;
@@ -18,13 +20,14 @@ use serde::Serialize;
 use crate::output::{print_json, print_table};
 
 const MAX_WINDOW_SIZE: u64 = 1000;
+const ID_BATCH_SIZE: usize = 1000;
 
 /// The feed holds whole rows, so a search without `--since` ends after this many positions.
 const DEFAULT_SCAN_LENGTH: u64 = 100_000;
 
 #[derive(Args)]
 pub struct ChangesArguments {
-    /// List only changes that delete rows or edges or drop a field; with a value, at least that many rows
+    /// List only changes that delete rows, drop a field or may delete edges; with a value, at least that many rows
     #[arg(long, value_name = "MIN_ROWS", num_args = 0..=1, default_missing_value = "1")]
     deletions: Option<usize>,
     /// Search back to this RFC 3339 time, or to an age such as 2h [default: 100,000 positions]
@@ -57,32 +60,52 @@ struct ChangeSummary {
     time: Option<String>,
     request_id: Option<String>,
     deleted_row_count: usize,
+    /// The ids among `deleted_row_count` that may have had no row.
+    #[serde(skip)]
+    unverified_ids: Vec<String>,
     upserted_row_count: usize,
     patched_row_count: usize,
-    /// Each of them may delete any number of edges.
-    edge_deletion_count: usize,
+    /// The feed does not record how many edges a deletion matched.
+    may_delete_edges: bool,
     upserted_edge_count: usize,
     dropped_field_count: usize,
     schema_change_count: usize,
 }
 
+fn iterate_deleted_ids(operations: &[ChangeOperation]) -> impl Iterator<Item = &String> {
+    operations.iter().filter_map(|operation| match operation {
+        ChangeOperation::Data(Operation::Delete(delete)) => Some(&delete.id),
+        _ => None,
+    })
+}
+
 impl ChangeSummary {
     fn new(
-        CommittedChange { position, time, request_id, operations, .. }: CommittedChange,
+        CommittedChange { position, time, request_id, operations, resolutions, .. }: CommittedChange,
     ) -> Self {
         use ChangeOperation::{Data, Schema};
         let mut summary =
             Self { position: position.0, time: Some(time), request_id, ..Self::default() };
+        let mut ids = BTreeSet::from_iter(iterate_deleted_ids(&operations));
+        summary.deleted_row_count = ids.len();
+        let matched_ranges = (resolutions.iter().flatten())
+            .filter(|resolution| matches!(resolution.operation, Operation::DeleteWhere(_)))
+            .filter_map(|resolution| operations.get(resolution.start..resolution.end));
+        for id in matched_ranges.flat_map(iterate_deleted_ids) {
+            ids.remove(id);
+        }
+        summary.unverified_ids = ids.into_iter().cloned().collect();
         for operation in operations {
             *match operation {
-                Data(Operation::Delete(_) | Operation::DeleteWhere(_)) => {
-                    &mut summary.deleted_row_count
-                }
+                Data(Operation::Delete(_) | Operation::DeleteWhere(_)) => continue,
                 Data(Operation::Upsert(_)) => &mut summary.upserted_row_count,
                 Data(Operation::Patch(_) | Operation::PatchWhere(_)) => {
                     &mut summary.patched_row_count
                 }
-                Data(Operation::DeleteEdges(_)) => &mut summary.edge_deletion_count,
+                Data(Operation::DeleteEdges(_)) => {
+                    summary.may_delete_edges = true;
+                    continue;
+                }
                 Data(Operation::UpsertEdge(_)) => &mut summary.upserted_edge_count,
                 Schema(SchemaOperation::DropField { .. }) => &mut summary.dropped_field_count,
                 Schema(SchemaOperation::PutSchema { .. }) => &mut summary.schema_change_count,
@@ -91,18 +114,36 @@ impl ChangeSummary {
         summary
     }
 
-    /// Deleted edges, a dropped field and a replaced state have no row count, and count as one.
+    /// Subtracts the ids that had no row before this change from `deleted_row_count`.
+    async fn verify_deleted_rows(&mut self, tenant: &TenantClient) -> Result<(), Error> {
+        for ids in std::mem::take(&mut self.unverified_ids).chunks(ID_BATCH_SIZE) {
+            let condition = Condition::In(ids.iter().map(|id| id.as_str().into()).collect());
+            let filter = Some(Filter::Field { path: ID_FIELD.to_owned(), condition });
+            let queries = vec![Query::Count(CountQuery { filter, ..Default::default() })];
+            let at_position = Some(Position(self.position - 1));
+            let reply =
+                tenant.query(QueryRequest { at_position, queries, ..Default::default() }).await?;
+            let row_count: u64 = reply.results.iter().filter_map(|result| result.count).sum();
+            self.deleted_row_count -= ids.len() - row_count as usize;
+        }
+        Ok(())
+    }
+
+    /// A dropped field and a replaced state have no row count, and count as one.
     fn count_deletions(&self) -> usize {
-        let has_other_deletion =
-            self.time.is_none() || self.edge_deletion_count + self.dropped_field_count > 0;
+        let has_other_deletion = self.time.is_none() || self.dropped_field_count > 0;
         self.deleted_row_count.max(has_other_deletion.into())
+    }
+
+    /// Returns whether `--deletions` selects this change. A possible deletion of edges counts as one.
+    fn has_deletions(&self, min_count: Option<usize>) -> bool {
+        Some(self.count_deletions().max(self.may_delete_edges.into())) >= min_count
     }
 
     fn format_cells(&self) -> Vec<String> {
         let counts = [
             ("rows deleted", self.deleted_row_count),
             ("fields dropped", self.dropped_field_count),
-            ("edge deletions", self.edge_deletion_count),
             ("rows upserted", self.upserted_row_count),
             ("rows patched", self.patched_row_count),
             ("edges upserted", self.upserted_edge_count),
@@ -111,7 +152,9 @@ impl ChangeSummary {
         let counts = counts.iter().filter(|(_, count)| *count > 0);
         let operations = match self.time {
             Some(_) => {
-                Vec::from_iter(counts.map(|(label, count)| format!("{label}: {count}"))).join(", ")
+                let counts = counts.map(|(label, count)| format!("{label}: {count}"));
+                let edges = self.may_delete_edges.then(|| "may have deleted edges".to_owned());
+                Vec::from_iter(counts.chain(edges)).join(", ")
             }
             None => "a restore replaced the whole state".to_owned(),
         };
@@ -194,24 +237,34 @@ pub async fn print_changes(
 ) -> Result<()> {
     let ChangesArguments { deletions, since, until, limit, json } = arguments;
     ensure!(until.is_none() || since <= until, "--since is later than --until");
-    let (min_start, end) = find_search_range(&tenant, &arguments).await?;
+    let (mut min_start, end) = find_search_range(&tenant, &arguments).await?;
     let progress = ProgressBar::new(end.saturating_sub(min_start));
     let (mut changes, mut start, mut window_size) =
         (Vec::new(), end, MAX_WINDOW_SIZE.min(limit as u64));
     while start > min_start && changes.len() < limit {
         let after = min_start.max(start.saturating_sub(window_size));
-        let window = match read_window(&tenant, after, start).await {
-            // The oldest positions have expired during the search.
-            Err(error) if error.get_code() == Some(ErrorCode::SnapshotExpired) => break,
-            result => result?.into_iter().rev(),
+        let search_window = async {
+            let window = read_window(&tenant, after, start).await?.into_iter().rev();
+            for mut change in window.filter(|change| change.has_deletions(deletions)) {
+                if changes.len() == limit {
+                    return Ok(change.position);
+                }
+                change.verify_deleted_rows(&tenant).await?;
+                start = change.position - 1;
+                changes.extend(change.has_deletions(deletions).then_some(change));
+            }
+            Ok::<_, Error>(after)
         };
-        changes.extend(window.filter(|change| Some(change.count_deletions()) >= deletions));
-        (start, window_size) = (after, MAX_WINDOW_SIZE);
+        match search_window.await {
+            // `after` has expired during the search, but later positions of its window may be retained.
+            Err(error) if error.get_code() == Some(ErrorCode::SnapshotExpired) => {
+                (min_start, window_size) = (after + 1, (start - after).div_ceil(2));
+            }
+            result => (start, window_size) = (result?, MAX_WINDOW_SIZE),
+        }
         progress.set_position(end - start);
     }
     progress.finish_and_clear();
-    start = changes.get(limit).map_or(start, |change| change.position);
-    changes.truncate(limit);
     if json {
         return Ok(print_json(
             &serde_json::json!({"after": start, "position": end, "changes": changes}),
@@ -225,7 +278,9 @@ pub async fn print_changes(
         io::stdout(),
         "Searched after position {start}, up to {end}. --since, --until and --limit select another range."
     )?;
-    if let Some(change) = changes.iter().rev().max_by_key(|change| change.count_deletions()) {
+    let get_rank =
+        |change: &&ChangeSummary| (change.count_deletions(), change.has_deletions(Some(1)));
+    if let Some(change) = changes.iter().rev().max_by_key(get_rank) {
         writeln!(
             io::stdout(),
             "To undo the change at position {} and every later one (--as NAME makes a copy instead):\n  lantern rollback {flags} --position {}",
