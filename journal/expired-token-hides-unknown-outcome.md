@@ -10,3 +10,5 @@ Every command now says when an outcome is unknown, and `rollback`, `undelete` an
 `Client::set_token` replaces the token, as in the other SDKs. Neither costs a request.
 
 Tests: `test_refusal_after_a_lost_reply_is_reported_as_unknown` and `outcome_stays_unknown_with_a_new_token`.
+
+The tester's script was adapted to call `set_token` in place of creating a new client, which still knows only its own attempts.
