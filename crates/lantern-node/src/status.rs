@@ -19,7 +19,7 @@ use lantern_cluster::{Envelope, Health, MemberView};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use self::verdict::compute_verdict;
+use self::verdict::{ReporterState, compute_verdict};
 use crate::{
     Node,
     failure_log::{FailureRecords, MIN_BUCKET_STALL},
@@ -118,6 +118,9 @@ impl Node {
                 bucket_error_percent,
             });
         }
+        if view.find_member(self.0.context.get_local().id).is_none() {
+            traffic.add_counts(&self.0.traffic.sum_window());
+        }
         status.nodes.sort_by(|left, right| left.url.cmp(&right.url));
         keep_busiest_tenants(&mut status.busiest_tenants);
         status.unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
@@ -130,7 +133,11 @@ impl Node {
             status.failures.iter().flat_map(|failure| failure.takeovers.clone()).collect();
         status.recent_takeovers.sort_by_key(|takeover| Reverse(takeover.finished_at_ms));
         status.recent_takeovers.truncate(MAX_TAKEOVER_COUNT);
-        status.verdict = compute_verdict(&status);
+        let reporter = ReporterState {
+            is_draining: self.0.context.is_draining(),
+            has_bucket_stall: self.0.context.cluster.get_bucket_stall() >= MIN_BUCKET_STALL,
+        };
+        status.verdict = compute_verdict(&status, reporter);
         status
     }
 

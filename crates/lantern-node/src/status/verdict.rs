@@ -18,18 +18,32 @@ const MIN_SLOW_QUERIES_PER_SECOND: f64 = 3.0;
 /// A replacement may have another URL, so an evicted node affects the verdict only for this long.
 const EVICTION_RELEVANCE_MS: u64 = 10 * 60 * 1000;
 
-pub(crate) fn compute_verdict(status: &ClusterStatus) -> Verdict {
-    if let Some(reason) = find_outage(status) {
+/// The state of the reporting node, which the status lacks while that node is not a member.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReporterState {
+    pub is_draining: bool,
+    pub has_bucket_stall: bool,
+}
+
+pub(crate) fn compute_verdict(status: &ClusterStatus, reporter: ReporterState) -> Verdict {
+    if let Some(reason) = find_outage(status, reporter) {
         return Verdict { level: VerdictLevel::Down, reason };
     }
-    if let Some(reason) = find_degradation(status) {
+    if let Some(reason) = find_degradation(status, reporter) {
         return Verdict { level: VerdictLevel::Degraded, reason };
     }
     let reason = "Every node answers and reaches the bucket.".to_owned();
     Verdict { level: VerdictLevel::Healthy, reason }
 }
 
-fn find_outage(status: &ClusterStatus) -> Option<String> {
+fn find_outage(status: &ClusterStatus, reporter: ReporterState) -> Option<String> {
+    if status.nodes.is_empty() {
+        return Some("The cluster has no member, so commits cannot succeed.".to_owned());
+    }
+    // A reporter that reaches the bucket replaces dead members, so silent ones may still be serving.
+    if reporter.has_bucket_stall && status.nodes.iter().all(|node| node.details.is_none()) {
+        return Some(format!("Node {} reaches neither the bucket nor a member.", status.reporter));
+    }
     let stalls =
         status.nodes.iter().filter_map(|node| Some(node.details.as_ref()?.bucket_stall_ms));
     if let Some(stall_ms) = stalls.min().flatten() {
@@ -44,7 +58,7 @@ fn find_outage(status: &ClusterStatus) -> Option<String> {
     describe_share(status, MIN_DOWN_PERCENT, get_rate, "fail")
 }
 
-fn find_degradation(status: &ClusterStatus) -> Option<String> {
+fn find_degradation(status: &ClusterStatus, reporter: ReporterState) -> Option<String> {
     let find_unavailable_tenant = || {
         let tenant = status.unavailable_tenants.first()?;
         Some(format!("Tenant {} is unavailable: {}", tenant.name, tenant.reason))
@@ -91,7 +105,7 @@ fn find_degradation(status: &ClusterStatus) -> Option<String> {
             node.url
         ))
     };
-    (find_faulty_member(status).or_else(find_unavailable_tenant))
+    (find_faulty_member(status, reporter).or_else(find_unavailable_tenant))
         .or_else(find_bucket_errors)
         .or_else(find_errors)
         .or_else(find_overload)
@@ -99,8 +113,8 @@ fn find_degradation(status: &ClusterStatus) -> Option<String> {
         .or_else(find_eviction)
 }
 
-fn find_faulty_member(status: &ClusterStatus) -> Option<String> {
-    if status.nodes.iter().all(|node| node.url != status.reporter) {
+fn find_faulty_member(status: &ClusterStatus, reporter: ReporterState) -> Option<String> {
+    if !reporter.is_draining && status.nodes.iter().all(|node| node.url != status.reporter) {
         return Some(format!("Node {}, which reports this, is not a member.", status.reporter));
     }
     status.nodes.iter().find_map(|node| {
@@ -164,7 +178,7 @@ mod tests {
                 queries.errors_per_second,
                 queries.overloaded_per_second,
             ] = rates;
-            let verdict = compute_verdict(&status);
+            let verdict = compute_verdict(&status, ReporterState::default());
             assert!(verdict.level == level && verdict.reason.starts_with(reason), "{verdict:?}");
         }
         for (successes_per_second, reason) in
@@ -175,7 +189,10 @@ mod tests {
                 p50_ms: Some(3000.0),
                 ..Default::default()
             };
-            assert!(compute_verdict(&status).reason.starts_with(reason), "{reason}");
+            assert!(
+                compute_verdict(&status, ReporterState::default()).reason.starts_with(reason),
+                "{reason}"
+            );
         }
     }
 }

@@ -197,3 +197,58 @@ async fn stopped_node_is_no_failure_and_makes_earlier_ones_partial() {
     );
     assert_eq!(status.verdict.level, VerdictLevel::Healthy);
 }
+
+#[tokio::test(start_paused = true)]
+async fn evicted_node_reports_an_outage_once_the_other_nodes_have_died() {
+    let (cluster, _traffic) = start_loaded_cluster(3, 1, Layout::Shared).await;
+    let reporter = cluster.get_node(0);
+    reporter.store.set_connectivity(Connectivity::Unreachable);
+    sleep_seconds(40).await;
+    let status = reporter.node.get_cluster_status().await;
+    assert_eq!((status.nodes.len(), status.verdict.level), (2, VerdictLevel::Degraded));
+    (1..3).for_each(|index| cluster.kill_node(index));
+    sleep_seconds(5).await;
+    let status = reporter.node.get_cluster_status().await;
+    assert_eq!(status.verdict.level, VerdictLevel::Down, "{:?}", status.verdict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_is_down_after_its_bucket_was_emptied() {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    for key in cluster.store.inspect_keys("") {
+        cluster.store.overwrite_object(&key, None);
+    }
+    sleep_seconds(10).await;
+    assert_eq!(cluster.commit_row(1, "lab", "row").await.status, 503);
+    let status = get_status(&cluster).await;
+    assert_eq!(status.verdict.level, VerdictLevel::Down, "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_node_reports_an_outage_only_while_its_requests_fail() {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    cluster.network.isolate_address(&get_address(1));
+    sleep_seconds(40).await;
+    let status = get_status(&cluster).await;
+    assert_eq!((status.nodes.len(), status.verdict.level), (2, VerdictLevel::Degraded));
+    let node = cluster.get_node(1).node;
+    for _ in 0..100 {
+        node.start_request_timer(&TenantOperation::Commit).unwrap().record_reply(503);
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(get_status(&cluster).await.verdict.level, VerdictLevel::Down);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drained_node_reports_a_healthy_cluster_until_it_exits() {
+    let (cluster, _traffic) = start_loaded_cluster(3, 2, Layout::Shared).await;
+    let reporter = cluster.get_node(1);
+    let _drain = reporter.process.get_runtime().spawn(async move { reporter.node.drain().await });
+    for _ in 0..200 {
+        sleep(Duration::from_millis(50)).await;
+        let verdict = get_status(&cluster).await.verdict;
+        assert_eq!(verdict.level, VerdictLevel::Healthy, "{verdict:?}");
+    }
+    assert_eq!(get_status(&cluster).await.nodes.len(), 2);
+}
