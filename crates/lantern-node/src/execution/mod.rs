@@ -21,7 +21,7 @@ use serde::Deserialize;
 pub(crate) use self::history::{get_erasure_scope, is_purge};
 use crate::{
     NodeReply, NodeRequest,
-    admission::{Admission, MAX_INLINE_BODY_BYTES, classify_body},
+    admission::{Admission, classify_body},
     context::NodeContext,
     encoding::encode_response,
     message::AttemptResult,
@@ -323,17 +323,25 @@ impl Executor {
     }
 }
 
-/// Returns the `timeout_ms` of a query without parsing the rest. Only the owner reads that of a
-/// large or invalid body.
-pub(crate) fn read_query_timeout(request: &NodeRequest) -> Option<Duration> {
+/// Returns the `timeout_ms` of a query without parsing the rest, or `None` for an invalid `body`.
+/// A large one is read off the I/O threads, on the CPU share of `tenant`.
+pub(crate) async fn read_query_timeout(
+    context: &NodeContext,
+    tenant: TenantKey,
+    body: Bytes,
+) -> Option<Duration> {
     #[derive(Deserialize)]
     struct Timeout {
         timeout_ms: Option<NonZeroU64>,
     }
-    if request.operation != TenantOperation::Query || request.body.len() > MAX_INLINE_BODY_BYTES {
-        return None;
-    }
-    let Timeout { timeout_ms } = serde_json::from_slice(&request.body).ok()?;
+    let size = classify_body(body.len());
+    let parse = async move { serde_json::from_slice::<Timeout>(&body).ok() };
+    let Timeout { timeout_ms } = if size == TaskSize::Short {
+        parse.await?
+    } else {
+        let cpu = context.tenant_context.get_cpu_scheduler();
+        cpu.spawn(WorkContext::new(Class::Query, tenant), size, parse).abort_on_drop().await?
+    };
     Some(Duration::from_millis(timeout_ms.map_or(DEFAULT_TIMEOUT_MS, NonZeroU64::get)))
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use lantern_api::{ApiError, Epoch, ErrorResponse, Outcome, TenantName, TenantOperation};
 use lantern_cluster::{ClusterView, Health, Peer};
+use lantern_scheduler::TenantKey;
 use tokio::time::timeout;
 
 use super::Router;
@@ -44,9 +45,18 @@ impl Router {
         }
         let incarnation = incarnation.or_else(|| self.find_incarnation(&request.tenant));
         let fence = create_fence(&request, incarnation);
-        let query_timeout = read_query_timeout(&request);
+        let timeout_read = (request.operation == TenantOperation::Query).then(|| {
+            let tenant = TenantKey::from_name(request.tenant.as_str());
+            read_query_timeout(&self.context, tenant, request.body.clone()).boxed()
+        });
         // Boxing the rest keeps the future of the owner's path small.
-        let routing = self.route_request(request, arrival_time, fence, first_attempt).boxed();
+        let mut routing = self.route_request(request, arrival_time, fence, first_attempt).boxed();
+        let Some(timeout_read) = timeout_read else { return routing.await };
+        let query_timeout = tokio::select! {
+            biased;
+            query_timeout = timeout_read => query_timeout,
+            reply = &mut routing => return reply,
+        };
         let Some(query_timeout) = query_timeout else { return routing.await };
         let remaining_time =
             query_timeout.saturating_sub(self.context.runtime.now().saturating_sub(arrival_time));

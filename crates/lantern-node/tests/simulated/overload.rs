@@ -158,6 +158,17 @@ async fn timeout_covers_queueing_and_routing_and_names_the_callers_value() {
     check_timeout(forwarder).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn timeout_of_a_large_query_covers_the_wait_for_a_takeover() {
+    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    let owner = cluster.create_tenant(0, "lab").await;
+    cluster.get_node(owner).process.pause();
+    let ids = Vec::from_iter((0..2000).map(|index| format!("{index:036}")));
+    let query = json!({"queries": [{"type": "get", "ids": ids}], "timeout_ms": 300});
+    let (reply, latency) = measure_request(&cluster, (owner + 1) % 3, "lab", Query, query).await;
+    assert_eq!((reply.status, latency), (504, Duration::from_millis(300)), "{reply:?}");
+}
+
 /// The busy tenant's queries need 2,000 GETs within a second, and the bucket allows 200 a second.
 /// Returns how many of them were served, and how many timed out.
 async fn run_cold_queries(arrival_interval: Duration) -> [usize; 2] {
