@@ -292,6 +292,8 @@ impl DiskTier {
             self.size.fetch_add(charge, Ordering::Relaxed);
             return Ok((file.clone(), self.open_descriptor(file)?));
         }
+        // The cache directory may be emptied at any time.
+        fs::create_dir_all(&self.directory)?;
         let number = usage.next_file_number;
         usage.next_file_number += 1;
         let file = self.register_file(usage, object, number, charge);

@@ -74,6 +74,17 @@ async fn node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more() {
     scan_tenants(&cluster).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn emptied_cache_directory_is_used_again() {
+    let (cluster, directory) = start_cluster(1, 100 << 20).await;
+    let object_directory = directory.path().join("node0/objects");
+    std::fs::remove_dir_all(&object_directory).unwrap();
+    assert_eq!(cluster.commit_row(0, "tenant0", "0").await.status, 200);
+    assert_eq!(cluster.call_operation(0, "tenant0", TenantOperation::Compact).await.status, 200);
+    scan_tenants(&cluster).await;
+    assert_ne!(std::fs::read_dir(object_directory).map_or(0, Iterator::count), 0);
+}
+
 /// Reads every row of every tenant twice, which makes the tenants worth caching.
 async fn scan_tenants(cluster: &TestCluster) {
     let query = json!({"queries": [{"type": "scan", "limit": ROW_COUNT + 1}]});
