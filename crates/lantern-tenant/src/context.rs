@@ -1,6 +1,9 @@
 //! What the tenants of one node share.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use lantern_api::{ApiError, Position};
 use lantern_cache::{Cache, StoredObject};
@@ -18,7 +21,6 @@ use crate::{
     cursors::CursorRegistry,
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
-    request_meter::RateLimiter,
 };
 
 /// Totals of all tenants of a node.
@@ -52,7 +54,8 @@ pub struct TenantContext {
     pub(crate) options: Arc<TenantOptions>,
     pub(crate) counters: Arc<Counters>,
     pub(crate) cursors: Arc<CursorRegistry>,
-    pub(crate) slow_query_limiter: Arc<parking_lot::Mutex<RateLimiter>>,
+    /// When the slow queries of the last second were logged.
+    pub(crate) slow_query_log_times: Arc<parking_lot::Mutex<Vec<Duration>>>,
     pub(crate) deletion_queue: DeletionQueue,
     pub(crate) object_listing: Arc<SharedListing>,
     /// One for each background merge that may run on this node. A short merge never waits for a long one.
@@ -92,7 +95,7 @@ impl TenantContext {
             ledger,
             options: Arc::new(options),
             counters,
-            slow_query_limiter: Arc::default(),
+            slow_query_log_times: Arc::default(),
             deletion_queue,
             short_merge_permits: Arc::new(Semaphore::new(core_count)),
             long_merge_permits: Arc::new(Semaphore::new(core_count.div_ceil(2))),

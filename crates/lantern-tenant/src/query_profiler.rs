@@ -8,7 +8,7 @@ use lantern_scheduler::{Counter, Profile, WorkContext};
 use crate::{error::Result, scope::TenantScope};
 
 /// Under overload every query is slow, and a line for each would add to the load.
-const MAX_LOG_LINES_PER_SECOND: u64 = 10;
+const MAX_LOG_LINES_PER_SECOND: usize = 10;
 
 /// Logs a slow query when it is dropped, so also one that a timeout has cancelled.
 pub(crate) struct QueryProfiler {
@@ -91,8 +91,12 @@ impl QueryProfiler {
     }
 
     fn admit_log_line(&self) -> bool {
-        let mut limiter = self.scope.get_context().slow_query_limiter.lock();
-        limiter.admit_event(MAX_LOG_LINES_PER_SECOND, self.scope.get_runtime().now())
+        let mut log_times = self.scope.get_context().slow_query_log_times.lock();
+        let now = self.scope.get_runtime().now();
+        log_times.retain(|time| now < *time + Duration::from_secs(1));
+        let is_admitted = log_times.len() < MAX_LOG_LINES_PER_SECOND;
+        log_times.extend(is_admitted.then_some(now));
+        is_admitted
     }
 }
 

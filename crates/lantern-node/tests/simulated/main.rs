@@ -2,6 +2,7 @@
 
 mod admission;
 mod caches;
+mod captured_log;
 mod erasure;
 mod failures;
 mod handovers;
@@ -25,3 +26,4 @@ mod tail_bound;
 mod tenants;
 mod traffic;
 mod upgrades;
+mod warnings;
