@@ -162,7 +162,10 @@ impl SealedStream {
         let key = self.id.get_pack_key(pack);
         match self.store.read_range(&key, range, priority).await {
             // After any other failure, reading the segments would only add to an overload.
-            Err(LogError::Bucket(error)) if !error.is_retryable() => Ok(Bytes::new()),
+            Err(LogError::Bucket(error)) if !error.is_retryable() => {
+                self.report_unreadable_pack(pack, error);
+                Ok(Bytes::new())
+            }
             result => Ok(result?.unwrap_or_default()),
         }
     }
@@ -179,6 +182,10 @@ impl SealedStream {
         range: Range<u64>,
         bytes: &[u8],
     ) -> DecodedRange {
+        // An index may name a pack whose upload never finished, which is no damage.
+        if bytes.is_empty() {
+            return DecodedRange::default();
+        }
         let decode_fragment = |fragment: &Fragment| {
             let (_, payload) = (fragment.get_payload_range())
                 .filter(|(other, payload)| *other == pack && range.contains(&payload.start))?;

@@ -28,3 +28,33 @@ async fn slow_query_log_has_10_lines_in_each_second() {
         assert_eq!(capture_warnings("slow query", load).await.len(), 10);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn takeover_warns_of_a_damaged_pack_but_not_of_a_missing_one() {
+    for is_missing in [false, true] {
+        let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+        cluster.create_tenant(0, "lab").await;
+        cluster.start_nodes([1]).await;
+        let list_packs = || {
+            let keys = cluster.store.inspect_keys("").into_iter();
+            Vec::from_iter(keys.filter(|key| lantern_log::parse_pack_key(key).is_some()))
+        };
+        let mut row_count = 0;
+        while list_packs().len() < 3 {
+            assert!(row_count < 5000);
+            assert_eq!(cluster.commit_row(0, "lab", &row_count.to_string()).await.status, 200);
+            row_count += 1;
+        }
+        cluster.kill_node(0);
+        let key = &list_packs()[0];
+        let zeros = vec![0; cluster.store.inspect_object(key).unwrap().len()];
+        cluster.store.overwrite_object(key, (!is_missing).then(|| zeros.into()));
+        let check_rows = async {
+            let query = json!({"queries": [{"type": "count"}]});
+            let reply = cluster.send_request(1, "lab", Query, &query).await.unwrap();
+            assert_eq!(reply.body["results"][0]["count"], row_count, "{reply:?}");
+        };
+        let warnings = capture_warnings("a pack is unreadable", check_rows).await;
+        assert_eq!(warnings.is_empty(), is_missing, "{:?}", warnings.first());
+    }
+}
