@@ -523,3 +523,23 @@ and the resending client's read after an excused 404.
 
 Parsing now checks the size of `text.query`, before any highlighter analyzes it. So `Owner::query` of the engine tests returns a parse error instead of
 panicking. `text_queries_are_answered_up_to_their_limits` is unchanged.
+
+## Strict versions, restored beside the weaker ones
+
+These replace the lists of open and unrestored checks [above](#lost-checks-restored). Those that fail are in `known_issues_*.rs`, marked as expected to fail.
+
+| Former check | Test | Result |
+|---|---|---|
+| No staggered cold query times out | `excess_cold_queries_are_refused_instead_of_timing_out` | Fails |
+| A surge changes nothing on cold caches | `query_surge_changes_nothing_while_the_caches_are_cold` | Fails |
+| The plan converges before and during that surge | The set-up of that test | Passes |
+| Readers are added without the wait of 60 rounds | `query_surge_adds_readers_as_soon_as_the_caches_are_warm` | Fails: the plan stops changing while three nodes need 121% of their CPU |
+| The mean fill after it is at most 0.82 | `added_readers_keep_the_mean_cache_fill_within_82_percent` | Fails: 0.827. It keeps the wait, without which no reader is added |
+| No cache is 92% full with the standbys' indexes | `indexes_of_standbys_fit_the_caches` | Fails |
+| The congested link, on other seeds | `congested_link_fails_no_commit_with_any_seed` | Fails on 10 of 200 seeds, all before the crash: a commit gets 503 or 504, mostly while its tenant changes owner. On the others, the blind write after the crash takes under 10 s |
+| Merges read at least 2.25 times what the log uploads | `merges_keep_up_with_a_log_of_40_megabytes_a_second`, and `…80…` | Passes at the former rate and fails at twice that: the pace is 133 MB/s for both. The former input for CPU starvation no longer exists, so neither does the upper bound under it. The reads are now concurrent, and have a latency |
+| Standbys save the first searches 500 ms | `standbys_shorten_the_first_searches_after_a_takeover` | Fails: 4.37 s against 4.26 s. The former test crashed its two clusters at different times; this one does not |
+| The resending client reads after an excused 404 | The simulation | Passes |
+| Admission of a tenant that is not marked as cold | `queries_beyond_the_read_limit…` | Passes |
+| The model test below write version 3 | `tenant_matches_the_reference_model_before_and_after_an_upgrade` | Passes at version 2, with the former seeds and steps. Its new steps after the upgrade declare no field: in seed 30, a repeated declaration updated the analyzer and took a position, which the model does not know |
+| No segment remains after PUTs that were held for over 60 s | The simulation's three checks of collection | Pass. They advance the wall clocks by a day if such an object remains, since the promise is the daily sweep |

@@ -17,7 +17,6 @@ use crate::{
     clients::{LONG_TIMEOUT, RETRY_DELAY, draw_client_timeout},
     cluster::SendError,
     invariants::parse_slot_key,
-    trap::is_data_key,
     verdict::MAX_SWEPT_HOLD,
 };
 
@@ -96,15 +95,8 @@ impl Simulation {
                         .is_some_and(|object| object.len() > HEADER_BYTES),
                 }
             });
-            (is_segment || parse_pack_key(key).is_some()) && self.get_max_hold() <= MAX_SWEPT_HOLD
+            is_segment || parse_pack_key(key).is_some()
         };
-        let find_data_key = || {
-            cluster
-                .store
-                .inspect_keys("")
-                .into_iter()
-                .find(|key| is_data_key(key) || may_hold_records(key))
-        };
-        self.wait_for_collection("erased", find_data_key).await;
+        self.wait_for_erasure("erased", may_hold_records).await;
     }
 }

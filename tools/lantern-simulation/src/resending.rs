@@ -117,6 +117,11 @@ impl ResendingClient {
             let is_plain_delete = change.operation == Delete && !self.options.sends_generations;
             if is_plain_delete && has_unknown_attempt && reply.status == 404 {
                 restore_point = None;
+                sleep(random.draw_duration(20..500)).await;
+                if let Some(rows) = self.read_rows().await {
+                    return self
+                        .record_failure(format!("a copy took effect: {rows:?} after a 404"));
+                }
                 continue;
             }
             let Some(position) = parse_body(&reply)["position"].as_u64() else {

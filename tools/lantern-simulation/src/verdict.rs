@@ -19,7 +19,7 @@ const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time in which an idle cluster must collect its tails, or a deleted tenant's objects.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
-/// A PUT that the bucket holds for longer may land after the last sweep, and remain as garbage.
+/// A PUT that the bucket holds for longer may remain until the daily sweep.
 pub(crate) const MAX_SWEPT_HOLD: Duration = Duration::from_secs(60);
 
 /// The number of committed transactions of each tenant whose retry an audit checks.
@@ -41,7 +41,9 @@ impl Simulation {
             cluster.verify_tenants(self.list_lasting_tenants()).await;
         }
         if is_intact && !random.has_failures() {
-            self.wait_for_collection("trimmed", || self.find_untrimmed_segment()).await;
+            let skips_late_objects = self.get_max_hold() > MAX_SWEPT_HOLD;
+            self.wait_for_collection("trimmed", || self.find_untrimmed_segment(skips_late_objects))
+                .await;
             self.replace_all_nodes();
             self.audit_tenants(&mut maintenance_clients).await;
         }
@@ -53,6 +55,9 @@ impl Simulation {
         }
         if !is_intact && !random.has_failures() {
             self.check_erasure().await;
+        }
+        if is_intact {
+            self.wait_for_daily_sweep(|| self.find_untrimmed_segment(false)).await;
         }
         let stored_keys = cluster.store.inspect_keys("");
         tracing::info!(target: "simulation", "the bucket holds {stored_keys:#?}");
@@ -117,8 +122,33 @@ impl Simulation {
         }
     }
 
+    /// Checks the objects that a PUT held beyond [`MAX_SWEPT_HOLD`] may leave until the next day.
+    pub(crate) async fn wait_for_daily_sweep(
+        &self,
+        find_remaining_key: impl Fn() -> Option<String>,
+    ) {
+        let cluster = &self.cluster;
+        if self.get_max_hold() <= MAX_SWEPT_HOLD || cluster.recorder.has_failures() {
+            return;
+        }
+        let deadline = cluster.recorder.now() + 2 * self.get_max_hold();
+        while cluster.recorder.now() < deadline {
+            if find_remaining_key().is_none() {
+                return;
+            }
+            sleep(Duration::from_secs(2)).await;
+        }
+        for instance in
+            cluster.list_nodes().into_iter().filter_map(|node| cluster.get_instance(node))
+        {
+            let unix_time = instance.process.get_runtime().get_unix_time();
+            instance.process.set_unix_time(unix_time + Duration::from_secs(86_400));
+        }
+        self.wait_for_collection("removed by the daily sweep", find_remaining_key).await;
+    }
+
     /// Returns the key of a segment at the trim of its stream, which a successor would still read.
-    fn find_untrimmed_segment(&self) -> Option<String> {
+    fn find_untrimmed_segment(&self, skips_late_objects: bool) -> Option<String> {
         let store = &self.cluster.store;
         let keys = store.inspect_keys(STREAM_PREFIX);
         let streams: BTreeSet<StreamId> =
@@ -129,7 +159,7 @@ impl Simulation {
             let mut tail = (trim.iterate_until(Slot(u64::MAX)))
                 .map_while(|slot| self.cluster.read_segment(stream, slot));
             // An empty lease segment can land in a released stream after the last sweep.
-            let is_late_garbage = self.get_max_hold() > MAX_SWEPT_HOLD
+            let is_late_garbage = skips_late_objects
                 && stream.is_dedicated()
                 && tail.all(|segment| segment.batches.is_empty());
             (!is_late_garbage).then(|| stream.get_slot_key(trim))
@@ -169,18 +199,25 @@ impl Simulation {
         let holds_records = |key: &str| {
             let segment = parse_slot_key(key)
                 .and_then(|(stream, slot)| self.cluster.read_segment(stream, slot));
-            (segment.is_some_and(|segment| !segment.batches.is_empty())
-                || parse_pack_key(key).is_some())
-                && self.get_max_hold() <= MAX_SWEPT_HOLD
+            segment.is_some_and(|segment| !segment.batches.is_empty())
+                || parse_pack_key(key).is_some()
         };
-        let find_data_key = || {
-            self.cluster
-                .store
-                .inspect_keys("")
-                .into_iter()
-                .find(|key| is_data_key(key) || holds_records(key))
+        self.wait_for_erasure("deleted", holds_records).await;
+    }
+
+    /// Waits until no run, no blob and no key for which `holds_records` is true remains.
+    pub(crate) async fn wait_for_erasure(
+        &self,
+        participle: &str,
+        holds_records: impl Fn(&str) -> bool,
+    ) {
+        let find_data_key = |includes_log: bool| {
+            let mut keys = self.cluster.store.inspect_keys("").into_iter();
+            keys.find(|key| is_data_key(key) || (includes_log && holds_records(key)))
         };
-        self.wait_for_collection("deleted", find_data_key).await;
+        let includes_log = self.get_max_hold() <= MAX_SWEPT_HOLD;
+        self.wait_for_collection(participle, || find_data_key(includes_log)).await;
+        self.wait_for_daily_sweep(|| find_data_key(true)).await;
     }
 }
 

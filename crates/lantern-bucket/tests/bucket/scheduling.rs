@@ -1,5 +1,7 @@
 //! How priorities, tenants and nodes share the store's request limit, the link and the CPU.
 
+mod known_issues_throughput;
+
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -227,9 +229,11 @@ async fn warming_and_merges_keep_their_pace_while_cache_misses_exhaust_the_read_
 }
 
 /// Each query needs 3 rounds of 10 GETs, so the read limit allows 50 of the 200 queries a second.
-async fn check_query_admission(tenant_count: u64) {
+async fn check_query_admission(tenant_count: u64, is_marked_cold: bool) {
     let (_, [bucket]) = open_nodes(LIMITED_READS);
-    bucket.set_cold_tenants((1..=tenant_count).map(TenantKey::from).collect());
+    if is_marked_cold {
+        bucket.set_cold_tenants((1..=tenant_count).map(TenantKey::from).collect());
+    }
     let run_query = async |index: u32| {
         let tenant = TenantKey::from(1 + u64::from(index) % tenant_count);
         let arrival_time = Duration::from_millis(5) * index;
@@ -252,10 +256,32 @@ async fn check_query_admission(tenant_count: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn queries_beyond_the_read_limit_are_refused_and_the_admitted_ones_finish() {
-    check_query_admission(1).await;
+    check_query_admission(1, true).await;
+    check_query_admission(1, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn admitted_queries_also_finish_if_each_is_the_only_one_of_its_tenant() {
-    check_query_admission(2000).await;
+    check_query_admission(2000, true).await;
+}
+
+/// Returns the bytes a second that merges read while the log uploads `log_rate` bytes a second.
+async fn measure_merge_reads(log_rate: f64) -> f64 {
+    let (_, [bucket]) = open_nodes(FaultProfile::STANDARD);
+    bucket.limit_bulk_transfers();
+    let upload_segments = async {
+        let interval = Duration::from_millis(50);
+        for _ in 0..LOAD_DURATION.div_duration_f64(interval) as u32 {
+            let size = (log_rate * interval.as_secs_f64()) as u64;
+            drop(bucket.acquire_upload_permit(size, Priority::Segment).await);
+            sleep(interval).await;
+        }
+    };
+    let merges = run_readers(&bucket, Priority::Background, "t", 200, 1 << 20);
+    tokio::join!(merges, upload_segments).0.bytes_per_second
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_keep_up_with_a_log_of_40_megabytes_a_second() {
+    assert!(measure_merge_reads(40e6).await >= 90e6);
 }

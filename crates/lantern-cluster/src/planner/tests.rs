@@ -1,5 +1,7 @@
 //! Runs the planner against a model of a cluster that carries out each move within one round.
 
+mod known_issues_placement;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_api::{Epoch, TenantName};

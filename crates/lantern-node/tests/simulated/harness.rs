@@ -57,10 +57,17 @@ pub async fn sleep_seconds(seconds: u64) {
     sleep(Duration::from_secs(seconds)).await;
 }
 
+/// The environment variable `LANTERN_TEST_SEED` selects other latencies and faults.
+pub fn read_seed() -> u64 {
+    std::env::var("LANTERN_TEST_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
+
 impl TestCluster {
-    /// The environment variable `LANTERN_TEST_SEED` selects other latencies and faults.
     pub async fn start(node_count: usize, options: NodeOptions) -> Self {
-        let seed = std::env::var("LANTERN_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
+        Self::start_with_seed(node_count, options, read_seed()).await
+    }
+
+    pub async fn start_with_seed(node_count: usize, options: NodeOptions, seed: u64) -> Self {
         let cluster = Self {
             store: MemoryBucket::new(FaultProfile::STANDARD, seed),
             network: MemoryNetwork::new(seed + 1),

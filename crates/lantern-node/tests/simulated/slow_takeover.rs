@@ -1,5 +1,7 @@
 //! On a slow link, blind writes resume before the tail has been downloaded.
 
+mod known_issues_congestion;
+
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,7 +14,7 @@ use lantern_node::Layout;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Reply, TestCluster, create_options};
+use crate::harness::{Reply, TestCluster, create_options, read_seed};
 
 const ROW_COUNT: u64 = 1000;
 
@@ -173,15 +175,16 @@ enum TailContent {
     UnpackedSegments,
 }
 
-/// Crashes the owner of a tail with `content` that takes 20 s to download, and checks what follows.
-async fn check_blind_write_passes(content: TailContent) {
+/// Crashes the owner of a tail with `content` that takes 20 s to download.
+/// Fails with the reply to the first commit of that tail that is not acknowledged.
+async fn crash_owner_of_content(content: TailContent, seed: u64) -> Result<TestCluster, Reply> {
     let mut options = create_options(Layout::Shared);
     match content {
         TailContent::Timestamps => options.tenant.default_retention = Duration::from_secs(3600),
         TailContent::Blobs => options.log.min_blob_bytes = 1000,
         _ => {}
     }
-    let cluster = TestCluster::start(1, options).await;
+    let cluster = TestCluster::start_with_seed(1, options, seed).await;
     cluster.create_tenant(0, "tenant").await;
     cluster.start_nodes([1]).await;
     let link_bytes_per_second = (ROW_COUNT * 4000 / 20) as f64;
@@ -195,23 +198,35 @@ async fn check_blind_write_passes(content: TailContent) {
             let schema = json!({"vectors": {"vector": {"dimensions": 2, "metric": "dot"}}});
             cluster.send_request(0, "tenant", PutSchema, &schema).await;
         }
-        assert_eq!(send_commit(&cluster, 0, create_large_commit(index)).await.status, 200);
+        send_commit(&cluster, 0, create_large_commit(index)).await
     };
-    join_all((0..ROW_COUNT).map(commit_row)).await;
+    let replies = join_all((0..ROW_COUNT).map(commit_row)).await;
+    if let Some(reply) = replies.into_iter().find(|reply| reply.status != 200) {
+        return Err(reply);
+    }
     cluster.store.set_profile(slow_link);
     cluster.kill_node(0);
+    Ok(cluster)
+}
 
+async fn measure_blind_write(cluster: &TestCluster) -> (Reply, Duration) {
     let start_time = Instant::now();
     let upsert = json!({"op": "upsert", "id": "blind", "fields": {"vector": "text"}});
     let commit = json!({"request_id": "blind", "operations": [upsert]});
-    let mut reply = send_commit(&cluster, 1, commit.clone()).await;
+    let mut reply = send_commit(cluster, 1, commit.clone()).await;
     // A node holds a request for only 8 s.
     if reply.status == 503 {
-        reply = send_commit(&cluster, 1, commit).await;
+        reply = send_commit(cluster, 1, commit).await;
     }
+    (reply, start_time.elapsed())
+}
+
+async fn check_blind_write_passes(content: TailContent) {
+    let cluster = crash_owner_of_content(content, read_seed()).await.unwrap();
+    let (reply, latency) = measure_blind_write(&cluster).await;
     let is_vector = content == TailContent::SchemaChange;
     assert_eq!(reply.status, if is_vector { 400 } else { 200 }, "{reply:?}");
-    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
+    assert!(latency < Duration::from_secs(10), "{latency:?}");
     if content == TailContent::Timestamps {
         let request = json!({"after": 1});
         let page = cluster.send_request(1, "tenant", GetChanges, &request).await.unwrap().body;

@@ -25,10 +25,19 @@ pub struct Owner {
     pub options: TenantOptions,
     cache_bytes: u64,
     index: u64,
+    /// A changed value applies from the next [`Self::take_over`] on.
+    pub write_version: u8,
 }
 
 fn get_name() -> TenantName {
     TenantName::new("lab").unwrap()
+}
+
+fn create_initial_schema() -> Value {
+    json!({
+        "vectors": {"embedding": {"dimensions": 2, "metric": "cosine"}},
+        "text": {"body": {"language": "english"}},
+    })
 }
 
 pub fn parse<T: serde::de::DeserializeOwned + Validate>(request: Value) -> T {
@@ -66,12 +75,27 @@ impl Owner {
     }
 
     pub async fn create_with_cache(options: TenantOptions, cache_bytes: u64) -> Self {
-        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1).await
+        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1, u8::MAX).await
+    }
+
+    pub async fn create_with_write_version(options: TenantOptions, write_version: u8) -> Self {
+        let cache_bytes = CacheOptions::default().memory_limit;
+        let store = MemoryBucket::new(DELAYED, 1);
+        let owner = Self::open(&store, options, cache_bytes, 1, write_version).await;
+        owner.tenant.update_schema(parse(create_initial_schema())).await.unwrap();
+        owner
     }
 
     /// Opens the tenant in a new process with an empty cache. This one goes on running.
     pub async fn take_over(&self) -> Self {
-        Self::open(&self.client, self.options.clone(), self.cache_bytes, self.index + 1).await
+        Self::open(
+            &self.client,
+            self.options.clone(),
+            self.cache_bytes,
+            self.index + 1,
+            self.write_version,
+        )
+        .await
     }
 
     /// Creates the tenant if it does not exist.
@@ -80,6 +104,7 @@ impl Owner {
         options: TenantOptions,
         cache_bytes: u64,
         index: u64,
+        write_version: u8,
     ) -> Self {
         let process = SimulatedProcess::new(index);
         let runtime = process.get_runtime();
@@ -89,7 +114,7 @@ impl Owner {
         let cache_options = CacheOptions { memory_limit: cache_bytes, ..CacheOptions::default() };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
         let context = TenantContext::new(runtime.clone(), cache, options.clone())
-            .with_write_version(|| u8::MAX);
+            .with_write_version(move || write_version);
         let identity = NodeIdentity { address, instance_id: index };
         let log = Log::new(bucket, runtime, identity, LogOptions::default());
         let stream = log.create_stream();
@@ -113,10 +138,8 @@ impl Owner {
                 Tenant::start(recovered.open(&stream).await.unwrap(), recovery.unwrap())
             }
             tombstone => {
-                let schema = json!({
-                    "vectors": {"embedding": {"dimensions": 2, "metric": "cosine"}},
-                    "text": {"body": {"language": "english"}},
-                });
+                // `encode_initial_state` declares text fields in a format that needs write version 3.
+                let schema = if write_version < 3 { json!({}) } else { create_initial_schema() };
                 let state = encode_initial_state(&parse(schema)).unwrap();
                 let name = get_name();
                 let created = log.create_tenant(&name, tombstone.as_ref(), state.clone(), &stream);
@@ -126,7 +149,16 @@ impl Owner {
                 Tenant::start(log, recovery.unwrap())
             }
         };
-        Self { tenant: tenant.unwrap(), context, process, client, options, cache_bytes, index }
+        Self {
+            tenant: tenant.unwrap(),
+            context,
+            process,
+            client,
+            options,
+            cache_bytes,
+            index,
+            write_version,
+        }
     }
 
     pub fn get_runtime(&self) -> Runtime {

@@ -1,5 +1,7 @@
 //! Standbys and move targets have a tenant's index cached before they serve it.
 
+mod known_issues_latency;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;

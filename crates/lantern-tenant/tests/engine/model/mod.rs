@@ -11,7 +11,7 @@ mod thresholds;
 
 use std::collections::BTreeSet;
 
-use lantern_api::{ApiError, Position, QueryResponse};
+use lantern_api::{ApiError, ErrorCode, Position, QueryResponse};
 use lantern_check::{ReferenceTenant, compare_responses};
 use lantern_tenant::{TenantError, TenantOptions};
 use serde_json::{Value, json};
@@ -61,6 +61,10 @@ fn is_first_difference_fused(
 
 impl Comparison {
     async fn create(seed: u64, id_count: usize) -> Self {
+        Self::create_with_write_version(seed, id_count, u8::MAX).await
+    }
+
+    async fn create_with_write_version(seed: u64, id_count: usize, write_version: u8) -> Self {
         let mut generator = Generator::new(seed, id_count);
         // Low thresholds bring frozen runs and background work into a short history.
         let options = TenantOptions {
@@ -72,7 +76,7 @@ impl Comparison {
             activation_delay: indexing::ACTIVATION_DELAY,
             ..TenantOptions::default()
         };
-        let owner = Owner::create_with(options).await;
+        let owner = Owner::create_with_write_version(options, write_version).await;
         owner.tenant.update_schema(parse(get_additional_schema())).await.unwrap();
         let description = owner.tenant.describe("").await.unwrap();
         let model = ReferenceTenant::new(description.schema, description.position);
@@ -167,7 +171,15 @@ impl Comparison {
 
     async fn compare_declaration(&mut self, schema: Value) {
         let actual = unwrap_api_error(self.owner.tenant.update_schema(parse(schema.clone())).await);
-        let expected = self.model.update_schema(&parse(schema.clone()));
+        let previous_model = (self.owner.write_version < 3).then(|| self.model.clone());
+        let mut expected = self.model.update_schema(&parse(schema.clone()));
+        // Indexing in place needs write version 3.
+        if let Some(model) = previous_model
+            && model.get_pending_schema() != self.model.get_pending_schema()
+        {
+            self.model = model;
+            expected = Err(ApiError::new(ErrorCode::SchemaConflict, "the field has values"));
+        }
         let get_code = |error: ApiError| error.code;
         assert_eq!(
             actual.err().map(get_code),
@@ -305,6 +317,26 @@ fn small_tenant_matches_the_reference_model() {
         let mut comparison = Comparison::create(seed, 30).await;
         comparison.insert_data(80).await;
         comparison.run_steps(100).await;
+    });
+}
+
+#[test]
+fn tenant_matches_the_reference_model_before_and_after_an_upgrade() {
+    run_seeds((0..40).chain([303]), async |seed| {
+        let mut comparison = Comparison::create_with_write_version(seed, 30, 2).await;
+        comparison.insert_data(80).await;
+        comparison.run_steps(100).await;
+        for write_version in [3, u8::MAX] {
+            comparison.owner.write_version = write_version;
+            let successor = comparison.owner.take_over().await;
+            std::mem::replace(&mut comparison.owner, successor).tenant.stop();
+            // A repeated declaration would now update the analyzer, whose version the model lacks.
+            for _ in 0..8 {
+                comparison.compare_random_commit().await;
+                comparison.run_maintenance().await;
+            }
+            comparison.compare_all_query_types().await;
+        }
     });
 }
 
