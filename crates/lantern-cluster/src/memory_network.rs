@@ -58,6 +58,7 @@ struct NetworkState {
     listeners: BTreeMap<String, (Runtime, Handler)>,
     blocked_links: BTreeSet<(String, String)>,
     isolated_addresses: BTreeSet<String>,
+    outbound_blocked_addresses: BTreeSet<String>,
     conditions: NetworkConditions,
 }
 
@@ -100,11 +101,17 @@ impl MemoryNetwork {
         self.state.lock().isolated_addresses.insert(address.to_owned());
     }
 
+    /// Makes the connections that `address` opens time out. It still answers those of its peers.
+    pub fn block_outbound_connections(&self, address: &str) {
+        self.state.lock().outbound_blocked_addresses.insert(address.to_owned());
+    }
+
     /// Removes every block and isolation.
     pub fn heal_partitions(&self) {
         let mut state = self.state.lock();
         state.blocked_links.clear();
         state.isolated_addresses.clear();
+        state.outbound_blocked_addresses.clear();
     }
 
     /// Replaces the conditions of all links.
@@ -139,6 +146,10 @@ impl MemoryNetwork {
         target: String,
         message: Bytes,
     ) -> Result<Bytes, TransportError> {
+        if self.state.lock().outbound_blocked_addresses.contains(&source) {
+            sleep(RETRANSMISSION_INTERVAL * MAX_RETRANSMISSION_COUNT).await;
+            return Err(TransportError::NotSent(format!("connecting to {target} timed out")));
+        }
         self.traverse_link(&source, &target).await?;
         let listener = self.state.lock().listeners.get(&target).cloned();
         let result = match listener {
