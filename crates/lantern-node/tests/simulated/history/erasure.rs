@@ -62,6 +62,8 @@ async fn history_expires_although_a_node_with_a_fast_clock_handles_its_reminder(
         tenant.cluster.start_nodes([1]).await;
         let fast_time = tenant.cluster.runtime.get_unix_time() + Duration::from_secs(600);
         tenant.cluster.get_node(fast_node_index).process.set_unix_time(fast_time);
+        // A node takes the jump for a pause, and refuses requests for a moment.
+        sleep_seconds(5).await;
         tenant.call_operation(PutSchema, json!({})).await;
         for operation in ["upsert", "delete"] {
             tenant.commit_operations([json!({"op": operation, "id": SECRET_ID})]).await;
