@@ -41,6 +41,8 @@ pub struct BuildOptions {
     pub replace_outcome: fn(&[u8]) -> Option<Vec<u8>>,
     /// The text fields that get a word section even if no input has one.
     pub word_paths: Vec<String>,
+    /// The vector codes that may be buffered before they are written.
+    pub max_code_buffer_bytes: usize,
 }
 
 impl BuildOptions {
@@ -51,6 +53,7 @@ impl BuildOptions {
             drop_requests_before_ms,
             replace_outcome: |_| None,
             word_paths: Vec::new(),
+            max_code_buffer_bytes: usize::MAX,
         }
     }
 }
@@ -75,6 +78,7 @@ pub struct BuildContext<'a> {
     pub is_in_memory: bool,
     /// How to read the inputs: at the build's priority and without filling the memory cache.
     pub read_options: ReadOptions,
+    pub max_code_buffer_bytes: usize,
 }
 
 impl BuildContext<'_> {
@@ -191,6 +195,7 @@ async fn build_sections(
         row_sources: &row_sources,
         is_in_memory: matches!(options.destination, Destination::Memory),
         read_options,
+        max_code_buffer_bytes: options.max_code_buffer_bytes,
     };
     let vector_fields = vector::train_quantizers(&context).await?;
     let create_builder = |field| vector::IndexBuilder::new(&context, field, vector_fields.len());

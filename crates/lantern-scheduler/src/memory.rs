@@ -158,6 +158,11 @@ impl MemoryLedger {
         self.0.capacity / 5 * 3
     }
 
+    /// Returns the size above which a build must write out a buffer that grows with its input.
+    pub fn get_max_build_buffer_bytes(&self) -> u64 {
+        self.0.capacity / 4
+    }
+
     /// Returns what stays free after `increase`, or `None` if that does not fit. Builds that did not
     /// fit take at most 7/8 of it, or else every tenant's requests would be refused.
     fn get_free_bytes(&self, increase: u64) -> Option<u64> {

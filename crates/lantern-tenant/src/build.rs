@@ -25,8 +25,10 @@ pub(crate) async fn merge_parts(
         _ => Class::Checkpoint,
     };
     let word_paths = scope.get_word_paths().list_paths();
+    let max_buffer_bytes = scope.get_context().ledger.get_max_build_buffer_bytes();
     let memory_bytes =
-        estimate_build_memory(&view.snapshot, &part_ids, !word_paths.is_empty()).await?;
+        estimate_build_memory(&view.snapshot, &part_ids, !word_paths.is_empty(), max_buffer_bytes)
+            .await?;
     let memory_use = if class == Class::Merge { MemoryUse::Merge } else { MemoryUse::Checkpoint };
     let _memory = scope.get_context().ledger.reserve_build(memory_use, memory_bytes).await;
     // Within a tenant, the oldest task runs first. A short merge must not wait for a long one.
@@ -41,6 +43,7 @@ pub(crate) async fn merge_parts(
         drop_requests_before_ms,
         replace_outcome: redact_outcome,
         word_paths,
+        max_code_buffer_bytes: max_buffer_bytes as usize,
     };
     let view = view.clone();
     let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };

@@ -117,6 +117,7 @@ pub(crate) async fn estimate_build_memory(
     snapshot: &Snapshot,
     part_ids: &[PartId],
     indexes_words: bool,
+    max_code_buffer_bytes: u64,
 ) -> Result<u64, RunError> {
     let (mut working_bytes, mut output_bytes) = (0, 0u64);
     let (mut row_count, mut row_bytes) = (0, 0u64);
@@ -147,6 +148,7 @@ pub(crate) async fn estimate_build_memory(
         };
     }
     working_bytes += estimate_code_buffer_bytes(schema, row_count, row_bytes)
+        .min(max_code_buffer_bytes)
         + estimate_analysis_bytes(unindexed_bytes);
     working_bytes += if indexes_words { estimate_word_buffer_bytes(row_bytes) } else { 0 };
     Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))

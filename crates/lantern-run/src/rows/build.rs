@@ -17,6 +17,8 @@ use crate::{BuildContext, DEAD_ORDINAL, LogicalSize, PartData, RunError, RunWrit
 const BATCH_BYTES: Threshold = Threshold::new(8 << 20, 1024..=8192);
 /// The memory of a row in a batch, besides its blocks.
 const ROW_OVERHEAD_BYTES: usize = 256;
+/// The memory of each vector of a row in a batch after the first, besides its components.
+const VECTOR_OVERHEAD_BYTES: usize = 64;
 /// The sizes of this many rows of an input are looked up at once.
 const SIZE_LOOKUP_ROW_COUNT: Threshold = Threshold::new(1024, 1..=16);
 /// A group of several rows has at most this size, since searches read scattered single rows.
@@ -179,6 +181,8 @@ pub(crate) async fn build_section(
             }
             // The sizes of version 1 exclude the vectors.
             let vector_bytes = vector_builders.iter().map(|builder| builder.get_vector_bytes(end));
+            let vector_count = vector_bytes.clone().filter(|byte_count| *byte_count > 0).count();
+            batch_bytes += VECTOR_OVERHEAD_BYTES * vector_count.saturating_sub(1);
             let row_bytes = input.row_sizes.pop_front().unwrap_or(0).max(vector_bytes.sum());
             let run = context.inputs[input.index].data.get_run();
             let patch_bytes =

@@ -104,8 +104,9 @@ impl<'a> IndexBuilder<'a> {
         rows: &[StoredRow],
         writer: &mut RunWriter,
     ) -> Result<(), RunError> {
-        if MAX_BUFFERED_CODE_BYTES
-            .is_reached_by(self.encoder.get_buffered_bytes() * self.field_count)
+        let buffered_bytes = self.encoder.get_buffered_bytes() * self.field_count;
+        if MAX_BUFFERED_CODE_BYTES.is_reached_by(buffered_bytes)
+            || buffered_bytes >= self.context.max_code_buffer_bytes
         {
             self.write_chunks(writer).await?;
         }
