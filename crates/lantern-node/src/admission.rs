@@ -57,6 +57,8 @@ pub(crate) fn classify_body(body_bytes: usize) -> TaskSize {
 
 impl Admission {
     pub fn new(context: Arc<NodeContext>) -> Self {
+        let budget = context.tenant_context.get_ledger().get_memtable_budget();
+        budget.set_capacity_bytes(context.memory.get_memtable_limit());
         Self {
             cpu: context.tenant_context.get_cpu_scheduler().clone(),
             context,
@@ -74,20 +76,12 @@ impl Admission {
         self.free_log_bytes.store(free_bytes, Relaxed);
     }
 
-    /// A tenant may commit while it holds less of the log than twice what is free. So a lone tenant
-    /// can reach its own `max_memtable_bytes`, busy ones get equal parts, and a quiet one finds space.
+    /// Refuses the commit of a tenant that is above its share already, before it is parsed. The
+    /// tenant reserves the size of the record itself when it appends.
     pub fn check_log_space(&self, tenant: &Tenant) -> Result<(), ApiError> {
-        let (held_bytes, free_bytes) =
-            (tenant.get_memtable_bytes(), self.free_log_bytes.load(Relaxed));
-        if held_bytes / 2 < free_bytes {
-            return Ok(());
-        }
-        tenant.request_checkpoint();
-        let message = format!(
-            "checkpoints lag behind commits: {held_bytes} bytes of the tenant await one, and the \
-             node has space for {free_bytes} more"
-        );
-        Err(ApiError::overloaded(Gate::Checkpoints, message))
+        let budget = self.context.tenant_context.get_ledger().get_memtable_budget();
+        (budget.check_share(tenant.get_memtable_bytes(), self.free_log_bytes.load(Relaxed)))
+            .inspect_err(|_| tenant.request_checkpoint())
     }
 
     /// See [`crate::Node::admit_headers`].

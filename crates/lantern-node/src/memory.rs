@@ -5,6 +5,9 @@ use lantern_tenant::TenantOptions;
 /// The task, the headers and the stream state of a request in progress.
 pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 
+/// The guarantee also overrides the bound on the tail, so it must be quick to upload and replay.
+const MAX_GUARANTEED_MEMTABLE_BYTES: u64 = 1 << 20;
+
 /// The node's memory limit in bytes. The cache has 30% of it and the ledger 60%. The rest is for
 /// code, stacks and the allocator.
 ///
@@ -40,6 +43,11 @@ impl MemoryLimit {
     /// Returns the bytes of records that all tenants together may have awaiting a checkpoint.
     pub fn get_memtable_limit(self) -> u64 {
         self.get_share(16)
+    }
+
+    /// Returns the bytes of records that each of `tenant_count` tenants may hold even beyond that limit.
+    pub fn get_guaranteed_memtable_bytes(self, tenant_count: usize) -> u64 {
+        (self.get_share(4) / tenant_count.max(1) as u64).min(MAX_GUARANTEED_MEMTABLE_BYTES)
     }
 
     /// Sets the ledger's capacity, and lowers the sizes in `options` to fit one tenant's share of it.

@@ -20,8 +20,8 @@ pub use context::{Class, TenantKey, WorkContext};
 pub use cpu::{CpuScheduler, CpuUsage, TaskSize};
 pub use cpu_times::CpuTimes;
 pub use memory::{
-    BuildReservation, MemoryAccount, MemoryLedger, MemoryUse, Reservation, ReservedBuffer,
-    attach_guard,
+    BuildReservation, MEMTABLE_MEMORY_FACTOR, MemoryAccount, MemoryLedger, MemoryUse,
+    MemtableBudget, Reservation, ReservedBuffer, attach_guard,
 };
 pub use profile::{Counter, Profile, StageTimer};
 pub use queue::{ClassWeights, DEFAULT_WEIGHTS, Eligibility, FairQueue, QueueKey};

@@ -15,6 +15,7 @@
 
 mod account;
 mod buffer;
+mod memtable_budget;
 
 use std::{
     pin::pin,
@@ -27,6 +28,7 @@ use std::{
 
 pub use account::{MemoryAccount, Reservation};
 pub use buffer::{ReservedBuffer, attach_guard};
+pub use memtable_budget::{MEMTABLE_MEMORY_FACTOR, MemtableBudget};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::TenantKey;
@@ -75,6 +77,7 @@ struct Totals {
     overcommitted_bytes: AtomicU64,
     checkpoint_overcommit: Arc<Semaphore>,
     merge_overcommit: Arc<Semaphore>,
+    memtable_budget: memtable_budget::BudgetState,
     evict_entry: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
@@ -106,6 +109,7 @@ impl MemoryLedger {
             overcommitted_bytes: 0.into(),
             checkpoint_overcommit: Arc::new(Semaphore::new(1)),
             merge_overcommit: Arc::new(Semaphore::new(1)),
+            memtable_budget: Default::default(),
             evict_entry: OnceLock::new(),
         }))
     }
@@ -145,6 +149,10 @@ impl MemoryLedger {
         BuildReservation { _reservation: reservation, _overcommit: None }
     }
 
+    pub fn get_memtable_budget(&self) -> MemtableBudget<'_> {
+        MemtableBudget::new(self)
+    }
+
     pub fn get_bytes(&self, memory_use: MemoryUse) -> u64 {
         self.0.bytes_by_use[memory_use as usize].load(Relaxed)
     }
@@ -164,10 +172,15 @@ impl MemoryLedger {
     }
 
     /// Returns what stays free after `increase`, or `None` if that does not fit. Builds that did not
-    /// fit take at most 7/8 of it, or else every tenant's requests would be refused.
+    /// fit take at most 7/8 of it, or else every tenant's requests would be refused. For the same
+    /// reason, confirmed data counts with at most 7/8 of the capacity.
     fn get_free_bytes(&self, increase: u64) -> Option<u64> {
         let overcommitted_bytes = self.0.overcommitted_bytes.load(Relaxed);
-        let used_bytes = self.get_total_bytes().saturating_sub(overcommitted_bytes);
+        let confirmed_uses = [MemoryUse::Memtable, MemoryUse::Index, MemoryUse::Schema];
+        let confirmed_bytes: u64 =
+            confirmed_uses.map(|memory_use| self.get_bytes(memory_use)).iter().sum();
+        let excess_bytes = confirmed_bytes.saturating_sub(self.0.capacity / 8 * 7);
+        let used_bytes = self.get_total_bytes().saturating_sub(overcommitted_bytes + excess_bytes);
         let free_bytes = self.0.capacity.checked_sub(used_bytes + increase)?;
         Some(free_bytes.saturating_sub(overcommitted_bytes).max(free_bytes / 8))
     }

@@ -21,7 +21,7 @@ use crate::{
     field_changes::FieldChanges,
     fingerprint::VectorFieldHistory,
     history::UnarchivedRecords,
-    memory::{MemtableSize, open_reservation},
+    memory::{MemtableSize, measure_record, open_reservation},
     recent::RecentRecords,
     record::{RecordHeader, decode_header, measure_expanded_record},
     record_queue::RecordQueue,
@@ -205,11 +205,22 @@ impl HeadState {
         record: Bytes,
         request_key: Option<RequestKey>,
     ) -> Result<(), DecodeError> {
+        let size = measure_record(&record);
+        self.add_measured_record(record, size, request_key)
+    }
+
+    /// Like [`Self::advance_head`]. `size` is the result of [`measure_record`].
+    pub fn add_measured_record(
+        &mut self,
+        record: Bytes,
+        size: u64,
+        request_key: Option<RequestKey>,
+    ) -> Result<(), DecodeError> {
         let position = self.recent.get_head_position().next();
         let request_key = self.apply_header(position, &record, request_key)?;
         self.record_count += 1;
         self.record_bytes += measure_expanded_record(&record);
-        self.memtable.add_record(&record);
+        self.memtable.add_record(size);
         self.tail_cost.add_record(&record);
         if let Some(feeds) = &mut self.feeds {
             feeds.records.push_record(record.clone());

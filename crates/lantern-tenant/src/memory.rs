@@ -6,14 +6,11 @@ use lantern_run::{
     PartData, Row, RunError, attribute::get_max_cached_key_bytes, text::estimate_analysis_bytes,
     vector::estimate_code_buffer_bytes, words::estimate_word_buffer_bytes,
 };
+pub(crate) use lantern_scheduler::MEMTABLE_MEMORY_FACTOR;
 use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, Reservation, TenantKey};
 use lantern_snapshot::{PartId, Snapshot};
 
 use crate::record::visit_effect_fields;
-
-/// The bytes of memory for each byte of a memtable's size. Analyzed terms, vector codes and key
-/// tables add about a half to typical records.
-pub(crate) const MEMTABLE_MEMORY_FACTOR: u64 = 2;
 
 /// The table entries and marks of one request id, deletion, edge or row.
 const ENTRY_BYTES: usize = 64;
@@ -66,8 +63,8 @@ impl MemtableSize {
         is_reserved
     }
 
-    pub fn add_record(&mut self, record: &[u8]) {
-        let size = measure_record(record);
+    /// `size` is the result of [`measure_record`].
+    pub fn add_record(&mut self, size: u64) {
         self.record_sizes.push_back(size);
         self.reservation.set_bytes(self.reservation.get_bytes() + size * MEMTABLE_MEMORY_FACTOR);
     }
@@ -87,7 +84,7 @@ pub(crate) fn open_reservation(ledger: &MemoryLedger, memory_use: MemoryUse) -> 
 }
 
 /// A record counts with its length, or with more if it has many small rows, values or terms.
-fn measure_record(record: &[u8]) -> u64 {
+pub(crate) fn measure_record(record: &[u8]) -> u64 {
     (estimate_record_memory(record) / MEMTABLE_MEMORY_FACTOR).max(record.len() as u64)
 }
 
@@ -107,9 +104,26 @@ fn estimate_derived_bytes(fields: &[u8]) -> usize {
         + TERM_BYTES * count_terms(fields)
 }
 
-/// Counts spaces, most punctuation and CJK characters.
+/// Counts the words outside names, and each CJK character twice, because it also starts a bigram.
+/// A field may be declared as text while its rows are in memory, so this ignores the schema.
 fn count_terms(fields: &[u8]) -> usize {
-    lantern_api::count_bytes(fields, |byte| ((byte < b'0') & (byte != b'"')) | (byte >= 0xE0))
+    let is_word_byte = |byte: u8| byte.is_ascii_alphanumeric() | !byte.is_ascii();
+    let word_count =
+        count_byte_pairs(fields, |left, right| !is_word_byte(left) & is_word_byte(right));
+    let name_count = count_byte_pairs(fields, |left, right| (left == b'"') & (right == b':'));
+    let escape_count = count_byte_pairs(fields, |left, right| (left == b'\\') & (right == b'"'));
+    word_count.saturating_sub(name_count.saturating_sub(escape_count))
+        + 2 * lantern_api::count_bytes(fields, |byte| byte >= 0xE0)
+}
+
+/// Counts the adjacent bytes that satisfy `predicate`, in 8-bit lanes, which the compiler vectorizes.
+fn count_byte_pairs(bytes: &[u8], predicate: impl Fn(u8, u8) -> bool) -> usize {
+    let count_chunk = |(left, right): (&[u8], &[u8])| {
+        let matches =
+            left.iter().zip(right).map(|(&left, &right)| u8::from(predicate(left, right)));
+        usize::from(matches.sum::<u8>())
+    };
+    bytes.chunks(128).zip(bytes.get(1..).unwrap_or_default().chunks(128)).map(count_chunk).sum()
 }
 
 /// Returns the memory that building one run from `part_ids` takes.

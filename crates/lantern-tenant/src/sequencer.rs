@@ -44,6 +44,7 @@ use crate::{
     head::{Head, HeadState},
     job::Job,
     maintenance::Maintenance,
+    memory::measure_record,
     recent::RetentionGuard,
     record::{
         RecordWriter, RequestOutcome, add_timestamp, complete_error, decode_record,
@@ -520,17 +521,32 @@ impl Sequencer {
         mut record: Bytes,
         request_key: Option<RequestKey>,
     ) -> Result<Position> {
-        self.maintenance.check_backlog(state.get_backlog_bytes())?;
+        // A change of the schema or of a quota may be what ends a backlog.
+        let is_request = request_key.is_some();
+        let extra_bytes = if is_request { 0 } else { self.scope.get_options().checkpoint_bytes };
+        self.maintenance.check_backlog(state.get_backlog_bytes().saturating_sub(extra_bytes))?;
         if state.get_schema().get_retention_ms() > 0 {
             let time_ms =
                 state.get_unarchived_records().advance_time(self.scope.get_unix_time_ms());
             record = add_timestamp(&record, time_ms);
         }
+        let (size, budget) =
+            (measure_record(&record), self.scope.get_context().get_ledger().get_memtable_budget());
+        let reserve_record = || budget.reserve_record(state.get_memtable_bytes(), size);
+        let reservation = is_request.then(reserve_record).transpose().inspect_err(|error| {
+            if error.code == ErrorCode::Overloaded && state.get_memtable_bytes() > 0 {
+                self.maintenance.start_checkpoint();
+            }
+        })?;
         let position = self.log.append(record.clone())?;
-        state.advance_head(record, request_key).expect("this process has encoded the record");
+        state
+            .add_measured_record(record, size, request_key)
+            .expect("this process has encoded the record");
+        drop(reservation);
 
         let options = self.scope.get_options();
         if state.get_backlog_bytes() >= options.checkpoint_bytes
+            || budget.needs_checkpoint(state.get_memtable_bytes())
             || state.get_unarchived_records().needs_checkpoint()
         {
             self.maintenance.start_checkpoint();

@@ -37,6 +37,7 @@ impl Ownership {
             let tenants = self.table.list_open();
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
             self.bound_tails(&tenants, &mut bandwidth);
+            self.update_memtable_budget(&tenants);
             self.bound_key_downloads(&tenants);
             if self.has_leased_read.swap(false, Relaxed) {
                 last_renewal_tick = tick + LEASE_RENEWAL_TICK_COUNT;
@@ -50,6 +51,28 @@ impl Ownership {
             if tick % TICKS_PER_SAMPLE == 0 {
                 tenants.iter().for_each(|open| self.sample_tenant(open));
                 self.release_idle_tenants(tenants);
+            }
+        }
+    }
+
+    /// Sets each tenant's guarantee, and checkpoints the largest memtables if a commit did not fit.
+    fn update_memtable_budget(&self, tenants: &[Arc<OpenTenant>]) {
+        let budget = self.context.tenant_context.get_ledger().get_memtable_budget();
+        budget
+            .set_guaranteed_bytes(self.context.memory.get_guaranteed_memtable_bytes(tenants.len()));
+        let mut shortage_bytes = budget.take_shortage_bytes();
+        if shortage_bytes == 0 {
+            return;
+        }
+        let mut tenants = Vec::from_iter(tenants);
+        tenants.sort_by_cached_key(|open| open.tenant.get_memtable_bytes());
+        while shortage_bytes > 0
+            && let Some(open) = tenants.pop()
+        {
+            let statistics = open.tenant.get_statistics();
+            if statistics.failure.is_none() {
+                open.tenant.request_checkpoint();
+                shortage_bytes = shortage_bytes.saturating_sub(statistics.memtable_bytes);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! One tenant floods a node with little memory.
+//! Tenants that flood a node with little memory, or that cannot checkpoint.
 
 use futures::future::join_all;
 use lantern_api::TenantOperation;
@@ -6,7 +6,7 @@ use lantern_node::{Layout, NodeOptions};
 use serde_json::json;
 
 use crate::{
-    harness::{TestCluster, create_options},
+    harness::{Reply, TestCluster, create_options, sleep_seconds},
     traffic::Traffic,
 };
 
@@ -45,4 +45,125 @@ async fn flooding_tenant_is_refused_and_its_neighbours_are_not() {
     assert_eq!(description.body["row_count"], committed_count);
     traffic.finish().await.assert_no_errors(0.5);
     assert_eq!(cluster.get_metrics(0).request_memory_bytes, 0);
+}
+
+const SMALL_MEMORY_LIMIT: u64 = 64 << 20;
+
+async fn start_small_node() -> TestCluster {
+    let options =
+        NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
+    TestCluster::start(1, options).await
+}
+
+/// Each row has 10 kB of one-letter words, and counts as 55 kB of a memtable.
+async fn commit_text(cluster: &TestCluster, tenant: &str, row_count: usize) -> Reply {
+    let create_upsert = |index: usize| json!({"op": "upsert", "id": index.to_string(), "fields": {"body": "x ".repeat(5000)}});
+    let operations = Vec::from_iter((0..row_count).map(create_upsert));
+    // A new UUIDv7 needs no lookup in a run.
+    let time_ms = cluster.runtime.get_unix_time().as_millis();
+    let suffix = cluster.runtime.random_u64() >> 16;
+    let request_id =
+        format!("{:08x}-{:04x}-7000-8000-{suffix:012x}", time_ms >> 16, time_ms & 0xffff);
+    let commit = json!({"request_id": request_id, "operations": operations});
+    cluster.send_request(0, tenant, TenantOperation::Commit, &commit).await.unwrap()
+}
+
+/// Returns a node with the tenant `healthy`, and with `tenants`, which have lost their runs.
+pub async fn start_with_damaged_tenants(tenants: &[&str]) -> TestCluster {
+    let cluster = start_small_node().await;
+    for tenant in tenants {
+        cluster.create_tenant(0, tenant).await;
+        assert_eq!(cluster.commit_row(0, tenant, "0").await.status, 200);
+    }
+    cluster.drain_and_stop_node(0).await;
+    for key in cluster.store.inspect_keys("runs/") {
+        cluster.store.overwrite_object(&key, None);
+    }
+    cluster.start_nodes([0]).await;
+    cluster.create_tenant(0, "healthy").await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_commits_stay_within_the_memtable_limit_and_a_quiet_tenant_is_admitted() {
+    let cluster = start_small_node().await;
+    let tenants = ["first", "second", "third", "fourth"];
+    for tenant in tenants.into_iter().chain(["quiet"]) {
+        cluster.create_tenant(0, tenant).await;
+    }
+    let load_tenant = async |tenant| {
+        let mut committed_count = 0;
+        for _ in 0..20 {
+            let status = commit_text(&cluster, tenant, 80).await.status;
+            assert!([200, 429].contains(&status), "{status}");
+            committed_count += usize::from(status == 200);
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+        assert!(committed_count > 0, "{tenant}");
+    };
+    let probe = async {
+        for index in 0..100 {
+            assert_eq!(cluster.commit_row(0, "quiet", &index.to_string()).await.status, 200);
+            let memtable_bytes = cluster.get_metrics(0).tenant.memtable_bytes;
+            assert!(memtable_bytes <= SMALL_MEMORY_LIMIT / 5, "{memtable_bytes}");
+        }
+    };
+    tokio::join!(biased; join_all(tenants.map(load_tenant)), probe);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenants_that_cannot_checkpoint_do_not_block_small_commits_of_a_neighbour() {
+    let tenants = ["first", "second", "third", "fourth"];
+    let cluster = start_with_damaged_tenants(&tenants).await;
+    for (tenant, row_count) in tenants.into_iter().zip([125, 44, 14, 40]) {
+        commit_text(&cluster, tenant, row_count).await;
+    }
+    sleep_seconds(30).await;
+    assert!(cluster.get_metrics(0).tenant.memtable_bytes > SMALL_MEMORY_LIMIT / 100 * 15);
+    for _ in 0..60 {
+        let reply = commit_text(&cluster, "healthy", 1).await;
+        assert_eq!(reply.status, 200, "{reply:?}");
+        sleep_seconds(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_above_a_tenants_share_is_refused_before_it_is_logged() {
+    let cluster = start_small_node().await;
+    cluster.create_tenant(0, "lab").await;
+    let reply = commit_text(&cluster, "lab", 200).await;
+    assert_eq!((reply.status, &reply.body["error"]["outcome"]), (413, &json!("refused")));
+    assert_eq!(commit_text(&cluster, "lab", 120).await.body["position"], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_tenants_are_checkpointed_for_a_large_commit() {
+    let cluster = start_small_node().await;
+    for tenant in ["first", "second", "third"] {
+        cluster.create_tenant(0, tenant).await;
+        assert_eq!(commit_text(&cluster, tenant, 20).await.status, 200);
+    }
+    commit_text(&cluster, "first", 120).await;
+    sleep_seconds(3).await;
+    assert_eq!(commit_text(&cluster, "first", 120).await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_whose_recovered_backlog_exceeds_the_ledger_can_be_deleted() {
+    let mut cluster = start_with_damaged_tenants(&["damaged"]).await;
+    cluster.kill_node(0);
+    cluster.options.memory_limit = 1 << 30;
+    cluster.start_nodes([0]).await;
+    assert_eq!(commit_text(&cluster, "damaged", 500).await.status, 200);
+    cluster.kill_node(0);
+    cluster.options.memory_limit = SMALL_MEMORY_LIMIT;
+    cluster.start_nodes([0]).await;
+    sleep_seconds(30).await;
+    assert!(cluster.get_metrics(0).tenant.memtable_bytes > SMALL_MEMORY_LIMIT / 3);
+
+    assert_eq!(cluster.commit_row(0, "healthy", "a").await.status, 200);
+    let reply = cluster.call_operation(0, "damaged", TenantOperation::Delete).await;
+    assert_eq!(reply.status, 200, "{reply:?}");
+    sleep_seconds(5).await;
+    assert_eq!(commit_text(&cluster, "healthy", 120).await.status, 200);
 }

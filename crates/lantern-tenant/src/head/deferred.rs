@@ -13,6 +13,7 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use twox_hash::XxHash3_64;
 
 use super::HeadState;
+use crate::memory::measure_record;
 use crate::{
     evaluation::{collect_read_ids, has_filter},
     record::{RecordHeader, decode_header, measure_expanded_record, report_undecodable_record},
@@ -87,7 +88,7 @@ impl HeadState {
         let start_position = self.recent.get_applied_position();
         let min_time_ms = std::mem::take(&mut self.unarchived).advance_time(0);
         for (position, record) in self.recent.get_records(start_position, self.get_position()) {
-            self.memtable.add_record(&record);
+            self.memtable.add_record(measure_record(&record));
             self.tail_cost.add_record(&record);
             self.unarchived.push_record(position, &record);
         }

@@ -72,3 +72,14 @@ async fn text_field_takes_only_strings_and_null() {
         assert!(error.message.contains("text field \"body\""), "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_that_refuses_commits_admits_a_field_drop() {
+    let options =
+        lantern_tenant::TenantOptions { max_memtable_bytes: 100_000, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let position = owner.write_rows(500, 1).await;
+    assert_eq!(owner.tenant.drop_field("padding").await.unwrap(), position.next());
+    let error = get_api_error(owner.send(json!({"operations": []})).await);
+    assert_eq!(error.code, ErrorCode::Overloaded);
+}
