@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use lantern_bucket::Priority;
 use lantern_cache::ObjectHandle;
 use lantern_run::{
-    Direction, OverlaySize, PartSummary, QUERY_READ_OPTIONS, RequestKey, RequestRecord, Run,
-    RunError, RunStore, TenantSchema,
+    Direction, OverlaySize, PartData, PartSummary, QUERY_READ_OPTIONS, RequestKey, RequestRecord,
+    Row, Run, RunError, RunStore, TenantSchema,
 };
 use lantern_scheduler::CriticalSection;
 use tokio::sync::OnceCell;
@@ -20,6 +20,9 @@ use tokio::sync::OnceCell;
 use crate::part::SharedPartState;
 use crate::stored_marks::{decode_marks, decode_object, read_object};
 use crate::{MemoryUsage, Part, PartId, PartKind, PartStatistics};
+
+/// The rows of a memory part from which its memory is estimated.
+const SAMPLE_ROW_COUNT: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct PartList {
@@ -219,6 +222,13 @@ impl<'a> PartMetadata<'a> {
             overlay_size: part.overlay_size,
             is_reserved: part.is_reserved(),
         }
+    }
+
+    /// Estimates the sum of `measure_row` over the rows in memory, dead or not, from a sample.
+    pub fn estimate_memory_rows(self, measure_row: impl Fn(&Row) -> usize) -> u64 {
+        let PartData::Memory(part) = &self.0.data else { return 0 };
+        let strata = part.get_rows().chunks(part.get_rows().len() / SAMPLE_ROW_COUNT + 1);
+        strata.map(|rows| (rows.len() * measure_row(&rows[0])) as u64).sum()
     }
 
     pub fn add_memory_usage(self, usage: &mut MemoryUsage) {

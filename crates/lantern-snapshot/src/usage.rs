@@ -1,7 +1,7 @@
 //! The size of the live data of a snapshot.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lantern_run::{QUERY_READ_OPTIONS, RunError, SizePrecision};
+use lantern_run::{QUERY_READ_OPTIONS, Row, RunError, SizePrecision};
 
 use crate::Snapshot;
 use crate::part_list::PartMetadata;
@@ -53,6 +53,11 @@ impl Snapshot {
             logical_bytes: edges.iter().map(|usage| usage.logical_bytes).chain(row_sizes).sum(),
             edge_count: edges.iter().map(|usage| usage.edge_count).sum(),
         })
+    }
+
+    /// Estimates the sum of `measure_row` over the rows of all memory parts, from a sample of each.
+    pub fn estimate_memory_rows(&self, measure_row: impl Fn(&Row) -> usize) -> u64 {
+        self.0.parts.iterate_metadata().map(|part| part.estimate_memory_rows(&measure_row)).sum()
     }
 
     /// Returns an upper bound on [`DataUsage::logical_bytes`] without reading anything. It includes

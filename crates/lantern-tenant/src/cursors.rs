@@ -7,13 +7,16 @@ use std::{
 };
 
 use lantern_api::Position;
-use lantern_run::Row;
 use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
-use lantern_snapshot::{MemoryUsage, PartKind};
+use lantern_snapshot::MemoryUsage;
 use parking_lot::Mutex;
 
 use crate::{
-    TenantOptions, error::Result, job::Job, memory::open_reservation, scope::TenantScope,
+    TenantOptions,
+    error::Result,
+    job::Job,
+    memory::{estimate_row_overhead, open_reservation},
+    scope::TenantScope,
     view::View,
 };
 
@@ -159,11 +162,7 @@ impl Cursors {
     ) -> View {
         let now = self.scope.get_runtime().now();
         let mut usage = view.snapshot.get_memory_usage();
-        // Small rows take far more memory than their data.
-        let parts = view.snapshot.get_part_statistics();
-        let memory_parts = parts.iter().filter(|part| part.kind == PartKind::Memory);
-        let row_count: u64 = memory_parts.map(|part| u64::from(part.summary.row_count)).sum();
-        usage.memtable_bytes = usage.memtable_bytes.max(row_count * size_of::<Row>() as u64);
+        usage.memtable_bytes += estimate_row_overhead(&view.snapshot);
         let view = (self.state.lock().snapshots.entry((view.get_position(), variant)))
             .and_modify(|snapshot| snapshot.last_use_time = now)
             .or_insert(CursorSnapshot { view, last_use_time: now, usage, checkpoint_position })

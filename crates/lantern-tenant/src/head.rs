@@ -205,7 +205,7 @@ impl HeadState {
         record: Bytes,
         request_key: Option<RequestKey>,
     ) -> Result<(), DecodeError> {
-        let size = measure_record(&record);
+        let size = measure_record(&record, &self.schema);
         self.add_measured_record(record, size, request_key)
     }
 

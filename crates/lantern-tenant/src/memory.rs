@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 
 use lantern_run::{
-    PartData, Row, RunError, attribute::get_max_cached_key_bytes, text::estimate_analysis_bytes,
-    vector::estimate_code_buffer_bytes, words::estimate_word_buffer_bytes,
+    PartData, Row, RunError, TenantSchema, attribute::get_max_cached_key_bytes,
+    text::estimate_analysis_bytes, vector::estimate_code_buffer_bytes,
+    words::estimate_word_buffer_bytes,
 };
 pub(crate) use lantern_scheduler::MEMTABLE_MEMORY_FACTOR;
 use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, Reservation, TenantKey};
@@ -18,6 +19,8 @@ const ENTRY_BYTES: usize = 64;
 const KEY_BYTES: usize = 32;
 /// An analyzed term, its position and its entry in an `OccurrenceIndex`.
 const TERM_BYTES: usize = 20;
+/// The fixed size of an analyzed text or a vector code. A [`Row`] includes the first of each.
+const INDEXED_FIELD_BYTES: usize = 256;
 
 /// The two objects that a build fills and four that it uploads.
 const MAX_OUTPUT_BUFFER_BYTES: u64 = 96 << 20;
@@ -56,8 +59,8 @@ impl MemtableSize {
     }
 
     /// Like [`Self::add_record`], but returns `false` and adds nothing if the ledger refuses.
-    pub fn reserve_record(&mut self, record: &[u8]) -> bool {
-        let size = measure_record(record);
+    pub fn reserve_record(&mut self, record: &[u8], schema: &TenantSchema) -> bool {
+        let size = measure_record(record, schema);
         let is_reserved = self.reservation.grow((size * MEMTABLE_MEMORY_FACTOR) as usize).is_ok();
         self.record_sizes.extend(is_reserved.then_some(size));
         is_reserved
@@ -84,24 +87,39 @@ pub(crate) fn open_reservation(ledger: &MemoryLedger, memory_use: MemoryUse) -> 
 }
 
 /// A record counts with its length, or with more if it has many small rows, values or terms.
-pub(crate) fn measure_record(record: &[u8]) -> u64 {
-    (estimate_record_memory(record) / MEMTABLE_MEMORY_FACTOR).max(record.len() as u64)
+pub(crate) fn measure_record(record: &[u8], schema: &TenantSchema) -> u64 {
+    (estimate_record_memory(record, schema) / MEMTABLE_MEMORY_FACTOR).max(record.len() as u64)
 }
 
-fn estimate_record_memory(record: &[u8]) -> u64 {
+fn estimate_record_memory(record: &[u8], schema: &TenantSchema) -> u64 {
     let mut byte_count = record.len() + ENTRY_BYTES;
+    let text_field_count = schema.iterate_text_fields().count();
     // Applying a corrupt record reports the error.
-    let expanded_bytes = visit_effect_fields(record, |row_fields| {
-        byte_count += ENTRY_BYTES + row_fields.map_or(0, estimate_derived_bytes);
+    let expanded_bytes = visit_effect_fields(record, |row| {
+        byte_count += ENTRY_BYTES
+            + row.map_or(0, |(fields, vector_count)| {
+                estimate_derived_bytes(fields, vector_count, text_field_count)
+            });
     });
     byte_count as u64 + MEMTABLE_MEMORY_FACTOR * expanded_bytes.unwrap_or(0)
 }
 
-fn estimate_derived_bytes(fields: &[u8]) -> usize {
+/// `text_field_count` is that of the schema.
+fn estimate_derived_bytes(fields: &[u8], vector_count: usize, text_field_count: usize) -> usize {
     let separator_count = lantern_api::count_bytes(fields, |byte| (byte == b',') | (byte == b':'));
     size_of::<Row>()
         + (KEY_BYTES * separator_count).min(get_max_cached_key_bytes(fields.len()))
         + TERM_BYTES * count_terms(fields)
+        + INDEXED_FIELD_BYTES * text_field_count.min(separator_count.div_ceil(2)).saturating_sub(1)
+        + INDEXED_FIELD_BYTES * vector_count.saturating_sub(1)
+}
+
+/// Returns the memory that the rows of the memory parts of `snapshot` take besides their data.
+pub(crate) fn estimate_row_overhead(snapshot: &Snapshot) -> u64 {
+    let text_field_count = snapshot.get_schema().iterate_text_fields().count();
+    snapshot.estimate_memory_rows(|row| {
+        ENTRY_BYTES + estimate_derived_bytes(&row.fields, row.vectors.len(), text_field_count)
+    })
 }
 
 /// Counts the words outside names, and each CJK character twice, because it also starts a bigram.

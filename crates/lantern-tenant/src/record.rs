@@ -416,11 +416,11 @@ pub(crate) fn measure_expanded_record(record: &[u8]) -> u64 {
     record.len() as u64 + visit_effect_fields(record, |_| ()).unwrap_or(0)
 }
 
-/// Calls `visit` for each effect of `record`, with its fields if it is a row, and returns the
+/// Calls `visit` for each effect of `record`, with a row's fields and vector count, and returns the
 /// `expanded_bytes` of its bulk patches. It allocates nothing.
 pub(crate) fn visit_effect_fields(
     record: &[u8],
-    visit: impl FnMut(Option<&[u8]>),
+    visit: impl FnMut(Option<(&[u8], usize)>),
 ) -> Result<u64, DecodeError> {
     visit_effects(record, visit, |_| Ok(()))
 }
@@ -443,7 +443,7 @@ pub(crate) fn count_entry_writes(record: &[u8]) -> Result<u64, DecodeError> {
 /// Like [`visit_effect_fields`], and calls `visit_patch` with the blob of each bulk patch.
 fn visit_effects(
     record: &[u8],
-    mut visit: impl FnMut(Option<&[u8]>),
+    mut visit: impl FnMut(Option<(&[u8], usize)>),
     mut visit_patch: impl FnMut(&mut Reader) -> Result<(), DecodeError>,
 ) -> Result<u64, DecodeError> {
     let mut expanded_bytes = 0;
@@ -467,12 +467,14 @@ fn visit_effects(
             _ => return Ok(expanded_bytes),
         };
         (0..text_count).try_for_each(|_| reader.read_bytes().map(drop))?;
+        let mut vector_count = 0;
         while effect_type == PUT_ROW && reader.read_varint()? != 0 {
+            vector_count += 1;
             read_blob_slice(reader)?;
         }
         let has_fields = matches!(effect_type, PUT_ROW | PUT_EDGE);
         let fields = has_fields.then(|| read_blob_slice(reader)).transpose()?;
-        visit(fields.filter(|_| effect_type == PUT_ROW));
+        visit(fields.filter(|_| effect_type == PUT_ROW).map(|fields| (fields, vector_count)));
     }
 }
 

@@ -530,8 +530,10 @@ impl Sequencer {
                 state.get_unarchived_records().advance_time(self.scope.get_unix_time_ms());
             record = add_timestamp(&record, time_ms);
         }
-        let (size, budget) =
-            (measure_record(&record), self.scope.get_context().get_ledger().get_memtable_budget());
+        let (size, budget) = (
+            measure_record(&record, state.get_schema()),
+            self.scope.get_context().get_ledger().get_memtable_budget(),
+        );
         let reserve_record = || budget.reserve_record(state.get_memtable_bytes(), size);
         let reservation = is_request.then(reserve_record).transpose().inspect_err(|error| {
             if error.code == ErrorCode::Overloaded && state.get_memtable_bytes() > 0 {

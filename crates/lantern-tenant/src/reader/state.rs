@@ -75,8 +75,11 @@ impl ReaderState {
     /// Ignores a record that is not the next one, or for which the ledger has no memory. The reader
     /// then lags until the owner repeats the record or a checkpoint covers it.
     pub fn add_record(&mut self, position: Position, record: Bytes) {
+        let generation = self.serving.as_ref().or(self.loading.as_ref());
+        let schema = generation
+            .map(|generation| generation.replica.get_view().snapshot.get_schema().clone());
         if position == self.records.get_last_position().next()
-            && self.memory.reserve_record(&record)
+            && self.memory.reserve_record(&record, &schema.unwrap_or_default())
         {
             for generation in self.serving.iter().chain(&self.loading) {
                 generation.push_record(record.clone());

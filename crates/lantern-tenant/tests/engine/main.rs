@@ -13,6 +13,7 @@ mod known_issues_text;
 mod known_issues_vectors;
 mod large_rows;
 mod maintenance;
+mod memory_estimates;
 mod merge_memory;
 mod merge_schedule;
 mod model;

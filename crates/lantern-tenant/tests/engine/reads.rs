@@ -111,14 +111,14 @@ async fn position_of_a_deleted_tenant_is_stale_for_its_successor() {
 
 #[tokio::test(start_paused = true)]
 async fn cursors_beyond_the_memory_limit_expire_oldest_first() {
-    let options = TenantOptions { max_cursor_memory_bytes: 100_000, ..Default::default() };
+    let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
     let mut cursors = Vec::new();
     for revision in 0..10 {
         owner.write_rows(30, revision).await;
         cursors.push(read_page(&owner, None).await.unwrap().next_cursor);
         owner.tenant.checkpoint().await.unwrap();
-        assert!(owner.context.get_metrics().cursor_bytes <= 100_000);
+        assert!(owner.context.get_metrics().cursor_bytes <= 150_000);
     }
     let error = get_api_error(read_page(&owner, cursors[0].as_deref()).await);
     assert_eq!(error.code, ErrorCode::SnapshotExpired);
