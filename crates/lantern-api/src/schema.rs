@@ -118,7 +118,11 @@ pub fn visit_text_values<'a>(
     fields: &'a Fields,
     visit: &mut impl FnMut(&'a str),
 ) -> Result<(), ApiError> {
-    visit_members(fields, path, visit).map_err(|value| {
+    let result = match path.contains('.') {
+        true => visit_members(fields, path, visit),
+        false => fields.get(path).map_or(Ok(()), |value| visit_value(value, None, visit)),
+    };
+    result.map_err(|value| {
         let value = crate::abbreviate_text(&value.to_string());
         ApiError::invalid_request(format!(
             "text field {path:?}: expected a string, an array of strings or null, found {value}"
@@ -132,9 +136,11 @@ fn visit_members<'a>(
     path: &str,
     visit: &mut impl FnMut(&'a str),
 ) -> Result<(), &'a Value> {
-    for end in path.match_indices('.').map(|(index, _)| index).chain([path.len()]) {
-        if let Some(member) = members.get(&path[..end]) {
-            visit_value(member, path.get(end + 1..), visit)?;
+    for (name, member) in members {
+        match path.strip_prefix(name.as_str()) {
+            Some("") => visit_value(member, None, visit)?,
+            Some(rest) if rest.starts_with('.') => visit_value(member, Some(&rest[1..]), visit)?,
+            _ => {}
         }
     }
     Ok(())

@@ -58,6 +58,9 @@ use crate::{
 /// A request with more operations and preconditions leaves the I/O pool, whose polls must be short.
 const MAX_INLINE_OPERATION_COUNT: Threshold = Threshold::new(64, 1..=8);
 
+/// The check of a dotted text path may visit the whole request, so it counts as this many operations.
+const OPERATIONS_PER_TEXT_PATH: usize = 4;
+
 /// The record of a request id. It may be unconfirmed.
 struct Decision {
     position: Position,
@@ -96,10 +99,13 @@ struct Base {
 }
 
 /// Returns whether the evaluation of `request` is short whatever the tenant stores.
-fn is_small_blind_write(request: &CommitRequest) -> bool {
-    !MAX_INLINE_OPERATION_COUNT
-        .is_exceeded_by(request.operations.len() + request.preconditions.len())
-        && !has_filter(request)
+fn is_small_blind_write(request: &CommitRequest, schema: &TenantSchema) -> bool {
+    let path_count = schema.text.keys().filter(|path| path.contains('.')).count();
+    !MAX_INLINE_OPERATION_COUNT.is_exceeded_by(
+        request.operations.len()
+            + request.preconditions.len()
+            + OPERATIONS_PER_TEXT_PATH * path_count,
+    ) && !has_filter(request)
         && collect_read_ids(request).is_empty()
 }
 
@@ -167,7 +173,8 @@ impl Sequencer {
         request: CommitRequest,
         drop_generation: u64,
     ) -> Result<SequencedCommit> {
-        let result = if is_small_blind_write(&request) {
+        let schema = self.head.lock_state().get_schema().clone();
+        let result = if is_small_blind_write(&request, &schema) {
             self.decide_commit(request, drop_generation).await
         } else {
             self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;

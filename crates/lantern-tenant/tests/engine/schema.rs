@@ -83,3 +83,27 @@ async fn backlog_that_refuses_commits_admits_a_field_drop() {
     let error = get_api_error(owner.send(json!({"operations": []})).await);
     assert_eq!(error.code, ErrorCode::Overloaded);
 }
+
+/// The check allocates nothing, so this compares the thread's CPU times, which exclude any waiting.
+#[tokio::test(start_paused = true)]
+async fn work_of_a_commit_does_not_grow_with_the_dots_of_text_paths() {
+    use rustix::time::{ClockId, clock_gettime};
+    let read_cpu_time =
+        || std::time::Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let mut cpu_times = Vec::new();
+    for suffix in ["_", "."] {
+        let owner = Owner::create().await;
+        let create_field = |index| (format!("a.{index}{}", suffix.repeat(500)), json!({}));
+        let text = serde_json::Map::from_iter((0..50).map(create_field));
+        owner.tenant.update_schema(parse(json!({"text": text}))).await.unwrap();
+        let operations = json!([upsert("a", json!({"a": vec![json!({"b": 1}); 5000]}))]);
+        let mut min_time = std::time::Duration::MAX;
+        for _ in 0..3 {
+            let start_time = read_cpu_time();
+            owner.commit(operations.clone()).await;
+            min_time = min_time.min(read_cpu_time() - start_time);
+        }
+        cpu_times.push(min_time);
+    }
+    assert!(cpu_times[1] < 10 * cpu_times[0], "{cpu_times:?}");
+}
