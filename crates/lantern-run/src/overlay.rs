@@ -62,7 +62,7 @@ impl PatchOverlay {
         Self { patched_paths, ..Self::new(entries) }
     }
 
-    /// Returns this overlay without the dropped fields `names`.
+    /// Returns this overlay without the values of the dropped fields `names`.
     pub fn remove_fields(&self, names: &[&str]) -> Self {
         let mut entries = self.entries.clone();
         for entry in &mut entries {

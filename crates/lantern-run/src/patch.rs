@@ -44,9 +44,10 @@ impl RowPatch {
         sizes.sum()
     }
 
-    /// Removes the dropped fields `names`.
+    /// Unsets the dropped fields `names`, so that the stored values which it replaced stay uncounted.
     pub fn remove_fields(&mut self, names: &[&str]) {
-        self.0.retain(|name, _| !names.contains(&name.as_str()));
+        let entries = self.0.iter_mut().filter(|(name, _)| names.contains(&name.as_str()));
+        entries.for_each(|(_, value)| *value = None);
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

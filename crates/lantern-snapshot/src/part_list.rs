@@ -214,7 +214,10 @@ impl<'a> PartMetadata<'a> {
             summary: part.data.get_summary().clone(),
             dead_row_count: part.dead_row_count,
             dead_edge_count: part.shared.dead_edge_count.load(Ordering::Relaxed) as u32,
-            has_masked_fields: !part.data.get_masked_fields(schema).is_empty(),
+            has_masked_fields: !part.data.get_masked_fields(schema).is_empty()
+                || part.data.get_run().map(Run::get_reference).is_some_and(|run| {
+                    run.summary.row_count > 0 && schema.has_replacement_after(run.drop_generation)
+                }),
             has_old_format: part
                 .data
                 .get_run()

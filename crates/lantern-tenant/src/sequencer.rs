@@ -13,7 +13,7 @@ mod schema_change;
 mod settings;
 mod storage_quota;
 
-use std::sync::{Arc, atomic::AtomicI64};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -33,7 +33,7 @@ use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
 use self::schema_change::check_fields_kept;
-use self::storage_quota::StorageVerdict;
+use self::storage_quota::{SizeBound, StorageVerdict};
 use crate::{
     error::{Result, report_unknown_outcome, verify_corruption},
     evaluation::{
@@ -141,8 +141,7 @@ pub(crate) struct Sequencer {
     indexing: Indexing,
     /// Shared by each append; exclusive for a transaction that must not be overtaken.
     append_gate: AppendGate,
-    /// The tenant's logical size is at most `HeadState::record_bytes` plus this.
-    max_size_offset: AtomicI64,
+    size_bound: parking_lot::Mutex<SizeBound>,
 }
 
 impl Sequencer {
@@ -153,7 +152,7 @@ impl Sequencer {
         replica: Arc<Replica>,
         maintenance: Arc<Maintenance>,
     ) -> Arc<Self> {
-        let (apply_job, max_size_offset) = (Job::new("Apply", &scope), i64::MAX.into());
+        let apply_job = Job::new("Apply", &scope);
         let append_gate = AppendGate::new(scope.get_runtime().clone());
         Arc::new(Self {
             indexing: Indexing::new(&scope),
@@ -164,7 +163,7 @@ impl Sequencer {
             maintenance,
             apply_job,
             append_gate,
-            max_size_offset,
+            size_bound: SizeBound::UNKNOWN.into(),
         })
     }
 

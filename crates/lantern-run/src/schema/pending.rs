@@ -216,6 +216,11 @@ impl TenantSchema {
         fields.filter(|(_, other)| **other > generation).map(|(name, _)| name.as_str()).collect()
     }
 
+    /// Returns whether a run from `generation` may have the index of a replaced or cancelled declaration.
+    pub fn has_replacement_after(&self, generation: u64) -> bool {
+        self.indexing.replacement_generations.values().any(|other| *other > generation)
+    }
+
     /// Returns whether `path` has been dropped, or its declaration replaced, after `generation`.
     pub fn is_field_changed_after(&self, path: &str, generation: u64) -> bool {
         let dropped_names = self.get_fields_dropped_after(generation);

@@ -3,7 +3,7 @@
 //! A record adds at most its expanded size, so an upper bound decides all commits that are not near
 //! the quota. The others are applied to a private copy of the head and measured exactly.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 use lantern_api::{ApiError, CommitRequest, Operation, SettingKey};
@@ -12,6 +12,22 @@ use lantern_scheduler::{Class, TaskSize};
 
 use super::Sequencer;
 use crate::{error::Result, head::HeadState, record::measure_expanded_record, view::View};
+
+/// Indexing in place adds 4 bytes, without any record, for each component of at least 2 bytes of JSON.
+const MAX_INDEXING_GROWTH_FACTOR: u64 = 3;
+
+/// An upper bound on the logical size. The least one is the tightest of the newest schema.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SizeBound {
+    /// The generation of the schema under which it was measured.
+    generation: Reverse<u64>,
+    /// Apart from indexing in place, the size is at most `HeadState::record_bytes` plus this.
+    offset: i64,
+}
+
+impl SizeBound {
+    pub const UNKNOWN: Self = Self { generation: Reverse(0), offset: i64::MAX };
+}
 
 /// The tenant's logical size with and without one more record.
 pub(super) struct Growth {
@@ -51,13 +67,20 @@ impl Sequencer {
     fn compute_max_size(&self, state: &HeadState, record: &[u8]) -> u64 {
         let view = self.replica.get_view();
         self.record_size_bound(&view, view.snapshot.get_max_logical_bytes());
+        let (bound, schema) = (*self.size_bound.lock(), state.get_schema());
+        let may_have_new_vectors = bound.generation.0 != schema.get_drop_generation()
+            || schema.iterate_vector_fields().count() > schema.vectors.len();
         (state.get_record_bytes() + measure_expanded_record(record))
-            .saturating_add_signed(self.max_size_offset.load(Relaxed))
+            .saturating_add_signed(bound.offset)
+            .saturating_mul(if may_have_new_vectors { MAX_INDEXING_GROWTH_FACTOR } else { 1 })
     }
 
     fn record_size_bound(&self, view: &View, max_logical_bytes: u64) {
-        self.max_size_offset
-            .fetch_min(max_logical_bytes as i64 - view.record_bytes as i64, Relaxed);
+        let mut bound = self.size_bound.lock();
+        *bound = bound.min(SizeBound {
+            generation: Reverse(view.snapshot.get_schema().get_drop_generation()),
+            offset: max_logical_bytes as i64 - view.record_bytes as i64,
+        });
     }
 
     pub(super) fn check_storage_quota(

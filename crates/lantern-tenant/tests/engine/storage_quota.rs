@@ -5,7 +5,7 @@ use lantern_api::{ErrorCode, Outcome};
 use lantern_tenant::TenantOptions;
 use serde_json::{Value, json};
 
-use crate::support::{Owner, get_api_error, parse, upsert};
+use crate::support::{Owner, get_api_error, parse, sleep_seconds, upsert};
 
 /// A merge would make the sizes exact by itself.
 async fn create_owner_without_merges() -> Owner {
@@ -102,4 +102,66 @@ async fn bulk_patches_count_with_their_net_growth() {
         assert_eq!(read_logical_bytes(&owner).await, expected_bytes + growth_bytes);
     }
     assert_eq!(read_exact_bytes(owner).await, expected_bytes);
+}
+
+/// Writes 100 rows whose array takes 512 bytes as JSON and 1,024 bytes as a vector.
+async fn write_arrays(owner: &Owner) {
+    let create_row = |index: usize| upsert(&index.to_string(), json!({"vector": vec![1; 256]}));
+    owner.commit((0..100).map(create_row).collect()).await;
+    owner.tenant.compact().await.unwrap();
+}
+
+async fn declare_vector(owner: &Owner) {
+    let schema = json!({"vectors": {"vector": {"dimensions": 256}}});
+    owner.tenant.update_schema(parse(schema)).await.unwrap();
+    sleep_seconds(10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn quota_holds_after_indexing_in_place_has_grown_the_tenant() {
+    for stays_pending in [false, true] {
+        let owner = Owner::create().await;
+        set_quota(&owner, 110_000).await;
+        owner
+            .commit(json!([upsert(
+                "a",
+                json!({"vector": vec![1; 256 - usize::from(stays_pending)]})
+            )]))
+            .await;
+        write_arrays(&owner).await;
+        declare_vector(&owner).await;
+        owner.tenant.compact().await.unwrap();
+        assert!(read_logical_bytes(&owner).await > 100_000);
+        let row = upsert("b", json!({"text": "x".repeat(10_000)}));
+        let error = get_api_error(owner.send(json!({"operations": [row]})).await);
+        assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Refused));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_removes_the_vectors_of_a_cancelled_declaration() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("invalid", json!({"vector": [1]}))])).await;
+    write_arrays(&owner).await;
+    let expected_bytes = read_logical_bytes(&owner).await;
+    declare_vector(&owner).await;
+    assert!(read_logical_bytes(&owner).await > expected_bytes);
+    owner.tenant.update_schema(parse(json!({"cancel_indexing": ["vector"]}))).await.unwrap();
+    owner.tenant.compact().await.unwrap();
+    assert_eq!(read_logical_bytes(&owner).await, expected_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn field_drop_does_not_count_the_values_that_a_bulk_patch_removed() {
+    for (key, change) in [("unset", json!(["padding"])), ("set", json!({"padding": ""}))] {
+        let owner = create_owner_without_merges().await;
+        owner.write_rows(600, 1).await;
+        owner.tenant.compact().await.unwrap();
+        let patch =
+            json!({"op": "patch_where", "filter": {"revision": 1}, "max_rows": 600, key: change});
+        owner.commit(json!([patch])).await;
+        let max_bytes = read_logical_bytes(&owner).await;
+        owner.tenant.drop_field("padding").await.unwrap();
+        assert!(read_exact_bytes(owner).await <= max_bytes);
+    }
 }
