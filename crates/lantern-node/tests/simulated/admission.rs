@@ -47,7 +47,7 @@ async fn flooding_tenant_is_refused_and_its_neighbours_are_not() {
     assert_eq!(cluster.get_metrics(0).request_memory_bytes, 0);
 }
 
-const SMALL_MEMORY_LIMIT: u64 = 64 << 20;
+pub const SMALL_MEMORY_LIMIT: u64 = 64 << 20;
 
 async fn start_small_node() -> TestCluster {
     let options =
@@ -56,7 +56,7 @@ async fn start_small_node() -> TestCluster {
 }
 
 /// Each row has 10 kB of one-letter words, and counts as 55 kB of a memtable.
-async fn commit_text(cluster: &TestCluster, tenant: &str, row_count: usize) -> Reply {
+pub async fn commit_text(cluster: &TestCluster, tenant: &str, row_count: usize) -> Reply {
     let create_upsert = |index: usize| json!({"op": "upsert", "id": index.to_string(), "fields": {"body": "x ".repeat(5000)}});
     let operations = Vec::from_iter((0..row_count).map(create_upsert));
     // A new UUIDv7 needs no lookup in a run.

@@ -10,6 +10,7 @@ mod harness;
 mod held_requests;
 mod history;
 mod known_issues_membership;
+mod known_issues_memory;
 mod known_issues_saturation;
 mod known_issues_status;
 mod known_issues_takeover;

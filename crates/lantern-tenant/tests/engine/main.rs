@@ -9,6 +9,7 @@ mod field_updates;
 mod graph;
 mod heap;
 mod indexing;
+mod known_issues_memory;
 mod known_issues_text;
 mod known_issues_vectors;
 mod large_rows;
