@@ -223,3 +223,27 @@ async fn quotas_survive_the_deletion_of_a_damaged_tenant() {
         assert_eq!(read_route(&cluster, GetSettings).await, expected, "{damaged_prefix}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resolve_counts_as_a_commit_if_it_writes_a_record() {
+    let cluster = start_cluster().await;
+    set_quotas(&cluster, json!({"commits_per_second": 5})).await;
+    let resolve = async |index: usize| {
+        send_request(&cluster, Resolve, json!({"request_id": index.to_string()})).await.status
+    };
+    let statuses = join_all((0..20).map(resolve)).await;
+    assert_eq!(statuses, [vec![200; 5], vec![429; 15]].concat());
+    assert_eq!(join_all([0; 20].map(resolve)).await, [200; 20]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn description_of_a_past_position_counts_as_a_query() {
+    let cluster = start_cluster().await;
+    let settings = json!({"retention_seconds": 3600, "quotas": {"queries_per_second": 5}});
+    assert_eq!(send_request(&cluster, PutSettings, settings).await.status, 200);
+    let reply = cluster.commit_row(0, "tenant", "a").await;
+    let position = lantern_api::Position(reply.body["position"].as_u64().unwrap());
+    let describe =
+        async |_| send_request(&cluster, DescribeAt { position }, json!({})).await.status;
+    assert_eq!(join_all((0..20).map(describe)).await, [vec![200; 5], vec![429; 15]].concat());
+}

@@ -116,6 +116,7 @@ impl Tenant {
 
     /// Like [`Self::describe`], at a position that is pinned or within the retention.
     pub async fn describe_at(&self, position: Position, owner: &str) -> Result<TenantDescription> {
+        self.charge_rate_quota(Class::Query)?;
         let reads = self.engine.reads.clone();
         let view = self.run_read(async move { reads.read_past_view(position).await }).await?;
         Ok(self.describe_view(&view, owner))
