@@ -100,3 +100,24 @@ def test_import_sends_two_commits_before_it_knows_the_latency_of_the_link(cluste
         run_lantern("import", "--url", proxy.url, "--tenant", tenant.name, "--timeout=2m", tmp_path / "rows.jsonl")
     assert len(early_bodies) <= 2
     assert tenant.describe()["row_count"] == 80
+
+
+def test_import_outlasts_refusals_for_longer_than_its_timeout(cluster, tenant, tmp_path):
+    (tmp_path / "row.jsonl").write_text(json.dumps({"id": "a"}))
+    error = {"code": "overloaded", "message": "lag", "outcome": "refused", "retryable": True, "gate": "checkpoints"}
+    commit_times = []
+    tenant.put_schema()
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        forward_request = proxy.forward_request
+
+        def refuse_early_commits(method, path, *request):
+            if path.endswith("/commit"):
+                commit_times.append(time.monotonic())
+                if commit_times[-1] < commit_times[0] + 11:
+                    return 429, json.dumps({"error": error}).encode()
+            return forward_request(method, path, *request)
+
+        proxy.forward_request = refuse_early_commits
+        run_lantern("import", "--url", proxy.url, "--tenant", tenant.name, "--timeout=10s", tmp_path / "row.jsonl")
+    assert len(commit_times) > 1
+    assert tenant.describe()["row_count"] == 1

@@ -68,7 +68,7 @@ impl Error {
     }
 
     /// Accounts for an earlier attempt whose outcome is unknown: a refusal says nothing about it.
-    pub(crate) fn merge_unknown_attempt(&mut self) {
+    pub fn merge_unknown_attempt(&mut self) {
         if let Self::Api(ApiError { outcome, .. }) | Self::Transport { outcome, .. } = self
             && *outcome == Outcome::Refused
         {

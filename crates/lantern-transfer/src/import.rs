@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
-use lantern_api::{ErrorCode, Outcome, Schema, TenantDescription};
+use lantern_api::{ErrorCode, Gate, Outcome, Schema, TenantDescription};
 use lantern_client::TenantClient;
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -23,6 +23,9 @@ use crate::{
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
+
+/// A commit that an overloaded node refuses is repeated for this many times the client's timeout.
+const MAX_OVERLOADED_CALL_COUNT: usize = 30;
 
 /// Loads files into `tenant`, which is created if it is missing. Of two records with one id, the
 /// later wins. Each commit is atomic; the import as a whole is not.
@@ -274,11 +277,25 @@ async fn commit_batch(
     if looks_up_first && let Ok(true) = request.find_commit(&tenant).await {
         return Ok((batch, false));
     }
+    let (mut overloaded_count, mut has_unknown_attempt) = (0, false);
     loop {
-        match tenant.commit_json(batch.encode_body(&request.format_id())).await {
+        let mut result = tenant.commit_json(batch.encode_body(&request.format_id())).await;
+        if has_unknown_attempt && let Err(error) = &mut result {
+            error.merge_unknown_attempt();
+        }
+        match result {
             Ok(_) => return Ok((batch, true)),
             Err(error) if error.get_code() == Some(ErrorCode::RequestAborted) => {
                 request.skip_aborted_id();
+                has_unknown_attempt = false;
+            }
+            // A quota of 0 never admits a commit.
+            Err(lantern_client::Error::Api(error))
+                if error.find_gate_index().is_some_and(|index| index != Gate::Quota as usize)
+                    && overloaded_count < MAX_OVERLOADED_CALL_COUNT =>
+            {
+                overloaded_count += 1;
+                has_unknown_attempt = error.outcome == Outcome::Unknown;
             }
             Err(lantern_client::Error::Api(error)) if error.outcome != Outcome::Unknown => {
                 return Err(match locate_operation(&batch, &error.message) {
