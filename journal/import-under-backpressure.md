@@ -8,3 +8,5 @@
 **Fix.** An import repeats such a commit, with its request id, for up to 30 timeouts. A quota's refusal is not repeated.
 
 **Test.** `test_import_outlasts_refusals_for_longer_than_its_timeout` failed before the fix. **Cost.** An import into a node that stays overloaded fails 30 times later.
+
+**Measured** once with the tester's script on a debug build: all four imports exit 0, and the quiet tenant gets no refusal.

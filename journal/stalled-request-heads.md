@@ -10,3 +10,5 @@ Part of a head that is pipelined behind another request still gets the idle time
 **Tests.** `connection_beyond_the_memory_share_is_closed_if_its_request_head_stalls` failed before the fix. Unit tests check the timer in virtual time.
 
 **Cost.** While connections exceed their share and 256 heads are stalled, a further client whose head arrives in several packets is disconnected.
+
+**Measured** once with the tester's script on a debug build: 300 MiB.

@@ -9,3 +9,5 @@
 **Test.** `merge_buffers_vector_codes_only_up_to_a_share_of_the_ledger` compares one merge under a small and an unlimited ledger. A first test measured the heap, and failed for the wrong reason: the simulated bucket keeps the output there.
 
 **Cost.** None at the default of 4 GiB. Below 3.4 GiB, the lists of a large run have more pieces, each of which is one GET of a cold search.
+
+**Measured** once with the tester's script on a debug build: 690 MiB. The compaction still takes 147 s.
