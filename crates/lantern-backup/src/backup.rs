@@ -26,7 +26,7 @@ use crate::{
     database::{PRIORITY, list_object_keys},
     generations::raise_manifest_format,
     keys::{format_backup_key, format_source_key},
-    record::{ADOPTION_ADVICE, BackupRecord},
+    record::{ADOPTION_ADVICE, BackupRecord, EMPTY_SOURCE_MESSAGE},
     tail::Tails,
 };
 
@@ -102,7 +102,7 @@ pub async fn back_up_database(
         listing_deadline.await;
         let new_names = &source.list_tenants().await? - &names;
         results.extend(back_up_tenants(&backup, new_names, true, progress).await?);
-        ensure!(!results.is_empty(), "the source has no tenants under this prefix");
+        ensure!(!results.is_empty(), EMPTY_SOURCE_MESSAGE);
         let (mut other_names, _) =
             target.read_catalog().await?.context("the catalog is missing")?;
         for (name, _) in &results {

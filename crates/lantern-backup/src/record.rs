@@ -20,6 +20,7 @@ use crate::{
 };
 
 pub(crate) const ADOPTION_ADVICE: &str = "restore it if the source has lost data, back up to a new prefix, or pass --adopt without --tenant to overwrite it";
+pub(crate) const EMPTY_SOURCE_MESSAGE: &str = "the source has no tenants under this prefix";
 /// Precedes the source's id until an adoption is complete. Earlier releases then refuse the backup.
 const ADOPTION_PREFIX: &str = "adopting:";
 /// The key of the object that names a backup's generations.
@@ -78,6 +79,10 @@ impl BackupRecord {
             ),
         }
         let replaces_backup = adopts_all && target.contains_key(CATALOG_KEY).await?;
+        if replaces_backup && source.list_tenants().await?.is_empty() {
+            tokio::time::sleep(options.listing_lag).await;
+            ensure!(!source.list_tenants().await?.is_empty(), EMPTY_SOURCE_MESSAGE);
+        }
         target.extend_catalog(Default::default()).await?;
         let mut expired_keys = target.list_keys(GENERATION_PREFIX).await?;
         if !replaces_backup && !record.is_adopting() {

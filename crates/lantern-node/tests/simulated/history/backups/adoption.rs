@@ -120,3 +120,15 @@ async fn backup_replaces_each_object_that_it_has_lost() {
     tenant.lose_bucket(backup).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn adoption_by_an_empty_prefix_changes_nothing() {
+    let ([first, mut second], backup) = (create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    let objects = read_objects(backup, "");
+    second.cluster.store = MemoryBucket::default();
+    let message = second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
+    assert!(message.contains("no tenants"), "{message}");
+    assert!(read_objects(backup, "") == objects);
+    first.write_backup(backup).await.unwrap();
+}
