@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
@@ -103,11 +103,8 @@ pub async fn back_up_database(
         let new_names = &source.list_tenants().await? - &names;
         results.extend(back_up_tenants(&backup, new_names, true, progress).await?);
         ensure!(!results.is_empty(), EMPTY_SOURCE_MESSAGE);
-        let (mut other_names, _) =
-            target.read_catalog().await?.context("the catalog is missing")?;
-        for (name, _) in &results {
-            other_names.remove(name);
-        }
+        let source_names = results.iter().map(|(name, _)| name.clone()).collect();
+        let other_names = target.list_other_tenants(&source_names).await?;
         results.extend(back_up_tenants(&backup, other_names, false, progress).await?);
     } else {
         results =

@@ -85,6 +85,19 @@ impl Database {
         Ok(objects)
     }
 
+    /// Returns the tenants that a restore of this backup finds, without `known_names`.
+    pub(crate) async fn list_other_tenants(
+        &self,
+        known_names: &BTreeSet<TenantName>,
+    ) -> Result<BTreeSet<TenantName>> {
+        let (catalog, _) = self.read_catalog().await?.context("the catalog is missing")?;
+        let names = &(&catalog | &self.list_tenants().await?) - known_names;
+        if names.is_subset(&catalog) {
+            return Ok(names);
+        }
+        Ok(self.read_manifests(&Vec::from_iter(names)).await?.list_names())
+    }
+
     /// Applies [`raise_manifest_format`] to the tenants of `objects` that no run has written in it.
     async fn raise_manifest_formats(&self, objects: &ManifestObjects) -> Result<()> {
         let mut names = objects.list_names();

@@ -132,3 +132,13 @@ async fn adoption_by_an_empty_prefix_changes_nothing() {
     assert!(read_objects(backup, "") == objects);
     first.write_backup(backup).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn adoption_removes_a_tenant_that_a_truncated_catalog_lacks() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    backup.overwrite_object("backup", Some("common\n".into()));
+    second.write_backup_with(backup, &create_adoption_options()).await.unwrap();
+    let expected = json!([["second"], "tenant_not_found", ["second"]]);
+    assert_eq!(list_restored_ids(first, backup).await, expected);
+}
