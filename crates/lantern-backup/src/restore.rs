@@ -16,7 +16,7 @@ use lantern_log::{Manifest, ManifestState, format::decode_manifest, get_manifest
 use lantern_tenant::{format_copied_key, has_history};
 
 use crate::{
-    CATALOG_KEY, Database, TENANT_CONCURRENCY, TransferSummary,
+    CATALOG_KEY, Database, ManifestObjects, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
     database::{PRIORITY, list_object_keys},
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
@@ -102,10 +102,13 @@ pub async fn restore_database(
     if claim.is_none() {
         let target_id = read_database_id(&target.bucket).await?.unwrap_or_default();
         if target_id.starts_with(&content_hash) && !target.contains_key(MEMBER_LIST_KEY).await? {
-            return Ok(TransferSummary {
-                unchanged_tenant_count: names.len(),
-                ..Default::default()
+            let checks = stream::iter(names).map(async |name| {
+                let new_name = new_name.as_ref().unwrap_or(&name);
+                let result = check_restored_tenant(target, &manifests, &name, new_name).await;
+                (name, result.map(|()| false))
             });
+            let results = checks.buffer_unordered(TENANT_CONCURRENCY).collect().await;
+            return target.summarize_results(results, 0);
         }
         ensure!(
             !tenants.is_empty(),
@@ -185,6 +188,27 @@ pub async fn restore_database(
         target.replace_pending_restores(|old| old.command_hash == command_hash, &[]).await?;
     }
     Ok(summary)
+}
+
+/// Fails unless `target` still has the manifest and the objects of `name`, restored as `new_name`.
+async fn check_restored_tenant(
+    target: &Database,
+    manifests: &ManifestObjects,
+    name: &TenantName,
+    new_name: &TenantName,
+) -> Result<()> {
+    let was_deleted = manifests.decode_manifest(name)?.state == ManifestState::Deleted;
+    let lost_key = match target.log.read_manifest(new_name).await? {
+        Some(manifest) if was_deleted || manifest.state != ManifestState::Deleted => {
+            let keys = list_object_keys(&manifest)?;
+            (&keys - &target.filter_existing_keys(keys.clone()).await?).pop_first()
+        }
+        _ => Some(get_manifest_key(new_name)),
+    };
+    match lost_key {
+        Some(key) => bail!("the target has lost object {key}; restore into an empty prefix"),
+        None => Ok(()),
+    }
 }
 
 /// What a restore into an existing database does with one tenant.

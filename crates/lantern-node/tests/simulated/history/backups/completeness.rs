@@ -230,3 +230,21 @@ async fn verify_tells_a_tenant_that_no_run_has_finished_from_a_lost_manifest() {
     backup.overwrite_object("tenants/new/manifest", None);
     assert_eq!(tenant.list_damaged_keys(&backup).await, ["tenants/new/manifest"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_restore_reports_each_object_that_its_target_has_lost() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.cluster.store = MemoryBucket::default();
+    let store = &tenant.cluster.store;
+    tenant.restore_backup(&backup, &[]).await.unwrap();
+    for prefix in ["runs/", "tenants/"] {
+        let (key, object) = read_objects(store, prefix).remove(0);
+        store.overwrite_object(&key, None);
+        let message = tenant.restore_backup(&backup, &[]).await.unwrap_err();
+        assert!(message.contains(&key), "{message}");
+        store.overwrite_object(&key, object);
+    }
+    assert_eq!(tenant.restore_backup(&backup, &[]).await.unwrap().unchanged_tenant_count, 1);
+}
