@@ -43,6 +43,12 @@ impl Database {
         Ok(Some((decode_catalog(&object.bytes)?, object.etag)))
     }
 
+    /// Returns the tenants whose first copy to this backup may be incomplete.
+    pub(crate) async fn read_unfinished_tenants(&self) -> Result<BTreeSet<TenantName>> {
+        let object = self.bucket.get(CATALOG_KEY, PRIORITY).await?;
+        Ok(object.map(|object| decode_unfinished_tenants(&object.bytes)).unwrap_or_default())
+    }
+
     /// Adds those of `new_names` that this backup lacks, as unfinished.
     pub(crate) async fn extend_catalog(&self, new_names: BTreeSet<TenantName>) -> Result<()> {
         self.update_catalog(|entries| {

@@ -165,6 +165,10 @@ impl Database {
     }
 }
 
+pub(crate) fn list_failed_tenants(results: &[(TenantName, Result<bool>)]) -> BTreeSet<TenantName> {
+    results.iter().filter(|(_, result)| result.is_err()).map(|(name, _)| name.clone()).collect()
+}
+
 /// Returns the objects of the tenant's present state.
 pub(crate) fn list_object_keys(manifest: &Manifest) -> Result<BTreeSet<String>> {
     if manifest.state == ManifestState::Deleted {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -18,7 +18,7 @@ use lantern_tenant::{format_copied_key, has_history};
 use crate::{
     CATALOG_KEY, Database, ManifestObjects, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
-    database::{PRIORITY, list_object_keys},
+    database::{PRIORITY, list_failed_tenants, list_object_keys},
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
     pending_restores::PendingRestore,
     record::BackupRecord,
@@ -164,8 +164,19 @@ pub async fn restore_database(
         progress.inc(1);
         (name, result)
     });
-    let summary = target
-        .summarize_results(restores.buffer_unordered(TENANT_CONCURRENCY).collect().await, 0)?;
+    let results: Vec<_> = restores.buffer_unordered(TENANT_CONCURRENCY).collect().await;
+    let failed_names = list_failed_tenants(&results);
+    let summary = target.summarize_results(results, 0);
+    if !failed_names.is_empty() {
+        // No rerun can restore a tenant that the backup has never had, so nodes need not wait for it.
+        let unfinished_names = backup.read_unfinished_tenants().await?;
+        let is_unfinished = |name: &TenantName| {
+            manifests.0[name].is_none() && (generation.is_some() || unfinished_names.contains(name))
+        };
+        if failed_names == names || !failed_names.iter().all(is_unfinished) {
+            return summary;
+        }
+    }
     if let Some(claim) = claim {
         for name in target.list_tenants().await?.difference(&names) {
             ensure!(
@@ -187,7 +198,7 @@ pub async fn restore_database(
     } else {
         target.replace_pending_restores(|old| old.command_hash == command_hash, &[]).await?;
     }
-    Ok(summary)
+    summary.map_err(|error| anyhow!("{error}\nthe other tenants are restored, and nodes can start"))
 }
 
 /// Fails unless `target` still has the manifest and the objects of `name`, restored as `new_name`.

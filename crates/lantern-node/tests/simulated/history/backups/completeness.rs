@@ -248,3 +248,33 @@ async fn repeated_restore_reports_each_object_that_its_target_has_lost() {
     }
     assert_eq!(tenant.restore_backup(&backup, &[]).await.unwrap().unchanged_tenant_count, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_serves_the_finished_tenants_of_an_interrupted_backup() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    tenant.create_with_row("other", "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.create_with_row("new", "a").await;
+    sleep_seconds(60).await;
+    let source =
+        tenant.open_with_fault(&tenant.cluster.store, ReadFault::delay_prefix("streams/", 60));
+    let ([_, target], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
+    let options = BackupOptions::default();
+    let interrupted_run = back_up_database(&source, &target, &options, &progress);
+    timeout(Duration::from_secs(5), interrupted_run).await.unwrap_err();
+    tenant.cluster.kill_node(0);
+    tenant.cluster.store = MemoryBucket::default();
+
+    let (key, manifest) = read_objects(&backup, "tenants/other/").remove(0);
+    backup.overwrite_object(&key, None);
+    tenant.restore_backup(&backup, &[]).await.unwrap_err();
+    assert!(tenant.try_start_node().await.unwrap_err().contains("incomplete restore"));
+    backup.overwrite_object(&key, manifest);
+    for _ in 0..2 {
+        let message = tenant.restore_backup(&backup, &[]).await.unwrap_err();
+        assert!(message.contains("1 of 3 tenants failed:\nnew: no backup run"), "{message}");
+    }
+    tenant.cluster.start_nodes([0]).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
